@@ -92,7 +92,7 @@ final class PlacementServices {
         new Balancer(
             site, offers, handover, moveRequester, relocations, regrouper, tolerance, planner);
     splitter.spreadBy(balancer);
-    var splitPolicy = new SplitPolicy(site, base.settings, splitter, settings);
+    var splitPolicy = new SplitPolicy(site, base.settings, splitter, tolerance, settings);
     placement =
         new Placement(site, relocations, settings, repairer, regrouper, balancer, splitPolicy);
   }

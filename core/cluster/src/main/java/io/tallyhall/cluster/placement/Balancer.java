@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sheds this node's load to nodes with more room, cheapest {@link Way} first. A gap is closed only
- * once it has lasted about as long as closing it would take, except just after a split into slices.
+ * once it has lasted about as long as closing it would take, except just after a hot range is
+ * split.
  */
 public final class Balancer implements Splitter.Spreading {
   private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
@@ -108,10 +109,10 @@ public final class Balancer implements Splitter.Spreading {
   }
 
   @Override
-  public void spread(long slice) {
+  public void spread(long slice, boolean wasHot) {
     dealIfIdle(slice);
-    slicedHereMillis = site.nowMillis();
-    sliceWaits = true;
+    slicedHereMillis = wasHot ? site.nowMillis() : slicedHereMillis;
+    sliceWaits = wasHot;
     stepSoon();
   }
 
@@ -181,7 +182,7 @@ public final class Balancer implements Splitter.Spreading {
     return plan.filter(it -> isSpreading() || waited >= patienceMillis(it.offer()));
   }
 
-  /** A slice's load was there before, so there is no surge to wait out. */
+  /** A hot range's load was there before, so there is no surge to wait out. */
   private boolean isSpreading() {
     return isRecent(site.meter().isOverloaded() ? site.meter().slicedMillis() : slicedHereMillis);
   }

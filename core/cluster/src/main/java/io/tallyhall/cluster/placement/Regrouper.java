@@ -118,7 +118,9 @@ public final class Regrouper {
     MemberLoad giver = site.peerLoads().all().get(from.id());
     Load after = to.plus(site.meter().traffic(view.group()), 0, 1);
     return after.stored() > ceiling()
-        || (giver != null && after.stored() > (1 + Tolerance.SHARE) * giver.load().stored());
+        || (giver != null
+            && after.stored()
+                > (1 + Tolerance.SHARE) * giver.load().stored() + tolerance.storedSpread());
   }
 
   private void move(ReplicaView view, Member from, Member to) {

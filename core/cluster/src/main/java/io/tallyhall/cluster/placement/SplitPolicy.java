@@ -33,8 +33,11 @@ public final class SplitPolicy {
   /** How many times its median range a node's mean range may be, with none of them hot. */
   private static final double MOST_SKEW = 4;
 
-  /** For noise and a mean that lags, over a range's limit and over a node's share. */
-  private static final double MARGIN = 1.15;
+  /** A node with this many shares is in the way of balance. */
+  private static final double OVERLOAD = 1.1;
+
+  /** Without it, noise would sooner or later split a resting range that is just under the limit. */
+  private static final double MARGIN_AT_REST = 1.25;
 
   /** Callers that resend inflate a rate for a second or two, and a split cannot be undone. */
   private static final long PATIENCE_MILLIS = 3_000;
@@ -56,6 +59,7 @@ public final class SplitPolicy {
   private final Site site;
   private final SharedSettingsCache sharedSettings;
   private final Splitter splitter;
+  private final Tolerance tolerance;
   private final PlacementSettings settings;
   private final Map<Long, Long> hotSinceMillis = new HashMap<>();
   private long nextSizeCheckMillis;
@@ -64,10 +68,12 @@ public final class SplitPolicy {
       Site site,
       SharedSettingsCache sharedSettings,
       Splitter splitter,
+      Tolerance tolerance,
       PlacementSettings settings) {
     this.site = site;
     this.sharedSettings = sharedSettings;
     this.splitter = splitter;
+    this.tolerance = tolerance;
     this.settings = settings;
     this.nextSizeCheckMillis = site.nowMillis();
   }
@@ -104,7 +110,8 @@ public final class SplitPolicy {
     long group = range.group();
     double rate = site.meter().traffic(group).rate();
     double limit = limit(own, mean.led());
-    if (rate <= MARGIN * limit
+    double margin = tolerance.isAtRest(false) ? MARGIN_AT_REST : 1;
+    if (rate <= margin * limit
         || !site.meter().isKnown(group)
         || site.peerLoads().overview().members() == 1) {
       hotSinceMillis.remove(group);
@@ -115,7 +122,7 @@ public final class SplitPolicy {
     // While load sets in, the mean lags behind; this node's other ranges are a fresher measure.
     double freshLimit = Math.max(limit, limit(own, otherLoad(own, rate)));
     if (lasted >= PATIENCE_MILLIS) {
-      boolean inTheWay = own.cost() > MARGIN * mean.cost() || rate > 2 * limit;
+      boolean inTheWay = own.cost() > margin * OVERLOAD * mean.cost() || rate > margin * 2 * limit;
       split(range, byLoad(range.bounds(), led, rate, limit, inTheWay), "load");
     } else if (lasted >= CLEAR_PATIENCE_MILLIS && rate > CLEAR_EXCESS * freshLimit) {
       split(range, byLoad(range.bounds(), led, rate, 2 * freshLimit, true), "load");

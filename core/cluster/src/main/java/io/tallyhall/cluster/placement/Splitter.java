@@ -33,8 +33,8 @@ public final class Splitter {
 
   /** Where slices go. */
   public interface Spreading {
-    /** A split has made a slice on this node. */
-    void spread(long slice);
+    /** A split, perhaps of a hot range, has made a slice on this node. */
+    void spread(long slice, boolean wasHot);
 
     /** Whether every slice here has a taker, or should stay. */
     boolean isReadyForASlice();
@@ -57,15 +57,17 @@ public final class Splitter {
   /** The cuts that are still to be made in what was one range. */
   private static final class Order {
     final NavigableSet<Position> points;
+    final boolean wasHot;
     final long slicingUntilMillis;
     long group;
     Position first = Position.MIN;
     List<Position> proposed = List.of();
     long proposedMillis;
 
-    Order(List<Position> points, boolean bySlices, long nowMillis) {
+    Order(List<Position> points, boolean wasHot, boolean bySlices, long nowMillis) {
       this.points = new TreeSet<>(points);
 
+      this.wasHot = wasHot;
       this.slicingUntilMillis = nowMillis + (bySlices ? SLICING_MILLIS : 0);
       this.proposedMillis = nowMillis - SLICE_GAP_MILLIS;
     }
@@ -109,7 +111,7 @@ public final class Splitter {
     }
     boolean bySlices =
         isHot(group) && inside.size() <= MOST_SLICED && !hook.stallsSlicesOf(inside.getFirst());
-    Order order = new Order(inside, bySlices, site.nowMillis());
+    Order order = new Order(inside, isHot(group), bySlices, site.nowMillis());
     orders.add(order);
     advance(order);
     return orders.contains(order);
@@ -189,7 +191,7 @@ public final class Splitter {
                 hook.sliceMade(
                     slice.group(),
                     slice.bounds(),
-                    () -> requireNonNull(spreading).spread(slice.group())));
+                    () -> requireNonNull(spreading).spread(slice.group(), order.wasHot)));
   }
 
   /** First the workspace's own edges. Then slices from the top, so that its home stays here. */

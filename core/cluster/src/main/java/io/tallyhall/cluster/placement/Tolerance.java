@@ -26,6 +26,8 @@ public final class Tolerance {
   /** Of the mean. Prices drift by this much, and a copy outlasts two such drifts. */
   private static final double PRICE_NOISE = 0.15;
 
+  private static final double PRICE_SPREAD = 0.5;
+
   /** The means fall this slowly with the load, so a lull does not undo a good layout. */
   private static final double PEAK_HALF_LIFE_MILLIS = 10_000;
 
@@ -80,10 +82,16 @@ public final class Tolerance {
   /** At rest, a giver counts only what cannot be noise. That steadies every rule at once. */
   double noise(boolean lead, boolean copying) {
     double ofPrices = lead && lastOwn.priced() ? (copying ? 2 : 1) * PRICE_NOISE * mean(lead) : 0;
-    return isAtRest(copying) ? NOISE_AT_REST * Math.sqrt(mean(lead)) + ofPrices : 0;
+    return (isAtRest(copying) ? NOISE_AT_REST * Math.sqrt(mean(lead)) + ofPrices : 0)
+        + (lead ? 0 : storedSpread());
   }
 
-  private boolean isAtRest(boolean copying) {
+  /** How much more than others a set of quick machines rightly stores, since it leads more. */
+  double storedSpread() {
+    return lastOwn.priced() ? PRICE_SPREAD * mean(false) : 0;
+  }
+
+  boolean isAtRest(boolean copying) {
     return (copying ? copiedMillis : handedOverMillis) <= site.nowMillis() - REST_AFTER_MILLIS;
   }
 
