@@ -8,7 +8,11 @@ import org.jspecify.annotations.Nullable;
  * divides it by width, which is exact for a workspace's slices, and elsewhere a guess.
  */
 final class RangeGauge {
-  private static final double SMOOTHING_MILLIS = 900;
+  /** A rate is smoothed over about this many requests, within the two bounds of time. */
+  private static final double SMOOTHED_REQUESTS = 500;
+
+  private static final double LEAST_SMOOTHING_MILLIS = 900;
+  private static final double MOST_SMOOTHING_MILLIS = 2_500;
 
   /** A shorter count says too little to replace a guess. */
   private static final long LEAST_COUNT_MILLIS = 100;
@@ -68,8 +72,15 @@ final class RangeGauge {
   /** {@code seenCallers} is 0 until the range has had enough requests to tell. */
   void count(long requests, int seenCallers, long nowMillis) {
     long elapsed = nowMillis - sinceMillis;
-    double kept = isKnown() ? StrictMath.exp(-elapsed / SMOOTHING_MILLIS) : 0;
-    double smoothed = kept * traffic().rate() + (1 - kept) * requests * 1_000 / elapsed;
+    double before = traffic().rate();
+    double latest = requests * 1_000.0 / elapsed;
+    double smoothingMillis =
+        Math.clamp(
+            1_000 * SMOOTHED_REQUESTS / Math.max(1, Math.max(before, latest)),
+            LEAST_SMOOTHING_MILLIS,
+            MOST_SMOOTHING_MILLIS);
+    double kept = isKnown() ? StrictMath.exp(-elapsed / smoothingMillis) : 0;
+    double smoothed = kept * before + (1 - kept) * latest;
     tell(smoothed, seenCallers == 0 ? callers : seenCallers, nowMillis);
   }
 }
