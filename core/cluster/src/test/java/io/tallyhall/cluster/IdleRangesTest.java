@@ -21,15 +21,16 @@ class IdleRangesTest {
 
   @Test
   void moreOfThemAddNeitherTrafficNorWork() {
+    // Nodes name a bounded number of sleeping ranges in turn, and these are enough to reach it.
     splitAndRest("first");
+    splitAndRest("second");
     cluster.demand.set("busy", 100, 0);
     // Heartbeats grow while the load sets in, however many ranges there are.
     cluster.run(10_000);
     long bytes = growthOf(node -> node.bytes);
     long lookups = growthOf(node -> node.ranges.lookups);
 
-    splitAndRest("second");
-    splitAndRest("third");
+    List.of("third", "fourth", "fifth", "sixth").forEach(this::splitAndRest);
 
     assertThat(growthOf(node -> node.bytes)).isLessThan(bytes * 11 / 10);
     assertThat(growthOf(node -> node.ranges.lookups)).isLessThan(lookups * 5 / 4);
