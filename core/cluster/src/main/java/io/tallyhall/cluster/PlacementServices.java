@@ -50,41 +50,17 @@ final class PlacementServices {
             ranges,
             meter,
             peerLoads);
-    handover = new LeadershipTransfer(base.timers, base.book, base.replicas, host, peerLoads);
-    failureDetector =
-        new FailureDetector(
-            base.timers, base.book, base.replicas, peerLoads, settings.deadAfterMillis());
+    handover = new LeadershipTransfer(site);
+    failureDetector = new FailureDetector(site, settings.deadAfterMillis());
     moveRequester =
         new MoveRequester(
             base.timers, base.random, base.book, base.rpc, base.routes, base.finder, replicas);
     var splitter = new Splitter(site, hook);
     var offers = new Offers(site);
-    var moveExecutor =
-        new MoveExecutor(
-            base.timers,
-            base.book,
-            base.rpc,
-            base.routes,
-            host,
-            meter,
-            failureDetector,
-            handover,
-            hook,
-            replicas);
+    var moveExecutor = new MoveExecutor(site, failureDetector, handover, hook, replicas);
     var relocations = new Relocations(site, offers, moveRequester, moveExecutor, splitter);
     var repairer =
-        new Repairer(
-            base.timers,
-            base.book,
-            base.replicas,
-            host,
-            meter,
-            peerLoads,
-            failureDetector,
-            offers,
-            moveRequester,
-            relocations,
-            replicas);
+        new Repairer(site, failureDetector, offers, moveRequester, relocations, replicas);
     var tolerance = new Tolerance(site, replicas);
     var regrouper = new Regrouper(site, offers, moveRequester, relocations, tolerance);
     var planner = new BalancePlanner(site, offers, relocations, tolerance);

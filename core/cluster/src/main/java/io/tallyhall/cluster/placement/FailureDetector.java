@@ -1,9 +1,5 @@
 package io.tallyhall.cluster.placement;
 
-import io.tallyhall.cluster.load.PeerLoads;
-import io.tallyhall.cluster.net.AddressBook;
-import io.tallyhall.cluster.routes.LocalReplicas;
-import io.tallyhall.platform.Timers;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -23,10 +19,7 @@ public final class FailureDetector {
   /** A wide outage's nodes are replaced after this many times the usual silence. */
   private static final int WIDE_PATIENCE = 20;
 
-  private final Timers timers;
-  private final AddressBook book;
-  private final LocalReplicas replicas;
-  private final PeerLoads peerLoads;
+  private final Site site;
   private final long deadAfterMillis;
   private final Map<Long, Long> watchedSinceMillis = new HashMap<>();
   private long tickedMillis;
@@ -34,47 +27,39 @@ public final class FailureDetector {
   private long wideSinceMillis;
   private long wideUntilMillis = Long.MIN_VALUE;
 
-  public FailureDetector(
-      Timers timers,
-      AddressBook book,
-      LocalReplicas replicas,
-      PeerLoads peerLoads,
-      long deadAfterMillis) {
-    this.timers = timers;
-    this.book = book;
-    this.replicas = replicas;
-    this.tickedMillis = timers.nowMillis();
+  public FailureDetector(Site site, long deadAfterMillis) {
+    this.site = site;
+    this.tickedMillis = site.nowMillis();
     this.backMillis = tickedMillis;
-    this.peerLoads = peerLoads;
     this.deadAfterMillis = deadAfterMillis;
   }
 
   public void tick() {
-    Set<Long> peers = replicas.peers();
+    Set<Long> peers = site.replicas().peers();
     boolean wasAway =
-        timers.nowMillis() - tickedMillis > AWAY_MILLIS
-            || peers.stream().allMatch(id -> book.silenceMillis(id) > AWAY_MILLIS);
-    tickedMillis = timers.nowMillis();
+        site.nowMillis() - tickedMillis > AWAY_MILLIS
+            || peers.stream().allMatch(id -> site.book().silenceMillis(id) > AWAY_MILLIS);
+    tickedMillis = site.nowMillis();
     backMillis = wasAway ? tickedMillis : backMillis;
-    peerLoads.outageBeganMillis().ifPresent(this::noteOutage);
+    site.peerLoads().outageBeganMillis().ifPresent(this::noteOutage);
     watchedSinceMillis.keySet().retainAll(peers);
-    peers.forEach(id -> watchedSinceMillis.putIfAbsent(id, timers.nowMillis()));
+    peers.forEach(id -> watchedSinceMillis.putIfAbsent(id, site.nowMillis()));
   }
 
   private void noteOutage(long beganMillis) {
     wideSinceMillis = isInWideOutage() ? Math.min(wideSinceMillis, beganMillis) : beganMillis;
     // The last nodes to return get the usual time, counted from the outage's end.
-    wideUntilMillis = timers.nowMillis() + deadAfterMillis;
+    wideUntilMillis = site.nowMillis() + deadAfterMillis;
   }
 
   private boolean isInWideOutage() {
-    return timers.nowMillis() < wideUntilMillis;
+    return site.nowMillis() < wideUntilMillis;
   }
 
   /** Whether to copy that peer's replicas now. One that died before an outage is no part of it. */
   boolean isToBeReplaced(long id) {
     boolean wentWithMany =
-        isInWideOutage() && book.silenceMillis(id) < timers.nowMillis() - wideSinceMillis;
+        isInWideOutage() && site.book().silenceMillis(id) < site.nowMillis() - wideSinceMillis;
     return isDead(id, wentWithMany ? WIDE_PATIENCE * deadAfterMillis : deadAfterMillis);
   }
 
@@ -83,14 +68,15 @@ public final class FailureDetector {
   }
 
   private boolean isDead(long id, long afterMillis) {
-    long now = timers.nowMillis();
+    long now = site.nowMillis();
     if (now - tickedMillis > AWAY_MILLIS) {
       return false;
     }
-    long silence = Math.min(book.silenceMillis(id), now - watchedSinceMillis.getOrDefault(id, now));
+    long silence =
+        Math.min(site.book().silenceMillis(id), now - watchedSinceMillis.getOrDefault(id, now));
     long back = now - backMillis;
     return (silence > afterMillis && back > Math.min(GRACE_MILLIS, deadAfterMillis))
         || (Math.min(silence, back) > GONE_SILENCE_MILLIS
-            && peerLoads.overview().gone().contains(id));
+            && site.peerLoads().overview().gone().contains(id));
   }
 }

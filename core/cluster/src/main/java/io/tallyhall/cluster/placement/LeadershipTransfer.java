@@ -1,12 +1,8 @@
 package io.tallyhall.cluster.placement;
 
 import io.tallyhall.cluster.load.PeerLoads;
-import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Retry;
-import io.tallyhall.cluster.routes.LocalReplicas;
-import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.ReplicaView;
-import io.tallyhall.replication.host.ReplicaHost;
 import java.util.List;
 
 /** Gives leadership away: of one group, or of everything when this node is unfit or stops. */
@@ -20,45 +16,35 @@ public final class LeadershipTransfer {
   /** After the last handover, callers need a moment to be sent on to the new leaders. */
   private static final long REDIRECT_MILLIS = 300;
 
-  private final Timers timers;
-  private final AddressBook book;
-  private final LocalReplicas replicas;
-  private final ReplicaHost host;
-  private final PeerLoads peerLoads;
+  private final Site site;
 
   private int turn;
   private long fitMillis;
 
-  public LeadershipTransfer(
-      Timers timers,
-      AddressBook book,
-      LocalReplicas replicas,
-      ReplicaHost host,
-      PeerLoads peerLoads) {
-    this.timers = timers;
-    this.book = book;
-    this.replicas = replicas;
-    this.fitMillis = timers.nowMillis();
-    this.host = host;
-    this.peerLoads = peerLoads;
+  public LeadershipTransfer(Site site) {
+    this.site = site;
+    this.fitMillis = site.nowMillis();
   }
 
   /** False unless this node serves the group, and that voter has caught up. */
   boolean to(long group, long successor) {
-    return host.transferLeadership(group, successor);
+    return site.host().transferLeadership(group, successor);
   }
 
   /** Gives a new slice to the next of its voters in turn, this node included. */
   void deal(ReplicaView slice) {
     List<Long> voters =
-        slice.voters().stream().filter(id -> id == book.selfId() || canLead(id)).sorted().toList();
+        slice.voters().stream()
+            .filter(id -> id == site.book().selfId() || canLead(id))
+            .sorted()
+            .toList();
     long successor = voters.get(Math.floorMod(turn++, voters.size()));
-    if (successor != book.selfId()) {
+    if (successor != site.book().selfId()) {
       Retry.run(
-          timers,
+          site.timers(),
           SLICE_RETRY,
           retry -> {
-            if (replicas.leads(slice.group()) && !to(slice.group(), successor)) {
+            if (site.replicas().leads(slice.group()) && !to(slice.group(), successor)) {
               retry.again();
             }
           });
@@ -67,30 +53,31 @@ public final class LeadershipTransfer {
 
   /** Prefers a follower that is fit to lead, but uses any that has caught up. */
   void toAnyFollower(ReplicaView view) {
-    if (!host.transferLeadership(view.group(), this::canLead)) {
-      host.transferLeadership(view.group(), _ -> true);
+    if (!site.host().transferLeadership(view.group(), this::canLead)) {
+      site.host().transferLeadership(view.group(), _ -> true);
     }
   }
 
   /** Hands every group to a follower that is fit to lead, where there is one. */
   public void stepAside() {
-    ledWithASuccessor().forEach(view -> host.transferLeadership(view.group(), this::canLead));
+    ledWithASuccessor()
+        .forEach(view -> site.host().transferLeadership(view.group(), this::canLead));
   }
 
   /** A node that lacks the time refuses everything, so it hands its groups to followers. */
   public void stepAsideUnless(boolean fit) {
     if (fit) {
-      fitMillis = timers.nowMillis();
-    } else if (timers.nowMillis() - fitMillis > UNFIT_DELAY_MILLIS) {
+      fitMillis = site.nowMillis();
+    } else if (site.nowMillis() - fitMillis > UNFIT_DELAY_MILLIS) {
       ledWithASuccessor().forEach(this::toAnyFollower);
     }
   }
 
   /** Gives away all leadership that another node can take, then runs {@code done}. */
   public void beforeStop(Runnable done) {
-    Runnable finish = () -> timers.after(REDIRECT_MILLIS, done);
+    Runnable finish = () -> site.timers().after(REDIRECT_MILLIS, done);
     Retry.run(
-        timers,
+        site.timers(),
         STOP_RETRY,
         retry -> {
           List<ReplicaView> led = ledWithASuccessor();
@@ -105,19 +92,19 @@ public final class LeadershipTransfer {
   }
 
   private List<ReplicaView> ledWithASuccessor() {
-    return replicas.all().stream()
-        .filter(view -> view.leader() == book.selfId())
+    return site.replicas().all().stream()
+        .filter(view -> view.leader() == site.book().selfId())
         .filter(view -> view.voters().stream().anyMatch(this::isOpen))
         .toList();
   }
 
   private boolean canLead(long id) {
-    PeerLoads.MemberLoad peer = peerLoads.all().get(id);
+    PeerLoads.MemberLoad peer = site.peerLoads().all().get(id);
     return peer != null && peer.load().canLead();
   }
 
   private boolean isOpen(long id) {
-    PeerLoads.MemberLoad peer = peerLoads.all().get(id);
+    PeerLoads.MemberLoad peer = site.peerLoads().all().get(id);
     return peer != null && peer.load().open();
   }
 }

@@ -2,15 +2,9 @@ package io.tallyhall.cluster.placement;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tallyhall.cluster.load.NodeLoadMeter;
-import io.tallyhall.cluster.net.AddressBook;
-import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
-import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Peers;
-import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.ReplicaView;
-import io.tallyhall.replication.host.ReplicaHost;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -47,11 +41,7 @@ public final class MoveExecutor {
     }
   }
 
-  private final Timers timers;
-  private final AddressBook book;
-  private final RpcEndpoint rpc;
-  private final ReplicaHost host;
-  private final NodeLoadMeter meter;
+  private final Site site;
   private final FailureDetector failureDetector;
   private final LeadershipTransfer handover;
   private final HandoffHook hook;
@@ -59,58 +49,51 @@ public final class MoveExecutor {
   private final Map<Long, Lease> leases = new HashMap<>();
 
   public MoveExecutor(
-      Timers timers,
-      AddressBook book,
-      RpcEndpoint rpc,
-      RouteCache routes,
-      ReplicaHost host,
-      NodeLoadMeter meter,
+      Site site,
       FailureDetector failureDetector,
       LeadershipTransfer handover,
       HandoffHook hook,
       int configuredReplicas) {
-    this.timers = timers;
-    this.book = book;
-    this.rpc = rpc;
-    this.host = host;
-    this.meter = meter;
+    this.site = site;
     this.failureDetector = failureDetector;
     this.handover = handover;
     this.hook = hook;
     this.configuredReplicas = configuredReplicas;
-    rpc.serve(HAS_COPY, move -> new Copy(host.machine(move.group()) != null));
-    rpc.serve(
-        STEP,
-        order -> {
-          book.learn(order.destination());
-          return new Move.Progress(
-              advance(order.move(), order.votersToKeep()), routes.pageOf(order.move().group()));
-        });
+    site.rpc().serve(HAS_COPY, move -> new Copy(site.host().machine(move.group()) != null));
+    site.rpc()
+        .serve(
+            STEP,
+            order -> {
+              site.book().learn(order.destination());
+              return new Move.Progress(
+                  advance(order.move(), order.votersToKeep()),
+                  site.routes().pageOf(order.move().group()));
+            });
   }
 
   boolean isLeased(long group) {
-    leases.values().removeIf(lease -> timers.nowMillis() - lease.renewedMillis > LEASE_MILLIS);
+    leases.values().removeIf(lease -> site.nowMillis() - lease.renewedMillis > LEASE_MILLIS);
     return leases.containsKey(group);
   }
 
   private Move.State advance(Move move, int votersToKeep) {
-    ReplicaView view = host.view(move.group());
+    ReplicaView view = site.host().view(move.group());
     if (view == null || !view.serving()) {
       return Move.State.UNDER_WAY;
     }
-    if (move.lead() && move.from() == Peers.NOBODY && move.to() == book.selfId()) {
+    if (move.lead() && move.from() == Peers.NOBODY && move.to() == site.book().selfId()) {
       // Whoever has the lease: two handovers could otherwise each block the other's last step.
       leases.values().removeIf(lease -> lease.move == move.id());
       return Move.State.DONE;
     }
     if (!isLeased(move.group())) {
-      leases.put(move.group(), new Lease(move.id(), timers.nowMillis()));
+      leases.put(move.group(), new Lease(move.id(), site.nowMillis()));
     }
     Lease lease = requireNonNull(leases.get(move.group()));
     if (lease.move != move.id()) {
       return Move.State.BLOCKED;
     }
-    lease.renewedMillis = timers.nowMillis();
+    lease.renewedMillis = site.nowMillis();
     lease.heldUp = false;
     boolean spareVoter = view.voters().size() % 2 == 0 && view.voters().size() > votersToKeep;
     Move.State state =
@@ -133,16 +116,16 @@ public final class MoveExecutor {
         return Move.State.BLOCKED;
       }
       if (view.learners().isEmpty()) {
-        host.addLearner(group, move.to());
+        site.host().addLearner(group, move.to());
       } else {
-        host.remove(group, view.learners().getFirst());
+        site.host().remove(group, view.learners().getFirst());
       }
-    } else if (!host.hasCaughtUp(group, move.to())
+    } else if (!site.host().hasCaughtUp(group, move.to())
         || view.voters().stream().anyMatch(failureDetector::isDead)) {
       // A learner that was vouched for could be promoted first, but then no voter could be spared.
       removeDeadVoter(move, view);
     } else if (callersHaveConnected(move, lease) && mayHandOff(move, lease)) {
-      host.swap(group, move.to(), move.from());
+      site.host().swap(group, move.to(), move.from());
     }
     return Move.State.UNDER_WAY;
   }
@@ -158,16 +141,17 @@ public final class MoveExecutor {
         .findFirst()
         .ifPresent(
             dead ->
-                rpc.call(
-                    move.to(),
-                    HAS_COPY,
-                    move,
-                    LEASE_MILLIS,
-                    copy -> {
-                      if (copy != null && copy.complete()) {
-                        host.remove(move.group(), dead);
-                      }
-                    }));
+                site.rpc()
+                    .call(
+                        move.to(),
+                        HAS_COPY,
+                        move,
+                        LEASE_MILLIS,
+                        copy -> {
+                          if (copy != null && copy.complete()) {
+                            site.host().remove(move.group(), dead);
+                          }
+                        }));
   }
 
   private Move.State finish(Move move, ReplicaView view, Lease lease, boolean spareVoter) {
@@ -175,11 +159,11 @@ public final class MoveExecutor {
     if (leaving && !spareVoter) {
       return Move.State.ALREADY_A_REPLICA;
     }
-    if (leaving && move.from() != book.selfId()) {
-      host.remove(move.group(), move.from());
+    if (leaving && move.from() != site.book().selfId()) {
+      site.host().remove(move.group(), move.from());
     } else if (move.lead()
-        && move.to() != book.selfId()
-        && (!leaving || host.hasCaughtUp(move.group(), move.to()))) {
+        && move.to() != site.book().selfId()
+        && (!leaving || site.host().hasCaughtUp(move.group(), move.to()))) {
       if (move.from() != Peers.NOBODY || mayHandOff(move, lease)) {
         handover.to(move.group(), move.to());
       }
@@ -194,9 +178,9 @@ public final class MoveExecutor {
   /** An overloaded node cannot wait for them. */
   private boolean callersHaveConnected(Move move, Lease lease) {
     return !move.lead()
-        || meter.actual().led() < BUSY_RATE
-        || meter.isOverloaded()
-        || timers.nowMillis() - lease.startedMillis >= CONNECT_MILLIS;
+        || site.meter().actual().led() < BUSY_RATE
+        || site.meter().isOverloaded()
+        || site.nowMillis() - lease.startedMillis >= CONNECT_MILLIS;
   }
 
   private boolean mayHandOff(Move move, Lease lease) {

@@ -1,15 +1,9 @@
 package io.tallyhall.cluster.placement;
 
-import io.tallyhall.cluster.load.NodeLoadMeter;
-import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.load.PeerLoads.MemberLoad;
-import io.tallyhall.cluster.net.AddressBook;
-import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.cluster.routes.ReplicationPolicy;
 import io.tallyhall.platform.Peers;
-import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.ReplicaView;
-import io.tallyhall.replication.host.ReplicaHost;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,12 +24,7 @@ public final class Repairer {
   /** In a cluster of one zone every replica overlaps for good, so the search is not made often. */
   private static final long OVERLAP_CHECK_MILLIS = 5_000;
 
-  private final Timers timers;
-  private final AddressBook book;
-  private final LocalReplicas replicas;
-  private final ReplicaHost host;
-  private final NodeLoadMeter meter;
-  private final PeerLoads peerLoads;
+  private final Site site;
   private final FailureDetector failureDetector;
   private final Offers offers;
   private final MoveRequester moveRequester;
@@ -48,23 +37,13 @@ public final class Repairer {
   private long nextOverlapCheckMillis = Long.MIN_VALUE;
 
   public Repairer(
-      Timers timers,
-      AddressBook book,
-      LocalReplicas replicas,
-      ReplicaHost host,
-      NodeLoadMeter meter,
-      PeerLoads peerLoads,
+      Site site,
       FailureDetector failureDetector,
       Offers offers,
       MoveRequester moveRequester,
       Relocations relocations,
       int configuredReplicas) {
-    this.timers = timers;
-    this.book = book;
-    this.replicas = replicas;
-    this.host = host;
-    this.meter = meter;
-    this.peerLoads = peerLoads;
+    this.site = site;
     this.failureDetector = failureDetector;
     this.offers = offers;
     this.moveRequester = moveRequester;
@@ -74,13 +53,13 @@ public final class Repairer {
 
   /** Returns whether a replica still lacks a place. */
   boolean tick(Departure departure) {
-    unfinishedSinceMillis.keySet().removeIf(group -> !replicas.leads(group));
-    boolean mayLeave = departure != Departure.NONE || timers.nowMillis() >= nextOverlapCheckMillis;
+    unfinishedSinceMillis.keySet().removeIf(group -> !site.replicas().leads(group));
+    boolean mayLeave = departure != Departure.NONE || site.nowMillis() >= nextOverlapCheckMillis;
     if (mayLeave) {
-      nextOverlapCheckMillis = timers.nowMillis() + OVERLAP_CHECK_MILLIS;
+      nextOverlapCheckMillis = site.nowMillis() + OVERLAP_CHECK_MILLIS;
     }
     boolean wanting = false;
-    for (ReplicaView view : meter.inFocus()) {
+    for (ReplicaView view : site.meter().inFocus()) {
       if (!view.serving() && !mayLeave) {
         continue;
       }
@@ -98,7 +77,8 @@ public final class Repairer {
 
   private boolean repair(ReplicaView view) {
     int voters = view.voters().size();
-    int wanted = ReplicationPolicy.wanted(peerLoads.overview().members(), configuredReplicas);
+    int wanted =
+        ReplicationPolicy.wanted(site.peerLoads().overview().members(), configuredReplicas);
     Optional<Long> dead = view.voters().stream().filter(failureDetector::isDead).findFirst();
     Optional<Long> lost =
         view.voters().stream().filter(failureDetector::isToBeReplaced).findFirst();
@@ -115,13 +95,13 @@ public final class Repairer {
     } else if (lost.isPresent() || voters < wanted || voters % 2 == 0) {
       return replace(view, lost.or(() -> dead).orElse(Peers.NOBODY));
     } else if (unfinished) {
-      host.remove(view.group(), view.learners().getFirst());
+      site.host().remove(view.group(), view.learners().getFirst());
     }
     return false;
   }
 
   private boolean isAbandoned(long group) {
-    long now = timers.nowMillis();
+    long now = site.nowMillis();
     return now - unfinishedSinceMillis.computeIfAbsent(group, _ -> now)
         >= MoveExecutor.LEASE_MILLIS;
   }
@@ -129,7 +109,7 @@ public final class Repairer {
   private boolean replace(ReplicaView view, long dead) {
     Optional<MemberLoad> best = bestPlace(view, dead);
     if (best.isEmpty() && !view.learners().isEmpty()) {
-      host.remove(view.group(), view.learners().getFirst());
+      site.host().remove(view.group(), view.learners().getFirst());
     }
     best.ifPresent(
         taker -> {
@@ -147,15 +127,15 @@ public final class Repairer {
   }
 
   private boolean leave(ReplicaView view, Departure departure) {
-    int overlap = relocations.overlap(book.self(), view, book.selfId());
+    int overlap = relocations.overlap(site.book().self(), view, site.book().selfId());
     if (departure == Departure.NONE && overlap == 0) {
       return false;
     }
     Optional<MemberLoad> best =
-        bestPlace(view, book.selfId())
+        bestPlace(view, site.book().selfId())
             .filter(
                 taker -> {
-                  int there = relocations.overlap(taker.member(), view, book.selfId());
+                  int there = relocations.overlap(taker.member(), view, site.book().selfId());
                   return switch (departure) {
                     case NONE -> there < overlap;
                     case SLOW -> there <= overlap && taker.load().slow() == null;
@@ -169,18 +149,18 @@ public final class Repairer {
   }
 
   private void moveAway(long taker, Offer offer) {
-    Runnable lookAgain = () -> nextOverlapCheckMillis = timers.nowMillis();
+    Runnable lookAgain = () -> nextOverlapCheckMillis = site.nowMillis();
     offers.make(
         taker,
         offer,
         () -> {
-          relocations.moveAway(book.selfId(), taker, offer, lookAgain);
+          relocations.moveAway(site.book().selfId(), taker, offer, lookAgain);
           lookAgain.run();
         });
   }
 
   private Offer needed(ReplicaView view, boolean lead) {
-    return offers.of(view, lead, true, Offer.Reason.NEEDED, meter.actual());
+    return offers.of(view, lead, true, Offer.Reason.NEEDED, site.meter().actual());
   }
 
   /** The least overlap with the voters that stay; then a copy already begun; then the fittest. */
@@ -197,7 +177,7 @@ public final class Repairer {
 
   /** One that takes no load, or else overlaps most; never this leader, if there is a choice. */
   private long leastUseful(ReplicaView view) {
-    Map<Long, MemberLoad> nearby = peerLoads.all();
+    Map<Long, MemberLoad> nearby = site.peerLoads().all();
     ToLongFunction<Long> uselessness =
         id -> {
           MemberLoad voter = nearby.get(id);
@@ -209,7 +189,7 @@ public final class Repairer {
               : Integer.MAX_VALUE;
         };
     return view.voters().stream()
-        .filter(id -> id != book.selfId())
+        .filter(id -> id != site.book().selfId())
         .max(Comparator.comparingLong(uselessness))
         .orElseThrow();
   }
