@@ -252,6 +252,15 @@ public final class Server {
           paths.httpOpened(channel);
         });
     node.watchRoutes(routes -> binary.values().forEach(each -> each.announce(routes)));
+    int threads = binary.size();
+    node.watchComingTraffic(
+        coming ->
+            binary.forEach(
+                (loop, each) ->
+                    each.expect(
+                        requireNonNull(bridges.get(loop)),
+                        coming.rate() / threads,
+                        Math.ceilDiv(coming.callers(), threads))));
     if (certificate != null) {
       node.watchCertificate(certificate::holds);
       var _ =

@@ -3,6 +3,7 @@ package io.tallyhall.server.binary;
 import io.netty.channel.Channel;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Route;
+import io.tallyhall.server.runtime.DecisionBridge;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,6 +22,16 @@ public final class BinaryConnections {
   public void add(Channel channel, BinaryConnection connection) {
     open.add(connection);
     channel.closeFuture().addListener(_ -> open.remove(connection));
+  }
+
+  /** From any thread: this thread's share of the traffic that a range is about to bring. */
+  public void expect(DecisionBridge node, double callsPerSecond, int callers) {
+    ioThread.execute(
+        () -> {
+          if (node.expect(callsPerSecond, callers)) {
+            List.copyOf(open).forEach(BinaryConnection::sendOrders);
+          }
+        });
   }
 
   /** From any thread. */

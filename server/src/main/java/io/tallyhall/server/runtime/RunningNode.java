@@ -4,6 +4,7 @@ import io.tallyhall.api.Route;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.directory.RestoreMark;
+import io.tallyhall.cluster.load.Traffic;
 import io.tallyhall.node.Node;
 import io.tallyhall.node.NodeStats;
 import io.tallyhall.node.backup.BackupReply;
@@ -68,6 +69,11 @@ public final class RunningNode {
   /** The listener runs on the decision thread. */
   public void watchRoutes(Consumer<List<Route>> listener) {
     thread.execute(() -> node.watchRoutes(listener));
+  }
+
+  /** The listener runs on the decision thread. */
+  public void watchComingTraffic(Consumer<Traffic> listener) {
+    thread.execute(() -> node.watchComingTraffic(listener));
   }
 
   /** On the decision thread, between turns. */
