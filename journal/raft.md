@@ -43,7 +43,7 @@ braft (182), etcd (7625) and CockroachDB (16749).
   known only to a message in flight, so a restored sender could vote again in that term. Having the
   successor void handovers from a node that has since asked it would also work, but is one more rule to
   get right. The leader now syncs its vote while the handover travels, and gives it when asked. That is
-  two more hops and two fewer syncs in a row: 6 virtual ms either way.
+  two more hops and two fewer syncs in a row: 6 virtual ms either way. Since 0.4.0 a successor [seldom needs to stand](handover.md).
 - **No read index and no lease.** See `reads-through-the-log.md`.
 
 With 500 groups of three replicas on one thread, no codec and no disk, an entry cost 0.5 to 1.2 µs

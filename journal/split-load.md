@@ -29,6 +29,8 @@ Lowering the priority of the compiler and of merges was not tried.
 
 ## What a handover makes callers wait for
 
+This is the design of 0.3.0. [A handover with no election](handover.md) replaced it.
+
 A handover takes seven hops and two syncs from the moment that the leader stops proposing. The old leader sends its callers on after two of
 those hops, so they reached the successor before it served. It refused them, they tried the other replicas, and then backed off. They now wait
 there, for 100 ms at most (`EarlyAttempts`).
