@@ -54,6 +54,11 @@ None of these was built.
 A first draft stopped any run whose peer had it at a higher revision. A peer on an old disk, or stale gossip, would then have stopped a
 healthy node. The revision now rises with every accepted move, a return included, so stale word is always lower.
 
+## What the simulation catches
+
+With only its own kind of fault, 4 of 60 seeds caught `only-voter-trusts-its-disk`, and 2 of 60 `copy-is-not-marked`. None of 60 caught `last-greeting-wins`,
+even with a further check that a copy and its original are never both ready. Nearly every copy finds its original first, and never greets anybody. `FolderCopiesTest` catches it.
+
 ## What remains
 
 - Copies that are started while *all* the originals are stopped are a cluster that has moved. If the originals start again there are two clusters,

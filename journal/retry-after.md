@@ -28,10 +28,17 @@ Holds are listed only when they decide the answer, 1,000 at most.
 
 A hold may be committed, and others may spend, so the header is a forecast. It assumes that holds expire, since that errs towards one try in vain.
 
+## The limit that is named
+
+The body named the first limit without room: the minute, beside a spent month. It now names the one that resets last, of those known to lack room.
+The name is in the key's record, so all replicas must choose alike. The entry's version says which rule holds (`Blame`). A logged upgrade would have
+needed a new image too. A holder of a split workspace may still name the minute while it has no proof about the month.
+
 ## What it costs
 
 A single HTTP denial waits for one more read, and for the holds if they matter; a replay first makes a check, which gives the cluster's time.
 Beyond 8 denials a second of one workspace on one I/O thread, none waits: they share a reading that is renewed behind them twice a second.
+Its holds are renewed every 5 s. At twice a second, 32 ranges took up to 64 calls a second from every I/O thread, and at 640 denials a second those threads ran 65% of a core, against 46% in 0.3.0.
 At first the denial that began a read always waited for it. On `last-drop` over HTTP at 800 calls a second, on a crowded machine, a second's p99 was then
 125 to 170 ms, beside 18 to 47 ms with no reads. Now, side by side in one such run, the median of eight such seconds is 75 ms against 53 ms, and the p50 is the same within noise. A read that takes 400 ms is given up, and the header is then 5 s: an absent header would say that no wait helps.
 Batches and the binary protocol have no header, and pay nothing.

@@ -10,6 +10,7 @@ import io.tallyhall.ledger.claims.ClaimJudge;
 import io.tallyhall.ledger.claims.DenialGrounds;
 import io.tallyhall.ledger.claims.NumberedQueue;
 import io.tallyhall.ledger.claims.Verdict;
+import io.tallyhall.ledger.limits.Blame;
 import io.tallyhall.ledger.limits.Cost;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,8 @@ record ClaimCommands(
     Claims claims,
     KeyRules rules,
     long timeMs,
-    boolean overageIsDebt) {
+    boolean overageIsDebt,
+    Blame blame) {
 
   /** Whether ending the hold would free budget that only home may have. */
   static boolean freesGathered(Account account, HoldTerms hold, @Nullable Cost charged) {
@@ -79,7 +81,7 @@ record ClaimCommands(
 
   /** Adding to a debt also repays it with whatever the claim has freed. */
   private Verdict judge(Account home, Claim claim, DenialGrounds grounds) {
-    Verdict verdict = ClaimJudge.judge(home, claim, grounds, timeMs);
+    Verdict verdict = ClaimJudge.judge(home, claim, grounds, timeMs, blame);
     if (overageIsDebt && verdict.kind() == Verdict.Kind.GRANTED) {
       for (int i = 0; i < claim.lines().size(); i++) {
         Debts.add(home, claim.lines().get(i).limit(), claim.timeMs(), verdict.overage(i));

@@ -3,6 +3,7 @@ package io.tallyhall.ledger;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Proof;
+import io.tallyhall.ledger.limits.Blame;
 import io.tallyhall.ledger.limits.Cost;
 
 /** Works out how much of a cost fits, for apply and for a leader that predicts its result. */
@@ -23,14 +24,19 @@ final class Headroom {
     return true;
   }
 
-  /** The first limit on which the cost is known not to fit, in any of the workspace's ranges. */
-  static int denyingLimit(Account account, int[] limits, Cost cost, long timeMs, Proof proof) {
+  /** A limit on which the cost is known not to fit, in any of the workspace's ranges. */
+  static int denyingLimit(
+      Account account, int[] limits, Cost cost, long timeMs, Proof proof, Blame blame) {
+    int denying = NONE;
     for (int limit : limits) {
-      if (room(account, limit, timeMs, proof) < amountOn(account, limit, cost)) {
-        return limit;
+      if (room(account, limit, timeMs, proof) < amountOn(account, limit, cost)
+          && (denying == NONE
+              || blame.prefers(
+                  account.peek(limit, timeMs).period(), account.peek(denying, timeMs).period()))) {
+        denying = limit;
       }
     }
-    return NONE;
+    return denying;
   }
 
   /** What is free here does fit, even if it was freed after the proof. */

@@ -92,7 +92,8 @@ final class KeyRules {
   }
 
   private Outcome deny(CommandRow admit, Account account, int[] limits, long timeMs) {
-    int limit = Headroom.denyingLimit(account, limits, admit.cost(), timeMs, admit.proof);
+    int limit =
+        Headroom.denyingLimit(account, limits, admit.cost(), timeMs, admit.proof, ledger.blame());
     if (limit == Headroom.NONE) {
       return Outcome.Plain.SHORT;
     }

@@ -9,6 +9,7 @@ import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.Units;
+import io.tallyhall.ledger.limits.Blame;
 import io.tallyhall.ledger.limits.Cost;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ public final class Ledger {
   private long timeMs;
   private RestoreState restoreState = RestoreState.NONE;
   private boolean upgraded;
+  private Blame blame = Blame.FIRST;
 
   public Ledger(Bounds bounds, RecordSink records) {
     this(bounds, records, new Accounts(), new Holds(), new Claims(), 0);
@@ -105,6 +107,15 @@ public final class Ledger {
   /** An estimate. No command's outcome depends on it. */
   public long heapBytes() {
     return accounts.footprint().bytes() + holds.heapBytes();
+  }
+
+  /** Each entry says this anew, so no image has it. */
+  public void blameBy(Blame rule) {
+    blame = rule;
+  }
+
+  Blame blame() {
+    return blame;
   }
 
   /** Ignores an earlier stamp, which a new leader with a slow clock may give. */
@@ -175,7 +186,7 @@ public final class Ledger {
     return command instanceof Command.RecordWork work
         ? Excess.of(account, limits, work.cost(), forExcess(account, proof), nowMs).isFree()
         : Headroom.isFree(account, limits, command.cost(), nowMs)
-            || Headroom.denyingLimit(account, limits, command.cost(), nowMs, proof)
+            || Headroom.denyingLimit(account, limits, command.cost(), nowMs, proof, blame)
                 != Headroom.NONE;
   }
 
@@ -287,7 +298,7 @@ public final class Ledger {
   }
 
   private ClaimCommands claimCommands() {
-    return new ClaimCommands(accounts, holds, claims, keyRules, timeMs, upgraded);
+    return new ClaimCommands(accounts, holds, claims, keyRules, timeMs, upgraded, blame);
   }
 
   private Outcome transfer(Account account, Budget budget, Consumer<Allotment> action) {

@@ -67,13 +67,16 @@ final class CheckReader extends CensusWaiter {
   }
 
   private @Nullable Answer denial(Account account, long timeMs, ToLongFunction<Budget> room) {
+    Answer.Denied denial = null;
     for (Budget budget : budgets(account, timeMs)) {
       Limit limit = account.limitSet().limit(budget.limit());
       if (room.applyAsLong(budget) < amounts.get(limit.spec().meter())) {
-        return new Answer.Denied(
-            timeMs, limit.name(), account.peek(budget).period().endMs(), false);
+        long resetsAtMs = account.peek(budget).period().endMs();
+        if (denial == null || resetsAtMs > denial.resetsAtMs()) {
+          denial = new Answer.Denied(timeMs, limit.name(), resetsAtMs, false);
+        }
       }
     }
-    return null;
+    return denial;
   }
 }

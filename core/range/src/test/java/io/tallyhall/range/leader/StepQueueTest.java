@@ -111,7 +111,7 @@ class StepQueueTest {
   }
 
   private List<Long> takeEntry() {
-    byte[] entry = queue.remove().stamp(7);
+    byte[] entry = queue.remove().stamp(7, 4);
     assertThat(StepBatch.stampOf(entry)).isEqualTo(7);
     ByteReader in = new ByteReader(entry, 2, entry.length - 2);
     List<Long> keys = new ArrayList<>();
