@@ -405,6 +405,7 @@ Outside checks of that release broke no promise under random faults with default
 | Handovers narrowed the gap for copies, and a node that covered for two overloaded peers in turn looked heavy, so brief overloads caused copies in 17 seeds of 24 | `SpreadTest` found it on its one seed, and was loosened. It demands no copy again, on four seeds |
 | A node that had just become hot judged by its followers' old reports, and broke up its replica set | `SpreadTest` found it, and its check of peers was replaced by a weaker one. It now has both |
 | A node came back just as a peer accepted the copy that had been started while it was down. The peer went by its last round, although it had heard the node since | The rule was new. Seed 60001002 at `595f1edd` found it |
+| A suspended node kept the old time for good, and its ranges decided nothing. Peers' messages renewed its doubt every 3 s, which restarted the 5 s that a jump takes | A fellow sleeper must answer first every time. Seed 61004384 at `b1d6b316` found it |
 
 ### Wrong bills after a restore
 
@@ -416,6 +417,7 @@ Outside checks of that release broke no promise under random faults with default
 | A salvage dropped holds and counted none. Holds from an image before a split became lost keys with no counter | The oracle excused them without comparing the command's report |
 | Scopes hid `decided_at`. The hold exposed only its expiry | No test followed the runbook from a client |
 | A restore refused work from the millisecond of a DELETE that the backup had. The search for crossed times looked only at logged changes | It needs that millisecond, a lost range and no later PUT. Seed 58402160 at `bd7f89e4` found it |
+| A logged grant could land in the neighbouring period: `period_start` counted only if the command's zone rules gave exactly that start | The Java tests had one zone table, and the oracle does not compare a logged grant's period. Found by reading |
 
 ### Connections
 
@@ -448,6 +450,7 @@ All but the last lie below the simulated network, which has no TLS, files or hea
 | After a power cut, thousands of leaderless replicas never elected. Each asked its peers every 150 ms, faster than they could answer | The same |
 | A gap in a node's routes lasted as long as the directory was down. A split's child hid its parent, so the node asked only peers with the same gap | `DirectoryOutageTest` has one seed; 14 of 60 others failed |
 | After a partition, with the directory silent, a node with no other peer never rebuilt a lost replica. It suspected every node of its last sample, and probed them only on the directory's next reply | `FleetFaultsTest` has one seed, which reached it only at `38deed4c` |
+| A zone that was silent for 30 s started a copy of every range. Each leader judged each peer alone | The test of a cut-off zone checked only that every workspace was reachable afterwards |
 
 ### Answers that misled
 
@@ -485,10 +488,12 @@ A model that had written none of these changes compared each with the test at `1
 | `SlowdownTest` | Sound. The fault moved below TLS, and `ConnectionFaultsTest` times real handshakes | |
 | The simulation's `JOIN` | Sound. It restarts only a lone founder, as the manual now says | |
 | `RestoredKey` | Sound: work is judged by the limits of its own time, not by any since the backup | |
-| The restore's check of overage | New, so no looser. It excuses salvaged workspaces, and keys that raced a change or whose period is disputed | |
+| The restore's check of overage | New, so no looser. It excuses salvaged workspaces, and keys that raced a change | |
+| `RestoredUsage.hadAnotherPeriod` | Looser, with cause: no backup or log has a boundary that was set later under other zone rules. Only keys between the two boundaries are excused, and the manual names the limit | |
+| `FullUntilExpiry`, 20 s before its leap | Sound. It lets a corrected clock be seen before the leap; the demand is unchanged | |
 | `FullUntilExpiry`, a retired victim | Sound. That machine was drained and is off for good | |
 | Sleeping ranges | No exemption came with them. One test of messages turns sleep off | |
-| `Machine.setReplaceable` | Sound. It allows one kind of stop, of a node that was down when its copy started, until 3 s after its return | |
+| `Machine.setReplaceable` | Sound. It allows one kind of stop, of a node that was down when its copy started, until 3 s after its return. No seed of 800 reached it | |
 
 `IdleRangesTest` took its baseline while its load set in (642 KB in 10 s, then 780 to 827 KB with 1,000 to 4,000 ranges). It now waits, and allows a tenth more where it allowed a quarter.
 That change has had no second check.
@@ -498,6 +503,8 @@ That change has had no second check.
 In one run of real processes, a node on its disk from before the cluster grew was reported ready, and its two paused peers never answered afterwards. No log was kept.
 In 16 runs with logs, pauses of 12 or 42 s and a poll every 3 ms, the node was never ready early, and all three were ready afterwards. Reading found no path either.
 It is unexplained. Another run on the same ports would show both signs, but nothing says that there was one.
+
+Also open: while the directory is lost, `status` counts the members that routes name, so a dead node whose replicas have all been replaced drops out of the count.
 
 ## Runs of 100,000 new seeds
 
