@@ -55,6 +55,20 @@ Each step, added to the one before:
 
 Oldest first alone made the slow node worse, probably because it then decided calls whose callers had just left.
 
+## On real processes
+
+Only on a shared VM with twice as many busy threads as cores, and three nodes confined to one core. Every audit was clean. Stalls could not be told from the noise, and the storm was not run.
+
+| `flood.json`: goodput in the flood, of the peak; thousands a second | Before | After |
+|---|--:|--:|
+| In turn, before refusals at the edge could lower the rate | 19% of 30; offered 152 | 77% of 43; offered 111 |
+| In turn | 7% of 16; offered 84 | 78% of 33; offered 112 |
+| Side by side | 46% of 77; offered 315 | 81% of 86; offered 156 |
+| Side by side, the same flood, 16 callers | 1% of 32; offered 300 | 27% of 63; offered 300 |
+
+The new build did better in each pair, but only the last offered it nearly five times its peak, and there it missed 60% and decided almost nothing in time for 4 s.
+That was not traced. A node still cannot see how long a request has lain in its socket. The first two pairs' older build also lacked some unrelated changes.
+
 ## What lost
 
 - **Half of the time left, in every queue.** It is the simplest rule, but a storm's callers then use only 150 ms of each 200.
