@@ -23,7 +23,8 @@ final class LaneThread {
   /** So that tasks that make more tasks do not keep the lane from reading. */
   private static final long MOST_TASK_NANOS = 5_000_000;
 
-  private final ManualIoEventLoop loop = new ManualIoEventLoop(null, BestTransport.POLLERS);
+  private final ManualIoEventLoop loop =
+      new ManualIoEventLoop(null, BestTransport.POLLERS_OF_ALL_SOCKETS);
   private Runnable turn = () -> {};
   private long beatNanos = WHEN_WOKEN;
   private @Nullable RuntimeException failure;

@@ -23,13 +23,19 @@ public final class BestTransport {
       EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
   public static final Class<? extends ServerSocketChannel> LISTENER_TYPE =
       EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
-  public static final IoHandlerFactory POLLERS = EPOLL ? epollers() : NioIoHandler.newFactory();
+  public static final IoHandlerFactory POLLERS = pollers(MAX_SOCKETS_PER_ROUND);
+
+  /** For a caller's thread, which must read all its answers however long its other work takes. */
+  public static final IoHandlerFactory POLLERS_OF_ALL_SOCKETS = pollers(0);
 
   private BestTransport() {}
 
-  private static IoHandlerFactory epollers() {
+  private static IoHandlerFactory pollers(int socketsPerRound) {
+    if (!EPOLL) {
+      return NioIoHandler.newFactory();
+    }
     IoHandlerFactory plain =
-        EpollIoHandler.newFactory(MAX_SOCKETS_PER_ROUND, DefaultSelectStrategyFactory.INSTANCE);
+        EpollIoHandler.newFactory(socketsPerRound, DefaultSelectStrategyFactory.INSTANCE);
     return thread -> new DirectReads(plain.newHandler(thread));
   }
 }
