@@ -498,6 +498,20 @@ A model that had written none of these changes compared each with the test at `1
 `IdleRangesTest` took its baseline while its load set in (642 KB in 10 s, then 780 to 827 KB with 1,000 to 4,000 ranges). It now waits, and allows a tenth more where it allowed a quarter.
 That change has had no second check.
 
+## A generator that could not catch up
+
+`bench workloads/last-drop.json --scale 0.05 --protocol http` left most requests undecided on a crowded machine (load averages of 35 to 70 on 32 cores), where 0.3.0 recovered
+from its cold start within 10 s. The forwarded calls' longer timeout, the flood guard and the denials' reads were wrong guesses: it collapsed without all three. The nodes refused
+almost nothing. The old generator recovered on new nodes, and the new one did not on old nodes. It had inherited the nodes' bound of 256 sockets a round, and a thread had more.
+
+| Side by side, of the hot workspace's 120,397 requests | Undecided, 0.3.0 | Undecided, this release |
+|---|---|---|
+| With the bound | 0 and 0 | 71,010 and 58,277 |
+| Without it | 422 | 3,386 |
+
+In two shorter runs without it, this release also got its rate back, a few seconds after 0.3.0. That gap is not explained; its nodes still have the bound. All runs were noisy,
+and 0.3.0 left requests undecided too at load averages of 60 to 100. No test has a generator that falls behind over HTTP.
+
 ## An old disk that seemed ready
 
 In one run of real processes, a node on its disk from before the cluster grew was reported ready, and its two paused peers never answered afterwards. No log was kept.
