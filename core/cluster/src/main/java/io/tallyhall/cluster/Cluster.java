@@ -251,11 +251,6 @@ public final class Cluster implements ReplicaListener {
     return RestoreMark.isUnfinished(sharedSettings().values());
   }
 
-  /** The highest {@link Load#applied} of this node and its peers. */
-  public double busiestRate() {
-    return member == null ? 0 : member.busiestRate();
-  }
-
   public Load load() {
     return member == null ? Load.NONE : member.load();
   }

@@ -233,10 +233,6 @@ final class MemberServices {
     stalls.around(request, reply, done -> admin.handle(request, done));
   }
 
-  double busiestRate() {
-    return Math.max(load().applied(), peerLoads.mostApplied());
-  }
-
   Load load() {
     return meter.actual();
   }

@@ -53,7 +53,6 @@ final class LeaderTicks {
           Comparator.<Ticked>comparingLong(one -> one.wakeAtMs)
               .thenComparingLong(one -> one.leader.range()));
   private boolean quickTickSet;
-  private int claimTicksLeft;
   private int clusterFormat;
 
   LeaderTicks(Timers timers, LeaderContext node) {
@@ -94,15 +93,6 @@ final class LeaderTicks {
 
   List<Long> awake() {
     return Stream.concat(quick.stream(), slow.stream()).map(one -> one.leader.range()).toList();
-  }
-
-  void noteClaim() {
-    claimTicksLeft = 2;
-  }
-
-  /** Whether a claim has been noted since the last tick, or the one before. */
-  boolean hasLateClaim() {
-    return claimTicksLeft > 0;
   }
 
   private void hasten(Ticked ticked) {
@@ -170,7 +160,6 @@ final class LeaderTicks {
 
   private void beginTick() {
     node.forgetClocks();
-    claimTicksLeft = Math.max(0, claimTicksLeft - 1);
     while (!byWakeTime.isEmpty() && byWakeTime.first().wakeAtMs <= node.millis()) {
       beforeInput(byWakeTime.first().leader);
     }

@@ -90,18 +90,6 @@ public final class PeerLoads {
     return nearby;
   }
 
-  /** The highest applied rate among the peers that have been heard lately. */
-  public double mostApplied() {
-    long now = clock.monotonicMillis();
-    double most = 0;
-    for (Heard heard : firstHand.values()) {
-      if (now - heard.atMillis() <= FIRST_HAND_MILLIS) {
-        most = Math.max(most, heard.load().applied());
-      }
-    }
-    return most;
-  }
-
   /**
    * The directory's means lag when load sets in, and are missing while it is down, so the known
    * nodes' stand in when they are higher.

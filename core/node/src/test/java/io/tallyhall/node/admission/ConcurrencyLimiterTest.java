@@ -148,16 +148,39 @@ class ConcurrencyLimiterTest {
   }
 
   @Test
-  void oneBusyCallerGetsTheLeastPace() {
-    FlowController.Connection caller = open(1).getFirst();
-    for (int requests : new int[] {4_000, 400}) {
-      for (int i = 0; i < 10; i++) {
-        caller.frameRead();
-        IntStream.range(0, requests).forEach(_ -> caller.requestRead(100));
-        nextInterval();
-      }
-      assertThat(caller.update().paceMicros()).isEqualTo(requests == 4_000 ? 1_000 : 0);
+  void aLightCallerIsNotPacedEvenIfItsCallsComeInClusters() {
+    List<FlowController.Connection> hot = open(500);
+    FlowController.Connection light = open(1).getFirst();
+    for (int interval = 0; interval < 100; interval++) {
+      IntStream.range(0, interval % 10 < 2 ? 6 : 0).forEach(_ -> light.requestRead(100));
+      cpuNanos += INTERVAL_NANOS;
+      paceAfter(1, hot, 24);
+      FlowControl update = light.update();
+      assertThat(update == null ? 0 : update.paceMicros()).isZero();
     }
+    assertThat(paceMicros).isEqualTo(16_000);
+  }
+
+  @Test
+  void aPaceThatSavesLittleIsSetOnlyByAThreadThatIsShortOfRoom() {
+    List<FlowController.Connection> callers = open(500);
+    assertThat(paceAfter(25, callers, 4)).isZero();
+    for (int interval = 0; interval < 2; interval++) {
+      cpuNanos += INTERVAL_NANOS * 9 / 10;
+      paceAfter(1, callers, 4);
+    }
+    assertThat(paceMicros).isEqualTo(16_000);
+  }
+
+  @Test
+  void aCallerThatFillsItsOwnFramesIsNotPaced() {
+    FlowController.Connection caller = open(1).getFirst();
+    for (int i = 0; i < 10; i++) {
+      caller.frameRead();
+      IntStream.range(0, 4_000).forEach(_ -> caller.requestRead(100));
+      nextInterval();
+    }
+    assertThat(caller.update().paceMicros()).isZero();
   }
 
   @Test

@@ -52,7 +52,6 @@ final class ClaimRequests {
   }
 
   void claim(Command.OnKey command, Claimant claimant) {
-    node.noteClaim();
     advance(new Waiting(command.position(), command, claimant));
   }
 

@@ -101,7 +101,6 @@ public final class Home {
     if (account == null || batch.limitSetVersion() > account.limitSet().version()) {
       return;
     }
-    node.noteClaim();
     census.include(account, batch.holder());
     long judged = ledger.claims().verdicts(account, batch.holder()).next();
     if (judged > batch.first()) {

@@ -46,9 +46,6 @@ public interface LeaderContext {
   /** Whether a range that has started that many calls in this turn may start one more. */
   boolean tryStart(int startedInTurn);
 
-  /** A request has begun to wait for home, or home has claims to judge. */
-  void noteClaim();
-
   /** A call has been refused because a range could not get to it in time. */
   void noteOverload();
 
