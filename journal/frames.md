@@ -1,5 +1,7 @@
 # Frames: what a packet costs an I/O thread
 
+[A later entry](waiting.md) replaces the poll beat and the hold on answers.
+
 ## The problem
 
 At `dd9c820`, `hot-split.json` on 12 servers of 4 cores had a worst second of 0.7 to 2.5 s, and 8.4 s on slow hosts. The hot leader's I/O thread was

@@ -68,7 +68,7 @@ That one form now has its own parser, tested against the JDK's. With `hot-split`
 **The beat.** Under load, whole answers leave together every 4 ms. On three nodes at a quarter of `hot-split`, the I/O threads'
 kernel time fell from 0.58 to 0.32 cores, and p50 rose from 15 to 24 ms. A cruder beat for every response gave 0.56 to 0.22, and 9 to 40 ms.
 Each is one pair of runs under changing load, so the gain is not established. The beat is kept because packets were the limit on separate
-machines. `experiments/http-without-beat.patch` turns it off.
+machines. `experiments/http-without-beat.patch` turns it off. [The node's own beat](waiting.md) has since replaced it.
 
 **Callers that obey nothing.** `clients/bench/flood.mjs` from three processes, against one node with one I/O thread; one run each:
 

@@ -1,5 +1,7 @@
 # Turns, entries and peers' packets
 
+[A later entry](waiting.md) replaces the rules for the length of the beat.
+
 ## The problem
 
 On eight nodes with `hot-split.json`, over half of the decision threads' time went to what a turn costs whatever it carries: peers' sockets and TLS 28%,

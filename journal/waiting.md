@@ -37,7 +37,47 @@ The rate rules, the peers' rule, the claims' exception and HTTP's schedule are g
 The shared machine ran at a load of 30 to 95, and a quiet one still had slow hours. Separate runs could not tell a twentieth from nothing. So one cluster ran with every variant built in,
 and changed between them every 3 s; for the frame's cost, at random every 20 rounds of the I/O thread. All had TLS, 0.3.0's generator and a clean audit.
 
-RESULTS
+## What it gains
+
+These are from a quiet 32-core machine, one cluster at a time, and include the cheaper replica, the direct sync and the first of the rows. CPU is that of the I/O, decision and log threads.
+
+`node-of-fleet.json` on four nodes of two cores each:
+
+| | CPU a decision, µs | Median wait, ms |
+|---|--:|--:|
+| 0.3.0 | 76, 75, 78, 78 | 4.0, 4.0, 4.0, 4.0 |
+| **By room,** which came to 560 µs | 86, 94, 92 | 3.1, 3.7, 3.4 |
+| `--turn-micros 1000` | 71, 76, 80 | 3.8, 3.8, 4.0 |
+| ...with no read between turns | 68, 70, 68 | 4.3, 4.3, 4.3 |
+| `--turn-micros 700` | 85, 91, 88 | 3.4, 3.6, 3.4 |
+| ...answering before the sync too | 89, 93, 92 | 3.3, 3.5, 3.2 |
+| `--turn-micros 500` | 95, 93, 93 | 3.2, 3.0, 2.9 |
+
+**The goal of 0.6 of the wait at no more CPU was missed, and so was 0.75 of the CPU on a beat of 1 ms.** The default buys 0.84 of the wait with 1.18 of the CPU, on a node that has it to spare.
+The curve of wait against CPU has hardly moved. A call meets about three turns on three nodes whose beats are not in step, and each turn has a sleep, a sync and its peers' packets.
+
+`hot-split.json` before its split, on three nodes with three eighths of the neighbours:
+
+| | The leader's I/O thread, % | Its decision thread | Median wait, ms | CPU a decision, µs |
+|---|--:|--:|--:|--:|
+| 0.3.0 | 46 | 31 | 15.0, 15.5, 15.7 | 19, 20, 20 |
+| **By room** | 41 | 29 | 13.7, 14.1 | 22, 24 |
+| ...with no read between turns | 40 | 30 | 14.7, 15.4 | 23, 24 |
+| ...with no hold on answers | 44 | 31 | 13.8, 14.2 | 24, 23 |
+| ...with a beat of a sixteenth of the pace | 45 | 39 | 12.7, 13.0 | 25, 27 |
+
+The I/O thread's 0.89 misses the goal of 0.8. The total rose because the followers have room, and now take short turns.
+
+`wrk` with 256 single HTTP calls at once, on three `dev` nodes:
+
+| | Decisions a second | One caller alone, median ms |
+|---|--:|--:|
+| `ef508bb` | 95,000; 94,000; 95,000 | 0.86, 0.93 |
+| By room | 106,000; 110,000; 110,000 | 0.87, 0.85 |
+
+An idle node's decision and I/O threads took 2.3% of a core against 2.2% before, in one pair of runs. Nothing here was run on separate servers, so the pace's new threshold and the deletion of HTTP's schedule are unmeasured there.
+
+The untried lever is to put peers' beats in step, so that entries, syncs and acknowledgements each meet a turn that is just beginning.
 
 ## The frame
 
