@@ -32,6 +32,9 @@ final class LeaderState {
   private long committedAtBeatBefore;
   private int ticksLed;
 
+  /** A member that is removed and added again still echoes the highest round of this term. */
+  private long highestRound;
+
   /** For how long the log has ended at {@link #idleAtIndex}, all applied, with no transfer. */
   private int idleTicks;
 
@@ -354,10 +357,11 @@ final class LeaderState {
 
   private void trackMembers() {
     Membership membership = log.membership();
+    followers.forEach(follower -> highestRound = Math.max(highestRound, follower.round()));
     followers.removeIf(follower -> !membership.contains(follower.node()));
     for (long node : membership.nodes()) {
       if (node != self && find(node) == null) {
-        followers.add(new Progress(node, term, log, host, log.lastIndex()));
+        followers.add(new Progress(node, term, log, host, log.lastIndex(), highestRound));
       }
     }
   }

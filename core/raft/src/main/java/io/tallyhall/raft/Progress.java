@@ -51,7 +51,7 @@ final class Progress {
   private long snapshotIndex;
   private int catchUpTicksLeft;
 
-  Progress(long node, long term, RaftLog log, RaftHost host, long assumedMatch) {
+  Progress(long node, long term, RaftLog log, RaftHost host, long assumedMatch, long firstRound) {
     this.node = node;
     this.term = term;
     this.log = log;
@@ -59,6 +59,11 @@ final class Progress {
     this.presence = new FollowerPresence(node, host.peerNodes());
     this.sent = assumedMatch;
     this.roundBegin = assumedMatch;
+    this.round = firstRound;
+  }
+
+  long round() {
+    return round;
   }
 
   long node() {

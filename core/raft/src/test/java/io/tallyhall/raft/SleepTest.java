@@ -29,6 +29,21 @@ class SleepTest {
   }
 
   @Test
+  void aLearnerThatIsRemovedAndAddedAgainInOneTermLetsItsLeaderSleep() {
+    TestGroup group = asleep(3, 1);
+    group.change(1, Change.ADD_LEARNER, 4);
+    group.run(2_000);
+    group.isolate(4);
+    group.change(1, Change.REMOVE, 4);
+    group.change(1, Change.ADD_LEARNER, 4);
+    group.heal();
+
+    group.run(5_000);
+
+    assertThat(isAsleep(group)).isTrue();
+  }
+
+  @Test
   void nobodySleepsBesideAnEarlierRelease() {
     var group = new TestGroup(3);
     group.sleeps = false;
