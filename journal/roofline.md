@@ -64,6 +64,22 @@ Half of the floor is one packet each way for each call. A connection has 18 call
 | Sockets read without Netty's channel | The I/O thread −3% in a fleet, and −7% on the hot leader | [Waiting](waiting.md#the-frame) |
 | One beat that follows room, with the steps above | A fleet's median wait 4.0 → 3.4 ms for 18% more CPU; the hot leader's I/O thread 46 → 41% and its median 15.5 → 13.9 ms; single HTTP calls 16% over `ef508bb` | [Waiting](waiting.md#what-it-gains) |
 
+### Together, on a crowded machine
+
+0.3.0 and `a9675716` ran side by side three times, on four nodes at scale 0.3, at a load average near 60. These are not the goals' full loads.
+
+| | 0.3.0 | Then |
+|---|--:|--:|
+| `node-of-fleet.json` with `--turn-micros 1000`: µs a decision | 176, 249, 270 | 209, 248, 268 |
+| ...of which the decision and log threads | 101, 155, 168 | 100, 149, 154 |
+| ...of which compiling | 14, 9, 12 | 48, 11, 18 |
+| ...median wait, ms | 26, 5.3, 11.5 | 29, 4.9, 4.6 |
+| `hot-split.json` unsplit, default beat: the leader's decision thread, % | 26, 26, 35 | 32, 32, 50 |
+| ...p99, ms | 76, 79, 49 | 43, 47, 19 |
+
+So CPU a decision has not fallen; the goal was three quarters. The hot leader's thread rose, where the goal was 0.6, probably because a node with room now spends it on shorter turns.
+At full load on a quiet machine, with only the first two steps, that thread went from 35% to 34% in one run.
+
 ## Why a turn stays dear
 
 The profile is flat: no Java method has over 1% of the decision thread. Each piece of a turn runs once a millisecond, after a sleep, and waits for its code and data.
