@@ -24,8 +24,7 @@ public record Bounds(Position first, Position last) {
     return first.compareTo(other.last) <= 0 && other.first.compareTo(last) <= 0;
   }
 
-  /** Whether it lies within one workspace. */
-  public boolean isSlice() {
+  public boolean withinOneWorkspace() {
     return first.workspace() == last.workspace();
   }
 

@@ -125,7 +125,7 @@ public final class NodeLoadMeter {
       } else {
         gauge.inherit(parent);
       }
-      slicedMillis = bounds.isSlice() ? gauge.sinceMillis : slicedMillis;
+      slicedMillis = bounds.withinOneWorkspace() ? gauge.sinceMillis : slicedMillis;
     }
     gauges.put(view.group(), gauge);
     active.put(view.group(), gauge);

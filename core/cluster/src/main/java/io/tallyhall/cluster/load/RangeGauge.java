@@ -41,7 +41,7 @@ final class RangeGauge {
     return !guessed
         && (rate == 0
             || ratedBounds == null
-            || ratedBounds.isSlice()
+            || ratedBounds.withinOneWorkspace()
             || ratedBounds.equals(bounds));
   }
 

@@ -154,7 +154,7 @@ public final class SplitPolicy {
   /** A hot workspace is always isolated; other cuts are made only where they can help balance. */
   private static List<Position> byLoad(
       Bounds bounds, LedRange led, double rate, double limit, boolean inTheWay) {
-    if (bounds.isSlice()) {
+    if (bounds.withinOneWorkspace()) {
       return SplitPoints.evenly(bounds, inTheWay ? ways(rate, limit, bounds.width()) : 1);
     }
     List<Position> points = new ArrayList<>();
@@ -178,7 +178,7 @@ public final class SplitPolicy {
   }
 
   private List<Position> bySize(Bounds bounds) {
-    if (bounds.isSlice()) {
+    if (bounds.withinOneWorkspace()) {
       return SplitPoints.evenly(bounds, 2);
     }
     return site.ranges()

@@ -185,7 +185,7 @@ public final class Splitter {
   private void announceSlices(Order order) {
     Stream.concat(Stream.of(order.first), order.proposed.stream())
         .map(site.routes()::owner)
-        .filter(range -> range != null && range.bounds().isSlice())
+        .filter(range -> range != null && range.bounds().withinOneWorkspace())
         .forEach(
             slice ->
                 hook.sliceMade(

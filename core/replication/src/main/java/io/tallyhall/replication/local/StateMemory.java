@@ -113,7 +113,7 @@ public final class StateMemory implements StateBudget {
             Math.max(
                 mostInSlices(members.voters(), workspace),
                 mostInSlices(members.learners(), workspace)));
-    return bounds.isSlice() ? Math.max(inSlices, inRange) : inSlices + inRange;
+    return bounds.withinOneWorkspace() ? Math.max(inSlices, inRange) : inSlices + inRange;
   }
 
   @Override
@@ -202,7 +202,8 @@ public final class StateMemory implements StateBudget {
     }
     if (!replica.isRetired()) {
       Bounds bounds = replica.positions();
-      Long slice = bounds != null && bounds.isSlice() ? bounds.first().workspace() : null;
+      Long slice =
+          bounds != null && bounds.withinOneWorkspace() ? bounds.first().workspace() : null;
       long bytes = bytesOf(replica);
       counted.put(replica, new Counted(bytes, slice));
       add(bytes, slice);
