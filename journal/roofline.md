@@ -61,6 +61,7 @@ Half of the floor is one packet each way for each call. A connection has 18 call
 | The decision thread makes the sync while turns are short | Of a fleet's CPU, 2 to 4% on a beat of 1 ms, and 14% on one of 250 µs | [Who makes the sync](direct-log.md) |
 | One apply from the entry's bytes, and no object for a plain call while it waits for the log | A call on the decision thread −4 to −6% in a harness, and a fifth less garbage | [Calls as rows](rows.md) |
 | Segments of holds that grow with the table | With 600,000 holds, a call −8 to −13%; a checkpoint's encoding halved; a 32-way split of 777,000 holds 6.6 → 9.7 ms | [Calls as rows](rows.md#segments-that-grow) |
+| Those two with the other steps, at `bfb0c01` | A range at 400,000 decisions a second takes 1.27 µs a call, three times its floor. Its p99 is 36 ms; 0.3.0's was 897 | [Why it is still so](rows.md#why-it-is-still-three-times-the-floor) |
 | Sockets read without Netty's channel | The I/O thread −3% in a fleet, and −7% on the hot leader | [Waiting](waiting.md#the-frame) |
 | One beat that follows room, with the steps above | A fleet's median wait 4.0 → 3.4 ms for 18% more CPU; the hot leader's I/O thread 46 → 41% and its median 15.5 → 13.9 ms; single HTTP calls 16% over `ef508bb` | [Waiting](waiting.md#what-it-gains) |
 

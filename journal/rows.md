@@ -51,8 +51,25 @@ The harness has no bridge and no backlog, and saw only a part of what a cluster 
 | `peer-hot.json` at 1,000,000 | All | 1,204 → 11.5 | 92% → 74% |
 | `peer-fleet.json` at 1,000,000 | 648,000 → 735,000 | Both overloaded | 89% → 94% |
 
+Both builds of `peer-hot.json` fell seconds behind while the limit was first split, so that row shows how soon they caught up.
+
 Two later changes followed profiles, and were not timed alone. Both cache lines of an attempt are loaded ahead: the second was 4% of the leader's thread. A group's accounts are loaded a step at a time, with
 their names: comparing names was 3% of a fleet's.
+
+## Against 0.3.0
+
+`bfb0c01` also has a cheaper turn, one rule for waiting and placement by room. Three nodes on a quiet 32-core VM, in turn, one run each, with clean audits. 0.3.0 comes first in each cell.
+
+| `bench` | p99, ms | CPU a decision, µs | The busiest decision thread |
+|---|--:|--:|--:|
+| `one-range.json --scale 0.8 --duration 17`: 400,000 a second | 897 → 36 | 10.4 → 8.7 | 97% → 83%, or 1.27 µs a call |
+| `peer-fleet.json --scale 0.7 --rehearse 6 --warmup 4 --duration 10` | 16 → 19 | 9.7 → 9.4 | 82% → 76% |
+| `peer-hot.json`, the same at 1,000,000 a second | 11 → **1,016** | 6.9 → 7.0 | 73% → 84%, while catching up |
+
+So one range now keeps up with 400,000 a second, but **the goal of 10 ms there is missed.** The yardstick was not run again; these rates and costs are no nearer its goals than [before](decision-cost.md).
+`peer-hot.json` begins at its full rate on one range. 0.3.0 had caught up by its third second, and `bfb0c01` only by its eighth. A build from before the rows was as slow to catch up; the cause was not traced.
+
+In `CallHarness`, calls that are three quarters replays cost the decision thread 1,781 ns before and about 1,680 after. With two thirds usage reads it is 2,364 and about 2,430.
 
 ## Segments that grow
 
