@@ -122,6 +122,9 @@ final class RestoredUsage {
     if (row == null && (world.epochMillis() - period.startMs()) / lengthMs >= PERIODS_KEPT) {
       return;
     }
+    if (row == null && mayLieInANeighbour(limit, period, atMs)) {
+      period = new AuditedPeriod(atMs, atMs + 1);
+    }
     long work = row == null ? 0 : row.used() + row.overage();
     long held = row == null ? 0 : row.held();
     boolean salvaged = backup.isSalvaged(old.bounds());
@@ -147,6 +150,12 @@ final class RestoredUsage {
       long leastUsed = row.closed() && row.overage() > 0 ? row.limit() : 0;
       require(row.used() >= leastUsed, where, "beside overage, used is", leastUsed, allowed, row);
     }
+  }
+
+  /** By the restore's zone rules. A deleted limit has no row there, if that period is unused. */
+  private static boolean mayLieInANeighbour(Limit limit, AuditedPeriod period, long atMs) {
+    long fromAnEdgeMs = Math.min(atMs - period.startMs(), period.endMs() - atMs);
+    return isDisputed(limit) && fromAnEdgeMs <= 2 * ZoneTable.MAX_SHIFT_SECONDS * 1_000L;
   }
 
   /** No grant may be there to count a second time, and no allowed work may be overage. */
