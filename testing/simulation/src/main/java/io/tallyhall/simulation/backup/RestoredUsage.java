@@ -122,8 +122,8 @@ final class RestoredUsage {
     if (row == null && (world.epochMillis() - period.startMs()) / lengthMs >= PERIODS_KEPT) {
       return;
     }
-    if (row == null && mayLieInANeighbour(limit, period, atMs)) {
-      period = new AuditedPeriod(atMs, atMs + 1);
+    if (row == null && isDisputed(limit)) {
+      period = undisputedPart(period, atMs);
     }
     long work = row == null ? 0 : row.used() + row.overage();
     long held = row == null ? 0 : row.held();
@@ -152,10 +152,14 @@ final class RestoredUsage {
     }
   }
 
-  /** By the restore's zone rules. A deleted limit has no row there, if that period is unused. */
-  private static boolean mayLieInANeighbour(Limit limit, AuditedPeriod period, long atMs) {
-    long fromAnEdgeMs = Math.min(atMs - period.startMs(), period.endMs() - atMs);
-    return isDisputed(limit) && fromAnEdgeMs <= 2 * ZoneTable.MAX_SHIFT_SECONDS * 1_000L;
+  /** What shares the instant's period by any zone rules. A deleted limit has no unused row. */
+  private static AuditedPeriod undisputedPart(AuditedPeriod period, long atMs) {
+    long edgeMs = 2 * ZoneTable.MAX_SHIFT_SECONDS * 1_000L;
+    long startMs = period.startMs() + edgeMs;
+    long endMs = period.endMs() - edgeMs;
+    return startMs <= atMs && atMs < endMs
+        ? new AuditedPeriod(startMs, endMs)
+        : new AuditedPeriod(atMs, atMs + 1);
   }
 
   /** No grant may be there to count a second time, and no allowed work may be overage. */
