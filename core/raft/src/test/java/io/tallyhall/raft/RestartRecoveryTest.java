@@ -22,13 +22,13 @@ class RestartRecoveryTest {
 
   @Test
   void anOldDiskDoesNotVoteUntilItHasHeardEveryVoter() {
-    commitOn1And2Only();
+    group.commitOn1And2Only();
     group.isolate(1);
     group.node(2).restartFrom(oldCopyOf2);
     group.run(5_000);
 
     assertThat(group.leader()).isEmpty();
-    assertWaits(group, 2, Reason.UNHEARD_VOTERS, 1L);
+    group.assertWaits(2, Reason.UNHEARD_VOTERS, 1L);
 
     group.heal();
     group.await(() -> group.node(3).applied.contains("acknowledged"));
@@ -71,225 +71,8 @@ class RestartRecoveryTest {
   }
 
   @Test
-  void vouchingEndsTheWaitForAVoterThatIsGone() {
-    group.node(3).crash();
-    group.node(2).restartFrom(oldCopyOf2);
-    group.run(3_000);
-    assertWaits(group, 2, Reason.UNHEARD_VOTERS, 3L);
-
-    giveUp(group, 2, VouchOutcome.ACCEPTED, 3L);
-
-    group.commit(group.awaitLeader().id, "a");
-    assertThat(group.raft(2).recoveryWait()).isNull();
-  }
-
-  @Test
-  void whenTheBestLogIsLostItNamesTheDeadVoterWhoseAnswerItNeeds() {
-    TestGroup five = new TestGroup(5);
-    TestDisk oldCopyOf1 = five.node(1).disk.copy();
-    five.isolate(1);
-    five.node(1).propose("never acknowledged");
-    five.run(10);
-    five.blocked =
-        envelope ->
-            envelope.message() instanceof Append || envelope.message() instanceof VoteRequest;
-    for (long node = 2; node <= 4; node++) {
-      five.node(node).restartFrom(five.node(node).disk.copy());
-      five.run(500);
-    }
-    assertWaits(five, 2, Reason.BETTER_LOG, 1L);
-    five.node(5).crash();
-    five.node(1).restartFrom(oldCopyOf1);
-    five.run(500);
-    five.heal();
-    five.run(5_000);
-    assertThat(five.leader()).isEmpty();
-
-    for (long node = 2; node <= 4; node++) {
-      assertWaits(five, node, Reason.UNHEARD_VOTERS, 5L);
-      giveUp(five, node, VouchOutcome.ACCEPTED, 5L);
-    }
-    five.commit(five.awaitLeader().id, "a");
-  }
-
-  @Test
-  void whenTheBestLogIsLostAnEmptyVoterNamesTheDeadOneToo() {
-    TestGroup five = new TestGroup(5);
-    five.commit(1, "acknowledged");
-    five.run(10);
-    TestDisk oldCopyOf1 = five.node(1).disk.copy();
-    five.blocked =
-        envelope -> envelope.message() instanceof Append || envelope.message() instanceof VoteReply;
-    five.node(1).propose("never acknowledged");
-    five.node(2).restartFrom(new TestDisk());
-    five.run(5_000);
-    assertWaits(five, 2, Reason.SNAPSHOT, 1L, 3L, 4L, 5L);
-    five.node(5).crash();
-    five.node(1).restartFrom(oldCopyOf1);
-    five.run(5_000);
-    five.heal();
-    five.run(5_000);
-    assertThat(five.leader()).isEmpty();
-    assertWaits(five, 2, Reason.SNAPSHOT, 5L);
-
-    giveUp(five, 2, VouchOutcome.ACCEPTED, 5L);
-
-    five.commit(five.awaitLeader().id, "after");
-    five.await(() -> five.node(2).applied.equals(List.of("acknowledged", "after")));
-  }
-
-  @Test
-  void itNoLongerNamesALostOwnerOfTheBestLogThoughALearnerIsSilent() {
-    TestGroup five = new TestGroup(5);
-    five.blocked = envelope -> envelope.message() instanceof Append && envelope.to() == 2;
-    five.commit(1, "acknowledged");
-    five.node(2).restartFrom(five.node(2).disk.copy());
-    five.run(500);
-    five.node(6).crash();
-    five.change(1, ADD_LEARNER, 6);
-    five.run(500);
-    five.node(1).crash();
-    five.node(5).crash();
-    five.node(3).restartFrom(five.node(3).disk.copy());
-    five.heal();
-    five.run(5_000);
-    assertWaits(five, 2, Reason.BETTER_LOG, 1L, 3L, 4L, 5L);
-
-    giveUp(five, 2, VouchOutcome.ACCEPTED, 1L, 5L);
-    five.run(5_000);
-
-    assertThat(five.leader()).isEmpty();
-    assertWaits(five, 2, Reason.BETTER_LOG, 3L, 4L);
-    giveUp(five, 2, VouchOutcome.PEER_ANSWERS, 1L, 5L);
-    giveUp(five, 3, VouchOutcome.ACCEPTED, 1L, 5L, 6L);
-    five.commit(five.awaitLeader().id, "after");
-    five.await(() -> five.node(2).applied.equals(List.of("acknowledged", "after")));
-  }
-
-  @Test
-  void itWaitsForTheBestLogHeardEvenIfThatNodeDies() {
-    group.isolate(1);
-    group.node(1).propose("never acknowledged");
-    group.blocked = envelope -> envelope.message() instanceof Append;
-    group.node(2).restartFrom(oldCopyOf2);
-    group.run(10);
-    group.node(1).crash();
-    group.heal();
-    group.run(5_000);
-
-    assertThat(group.leader()).isEmpty();
-    assertWaits(group, 2, Reason.BETTER_LOG, 1L);
-
-    giveUp(group, 2, VouchOutcome.ACCEPTED, 1L);
-    assertThat(group.awaitLeader().id).isNotEqualTo(1);
-  }
-
-  @Test
-  void anOldDiskThatGivesUpOnALostVoterStillWaitsForTheOthers() {
-    var five = new TestGroup(5);
-    TestDisk oldCopy = five.node(2).disk.copy();
-    five.isolate(4, 5);
-    five.commit(1, "on 1, 2 and 3");
-    five.node(1).crash();
-    five.isolate(3);
-    five.node(2).restartFrom(oldCopy);
-    five.run(1_000);
-
-    giveUp(five, 2, VouchOutcome.ACCEPTED, 1L);
-    five.run(5_000);
-
-    assertThat(five.leader()).isEmpty();
-    assertWaits(five, 2, Reason.UNHEARD_VOTERS, 3L);
-    five.heal();
-    five.await(() -> five.node(4).applied.contains("on 1, 2 and 3"));
-  }
-
-  @Test
-  void aDamagedVoterWithTheBestLogGivesUpOnALostOneBesideASoundMajority() {
-    TestGroup five = withALostLeaderAndTheBestLogDamaged();
-    assertWaits(five, 3, Reason.BETTER_LOG, 2L);
-
-    giveUp(five, 2, VouchOutcome.ACCEPTED, 1L);
-
-    five.commit(five.awaitLeader().id, "after");
-    assertThat(five.node(2).applied).contains("acknowledged", "after");
-  }
-
-  @Test
-  void aDamagedVoterStopsGivingUpOnceTheSoundOnesAreNoMajority() {
-    TestGroup five = withALostLeaderAndTheBestLogDamaged();
-    giveUp(five, 2, VouchOutcome.ACCEPTED, 1L);
-    five.node(3).restartFromDamagedDisk();
-    five.run(5_000);
-
-    assertThat(five.leader()).isEmpty();
-    giveUp(five, 2, VouchOutcome.DAMAGED, 1L);
-  }
-
-  private static TestGroup withALostLeaderAndTheBestLogDamaged() {
-    var five = new TestGroup(5);
-    five.commit(1, "acknowledged");
-    five.blocked = envelope -> envelope.message() instanceof Append && envelope.to() != 2;
-    five.node(1).propose("on 1 and 2");
-    five.run(10);
-    five.node(1).crash();
-    five.blocked = _ -> false;
-    five.node(2).restartBesideDamage();
-    List.of(3, 4, 5).forEach(id -> five.node(id).restartFrom(five.node(id).disk));
-    five.run(1_000);
-    List.of(3, 4, 5).forEach(id -> giveUp(five, id, VouchOutcome.ACCEPTED, 1L));
-    five.run(5_000);
-    assertThat(five.leader()).isEmpty();
-    return five;
-  }
-
-  @Test
-  void givingUpVoidsTheAnswersGivenWhileTheLostNodeLived() {
-    var five = new TestGroup(5);
-    five.node(1).crash();
-    five.node(2).restartFrom(five.node(2).disk);
-    five.run(10);
-    assertWaits(five, 2, Reason.UNHEARD_VOTERS, 1L);
-    five.isolate(3);
-
-    giveUp(five, 2, VouchOutcome.ACCEPTED, 1L);
-    five.run(500);
-
-    assertWaits(five, 2, Reason.UNHEARD_VOTERS, 3L);
-  }
-
-  @Test
-  void givingUpChangesNothingIfItIsNeedlessOrLeavesNoMajority() {
-    giveUp(group, 2, VouchOutcome.NOT_WAITING, 1L);
-    group.isolate(2);
-    group.node(2).restartFrom(oldCopyOf2);
-
-    giveUp(group, 2, VouchOutcome.PEER_ANSWERS);
-    giveUp(group, 2, VouchOutcome.NO_MAJORITY, 1L, 3L);
-    assertWaits(group, 2, Reason.UNHEARD_VOTERS, 1L, 3L);
-
-    giveUp(group, 2, VouchOutcome.ACCEPTED, 1L);
-    giveUp(group, 2, VouchOutcome.NO_MAJORITY, 3L);
-    assertWaits(group, 2, Reason.UNHEARD_VOTERS, 3L);
-  }
-
-  @Test
-  void anEmptyVoterThatGivesUpOnALostOneElectsTheThird() {
-    commitOn1And2Only();
-    group.node(1).crash();
-    group.node(3).restartFrom(new TestDisk());
-    group.heal();
-    group.run(5_000);
-    assertWaits(group, 3, Reason.SNAPSHOT, 1L);
-
-    giveUp(group, 3, VouchOutcome.ACCEPTED, 1L);
-
-    assertThat(group.awaitLeader().applied).containsExactly("acknowledged");
-  }
-
-  @Test
   void anEmptyVoterOnASoundDiskElectsTheThirdBesideADamagedOne() {
-    commitOn1And2Only();
+    group.commitOn1And2Only();
     group.node(1).restartFromDamagedDisk();
     group.node(3).restartFrom(new TestDisk());
 
@@ -314,7 +97,7 @@ class RestartRecoveryTest {
     five.node(5).crash();
     five.node(2).restartFrom(five.node(2).disk);
     five.run(2_000);
-    assertWaits(five, 2, Reason.UNHEARD_VOTERS, 5L);
+    five.assertWaits(2, Reason.UNHEARD_VOTERS, 5L);
 
     five.change(1, REMOVE, 5);
     five.run(500);
@@ -332,7 +115,7 @@ class RestartRecoveryTest {
     group.node(2).restartFrom(oldCopyOf2);
     group.run(500);
 
-    assertWaits(group, 2, Reason.UNHEARD_VOTERS, 4L);
+    group.assertWaits(2, Reason.UNHEARD_VOTERS, 4L);
   }
 
   @Test
@@ -345,7 +128,7 @@ class RestartRecoveryTest {
     group.run(500);
 
     assertThat(group.raft(2).membership().voters()).containsExactly(1L, 2L);
-    assertWaits(group, 2, Reason.UNHEARD_VOTERS, 3L);
+    group.assertWaits(2, Reason.UNHEARD_VOTERS, 3L);
   }
 
   @Test
@@ -357,7 +140,7 @@ class RestartRecoveryTest {
     assertThat(five.raft(1).changeMembership(ADD_LEARNER, 6)).isTrue();
     five.node(2).restart();
     five.run(3_000);
-    assertWaits(five, 2, Reason.UNHEARD_VOTERS, 3L, 4L, 5L, 6L);
+    five.assertWaits(2, Reason.UNHEARD_VOTERS, 3L, 4L, 5L, 6L);
 
     five.heal();
     five.run(1_000);
@@ -389,7 +172,7 @@ class RestartRecoveryTest {
     group.node(2).restartFrom(oldCopyOf2);
     group.run(500);
 
-    assertWaits(group, 2, Reason.UNHEARD_VOTERS, 4L);
+    group.assertWaits(2, Reason.UNHEARD_VOTERS, 4L);
   }
 
   @Test
@@ -403,7 +186,7 @@ class RestartRecoveryTest {
 
   @Test
   void twoDamagedVotersDoNotElectTheThird() {
-    commitOn1And2Only();
+    group.commitOn1And2Only();
     group.node(1).restartFromDamagedDisk();
     group.node(2).restartFromDamagedDisk();
 
@@ -411,7 +194,7 @@ class RestartRecoveryTest {
     group.run(5_000);
 
     assertThat(group.leader()).isEmpty();
-    assertWaits(group, 1, Reason.SNAPSHOT);
+    group.assertWaits(1, Reason.SNAPSHOT);
   }
 
   @Test
@@ -461,7 +244,7 @@ class RestartRecoveryTest {
     answers.forEach(group::deliver);
 
     assertThat(answers).hasSize(2);
-    assertWaits(group, 2, Reason.UNHEARD_VOTERS, 1L, 3L);
+    group.assertWaits(2, Reason.UNHEARD_VOTERS, 1L, 3L);
   }
 
   @Test
@@ -470,13 +253,13 @@ class RestartRecoveryTest {
     five.node(1).crash();
     five.node(2).restartFrom(five.node(2).disk);
     five.run(10);
-    assertWaits(five, 2, Reason.UNHEARD_VOTERS, 1L);
+    five.assertWaits(2, Reason.UNHEARD_VOTERS, 1L);
 
     five.isolate(1, 2);
     five.node(1).restart();
     five.run(500);
 
-    assertWaits(five, 2, Reason.UNHEARD_VOTERS, 3L, 4L, 5L);
+    five.assertWaits(2, Reason.UNHEARD_VOTERS, 3L, 4L, 5L);
   }
 
   @Test
@@ -522,20 +305,7 @@ class RestartRecoveryTest {
     return group.raft(1).entriesAfter(0).getLast();
   }
 
-  private void commitOn1And2Only() {
-    group.isolate(3);
-    group.commit(1, "acknowledged");
-  }
-
   private static List<Envelope> only(Class<? extends Message> kind, List<Envelope> sent) {
     return sent.stream().filter(envelope -> kind.isInstance(envelope.message())).toList();
-  }
-
-  private static void giveUp(TestGroup group, long node, VouchOutcome expected, Long... gone) {
-    group.node(node).act(raft -> assertThat(raft.giveUpOn(List.of(gone))).isEqualTo(expected));
-  }
-
-  private static void assertWaits(TestGroup group, long node, Reason reason, Long... nodes) {
-    assertThat(group.raft(node).recoveryWait()).isEqualTo(new RecoveryWait(reason, List.of(nodes)));
   }
 }

@@ -83,6 +83,15 @@ final class TestGroup {
     await(() -> node(node).applied.contains(command));
   }
 
+  void commitOn1And2Only() {
+    isolate(3);
+    commit(1, "acknowledged");
+  }
+
+  void assertWaits(long node, RecoveryWait.Reason reason, Long... peers) {
+    assertThat(raft(node).recoveryWait()).isEqualTo(new RecoveryWait(reason, List.of(peers)));
+  }
+
   /** Retries as a host would, then waits for the commit. */
   void change(long leader, Membership.Change change, long node) {
     Raft raft = raft(leader);
