@@ -1,12 +1,11 @@
 """Calls through nginx and HAProxy. Each fault is shared, to save time."""
 
 import json
-import time
 import uuid
 from collections import Counter
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from functools import partial
 from urllib.parse import quote
 
 import proxies
@@ -57,6 +56,9 @@ def test_an_answer_does_not_wait_for_a_stalled_one_in_its_batch(
     stalled = uuid.uuid4().hex
     cluster.put(stalled, "tokens", 1_000, "lifetime", "tokens")
     assert cluster.post("/v1/admin/split", workspace=stalled, ways=2)["status"] == "ok"
+    # A split answers as its stall begins.
+    stall = {"workspace": stalled, "ways": 4, "stall_ms": 20_000}
+    assert cluster.post("/v1/admin/split", **stall)["status"] == "ok"
 
     def first_piece(url: str) -> list[str]:
         """The workspaces that are answered in it."""
@@ -70,17 +72,11 @@ def test_an_answer_does_not_wait_for_a_stalled_one_in_its_batch(
             lines = next(response.iter_text()).splitlines()
         return [json.loads(line)["workspace"] for line in lines]
 
-    streaming: set[str] = set()
-    with ThreadPoolExecutor() as background:
-        stall = {"workspace": stalled, "ways": 4, "stall_ms": 3_000}
-        split = background.submit(cluster.post, "/v1/admin/split", **stall)
-        while not split.done():
-            for name in urls.keys() - streaming:
-                answered = first_piece(urls[name])
-                if workspace in answered and answered.count(stalled) < 20:
-                    streaming.add(name)
-            time.sleep(0.05)
-    assert streaming == urls.keys()
+    def streams(url: str) -> bool:
+        return first_piece(url) == [workspace]
+
+    for url in urls.values():
+        eventually(partial(streams, url))
 
 
 def test_a_burst_is_charged_once_when_a_node_dies(
