@@ -251,6 +251,11 @@ public final class Cluster implements ReplicaListener {
     return RestoreMark.isUnfinished(sharedSettings().values());
   }
 
+  /** Whether it refuses requests, and did before its present copies began. */
+  public boolean isOverloaded() {
+    return member != null && member.isOverloaded();
+  }
+
   public Load load() {
     return member == null ? Load.NONE : member.load();
   }

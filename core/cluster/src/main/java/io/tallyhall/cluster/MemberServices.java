@@ -233,6 +233,10 @@ final class MemberServices {
     stalls.around(request, reply, done -> admin.handle(request, done));
   }
 
+  boolean isOverloaded() {
+    return meter.isOverloaded();
+  }
+
   Load load() {
     return meter.actual();
   }

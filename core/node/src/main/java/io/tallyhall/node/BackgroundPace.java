@@ -37,7 +37,8 @@ final class BackgroundPace {
     Runnable adjust =
         () -> {
           double busy = cluster.resources().busy();
-          double copies = host.sendsUrgentSnapshot() ? 1 : 0;
+          // Copies are what ends an overload.
+          double copies = host.sendsUrgentSnapshot() || cluster.isOverloaded() ? 1 : 0;
           var arrears = new Arrears(records.flushArrears(), records.mergeArrears(), copies);
           set(environment.workers()::pace, busy, arrears);
           host.setFullness(cluster.load().slow() == null ? busy : 1);

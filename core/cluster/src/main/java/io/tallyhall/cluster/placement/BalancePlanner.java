@@ -144,7 +144,7 @@ public final class BalancePlanner {
     boolean besideAHotRange =
         offer.giver().applied() > NodeLoadMeter.LEAST_HOT_RATE + 2 * tolerance.mean(false);
     return offer.relief() >= LEAST_RELIEF * gap
-        || (besideAHotRange && offer.replica() && offer.rate() > 0);
+        || (besideAHotRange && offer.replica() && offer.rate() > 0 && !site.meter().isOverloaded());
   }
 
   /**

@@ -165,9 +165,16 @@ public final class Balancer implements Splitter.Spreading {
       handOver(toFollower.get());
     } else if (mayCopy) {
       ledCopy
-          .or(() -> followedCopy.filter(_ -> now >= regroupedMillis || site.meter().isOverloaded()))
+          .or(
+              () ->
+                  followedCopy.filter(_ -> now >= regroupedMillis || isOverloadedByFollowing(own)))
           .ifPresent(this::moveAway);
     }
+  }
+
+  /** A follower's copy holds up its leader's, which would relieve all three nodes. */
+  private boolean isOverloadedByFollowing(Load own) {
+    return site.meter().isOverloaded() && own.fullness() < tolerance.ceiling(true);
   }
 
   private Optional<Plan> due(Way way, List<ReplicaView> movable, Load own) {

@@ -30,6 +30,9 @@ public final class SplitPolicy {
   /** A range this many times over the limit is split at once, and coarsely. */
   private static final double CLEAR_EXCESS = 3;
 
+  /** Or a burst of a second would cut a workspace of an idle cluster into 64 ranges for good. */
+  private static final double LEAST_CLEAR_LIMIT = 2_500;
+
   /** How many times its median range a node's mean range may be, with none of them hot. */
   private static final double MOST_SKEW = 4;
 
@@ -120,7 +123,8 @@ public final class SplitPolicy {
 
     long lasted = site.nowMillis() - hotSinceMillis.computeIfAbsent(group, _ -> site.nowMillis());
     // While load sets in, the mean lags behind; this node's other ranges are a fresher measure.
-    double freshLimit = Math.max(limit, limit(own, otherLoad(own, rate)));
+    double freshLimit =
+        Math.max(Math.max(limit, LEAST_CLEAR_LIMIT), limit(own, otherLoad(own, rate)));
     if (lasted >= PATIENCE_MILLIS) {
       boolean inTheWay = own.cost() > margin * OVERLOAD * mean.cost() || rate > margin * 2 * limit;
       split(range, byLoad(range.bounds(), led, rate, limit, inTheWay), "load");
