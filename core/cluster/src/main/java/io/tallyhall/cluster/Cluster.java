@@ -251,7 +251,7 @@ public final class Cluster implements ReplicaListener {
     return RestoreMark.isUnfinished(sharedSettings().values());
   }
 
-  /** Whether it refuses requests, and did before its present copies began. */
+  /** Whether it has more requests than it has time for. */
   public boolean isOverloaded() {
     return member != null && member.isOverloaded();
   }

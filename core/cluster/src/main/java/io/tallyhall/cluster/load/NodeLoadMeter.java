@@ -22,7 +22,12 @@ public final class NodeLoadMeter {
   /** Any server has time to spare for a range with fewer requests a second. */
   public static final double LEAST_HOT_RATE = 20_000;
 
-  /** An overload that begins this soon after a copy is put down to the copy. */
+  /** Of the decision thread's time. */
+  private static final double FULL = 0.75;
+
+  private static final double STILL_FULL = 0.65;
+
+  /** An overload that begins this soon after a copy is put down to the copy, for this long. */
   private static final long COPY_AFTERMATH_MILLIS = 2_000;
 
   /** A lower rate is taken for none. */
@@ -54,6 +59,7 @@ public final class NodeLoadMeter {
   private long measuredMillis;
   private long copiesOverMillis = Long.MIN_VALUE;
   private long slicedMillis = Long.MIN_VALUE;
+  private long roomyMillis;
   private boolean overloaded;
 
   /** A mean node's. A range that alone is as much work is too hot to share a node. */
@@ -75,6 +81,7 @@ public final class NodeLoadMeter {
     this.resources = resources;
     this.peerLoads = peerLoads;
     this.measuredMillis = clock.monotonicMillis();
+    this.roomyMillis = measuredMillis;
   }
 
   /** Sets what {@link Load#open} depends on, beside the disk. */
@@ -149,12 +156,7 @@ public final class NodeLoadMeter {
   /** Call four times a second. */
   public void measure() {
     long now = clock.monotonicMillis();
-    overloaded = ranges.isOverloaded() && (overloaded || now >= copiesOverMillis);
-    if (replicas.anyHasLearners() || arriving() > 0) {
-      copiesOverMillis = now + COPY_AFTERMATH_MILLIS;
-    }
-
-    resources.measure(overloaded);
+    judgeOverload(now);
     double usualPrice = peerLoads.usualPrice(price.value());
     resources
         .takePrice()
@@ -173,6 +175,20 @@ public final class NodeLoadMeter {
     measuredMillis = now;
   }
 
+  /** Callers that obey their windows keep a backlog to themselves, and only busy time shows it. */
+  private void judgeOverload(long now) {
+    boolean refusing = ranges.isOverloaded();
+    resources.measure(refusing);
+    boolean full = refusing || resources.busy() > (overloaded ? STILL_FULL : FULL);
+    roomyMillis = full ? roomyMillis : now;
+    overloaded =
+        full
+            && (overloaded || now >= copiesOverMillis || now - roomyMillis > COPY_AFTERMATH_MILLIS);
+    if (replicas.anyHasLearners() || arriving() > 0) {
+      copiesOverMillis = now + COPY_AFTERMATH_MILLIS;
+    }
+  }
+
   /** A range that waits for an election keeps its rate, which repair goes by. */
   private void update(long group, RangeGauge gauge, long now) {
     LedRange led = ranges.led(group);
@@ -189,8 +205,7 @@ public final class NodeLoadMeter {
   }
 
   /**
-   * Whether this node refuses requests, and did before its present copies began. Hurrying copies
-   * that have caused an overload would only deepen it.
+   * Whether this node is short of time, and not just for its copies, which hurrying would deepen.
    */
   public boolean isOverloaded() {
     return overloaded;

@@ -7,6 +7,7 @@ import io.tallyhall.cluster.load.Traffic;
  * A range's leadership, its replica or both, for a node that works out what that would cost it.
  *
  * @param voters how many the range has
+ * @param urgent the giver is overloaded, so even a cold taker is better
  * @param most the highest {@link #after} at which the taker may accept; 0 for any
  */
 record Offer(
@@ -18,6 +19,7 @@ record Offer(
     boolean lead,
     boolean replica,
     Reason reason,
+    boolean urgent,
     Load giver,
     double most) {
   enum Reason {
@@ -32,7 +34,8 @@ record Offer(
   }
 
   Offer upTo(double limit) {
-    return new Offer(group, rate, callers, voters, heapBytes, lead, replica, reason, giver, limit);
+    return new Offer(
+        group, rate, callers, voters, heapBytes, lead, replica, reason, urgent, giver, limit);
   }
 
   /** The giver's figure that this offer would lower. */

@@ -72,6 +72,7 @@ public final class Offers {
         lead,
         replica,
         reason,
+        site.meter().isOverloaded(),
         own,
         0);
   }
@@ -165,6 +166,7 @@ public final class Offers {
     double warmth = (site.nowMillis() - unfitMillis) / WARMING_MILLIS;
     boolean tooCold =
         offer.lead()
+            && !offer.urgent()
             && load.led() > 0
             && warmth < 1
             && load.plus(offer.traffic(), 1, 0).fullness() > warmth * offer.giver().fullness();
