@@ -79,11 +79,15 @@ public final class Tolerance {
     return (isAtRest(copying) ? 1 : GAP_WHILE_MOVING) * usual + oneIdleRange;
   }
 
-  /** At rest, a giver counts only what cannot be noise. That steadies every rule at once. */
+  /**
+   * What a giver leaves out of its figure. At rest that is all that could be noise, which steadies
+   * every rule at once. Some remains for copies, or one would set off its neighbours.
+   */
   double noise(boolean lead, boolean copying) {
-    double ofPrices = lead && lastOwn.priced() ? (copying ? 2 : 1) * PRICE_NOISE * mean(lead) : 0;
-    return (isAtRest(copying) ? NOISE_AT_REST * Math.sqrt(mean(lead)) + ofPrices : 0)
-        + (lead ? 0 : storedSpread());
+    boolean atRest = isAtRest(copying);
+    double ofCounts = atRest ? NOISE_AT_REST * Math.sqrt(mean(lead)) : 0;
+    int drifts = lastOwn.priced() ? (atRest ? 1 : 0) + (copying ? 1 : 0) : 0;
+    return ofCounts + (lead ? drifts * PRICE_NOISE * mean(true) : storedSpread());
   }
 
   /** How much more than others a set of quick machines rightly stores, since it leads more. */
