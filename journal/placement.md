@@ -1,5 +1,7 @@
 # Placement without a master
 
+The figures that nodes are compared by, and the rules on surges, have since been replaced: see [placing by room](room.md).
+
 Nobody should have to name a hot workspace or repair a range, at 3 nodes or 3,000, with the directory
 up or down. Figures marked *simulated* come from the real placement and replication code on a seeded
 network, with ranges that measure a given demand with lag and noise (`PlacementTest`, `ScaleTest`).

@@ -1,5 +1,7 @@
 # A hot range is led from its quickest replica
 
+This rule has since been replaced by [placing by room](room.md).
+
 On 12 VMs of 4 cores, whose processors differ twofold, the machine that led the unsplit range decided a run of `hot-split`. Its
 decision thread took 26% of a core on the quickest and 65 to 77% on the slowest, where the worst second was 2,605 and 5,505 ms
 against 35. The most that placement can gain is that ratio, and only if one of the range's three replicas is quick.
