@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -84,8 +83,9 @@ class StreamedBatchTest {
     String workspace = cluster.workspace(100);
     http.post("/v1/admin/split", "{'workspace':'%s','ways':2}".formatted(stalled))
         .expect(200, "ok");
-    String stall = "{'workspace':'%s','ways':4,'stall_ms':1500}".formatted(stalled);
-    var split = CompletableFuture.supplyAsync(() -> http.post("/v1/admin/split", stall));
+    String stall = "{'workspace':'%s','ways':4,'stall_ms':60000}".formatted(stalled);
+    // A split answers as its stall begins.
+    http.post("/v1/admin/split", stall).expect(200, "ok");
     String answers;
     int round = 0;
     do {
@@ -93,8 +93,7 @@ class StreamedBatchTest {
       String body = batch(charge(stalled, key, 0), charge(workspace, key, 0));
       String first = request("POST /v1/batch", ACCEPT + "Connection: keep-alive\r\n", body);
       answers = http.raw(first.replace("HTTP/1.1", version) + request("GET /nothing", CLOSE, ""));
-    } while (!split.isDone() && !answers.matches(expected));
-    split.get().expect(200, "ok");
+    } while (round < 10 && !answers.matches(expected));
     assertThat(answers).matches(expected);
     return answers;
   }
