@@ -30,12 +30,14 @@ final class FolderCopies {
 
   private final World world;
   private final SimulatedCluster cluster;
+  private final SimulatedOperator operator;
   private final SeededRandom random;
   private LongConsumer startLoad = _ -> {};
   private List<Machine> running = List.of();
   private @Nullable MemoryDisk loneDisk;
 
-  FolderCopies(World world, SimulatedCluster cluster) {
+  FolderCopies(World world, SimulatedCluster cluster, SimulatedOperator operator) {
+    this.operator = operator;
     this.world = world;
     this.cluster = cluster;
     this.random = world.newRandom();
@@ -123,6 +125,7 @@ final class FolderCopies {
     if (!running.contains(founder)) {
       return;
     }
+    operator.undoDrains();
     while (cluster.machinesInService().size() < cluster.replicas()) {
       cluster.grow();
     }

@@ -78,7 +78,7 @@ public final class Nemesis {
     this.operator = new SimulatedOperator(world, cluster, workspaces);
     this.runbook = new Runbook(world, operator);
     this.diskLoss = new DiskLoss(world, cluster);
-    this.folderCopies = new FolderCopies(world, cluster);
+    this.folderCopies = new FolderCopies(world, cluster, operator);
     this.slowness = new Slowness(world, cluster);
     this.wrongClock = random.pick(cluster.machines());
     this.suspension = new Suspension(world, cluster, wrongClock);
