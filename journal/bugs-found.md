@@ -464,6 +464,21 @@ All but the last lie below the simulated network, which has no TLS, files or hea
 | `bench` called a run incomplete when the node that kept its time died, and summed the CPU of the nodes that answered | No run in parts lost a node |
 | Beside a spent month, a denial named the minute: apply stopped at the first limit without room | The checks accept any limit that is full |
 
+### Waits and stalls met afterwards
+
+| Fault and cause | Why the tests missed it |
+|---|---|
+| A stall of 100 ms became a slow second. Queues turned newest first, and the limiter's rate never fell below its peak | The model of overload had no commit time, no pace and free refusals |
+| A successor refused a hot range's first backlog, since its limiter knew only what it had answered itself | No test gave a limiter a load that came all at once |
+| A caller with 25 calls a second was paced at up to 16 ms, because its rate was judged from six calls | The tests sent calls only at even rates |
+| A leader never slept again in its term: a member that was removed and added again echoed an earlier round (seed 61014367 at `c888bca0`; never released) | The member must miss its removal, and the leader keep its term |
+| For 50 minutes no backup could read its own manifest: Jackson took a new `Bounds.isSlice` for a field (never released) | The command line's tests catch it, and were not run for a change to placement |
+
+Seeds 58501876 and 58502026 at `4db1fa76` showed overage after a restore that the old cluster had not had. The period was opened after the backup, and the restore's zone rules put its
+start 2 to 4 s from the old leader's. Neither backup nor logs hold that boundary, so the manual now states the limit, and the check excuses only keys between the two.
+
+Of 10,000 seeds from 63,000,000 at `713567f6`, two were stuck at growing. A drain had overtaken its own undo, and the simulated operator repeated the undo everywhere but there.
+
 ## Tests that changed after 0.3.0
 
 A model that had written none of these changes compared each with the test at `125a082`.

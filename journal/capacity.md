@@ -35,6 +35,8 @@ Machines differ twofold and drift by 8%, and one in 24 loses half its time. A ha
 | 24 nodes, 8 seeds | 152, 156, 491, 1,493, 2,135, 3,019, 4,043, 4,928 |
 | 200 nodes, 6 seeds, on the model's first version | 527, 1,266, 1,404, 3,616, 4,071, 4,356 |
 
+With [placing by room](room.md), at `713567f6`, the same six seeds of 200 nodes had worst seconds of 80 to 110 ms, which is 1.12 to 1.67 of their usual ones. The slices had 16 leaders after 5 to 6 s.
+
 The first version held a turn's cost fixed, so a machine at half speed was overloaded by merely following. A real one took half as many turns in the same CPU time,
 and so the model now lets turns grow twofold. That change was made after the first trials of the new placement, and it helps both.
 
