@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.raft.Message.Append;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bugs of other Raft implementations; journal/raft.md says where each was seen. */
 class BorrowedBugsTest {
@@ -98,9 +100,11 @@ class BorrowedBugsTest {
     assertThat(group.raft(1).servingTerm()).isZero();
   }
 
-  @Test
-  void braft182_aNewLeaderChangesNothingBeforeItCommitsInItsOwnTerm() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void braft182_aNewLeaderChangesNothingBeforeItCommitsInItsOwnTerm(boolean elected) {
     var group = new TestGroup(3);
+    group.sleeps = !elected;
     group.blocked = envelope -> envelope.message() instanceof Append;
     group.node(1).act(raft -> raft.transferTo(2));
     group.await(() -> group.raft(2).leader() == 2);

@@ -8,6 +8,7 @@ import io.tallyhall.raft.TestGroup.Envelope;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Times are virtual, with a millisecond for each hop and each sync. */
@@ -99,10 +100,11 @@ class ElectionTest {
     assertThat(sent).contains(grant);
   }
 
-  @Test
-  void aHandoverBesideAnEarlierReleaseDrainsFirstAndTakesAFewHops() {
+  @ParameterizedTest
+  @CsvSource({"true, 6", "false, 1"})
+  void aHandoverDrainsFirstAndTakesAFewHops(boolean earlierRelease, int millis) {
     var group = new TestGroup(3);
-    group.sleeps = false;
+    group.sleeps = !earlierRelease;
     group.node(1).propose("in flight");
 
     assertThat(group.raft(1).transferTo(2)).isTrue();
@@ -112,13 +114,15 @@ class ElectionTest {
     assertThat(group.node(1).applied).containsExactly("in flight");
     assertThat(group.raft(1).leader()).isEqualTo(2);
     assertThat(group.await(group.node(2)::isServing))
-        .as("5 hops, and 1 sync that overlaps none")
-        .isEqualTo(6);
+        .as("an election takes 5 hops, and 1 sync that overlaps none")
+        .isEqualTo(millis);
   }
 
-  @Test
-  void aBusyLeaderStopsTakingProposalsBeforeItHandsOver() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBusyLeaderStopsTakingProposalsBeforeItHandsOver(boolean earlierRelease) {
     var group = new TestGroup(3);
+    group.sleeps = !earlierRelease;
     assertThat(group.raft(1).transferTo(2)).isTrue();
     for (int millis = 0; millis < 20 && group.raft(1).canPropose(); millis++) {
       group.node(1).propose("at " + millis);
@@ -131,13 +135,15 @@ class ElectionTest {
   }
 
   @Test
-  void aSuccessorKnowsThatItIsAboutToLead() {
+  void aSuccessorThatMustBeElectedKnowsThatItIsAboutToLead() {
     var group = new TestGroup(3);
+    group.sleeps = false;
     group.node(1).act(raft -> raft.transferTo(2));
     assertThat(group.raft(2).isAboutToLead()).isFalse();
 
-    group.await(() -> group.raft(2).term() == 2);
+    group.await(() -> group.raft(2).term() == Terms.nextElection(1));
 
+    assertThat(group.node(2).isServing()).isFalse();
     while (!group.node(2).isServing()) {
       assertThat(group.raft(2).isAboutToLead()).isTrue();
       assertThat(group.raft(1).isAboutToLead() || group.raft(3).isAboutToLead()).isFalse();
@@ -147,9 +153,11 @@ class ElectionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {100, 200, 260, 300})
-  void aBusyLeaderHandsOverAcrossSlowLinksAtTheFirstTry(int delayMillis) {
+  @CsvSource({"100, true", "200, true", "260, true", "300, true"})
+  @CsvSource({"100, false", "200, false", "260, false", "300, false"})
+  void aBusyLeaderHandsOverAcrossSlowLinksAtTheFirstTry(int delayMillis, boolean earlierRelease) {
     var group = new TestGroup(3);
+    group.sleeps = !earlierRelease;
     while (group.delayMillis < delayMillis) {
       group.delayMillis++;
       group.run(10);
@@ -163,7 +171,7 @@ class ElectionTest {
       group.run(10);
     }
 
-    assertThat(group.raft(2).servingTerm()).isEqualTo(2);
+    assertThat(group.raft(2).servingTerm()).isEqualTo(earlierRelease ? Terms.nextElection(1) : 2);
   }
 
   @Test
