@@ -33,6 +33,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--nodes", type=int, default=3, choices=range(3, 10), metavar="3..9", help="(3)")
     add("--processes", type=int, default=4, help="of callers, with 8 threads each (4)")
     add("--faults", type=_faults, default=list(FAULTS), help=f"some of {', '.join(FAULTS)} (all)")
+    add("--lulls", type=float, default=0.25, help="the share of faults that meet no load (0.25)")
     add("--port", type=int, help="the first of 3 x nodes ports (any that are free)")
     add("--keep", action="store_true", help="keep the history and logs of a clean run too")
     add("--launcher", type=Path, default=Path(__file__).parents[3] / "tallyhall")
@@ -74,6 +75,7 @@ def main() -> int:
         seconds=options.seconds,
         processes=options.processes,
         faults=options.faults,
+        lulls=options.lulls,
         upgrade_from=options.upgrade_from,
     )
     restores = options.restores

@@ -6,7 +6,7 @@ from ..history import Attempt, Fault
 from .report import Report
 
 CRASHES = ("kill", "kill_two", "kill_all")
-RESHAPES = ("split", "stalled_split", "move")
+RESHAPES = ("split", "stalled_split", "move", "handovers")
 BAD_DISKS = ("old_disk", "empty_disk", "damaged_disk", "lost_file", "vanished_file", "old_file")
 _SKEWS = ("wrong_clock", "clocks_ahead")
 _RETENTION_HOURS = 24

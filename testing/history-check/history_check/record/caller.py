@@ -26,6 +26,7 @@ _ROUTES = {
 }
 PATIENCE_SECONDS = 120
 _BATCH = 500
+_STREAM = "application/x-ndjson"
 
 
 class Journal:
@@ -50,6 +51,8 @@ def _encode(op: str, request: Json) -> tuple[str, str, bytes | None, dict[str, s
         if f"{{{part}}}" in path:
             path = path.replace(f"{{{part}}}", quote(fields.pop(part), safe=""))
     headers = {"Idempotency-Key": fields.pop("key")} if op in ("put", "delete") else {}
+    if fields.pop("streamed", False):
+        headers["Accept"] = _STREAM
     if method in ("GET", "DELETE"):
         return method, f"{path}?{urlencode(fields)}" if fields else path, None, headers
     return method, path, json.dumps(fields).encode(), headers
@@ -78,10 +81,14 @@ class Caller:
             connection.sock.settimeout(timeout)
             connection.request(*_encode(op, request))
             response = connection.getresponse()
-            attempt.answer = _parse(response.read())
+            body = response.read()
             attempt.code = response.status
             attempt.retry_after = response.getheader("Retry-After")
             attempt.resent = int(response.getheader("Tallyhall-Resent", "0"), 16)
+            if response.getheader("Content-Type", "").startswith(_STREAM):
+                attempt.answer, attempt.resent = parse_stream(body)
+            else:
+                attempt.answer = _parse(body)
         except (OSError, http.client.HTTPException):
             connection.close()
         attempt.ended = time.time()
@@ -124,6 +131,15 @@ class Caller:
         self._journal.write(
             Attempt("export", window, sent, time.time(), answer, closing=self._closing)
         )
+
+
+def parse_stream(body: bytes) -> tuple[Json, int]:
+    """A streamed batch as a plain one, and its header. Wrong indexes lose every answer."""
+    lines = sorted(map(_parse, body.splitlines()), key=lambda it: it.get("index", -1))
+    if [it.pop("index", None) for it in lines] != list(range(len(lines))):
+        return {"status": "ok", "answers": [], "body": body.decode(errors="replace")}, 0
+    resent = sum(it.pop("resent", False) << index for index, it in enumerate(lines))
+    return {"status": "ok", "answers": lines}, resent
 
 
 def _parse(body: bytes) -> Json:

@@ -184,7 +184,8 @@ class Customer:
         calls.append(calls[0] | {"key": "misspelt", "finishonly": True})
         calls.append(calls[0] | {"key": "uncapped", "amounts": {"tokkens": 1}})
         for _copy in range(self._random.randint(1, 2)):
-            batch = {"requests": self._random.sample(calls, len(calls))}
+            order = self._random.sample(calls, len(calls))
+            batch = {"requests": order, "streamed": self._chance(0.5)}
             self._note_doubt(self._caller.send("batch", batch, 3))
 
     def _check(self, workspace: Workspace) -> None:

@@ -6,6 +6,7 @@ import signal
 import time
 from collections import defaultdict
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from ..history import Json
@@ -16,6 +17,7 @@ from .cluster import Cluster, Node, stop
 _STALL = {"stall_ms": 3500}
 _MOST_WAYS = 16
 _HOUR_MS = 3_600_000
+_HANDOVER_SECONDS = 3
 LONGER_RETENTION = "--retention-hours=72"
 
 
@@ -78,6 +80,10 @@ class Faults:
     def cut_off(self) -> str:
         sides = ("servers", "servers", "servers", "all", "clients")
         return self._control("partition", {"from": self._random.choice(sides)})
+
+    def slow(self) -> str:
+        harms = ({"delay_ms": 60}, {"loss_percent": 10}, {"cpu_percent": 20}, {"disk_ms": 60})
+        return self._control("slow", self._random.choice(harms))
 
     def wrong_clock(self) -> str:
         offset = self._random.choice((700, 5_000, 90_000, 3 * 86_400_000))
@@ -197,11 +203,41 @@ class Faults:
             )
         return "three ranges"
 
+    def handovers(self) -> str:
+        """Passes leadership round as fast as it goes, so that a fault beside it meets one."""
+        end = time.monotonic() + _HANDOVER_SECONDS
+        with ThreadPoolExecutor(len(self._ways)) as threads:
+            done = sum(threads.map(lambda it: self._hand_over_until(end, it), self._ways))
+        return f"{done} done"
+
+    def _hand_over_until(self, end: float, workspace: str) -> int:
+        done = 0
+        while time.monotonic() < end:
+            listing = self._caller.send("admin/ranges", {"workspace": workspace}, 1).answer
+            if led := [it for it in listing.get("ranges", ()) if it["leader"]]:
+                moved = random.choice(led)
+                request = {"range": moved["id"], "from": moved["leader"], "leader_only": True}
+                request["to"] = random.choice(moved["replicas"])
+                if request["to"] != request["from"]:
+                    done += self._caller.send("admin/move", request, 1).status == "ok"
+            time.sleep(0.005)
+        return done
+
+    def drain(self) -> str:
+        """Taken back when it is done or half done. Three nodes refuse it."""
+        request = {"node": self._any().name}
+        status = self._caller.send("admin/drain", request).status
+        self._linger()
+        self._caller.insist("admin/drain", request | {"undo": True})
+        return f"{request['node']} {status}"
+
 
 FAULTS: dict[str, Callable[[Faults], str]] = {
     "split": Faults.split,
     "stalled_split": Faults.stalled_split,
     "move": Faults.move,
+    "handovers": Faults.handovers,
+    "drain": Faults.drain,
     "kill": Faults.kill,
     "long_outage": Faults.long_outage,
     "kill_two": Faults.kill_two,
@@ -209,6 +245,7 @@ FAULTS: dict[str, Callable[[Faults], str]] = {
     "restart": Faults.restart,
     "pause": Faults.pause,
     "cut_off": Faults.cut_off,
+    "slow": Faults.slow,
     "wrong_clock": Faults.wrong_clock,
     "clocks_ahead": Faults.clocks_ahead,
     "retention": Faults.retention,

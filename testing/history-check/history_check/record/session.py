@@ -3,7 +3,9 @@
 import contextlib
 import multiprocessing
 import random
+import re
 import shutil
+import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -24,6 +26,8 @@ from .upgrade import Upgrade
 from .workspaces import CONTESTED, LONGEST_TTL_MS, WORKSPACES
 
 _THREADS = 8
+_SPAWN = multiprocessing.get_context("spawn")
+_FALLING_ASLEEP_SECONDS = 2
 
 
 @dataclass(frozen=True)
@@ -36,6 +40,7 @@ class Settings:
     seconds: int
     processes: int
     faults: list[str]
+    lulls: float
     upgrade_from: Path | None
 
 
@@ -63,6 +68,8 @@ class _Session:
         self._journal = journal
         self._caller = Caller([node.address for node in cluster.nodes], journal)
         self._faults = Faults(settings.seed, cluster, self._caller, [w.name for w in WORKSPACES])
+        self._awake = _SPAWN.Event()
+        self._awake.set()
         self._began = time.time()
         # So that even a short run sees a minute and an hour end.
         self._rollover = int(self._began) + 15
@@ -95,11 +102,10 @@ class _Session:
 
     @contextlib.contextmanager
     def _load(self) -> Iterator[None]:
-        spawn = multiprocessing.get_context("spawn")
-        done = spawn.Event()
-        shared = (self._settings, self._caller.nodes, self._anchor, done)
+        done = _SPAWN.Event()
+        shared = (self._settings, self._caller.nodes, self._anchor, self._awake, done)
         processes = [
-            spawn.Process(target=_call_until_done, args=(index, *shared))
+            _SPAWN.Process(target=_call_until_done, args=(index, *shared))
             for index in range(self._settings.processes)
         ]
         for process in processes:
@@ -117,7 +123,9 @@ class _Session:
     def _strike_until(self, end: float) -> None:
         """Deals the faults like cards, so that each one strikes at least once."""
         dealer = random.Random(self._settings.seed)
+        lulls = random.Random(f"lulls {self._settings.seed}")
         deck = self._settings.faults
+        reshapes = [name for name in deck if name in ("split", "move", "handovers")]
         first_round = True
         if "split" in deck:
             self._strike("split")
@@ -127,13 +135,24 @@ class _Session:
             for name in dealer.sample(deck, len(deck)):
                 if first_round or time.time() < end:
                     time.sleep(dealer.uniform(0.5, 2.5))
-                    reshapes = [other for other in deck if other in ("split", "move")]
+                    if lulls.random() < self._settings.lulls:
+                        self._lull(lulls.choice((0.05, 0.5, 2, 5)))
                     with ThreadPoolExecutor(1) as beside:
                         if reshapes and dealer.random() < 0.4:
                             beside.submit(self._reshape, dealer.choice(reshapes))
                             time.sleep(dealer.uniform(0, 0.1))
                         self._strike(name)
+                    self._awake.wait()
             first_round = False
+
+    def _lull(self, seconds_more: float) -> None:
+        """Stops the callers until ranges sleep, and lets them back in during the next fault."""
+        self._awake.clear()
+        time.sleep(_FALLING_ASLEEP_SECONDS)
+        metrics = self._caller.send("metrics", {}).answer.get("body", "")
+        asleep = re.search(r"^tallyhall_replicas_asleep\S* (\d+)", metrics, re.MULTILINE)
+        print(f"{'':9}a lull, with {asleep[1] if asleep else 'no'} replicas of a node asleep")
+        threading.Timer(seconds_more, self._awake.set).start()
 
     def _upgrade(self, old: Path) -> None:
         settings = self._settings
@@ -166,11 +185,12 @@ class _Session:
 
 
 def _call_until_done(
-    index: int, settings: Settings, nodes: list[str], anchor: str, done: Event
+    index: int, settings: Settings, nodes: list[str], anchor: str, awake: Event, done: Event
 ) -> None:
     def repeat(step: Callable[[], None]) -> None:
         while not done.is_set():
-            step()
+            if awake.wait(0.1):
+                step()
 
     with (
         contextlib.closing(Journal(settings.folder / f"load-{index}.part")) as journal,
