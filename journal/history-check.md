@@ -220,3 +220,65 @@ These were each tried once by hand, and behaved as the manual says:
 | `EscrowTest`, lasting faults and the excuse for rot | Stricter. |
 | Two restore tests that were replaced in `41ee073` and `861db57` | As strict, though an uncopied verdict is now tested on images and not on a cluster. |
 | `ProgressWatch`, `BackupTest`, `LargeStateTest` and the stewards | Moved, renamed or adapted, with the same limits. |
+
+## 0.4.0, model-checked at `e2f6b4f9` and `3d53ff6a`
+
+A model that had written none of the product compared the manual with the check. P1 to P9 each had rules, but the recorder
+hardly reached what 0.4.0 adds, so it gained faults and no new row:
+
+| What was missing | Now |
+|---|---|
+| Callers never rested, so a fault seldom met a sleeping range that had their keys | A quarter of the faults begin in a lull. One node then had 4 to 72 replicas asleep |
+| A run moved a replica or its leadership 6 to 8 times | `handovers` does it for 3 s, also beside other faults |
+| No drain, no slow node, no streamed batch | All three |
+| No range was hot enough to be cut a slice at a time | `workloads/variants/hot-faults.json`, which the bench audits |
+
+Each run was made once, on 4 or 8 cores of a crowded 32-core VM. All passed every row. "Every fault" is the list of that commit.
+
+| Commit | Nodes, seed | Faults | Struck | Lulls | Moves and handovers | Keys | P1 | P6 | P8 |
+|---|---|---|--:|--:|--:|--:|--:|--:|--:|
+| `e2f6b4f9` | 3, 21 | Every fault | 24 | 0 | 6 | 107,014 | 16,662 | 838 | 21,292 |
+| `e2f6b4f9` | 5, 22 | Every fault | 28 | 0 | 8 | 81,224 | 13,539 | 290 | 11,019 |
+| `26024e7f` | 3, 23 | Handovers, splits, kills, restarts, pauses, partitions, slow nodes, old and empty disks | 36 | 9 | 385 | 94,269 | 19,936 | 315 | 23,495 |
+| `26024e7f` | 5, 24 | Those, with drains, moves and two kills at once | 35 | 14 | 122 | 46,924 | 10,586 | 255 | 8,025 |
+| `d82d889a` | 3, 25 | Handovers, kills, pauses, partitions, old disks | 19 | 3 | 177 | 46,957 | 8,751 | 702 | 9,523 |
+| `3d53ff6a` | 3, 31 | Every fault | 36 | 6 | 425 | 102,504 | 17,600 | 222 | 16,249 |
+| `3d53ff6a` | 5, 32 | Every fault | 30 | 3 | 97 | 78,519 | 12,218 | 45 | 8,472 |
+
+Fourteen faults began during a burst of handovers. The upgrade from 0.3.0 and CI's short form passed at `d82d889a` too.
+
+The bench sent 18,000 arrivals a second to one limit that ran out, through handovers, a split into 32, a pause, a kill, a partition, an old disk and an empty one.
+No run had a violation, a wrong denial or an undecided request:
+
+| Commit | Workload | Keys in each run | Worst second's p99, on 3 and 5 nodes |
+|---|---|--:|--:|
+| `26024e7f` | A longer draft, whose faults mostly came after the last slice | 1,923,096 | 823 and 3,670 ms |
+| `3d53ff6a` | `hot-faults.json`, which kills the leader during the split | 1,293,987 | 950 and 881 ms |
+
+The 3,670 ms came 11 s after a node was emptied, while nearly every call was denied. That node was still warming up, and its decision thread
+was full, mostly waiting for a core. Probably every census waited for it; that was not proved.
+
+### What these runs do not show
+
+- **They miss narrow faults.** With `successor-serves-before-it-applies` and `sleeper-forgets-its-holds` planted, 50 s with 289 handovers and five lulls
+  broke no row. Only the Java tests guard those two.
+- No record says who sent a copy, or which thread made a sync. A kill loses no unsynced write, so the direct sync's durability is not at stake.
+- Only 2% to 8% of the denials had bounds within the limit.
+- Not judged: the length of a `Retry-After`, which of several full limits a denial names, when a streamed line leaves, `vouch`, copied folders,
+  full disks, suspended machines, the wait after a wide outage, and the times and shares in the pages on placement and replication.
+
+### Were tests weakened since `cb4ead0d`?
+
+| Change | Verdict |
+|---|---|
+| Raft's tests of handovers | **Were weaker.** `aSuccessorKnowsThatItIsAboutToLead` no longer entered its loop. Three more had moved to successions unnoticed, though every 32nd handover still elects, and the test of draining had stayed with elections. The first elects again, and the other four run both ways. |
+| Raft's terms; `RandomFaultsTest` | As strict, with the same equalities; stricter, with both kinds of handover. |
+| `handover-is-a-vote` and `handover-without-a-probe`, left to Raft's tests | Both are caught there. **The simulation has lost the first:** 0 of 150 seeds with `OLD_DISK_AT_A_HANDOVER`, since it seldom elects a successor. That fault still bites: 31 of 150 catch `election-for-a-given-term`. |
+| `IdleRangesTest`, at 2,000 and 6,000 ranges | As strict: it fails if reports name every range. But the reason given is not shown. Two windows at 1,000 ranges read 733 and 868 KB, and those at 2,000 to 9,000 read 785 to 861. Traffic is flat, and the bound of a tenth is as wide as the noise. |
+| `SendWindowTest`, `ConcurrencyLimiterTest` | As exact, for a changed design. They allow a queue of 500 ms, not 250, and a resend with half of its time left. The test of windows that grow back gives them 150 intervals, not 20. |
+| `BeatTest`, `AnswerRoundsTest` | They keep the lone caller, the wait for a sync, the given gap and the hold. Nothing replaces `PollBeatTest`'s count of polls, or its thread with tasks left that must not sleep; `IoLoopTest` covers only urgent tasks. |
+| `DirectSocketSplitsTest` | As strict. Each piece is still read before the next is sent. |
+| `RestoredUsage`: `hadAnotherPeriod` and `undisputedPart` | **Looser,** only in disputed zones and within 6 s of a boundary, as the manual now says. The first does not ask whether the backup had the period, so it is a little wider than the manual. Sums in rows that exist stay exact. |
+| `FullUntilExpiry` waits 20 s; the operator undoes a late drain | The demands and their limits are the same. |
+| `FolderCopies`, `CallersLog` | Stricter. |
+| `SimulatedProcess` | It follows the product's lanes and limiter, and checks nothing less. |
