@@ -35,7 +35,7 @@ Simulated, 24 unequal nodes, 12 seeds, at `cb4ead0d` with `experiments/placement
 | Counting a workspace's slices again beside each other | 110; 153 | 0 | 13; 11 |
 | Takers in other zones than the giver's | 127; 173 | 0 | 10; 9 |
 
-On 24 real servers, `brief-slice.json`, in four sets of machines. Each cell is one run's worst second of the hot workspace, with the bare tail. All but the run marked † had complete, clean audits; it lacked one generator's report.
+On 24 real servers, `brief-slice.json`, in six sets of machines. Each cell is one run's worst second of the hot workspace, with the bare tail. All but the run marked † had complete, clean audits; it lacked one generator's report.
 
 | Build | As it is | Cut at once | No standby |
 |---|---|---|---|
@@ -44,6 +44,7 @@ On 24 real servers, `brief-slice.json`, in four sets of machines. Each cell is o
 | ...with handovers without elections, and copies from followers | 103 (30); 307 (35) | 97 (31) | 811 (31) |
 | ...with the new turn, waiting rule and rows | 194 (34) | 191 (37) | |
 | ...with first come, first served | 86 (33) | | |
+| ...and overload by busy time (`713567f6`) | 582 (36); 197 (32); 264 (33) | | |
 
 Most of the runs that we checked had one to four generators that lost over a core to their hosts, the 307 among them. So single runs say little, except these:
 
@@ -51,6 +52,10 @@ Most of the runs that we checked had one to four generators that lost over a cor
 - **A slice at a time has not shown a gain** here, in the model or on machines. It did in earlier trials on 12 servers: 57 and 48 ms against 201 to 397. Once children stay until a taker
   accepts them, cutting them all at once may be as good, and would delete half of `Splitter`.
 - Halving the pace of the spread gave 114 ms against 86. With `--turn-micros 2000` as well it gave 75, at 6% less CPU and a fleet's median 2 ms longer.
+
+**The last row is the result, and misses the goal of four bare tails.** The 86 had a very quick hot leader, whose I/O thread ran and waited for 43% of the time. In the last row's runs
+that was 60 to 90% before the split, and over 90% in it. Their slow seconds are the split's second and third, and those in which the leader flushes and merges. So what is left is the hot
+leader's own headroom. We did not separate that from the last change, which makes such a leader hurry.
 
 ## What failed on the way
 
@@ -68,6 +73,8 @@ Prices drift, so at rest a copy needs a gap of over half the mean. In 12 simulat
 
 ## Left
 
+- A sudden workspace of 300,000 a second still takes 21 s to drain. Counting busy time as overload did not shorten that, and we have not traced why.
+- A limit with 100 million keys of history, and servers slowed on purpose, have not been run.
 - A new cluster's hot leader is slow for up to 6 s as its heap first grows. Touching memory costs these machines about 5 s for each GB.
 - A price is not stored, so a slow machine that restarts is taken for a usual one until it has load.
 - The `placement` package is a little smaller than it was, mostly by shorter constructors. `load` is half as large again.
