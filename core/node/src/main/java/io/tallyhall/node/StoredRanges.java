@@ -5,13 +5,15 @@ import io.tallyhall.api.Position;
 import io.tallyhall.cluster.load.LocalRanges;
 import io.tallyhall.range.RangeService;
 import io.tallyhall.replication.LedRange;
+import io.tallyhall.replication.local.NodeRoom;
 import io.tallyhall.storage.records.RecordStore;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Shows the cluster logic the ranges' load and size. */
-record StoredRanges(RangeService ranges, RecordStore records) implements LocalRanges {
+record StoredRanges(RangeService ranges, RecordStore records, NodeRoom room)
+    implements LocalRanges {
   @Override
   public @Nullable LedRange led(long group) {
     return ranges.led(group);
@@ -39,7 +41,7 @@ record StoredRanges(RangeService ranges, RecordStore records) implements LocalRa
 
   @Override
   public boolean hasRoom() {
-    return records.hasRoom();
+    return records.hasRoom() && !room.rationsNeedlessly();
   }
 
   @Override

@@ -42,6 +42,7 @@ public final class Heartbeats {
       StateMemory.Use memory,
       Map<Long, Long> largestSlices,
       @Nullable Shortage shortage,
+      @Nullable Boolean rations,
       List<RangeLoad> led,
       long settingsVersion) {}
 
@@ -178,6 +179,7 @@ public final class Heartbeats {
         memory.use(),
         memory.largestSlices(),
         room.shortage(),
+        room.rations(),
         shared,
         sharedSettings.current().version());
   }
@@ -185,7 +187,7 @@ public final class Heartbeats {
   private void hear(long from, Heartbeat heartbeat) {
     peerLoads.hear(from, heartbeat.load());
     memory.hear(from, heartbeat.memory(), heartbeat.largestSlices());
-    room.hear(from, heartbeat.shortage());
+    room.hear(from, heartbeat.shortage(), Boolean.TRUE.equals(heartbeat.rations()));
     meter.hear(heartbeat.led());
     agreedClock.hearStamp(heartbeat.latestStampMillis());
     if (heartbeat.clockTrusted()) {

@@ -57,7 +57,7 @@ public final class ReplicaMaintenance {
 
   public void run() {
     host.room().forgetOldNews();
-    boolean outOfRoom = checkRoom();
+    boolean outOfRoom = checkRoom() || host.room().rationsNeedlessly();
     if (outOfRoom || repair.isNeeded()) {
       tended.addAll(replicas.all());
     }

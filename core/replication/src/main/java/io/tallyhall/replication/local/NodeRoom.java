@@ -22,7 +22,7 @@ public final class NodeRoom {
 
   private static final long COPY_PAUSE_MILLIS = 5_000;
 
-  private record Word(@Nullable Shortage shortage, long atMillis) {}
+  private record Word(@Nullable Shortage shortage, boolean rations, long atMillis) {}
 
   private record RefusedCopy(Resource resource, long applied, long atMillis) {}
 
@@ -55,8 +55,17 @@ public final class NodeRoom {
         : new Shortage(refusedCopies.values().iterator().next().resource(), Level.SHORT);
   }
 
-  public void hear(long peer, @Nullable Shortage shortage) {
-    peers.put(peer, new Word(shortage, clock.monotonicMillis()));
+  public boolean rations() {
+    return records.rations();
+  }
+
+  /** Whether this node would refuse a large workspace's keys that some peer would take. */
+  public boolean rationsNeedlessly() {
+    return rations() && peers.keySet().stream().anyMatch(this::hasPlenty);
+  }
+
+  public void hear(long peer, @Nullable Shortage shortage, boolean rations) {
+    peers.put(peer, new Word(shortage, rations, clock.monotonicMillis()));
     somePeerIsShort |= shortage != null;
   }
 
@@ -101,7 +110,14 @@ public final class NodeRoom {
   public boolean hasMoreRoom(long peer) {
     Shortage own = shortage();
     Shortage theirs = shortageOf(peer);
-    return own != null && (theirs == null || theirs.level().compareTo(own.level()) < 0);
+    return own == null
+        ? rations() && hasPlenty(peer)
+        : theirs == null || theirs.level().compareTo(own.level()) < 0;
+  }
+
+  private boolean hasPlenty(long peer) {
+    Word word = peers.get(peer);
+    return word != null && word.shortage() == null && !word.rations();
   }
 
   private boolean isFull() {
