@@ -45,6 +45,10 @@ There were two rules for giving up leadership, at 1.5 s and at 3 s. The first pi
 The second picked only a node that takes load, so a leader that could not write kept its ranges beside followers that were merely short. The one
 rule now picks a follower with more room, after 1.5 s.
 
+That left a gap. A leader rations a large workspace well before it is short, and kept its ranges meanwhile. `FullNodeTest` showed it once placement
+gave the small node a share of the leads: 10 of 8,000 charges were refused for their whole 5 s, beside two nearly empty followers. My first guess, that the
+shortage flickered and reset the 1.5 s, was wrong; the refusals came before any shortage. Heartbeats now say who rations, and such a node hands over to peers that do not.
+
 ## Keeping to the index memory
 
 Recent tables, imports and merges now count before they allocate. Two cases cannot be refused: entries that were taken before the node filled, and the
@@ -65,6 +69,10 @@ Records stay for up to 28 hours, so the peak is 3.03 billion. At 2.23 bytes, wit
 
 A filter of 64 KiB or more is now a mapping of its own. In `keybench soak --days=8 --day-seconds=20 --rate=500000`, with an index of 34 MB, the memory
 outside the heap stayed between 134 and 155 MB from the second day on.
+
+That did not hold on a busy machine: two later runs gained 48 and 59 MB in six days, where the limit is the index's own 34. In one run each,
+`MALLOC_ARENA_MAX=2` left a gain of 7 MB and `-XX:TrimNativeHeapInterval=5000` of 22, so what stays is probably in malloc's arenas. Nodes now trim, and three
+runs gained 37, 21 and 23 MB. So the growth is smaller, not gone. Fewer arenas are not the default, because their cost under load is not measured.
 
 ## Left as it is
 
