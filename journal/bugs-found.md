@@ -478,6 +478,7 @@ Seeds 58501876 and 58502026 at `4db1fa76` showed overage after a restore that th
 start 2 to 4 s from the old leader's. Neither backup nor logs hold that boundary, so the manual now states the limit, and the check excuses only keys between the two.
 
 Of 10,000 seeds from 63,000,000 at `713567f6`, two were stuck at growing. A drain had overtaken its own undo, and the simulated operator repeated the undo everywhere but there.
+With that mended, 20,000 seeds from 64,000,000 passed at `5b9f3d51`.
 
 ## Tests that changed after 0.3.0
 
