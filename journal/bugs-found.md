@@ -480,6 +480,9 @@ start 2 to 4 s from the old leader's. Neither backup nor logs hold that boundary
 Of 10,000 seeds from 63,000,000 at `713567f6`, two were stuck at growing. A drain had overtaken its own undo, and the simulated operator repeated the undo everywhere but there.
 With that mended, 20,000 seeds from 64,000,000 passed at `5b9f3d51`.
 
+**Open.** Of 12,000 seeds from 65,000,000 at `994e4615`, 65002149 fails P9: a `decided_at` is not when the decision was made. It fails at `5b9f3d51` too.
+It has five replicas, clock jumps and a suspended minority, and its nodes log that most peers' clocks have moved by 4 s. Whether the product or the check is wrong is not known.
+
 ## Tests that changed after 0.3.0
 
 A model that had written none of these changes compared each with the test at `125a082`.

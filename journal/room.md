@@ -71,6 +71,20 @@ leader's own headroom. We did not separate that from the last change, which make
 
 Prices drift, so at rest a copy needs a gap of over half the mean. In 12 simulated seeds a settled fleet of 24 then copied 0 to 9 replicas in three minutes; a tenth a minute for each node would be 7.
 
+## Longer holds, and trimming
+
+Eight more runs of `brief-slice` at `5b9f3d51`, on one set of 24 servers, each pair alternated. All audits were clean, and the bare tail was 29 to 37 ms.
+
+| Generators | Setting | The hot workspace's worst second, ms |
+|---|---|---|
+| 18, of which one lost three cores to its host | Trimming the native heap | 1,729, 334 |
+| The same | That, and answers held for 8 ms instead of 2 | 4,227, 1,597 |
+| The other 17 | No trimming | 142, 123 |
+| The same | Trimming | 95, 268 |
+
+The bad generator spoils the first four, but they give no reason to hold answers longer. Two pairs cannot tell whether trimming costs anything.
+The run of 95 also had a second of 1,401 ms before the measured window, and the last four all had warm-up seconds of 1.5 to 3.9 s.
+
 ## Left
 
 - A sudden workspace of 300,000 a second still takes 21 s to drain. Counting busy time as overload did not shorten that, and we have not traced why.
