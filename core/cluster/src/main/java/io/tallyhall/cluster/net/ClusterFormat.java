@@ -15,8 +15,11 @@ public final class ClusterFormat {
   /** What release 0.4.0 added may be sent, logged or stored only from this version on. */
   public static final int RELEASE_0_4 = 4;
 
+  /** Likewise for what release 0.5.0 added. */
+  public static final int RELEASE_0_5 = 5;
+
   /** The newest version that this release reads. */
-  public static final int NEWEST = RELEASE_0_4;
+  public static final int NEWEST = RELEASE_0_5;
 
   /**
    * Release 0.3.0's. Earlier releases' data is read, but their nodes cannot run beside this one.
