@@ -290,6 +290,7 @@ paths:
         - $ref: "#/components/parameters/ended_from"
         - $ref: "#/components/parameters/ended_before"
         - $ref: "#/components/parameters/only_name"
+        - $ref: "#/components/parameters/only_periods"
       responses:
         "200":
           description: OK
@@ -682,6 +683,11 @@ components:
       name: name
       in: query
       description: With a window, only the limits of this name.
+      schema: { type: string }
+    only_periods:
+      name: period
+      in: query
+      description: With a window, only the limits with one of these periods, as in `month,year`.
       schema: { type: string }
     include_deleted:
       name: include_deleted
@@ -1172,6 +1178,7 @@ components:
       properties:
         status: { enum: [ok] }
         workspaces: { type: array, items: { $ref: "#/components/schemas/Text" } }
+        as_of: { $ref: "#/components/schemas/Instant" }
         next_cursor: { $ref: "#/components/schemas/Cursor" }
     Hold:
       type: object

@@ -21,6 +21,11 @@ export for good. So a deleted limit is read from its stored periods, which are t
 fails a window only if some were dropped that may have ended in it. For that to hold, a read no longer stores empty periods
 for a deleted limit: 42 such reads pushed out the periods that had usage.
 
+## Customers who are not ready
+
+One workspace used to fail the export for all. Now it can be [set aside](bugs/one-hold-blocks-all-invoices.md), and a window can
+[pick kinds of period](bugs/old-rate-limit-blocks-all-invoices.md).
+
 ## The byte-order mark
 
 A spreadsheet garbles UTF-8 without one, and a program that does not expect one misreads the first column's name. The export

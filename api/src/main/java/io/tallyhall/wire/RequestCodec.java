@@ -25,6 +25,7 @@ public final class RequestCodec {
   private static final int LIST_WORKSPACES = 23;
   private static final int FIND_ROUTES = 24;
   private static final int FIND_GRANTS = 25;
+  private static final int READ_USAGE_BY_KIND = 26;
 
   private RequestCodec() {}
 
@@ -32,10 +33,12 @@ public final class RequestCodec {
     if (request instanceof Request.Decide r) {
       r.write(out.u8(r.op().ordinal()));
     } else if (request instanceof Request.ReadUsage r) {
-      out.u8(READ_USAGE).string(r.workspace());
+      boolean byKind = r.ended() != null && !r.ended().kinds().isEmpty();
+      out.u8(byKind ? READ_USAGE_BY_KIND : READ_USAGE).string(r.workspace());
       Fields.writeOptional(r.atMs(), out, Fields::writeNumber);
       out.bool(r.includeDeleted());
-      Fields.writeOptional(r.ended(), out, UsageWindow::write);
+      Fields.writeOptional(
+          r.ended(), out, byKind ? UsageWindow::writeWithKinds : UsageWindow::write);
     } else if (request instanceof Request.PutLimit r) {
       r.spec().write(out.u8(PUT_LIMIT).string(r.workspace()).string(r.name()));
       Fields.writeOptional(r.ifVersion(), out.varint(r.size()), Fields::writeNumber);
@@ -74,9 +77,13 @@ public final class RequestCodec {
       return Request.Decide.read(OPS[tag], in);
     }
     return switch (tag) {
-      case READ_USAGE ->
+      case READ_USAGE, READ_USAGE_BY_KIND ->
           new Request.ReadUsage(
-              text(in), optionalNumber(in), in.bool(), Fields.readOptional(in, UsageWindow::read));
+              text(in),
+              optionalNumber(in),
+              in.bool(),
+              Fields.readOptional(
+                  in, tag == READ_USAGE ? UsageWindow::read : UsageWindow::readWithKinds));
       case PUT_LIMIT ->
           new Request.PutLimit(
               text(in),

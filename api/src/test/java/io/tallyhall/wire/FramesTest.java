@@ -29,6 +29,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -286,6 +287,13 @@ class FramesTest {
               Amounts.of(amounts.get(i % amounts.size()))));
     }
     assertThat(read(requestBodies(requests)).values()).containsExactlyElementsOf(requests);
+  }
+
+  @Test
+  void aWindowKeepsItsKindsOfPeriod() {
+    var window = new UsageWindow(1, 5, "t", Set.of(PeriodKind.MONTH, PeriodKind.YEAR));
+    Request request = new Request.ReadUsage("w", null, true, window);
+    assertThat(read(requestBodies(List.of(request))).values()).containsExactly(request);
   }
 
   /** Frame bodies written by release 0.3.0, one to a line. */

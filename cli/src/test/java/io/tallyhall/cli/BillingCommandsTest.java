@@ -11,6 +11,7 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -61,7 +62,8 @@ class BillingCommandsTest {
   @Test
   void aPeriodChangesOnlyWithReplace() throws IOException {
     run("limits set mover seats 5 --period day").ok();
-    assertThat(run("limits set mover seats 5 --period week").err()).contains("conflict");
+    assertThat(run("limits set mover seats 5 --period week").err())
+        .contains("conflict", "period day, not week", "counts from zero");
     assertThat(run("limits set mover seats 5 --period week --replace").ok()).contains("week");
     String header = "workspace,name,limit,period,replace\n";
     run("limits import " + file(header + "mover,seats,5,month,yes")).ok();
@@ -95,22 +97,64 @@ class BillingCommandsTest {
     String year = "export --json --ended-between " + end.minusYears(1) + " " + end;
 
     assertThat(run(year).json().path("usage")).as("rows before any limit was made").isEmpty();
-    assertFails("export --ended-between " + end + " " + end.plusYears(1), "--name picks");
     assertFails(year + " --name tokns", "no workspace has a limit named");
+    assertFails("export --ended-between " + end + " " + end.plusYears(1), "has not ended");
     assertFails(
-        "export --name tokens --ended-between " + end + " " + end.plusYears(1), "not begun");
+        "export --name tokens --ended-between " + end + " " + end.plusYears(1), "has not ended");
     assertThat(run("export --ended-between " + end + " " + end).code()).isEqualTo(2);
 
-    LocalDate today = LocalDate.now(ZoneOffset.UTC);
-    run("limits set annual support 5 --period year --anchor " + today.plusDays(10)).ok();
-    assertFails(
-        "export --name support --ended-between " + today + " " + today.plusDays(20),
-        "not final yet: 1");
+    run("limits set annual support 5 --period year").ok();
+    assertFails("export --name support --require-final", "annual: support is not final yet");
+  }
+
+  @Test
+  void aWindowThatHasNotEndedIsRefusedThoughNoKnownPeriodEndsInIt() {
+    run("limits set early storage 5 --period lifetime").ok();
+    Instant tomorrow = Instant.now().plus(1, ChronoUnit.DAYS);
+
+    assertFails("export --name storage --ended-between 2020-01-01 " + tomorrow, "has not ended");
+  }
+
+  @Test
+  void aWorkspaceWithAnOpenHoldIsSetAsideAndLaterExportedAlone() throws Exception {
+    Instant reset =
+        beforeAReset(
+            anchor -> {
+              for (String workspace : List.of("prompt", "slow")) {
+                run("limits set %s jobs 9 --period day --replace --anchor %s"
+                        .formatted(workspace, anchor))
+                    .ok();
+              }
+              run("reserve slow %s jobs=1 --ttl-ms 3600000".formatted(anchor)).ok();
+            });
+    String export =
+        "export --json --name jobs --period day,month --ended-between %s %s"
+            .formatted(reset, reset.plusMillis(1));
+    ProcessCluster.await("the window has ended", () -> run(export).err().contains("not ready: 1"));
+    assertFails(export, "--set-aside FILE");
+
+    Path rest = dir.resolve("rest.json");
+    assertThat(run(export + " --set-aside " + rest).json().findValuesAsText("workspace"))
+        .containsExactly("prompt");
+    assertThat(run(export + " --set-aside " + rest).err()).contains("exists");
+    assertFails(export + " --only " + rest, "slow: jobs is not final yet");
+    assertThat(run("export --ended-between 2020-01-01 2020-02-01 --only " + rest).err())
+        .contains("is the rest of an export with");
+
+    run("commit slow " + reset).ok();
+    ProcessCluster.await("the hold's period is final", () -> run(export).code() == 0);
+    JsonNode late = run(export + " --only " + rest).json();
+    assertThat(late.findValuesAsText("workspace")).containsExactly("slow");
+    assertThat(late.findValuesAsText("used")).containsExactly("1");
+    assertThat(run(export.replace("day,month", "month")).json().path("usage")).isEmpty();
   }
 
   @Test
   void aNewLimitIsInvoicedFromThePeriodInWhichItWasMade() throws Exception {
-    Instant reset = putLimitThatSoonResets();
+    Instant reset =
+        beforeAReset(
+            anchor ->
+                run("limits set newcomer pages 5 --period day --replace --anchor " + anchor).ok());
     String export = "export --json --name pages ";
     String invoice = export + "--ended-between 2020-01-01 " + reset.plusSeconds(1);
     ProcessCluster.await("the first period is final", () -> run(invoice).code() == 0);
@@ -124,10 +168,10 @@ class BillingCommandsTest {
   }
 
   /** On a slow machine the first reset may pass before the limit is made. */
-  private static Instant putLimitThatSoonResets() {
+  private static Instant beforeAReset(Consumer<Instant> putLimitsAnchoredAt) {
     for (int seconds = 2; ; seconds *= 2) {
       Instant reset = Instant.now().plusSeconds(seconds).truncatedTo(ChronoUnit.SECONDS);
-      run("limits set newcomer pages 5 --period day --replace --anchor " + reset).ok();
+      putLimitsAnchoredAt.accept(reset);
       if (Instant.now().plusMillis(500).isBefore(reset)) {
         return reset;
       }

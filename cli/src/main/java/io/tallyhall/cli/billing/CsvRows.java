@@ -1,5 +1,6 @@
 package io.tallyhall.cli.billing;
 
+import java.io.CharArrayReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -44,25 +45,66 @@ final class CsvRows {
             .setIgnoreEmptyLines(false)
             .setIgnoreSurroundingSpaces(true)
             .get();
-    // A quotation mark in a comment must not swallow the rows after it.
-    List<String> body =
-        lines.stream().skip(header.line()).map(line -> isComment(line) ? "" : line).toList();
+    List<String> body = lines.subList(header.line(), lines.size());
+    char[] text = String.join("\n", body).toCharArray();
     List<FileEntry> entries = new ArrayList<>();
-    int index = 0;
-    try (CSVParser parser = CSVParser.parse(String.join("\n", body), format)) {
+    // A quotation mark in a comment must not swallow the rows after it, so no parser sees one.
+    for (int index = 0, offset = 0; index < body.size(); ) {
+      int next =
+          isComment(body.get(index))
+              ? passComment(body.get(index), index, entries)
+              : readUpToComment(format, text, offset, body, index, entries);
+      for (; index < next; index++) {
+        offset += body.get(index).length() + 1;
+      }
+    }
+    return entries;
+  }
+
+  /** A key or a note may well begin with the mark. Returns the next line's index. */
+  private int passComment(String line, int index, List<FileEntry> entries) {
+    String first = column(0);
+    boolean takesAnyText = first.equals("key") || !header.columns().isRead(first, header.names());
+    int cells = line.split(Pattern.quote(header.separator()), -1).length;
+    if (takesAnyText && cells >= header.columns().required().size()) {
+      entries.add(
+          new FileEntry(
+              place(index),
+              () -> {
+                throw LimitRow.bad(
+                    "row", line, "could be a comment; quote its first cell, or delete the line");
+              }));
+    }
+    return index + 1;
+  }
+
+  /** Returns the index of the first line that it did not read. */
+  private int readUpToComment(
+      CSVFormat format,
+      char[] text,
+      int offset,
+      List<String> body,
+      int first,
+      List<FileEntry> entries) {
+    int index = first;
+    try (CSVParser parser =
+        CSVParser.parse(new CharArrayReader(text, offset, text.length - offset), format)) {
       for (CSVRecord record : parser) {
         List<String> cells = record.toList();
         String line = body.get(index);
         if (!isSkipped(line, cells)) {
           entries.add(new FileEntry(place(index), () -> fields(line, cells)));
         }
-        index = (int) parser.getCurrentLineNumber();
+        index = first + (int) parser.getCurrentLineNumber();
+        if (index < body.size() && isComment(body.get(index))) {
+          return index;
+        }
       }
     } catch (IOException | UncheckedIOException e) {
       throw new IllegalArgumentException(
           place(index) + ": a quotation mark is not closed, or has text after it", e);
     }
-    return entries;
+    return body.size();
   }
 
   private String place(int index) {

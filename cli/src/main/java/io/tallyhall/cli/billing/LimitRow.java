@@ -60,15 +60,7 @@ public record LimitRow(
     Rules.checkWorkspace(field.apply("workspace"));
     Rules.checkName("name", name);
     String meter = field.apply("meter").isEmpty() ? name : field.apply("meter");
-    String period = field.apply("period");
-    PeriodKind kind =
-        period(period)
-            .orElseThrow(
-                () ->
-                    bad(
-                        "period",
-                        period,
-                        "must be minute, hour, day, week, month, year or lifetime"));
+    PeriodKind kind = parsePeriod(field.apply("period"));
     return new LimitRow(
         place,
         field.apply("workspace"),
@@ -104,6 +96,12 @@ public record LimitRow(
   /** This row, allowed to replace a limit. */
   public LimitRow replacing() {
     return new LimitRow(place, workspace, name, limit, spec, true);
+  }
+
+  public static PeriodKind parsePeriod(String text) {
+    return period(text)
+        .orElseThrow(
+            () -> bad("period", text, "must be minute, hour, day, week, month, year or lifetime"));
   }
 
   static Optional<PeriodKind> period(String text) {

@@ -14,7 +14,7 @@ public final class WrittenAmount {
   private static final int MAX_LENGTH = 100;
 
   /** Three zeros after the mark could also be a group of thousands. */
-  private static final Pattern PLAIN = Pattern.compile("(?U)(\\d+)(?:([.,])(?:0{1,2}|0{4,}))?");
+  private static final Pattern PLAIN = Pattern.compile("(?U)(\\d+)(?:([.,])(0{1,2}|0{4,}))?");
 
   /** In threes, or as in India in twos before the last three. */
   private static final Pattern GROUPED =
@@ -50,9 +50,20 @@ public final class WrittenAmount {
     return amount.longValueExact();
   }
 
+  /** As in China and Japan, or by a slip. Databases write a dot and four zeros after any number. */
+  private static boolean couldBeGroupOfFour(Matcher plain) {
+    return plain.group(3) != null
+        && plain.group(3).length() >= 4
+        && (plain.group(2).equals(",") || plain.group(1).length() <= 4);
+  }
+
   private static BigInteger digits(String field, String text, String thousands) {
     Matcher plain = PLAIN.matcher(text);
     if (plain.matches() && !thousands.equals(plain.group(2))) {
+      if (thousands.isEmpty() && couldBeGroupOfFour(plain)) {
+        throw LimitRow.bad(
+            field, text, "could be a group of digits or a fraction; write digits only");
+      }
       return new BigInteger(plain.group(1));
     }
     Matcher grouped = GROUPED.matcher(text);

@@ -3,22 +3,32 @@ package io.tallyhall.cli.remote;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.UsageWindow;
 import io.tallyhall.cli.billing.CsvExport;
+import io.tallyhall.cli.billing.LimitRow;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** Prints nothing until every workspace has been read, so a failure leaves no partial bill. */
+/** Prints nothing until every workspace has been read or set aside: no bill is partly printed. */
 @Command(name = "export", description = "Prints every workspace's usage, as CSV.")
 public final class ExportCommand extends RemoteCommand {
+  /** A range's time may lag the node's that listed the workspaces. */
+  private static final Duration CLOCK_SLACK = Duration.ofSeconds(2);
+
   @Option(
       names = "--at",
       paramLabel = "TIME",
@@ -38,68 +48,152 @@ public final class ExportCommand extends RemoteCommand {
   @Option(names = "--name", paramLabel = "NAME", description = "Only the limits of this name.")
   @Nullable String name;
 
+  @Option(
+      names = "--period",
+      split = ",",
+      paramLabel = "PERIOD",
+      description = "With --ended-between: only the limits with such periods, as in month,year.")
+  List<String> periods = new ArrayList<>();
+
+  @Option(
+      names = "--set-aside",
+      paramLabel = "FILE",
+      description =
+          "Leave out the workspaces that would fail the export, and list them in this new file.")
+  @Nullable Path setAsideFile;
+
+  @Option(
+      names = "--only",
+      paramLabel = "FILE",
+      description = "Only the workspaces that an export of the same time set aside in this file.")
+  @Nullable Path onlyFile;
+
   @Option(names = "--require-final", description = "Fail if any figure could still change.")
   boolean requireFinal;
 
   @Override
   JsonNode ask(Api api) throws IOException {
-    return endedBetween.isEmpty() ? atOneTime(api) : inWindow(api);
+    boolean byWindow = !endedBetween.isEmpty();
+    if (byWindow && (at != null || endedBetween.size() != 2)) {
+      throw new IllegalArgumentException("give --ended-between once, and without --at");
+    } else if (!byWindow && !periods.isEmpty()) {
+      throw new IllegalArgumentException("--period needs --ended-between");
+    } else if (!byWindow
+        && (setAsideFile != null || onlyFile != null)
+        && (at == null || !requireFinal)) {
+      throw new IllegalArgumentException(
+          "--set-aside and --only need --ended-between, or --at with --require-final");
+    }
+    SetAside setAside = new SetAside(setAsideFile, exportedTime());
+    ArrayNode rows = byWindow ? inWindow(api, setAside) : atOneTime(api, setAside);
+    return Api.body().set("usage", rows);
   }
 
-  private JsonNode inWindow(Api api) throws IOException {
-    if (at != null || endedBetween.size() != 2) {
-      throw new IllegalArgumentException("give --ended-between once, and without --at");
-    }
+  private String exportedTime() {
+    return endedBetween.isEmpty()
+        ? "--at " + at
+        : "--ended-between " + endedBetween.getFirst() + " " + endedBetween.getLast();
+  }
+
+  private List<String> workspaces(Api api) throws IOException {
+    return onlyFile == null
+        ? WorkspaceCommands.Workspaces.list(api)
+        : SetAside.read(onlyFile, exportedTime());
+  }
+
+  private ArrayNode inWindow(Api api, SetAside setAside) throws IOException {
     UsageWindow window =
         new UsageWindow(
             endedBetween.getFirst().toEpochMilli(),
             endedBetween.getLast().toEpochMilli(),
-            Objects.requireNonNullElse(name, ""));
-    List<String> workspaces = WorkspaceCommands.Workspaces.list(api);
+            Objects.requireNonNullElse(name, ""),
+            periods.stream().map(LimitRow::parsePeriod).collect(Collectors.toSet()));
+    requirePassed(api, endedBetween.getLast());
+    List<String> workspaces = workspaces(api);
     Map<String, JsonNode> read =
-        Bulk.readEach(workspaces, err(), workspace -> readWindow(api, workspace, window));
-    if (name != null && read.isEmpty()) {
+        Bulk.readEach(
+            workspaces,
+            err(),
+            workspace -> {
+              try {
+                return readWindow(api, workspace, window);
+              } catch (Api.Refusal refusal) {
+                if (!refusal.is("invalid")) {
+                  throw refusal;
+                }
+                setAside.add(
+                    workspace,
+                    refusal.getMessage() + "; --name and --period pick the limits to bill");
+                return Api.JSON.createArrayNode();
+              }
+            });
+    if (name != null && read.isEmpty() && onlyFile == null) {
       throw new IOException("--name: no workspace has a limit named " + name);
     }
     ArrayNode rows = rows(read);
-    List<JsonNode> open = rows.valueStream().filter(ExportCommand::isOpen).toList();
-    if (!open.isEmpty()) {
-      JsonNode first = open.getFirst();
-      throw new IOException(
-          "periods not final yet: %s, such as %s of %s, which ends at %s. A period is final once it has ended and its holds have too"
-              .formatted(
-                  TextTable.grouped(open.size()),
-                  first.path("name").asText(),
-                  first.path("workspace").asText(),
-                  first.path("period_end").asText()));
-    }
+    keepFinal(rows, setAside);
     err().println("rows: " + TextTable.grouped(rows.size()));
-    return Api.body().set("usage", rows);
+    return rows;
+  }
+
+  /** Until then a limit can still be made whose first period ends in the window. */
+  private static void requirePassed(Api api, Instant end) throws IOException {
+    JsonNode asOf = api.get("/v1/workspaces?page_size=1").path("as_of");
+    Instant now = asOf.isTextual() ? Instant.parse(asOf.asText()) : Instant.now();
+    if (now.isBefore(end)) {
+      throw new IOException(
+          "the window has not ended: it ends at %s, and the time is %s".formatted(end, now));
+    }
+    if (now.isBefore(end.plus(CLOCK_SLACK))) {
+      Api.pause(Duration.between(now, end.plus(CLOCK_SLACK)).toMillis());
+    }
+  }
+
+  /** A workspace is exported whole or not at all, so that a later export can give just the rest. */
+  private void keepFinal(ArrayNode rows, SetAside setAside) throws IOException {
+    rows.valueStream()
+        .filter(ExportCommand::isOpen)
+        .forEach(row -> setAside.add(row.path("workspace").asText(), whyOpen(row)));
+    setAside.saveOrFail(err());
+    rows.removeIf(row -> setAside.has(row.path("workspace").asText()));
+  }
+
+  private static String whyOpen(JsonNode row) {
+    String limit = row.path("name").asText();
+    return row.path("period_end").isNull()
+        ? limit + " is a lifetime limit, and so never final; --name picks the limits to bill"
+        : "%s is not final yet: that takes its period's end, at %s, and its last hold's"
+            .formatted(limit, row.path("period_end").asText());
   }
 
   /** Null if the workspace has never had the limit that is asked for. */
   private static @Nullable JsonNode readWindow(Api api, String workspace, UsageWindow window)
       throws IOException {
     String query =
-        "/usage?include_deleted=true&ended_from=%s&ended_before=%s%s"
+        "/usage?include_deleted=true&ended_from=%s&ended_before=%s%s%s"
             .formatted(
                 Instant.ofEpochMilli(window.fromMs()),
                 Instant.ofEpochMilli(window.beforeMs()),
-                window.name().isEmpty() ? "" : "&name=" + window.name());
+                window.name().isEmpty() ? "" : "&name=" + window.name(),
+                window.kinds().isEmpty() ? "" : "&period=" + spelt(window.kinds()));
     try {
       return api.get(Api.workspacePath(workspace) + query).path("usage");
     } catch (Api.Refusal refusal) {
       if (refusal.is("no_limit")) {
         return null;
       }
-      boolean namingHelps = refusal.is("invalid") && window.name().isEmpty();
-      throw new IOException(
-          refusal.getMessage() + (namingHelps ? "; --name picks the limits to bill" : ""), refusal);
+      throw refusal;
     }
   }
 
-  private JsonNode atOneTime(Api api) throws IOException {
-    List<String> workspaces = WorkspaceCommands.Workspaces.list(api);
+  private static String spelt(Set<PeriodKind> kinds) {
+    return kinds.stream()
+        .map(kind -> kind.name().toLowerCase(Locale.ROOT))
+        .collect(Collectors.joining(","));
+  }
+
+  private ArrayNode atOneTime(Api api, SetAside setAside) throws IOException {
+    List<String> workspaces = workspaces(api);
     Map<String, JsonNode> read =
         Bulk.readEach(workspaces, err(), workspace -> readAt(api, workspace));
     if (read.isEmpty() && !workspaces.isEmpty()) {
@@ -113,8 +207,14 @@ public final class ExportCommand extends RemoteCommand {
       rows.removeIf(row -> row.path("deleted").asBoolean() && row.path("period_end").isNull());
     }
     int neverFinal = selected - rows.size();
-    if (name != null && selected == 0 && !isNameKnownSinceAt(api, workspaces, name)) {
+    if (name != null
+        && selected == 0
+        && onlyFile == null
+        && !isNameKnownSinceAt(api, workspaces, name)) {
       throw new IOException("--name: no workspace has usage under a limit named " + name);
+    }
+    if (requireFinal) {
+      keepFinal(rows, setAside);
     }
     long open = rows.valueStream().filter(ExportCommand::isOpen).count();
     String summary =
@@ -127,11 +227,8 @@ public final class ExportCommand extends RemoteCommand {
     if (neverFinal > 0) {
       summary += "; deleted lifetime limits left out: " + TextTable.grouped(neverFinal);
     }
-    if (requireFinal && open > 0) {
-      throw new IOException(summary + ". Give --at a period that has ended, or --name one limit");
-    }
     err().println(summary);
-    return Api.body().set("usage", rows);
+    return rows;
   }
 
   /** Tells limits that were made after {@code --at} from a mistyped name or a forgotten period. */

@@ -13,7 +13,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -31,7 +33,7 @@ import picocli.CommandLine.Parameters;
     })
 public final class LimitsCommand {
   private static final String REPLACE_HELP =
-      "Also change the meter, period, zone or anchor, in one step.";
+      "Also change the meter, period, zone or anchor, in one step. Usage then counts from zero.";
 
   private static void print(PrintWriter out, Iterable<JsonNode> limits) {
     TextTable.print(
@@ -44,7 +46,33 @@ public final class LimitsCommand {
     if (ifVersion != null) {
       body.put("if_version", ifVersion);
     }
-    return api.changeLimit("PUT", Api.limitPath(row.workspace(), row.name()), body);
+    String path = Api.limitPath(row.workspace(), row.name());
+    try {
+      return api.changeLimit("PUT", path, body);
+    } catch (Api.Refusal refusal) {
+      boolean advisesReplace =
+          refusal.is("conflict") && refusal.answer.path("message").asText().contains("replace");
+      throw advisesReplace ? explainConflict(api.get(path), body) : refusal;
+    }
+  }
+
+  /** Mostly a plan's zone or anchor was left out, and replacing it would give its period twice. */
+  private static Api.Refusal explainConflict(JsonNode limit, JsonNode wanted) {
+    String differences =
+        Stream.of("meter", "period", "time_zone", "anchor")
+            .filter(field -> !spelt(limit, field).equals(spelt(wanted, field)))
+            .map(
+                field ->
+                    "%s %s, not %s".formatted(field, spelt(limit, field), spelt(wanted, field)))
+            .collect(Collectors.joining("; "));
+    String message =
+        "the limit has %s. Give its own to change the size. With replace a new limit counts from zero, so it allows its whole size on top of what this period has used"
+            .formatted(differences);
+    return new Api.Refusal(Api.body().put("status", "conflict").put("message", message));
+  }
+
+  private static String spelt(JsonNode limit, String field) {
+    return limit.hasNonNull(field) ? limit.path(field).asText() : "none";
   }
 
   /** A command about one limit. */
@@ -83,11 +111,15 @@ public final class LimitsCommand {
     @Option(names = "--if-version", paramLabel = "N", description = "Only if it has this version.")
     @Nullable Long ifVersion;
 
+    @Option(names = "--thousands", paramLabel = "MARK", description = WrittenAmount.THOUSANDS_HELP)
+    String thousands = "";
+
     @Option(names = "--replace", description = REPLACE_HELP)
     boolean replace;
 
     @Override
     JsonNode ask(Api api) throws IOException {
+      WrittenAmount.checkThousands(thousands);
       Map<String, String> fields =
           Map.of(
               "workspace",
@@ -106,7 +138,7 @@ public final class LimitsCommand {
               anchor,
               "replace",
               Boolean.toString(replace));
-      return put(api, LimitRow.parse("", fields, ""), ifVersion);
+      return put(api, LimitRow.parse("", fields, thousands), ifVersion);
     }
 
     @Override

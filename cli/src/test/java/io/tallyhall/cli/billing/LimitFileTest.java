@@ -29,6 +29,8 @@ class LimitFileTest {
         "\"workspace\",\"name\",\"limit\",\"period\"\r\"çà\", tokens, \"5,000,000\", month\r",
         "\tworkspace\tname\tlimit\tperiod\n\tçà\ttokens\t5000000.0\tmonth",
         "[Draft] Plans\n# old,tokens,5,month\nworkspace,name,limit,period,Notes\n#todo\n# a, \"b\nçà,tokens,\"50,00,000\",Monthly,\"two\nlines\"\n# gone,tokens,5,month",
+        "workspace,name,limit,period,notes\n# \"\nçà,tokens,5000000,month,\"Ticket\n# 4711\"\n# a\n# b\n",
+        "notes,workspace,name,limit,period\n# Plans\n\"# 4711\",çà,tokens,5000000,month",
         "workspace,name,limit,period,TimeZone\n\uFEFFworkspace,name,limit,period,TimeZone\n=\"çà\",tokens,５００００００,month",
         "```\n| workspace | name | limit | period |\n|---|---|--:|---|\n| çà | tokens | 5’000’000 | month |\n```",
         "// Plans\n[{\"workspace\": \"çà\", \"name\": \"tokens\", \"limit\": 5000000, \"period\": \"month\", \"note\": 1,},]",
@@ -50,6 +52,9 @@ class LimitFileTest {
           """
           w,t,"1,000",day            | --thousands
           w,t,1.000,day              | --thousands
+          w,t,"100,0000",day         | group of digits
+          w,t,"1,00000",day          | group of digits
+          w,t,1.0000,day             | group of digits
           w,t,1,000,day,             | split at its comma
           w,t,1.23457E+11,day        | rounded
           1.23457E+11,t,1,day        | format the column as text
@@ -93,6 +98,7 @@ class LimitFileTest {
           name,period,limit,workspace,meter/t,month,5,500,acme,       | "5,500" was split
           workspace,name,limit,period,meter/w,t,5,month,None          | missing value
           workspace,name,limit,period,time_zone/w,t,5,month,Japn      | IANA zone
+          notes,workspace,name,limit,period/# 4711,w,t,5,month        | could be a comment
           workspace,name,limit,period/'w ,t,5,month                   | ends in a space
           workspace,name,limit,period,replace/w,t,5,month,maybe       | true or false
           {"time_zone": "Japan", "limits": []}                        | would apply to none

@@ -8,6 +8,7 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.UsageWindow;
@@ -17,6 +18,7 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +76,11 @@ class EndedPeriodsTest {
 
     assertThat(read(rig, "2027-01-03", "2027-02-03", "").toString()).contains("deleted limit");
     assertThat(rows(rig, "2027-02-03", "2027-03-03")).hasSize(1);
+    UsageWindow months =
+        new UsageWindow(ms("2027-01-03"), ms("2027-02-03"), "tokens", Set.of(PeriodKind.MONTH));
+    assertThat(((Answer.Usage) rig.ask(new Request.ReadUsage(SHOP, null, true, months))).limits())
+        .extracting(LimitUsage::periodEndMs)
+        .containsExactly(ms("2027-02-01"));
   }
 
   @Test
@@ -116,6 +123,15 @@ class EndedPeriodsTest {
 
     assertThat(rows(rig, "2026-12-03", "2027-01-03")).isEmpty();
     assertThat(read(rig, "2026-12-03", "2027-01-18", "").status()).isEqualTo(Status.INVALID);
+  }
+
+  @Test
+  void aListOfWorkspacesSkipsTheRangesThatCanHoldNoHome() {
+    Rig rig = rigWith(PeriodKind.MONTH, "UTC", 4);
+    Position home = Position.home(SHOP);
+
+    assertThat(rig.ask(new Request.ListWorkspaces(home, 10)))
+        .isEqualTo(new Answer.Workspaces(List.of(SHOP), home.lastOfWorkspace().next()));
   }
 
   private static List<LimitUsage> rowsAt(Rig rig, String date) {

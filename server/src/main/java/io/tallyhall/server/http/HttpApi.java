@@ -28,7 +28,7 @@ public final class HttpApi {
     this.metrics = metrics;
     metrics.gauge("http_body_bytes", "Large bodies of running requests", bufferedBytes::taken);
     DecisionEndpoints.addTo(routes);
-    WorkspaceEndpoints.addTo(routes);
+    WorkspaceEndpoints.addTo(routes, node);
     AdminEndpoints.addTo(routes, node);
     BackupEndpoints.addTo(routes, node);
     TokenEndpoints.addTo(routes, node, tokens);

@@ -1,5 +1,6 @@
 package io.tallyhall.server.http;
 
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.LimitSpec;
@@ -9,23 +10,49 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.UsageWindow;
+import io.tallyhall.server.runtime.RunningNode;
+import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Limits, grants, usage, and the paged lists. */
 final class WorkspaceEndpoints {
   private static final int DEFAULT_PAGE = 100;
+
+  /** A page that has taken this long ends early, however many ranges are left. */
+  private static final long PAGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final String WORKSPACE = "/v1/workspaces/{workspace}";
   private static final String LIMIT = WORKSPACE + "/limits/{name}";
 
+  /** A range lists only its own part, so a page is filled from as many as it takes. */
+  private record Page<T>(List<T> items, int size, long beganNanos) {
+    Page(int size) {
+      this(new ArrayList<>(), size, System.nanoTime());
+    }
+
+    int room() {
+      return size - items.size();
+    }
+
+    boolean takesMoreAfter(List<T> found) {
+      items.addAll(found);
+      return room() > 0 && System.nanoTime() - beganNanos < PAGE_NANOS;
+    }
+  }
+
   private WorkspaceEndpoints() {}
 
-  static void addTo(Routes routes) {
+  static void addTo(Routes routes, RunningNode node) {
     BiConsumer<String, Function<HttpCall, Request>> relay =
         (pattern, parse) ->
             routes.add(pattern, Routes.Guard.TOKEN, call -> call.relay(parse.apply(call)));
@@ -35,11 +62,11 @@ final class WorkspaceEndpoints {
     relay.accept("GET " + WORKSPACE + "/grants?key", WorkspaceEndpoints::findGrants);
     relay.accept("GET " + WORKSPACE + "/limits", call -> new Request.ListLimits(workspace(call)));
     relay.accept(
-        "GET " + WORKSPACE + "/usage?at&include_deleted&ended_from&ended_before&name",
+        "GET " + WORKSPACE + "/usage?at&include_deleted&ended_from&ended_before&name&period",
         WorkspaceEndpoints::usage);
     routes.add("GET " + LIMIT, Routes.Guard.TOKEN, WorkspaceEndpoints::getLimit);
     routes.add(
-        "GET /v1/workspaces?cursor&page_size", Routes.Guard.TOKEN, WorkspaceEndpoints::workspaces);
+        "GET /v1/workspaces?cursor&page_size", Routes.Guard.TOKEN, call -> workspaces(call, node));
     routes.add(
         "GET " + WORKSPACE + "/holds?cursor&page_size",
         Routes.Guard.TOKEN,
@@ -131,11 +158,17 @@ final class WorkspaceEndpoints {
     Long from = instant(call, "ended_from");
     Long before = instant(call, "ended_before");
     String name = call.query("name");
+    String periods = call.query("period");
     if (from != null && before != null) {
-      return new UsageWindow(from, before, name == null ? "" : name);
-    } else if (from != null || before != null || name != null) {
+      Set<PeriodKind> kinds =
+          Stream.ofNullable(periods)
+              .flatMap(list -> Stream.of(list.split(",", -1)))
+              .map(kind -> TextForms.PERIODS.parse("period", kind))
+              .collect(Collectors.toSet());
+      return new UsageWindow(from, before, name == null ? "" : name, kinds);
+    } else if (from != null || before != null || name != null || periods != null) {
       throw new InvalidRequestException(
-          "ended_from and ended_before go together, and name needs both");
+          "ended_from and ended_before go together, and name and period need both");
     }
     return null;
   }
@@ -164,47 +197,52 @@ final class WorkspaceEndpoints {
     return new Answer.Refused(Status.NOT_FOUND, "the workspace has no limit named " + name);
   }
 
-  private static void workspaces(HttpCall call) {
-    fillWorkspaces(call, new ArrayList<>(), cursor(call, Position.MIN), pageSize(call));
+  private static void workspaces(HttpCall call, RunningNode node) {
+    Position from = cursor(call, Position.MIN);
+    Page<String> page = new Page<>(pageSize(call));
+    node.readTime(call.thread(), nowMs -> fillWorkspaces(call, page, from, nowMs));
   }
 
-  /** A range lists only its own part, so a page is filled from as many as it takes. */
-  private static void fillWorkspaces(HttpCall call, List<String> names, Position from, int size) {
+  private static void fillWorkspaces(
+      HttpCall call, Page<String> page, Position from, @Nullable Long nowMs) {
     call.ask(
-        new Request.ListWorkspaces(from, size - names.size()),
+        new Request.ListWorkspaces(from, page.room()),
         answer -> {
           if (!(answer instanceof Answer.Workspaces(List<String> found, Position next))) {
             call.reply(Responses.of(answer));
-            return;
-          }
-          names.addAll(found);
-          if (next == null || names.size() >= size) {
-            call.reply(Responses.of(new Answer.Workspaces(names, next)));
+          } else if (page.takesMoreAfter(found) && next != null) {
+            fillWorkspaces(call, page, next, nowMs);
           } else {
-            fillWorkspaces(call, names, next, size);
+            call.reply(asOf(new Answer.Workspaces(page.items(), next), nowMs));
+          }
+        });
+  }
+
+  private static FullHttpResponse asOf(Answer answer, @Nullable Long nowMs) {
+    return Responses.of(
+        answer,
+        json -> {
+          new AnswerJson(json).write(answer);
+          if (nowMs != null) {
+            json.writeStringField("as_of", Instant.ofEpochMilli(nowMs).toString());
           }
         });
   }
 
   private static void holds(HttpCall call) {
-    fillHolds(
-        call, new ArrayList<>(), cursor(call, Position.home(workspace(call))), pageSize(call));
+    fillHolds(call, new Page<>(pageSize(call)), cursor(call, Position.home(workspace(call))));
   }
 
-  private static void fillHolds(
-      HttpCall call, List<Answer.OpenHold> holds, Position from, int size) {
+  private static void fillHolds(HttpCall call, Page<Answer.OpenHold> page, Position from) {
     call.ask(
-        new Request.ListHolds(workspace(call), from, size - holds.size()),
+        new Request.ListHolds(workspace(call), from, page.room()),
         answer -> {
           if (!(answer instanceof Answer.Holds(List<Answer.OpenHold> found, Position next))) {
             call.reply(Responses.of(answer));
-            return;
-          }
-          holds.addAll(found);
-          if (next == null || holds.size() >= size) {
-            call.reply(Responses.of(new Answer.Holds(holds, next)));
+          } else if (page.takesMoreAfter(found) && next != null) {
+            fillHolds(call, page, next);
           } else {
-            fillHolds(call, holds, next, size);
+            call.reply(Responses.of(new Answer.Holds(page.items(), next)));
           }
         });
   }

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A node on its decision thread, as other threads may use it. */
 public final class RunningNode {
@@ -111,6 +112,15 @@ public final class RunningNode {
                   thread.waitingRequests(),
                   thread.busyNanos());
           replyOn.execute(() -> reply.accept(state));
+        });
+  }
+
+  /** The cluster's time, or null while this node does not know it. */
+  public void readTime(Executor replyOn, Consumer<@Nullable Long> reply) {
+    thread.execute(
+        () -> {
+          Long nowMs = node.agreedMillis();
+          replyOn.execute(() -> reply.accept(nowMs));
         });
   }
 

@@ -13,6 +13,7 @@ import io.tallyhall.range.escrow.CensusWaiter.PeriodRef;
 import io.tallyhall.range.leader.PeriodOpener;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** The periods of a workspace that end in a window: all of them, or else a refusal. */
@@ -39,6 +40,9 @@ final class EndedPeriods {
           new Answer.Refused(Status.NO_LIMIT, "the workspace has no limit named " + window.name());
     }
     for (Limit limit : named) {
+      if (!window.covers(limit.spec().period())) {
+        continue;
+      }
       if (limit.live()) {
         addLive(limit);
       } else {
@@ -114,9 +118,12 @@ final class EndedPeriods {
 
   private void refuseAsForgotten(Limit limit) {
     refuse(
-        "the window reaches back beyond the %d periods that are kept of %s%s"
+        "the window reaches back beyond the %d periods that are kept of %s%s, whose period is %s"
             .formatted(
-                Periods.READABLE - 1, limit.live() ? "" : "the deleted limit ", limit.name()));
+                Periods.READABLE - 1,
+                limit.live() ? "" : "the deleted limit ",
+                limit.name(),
+                limit.spec().period().name().toLowerCase(Locale.ROOT)));
   }
 
   private void refuse(String message) {

@@ -27,7 +27,9 @@ public final class RangeListings {
             account ->
                 visited.add(account)
                     && (visited.size() <= request.max() || account.slot().keyLow() > 0));
-    Position next = after(ledger, Position.MAX);
+    // A home is its workspace's first position, so the rest of a split one has none.
+    Position last = ledger.bounds().last().lastOfWorkspace();
+    Position next = last.equals(Position.MAX) ? null : last.next();
     if (visited.size() > request.max() && visited.getLast().slot().keyLow() == 0) {
       next = visited.removeLast().slot();
     }
