@@ -52,11 +52,72 @@ test("shows a workspace's usage, allotments and holds, with its text kept as tex
   await open("workspace");
   await page.getByRole("link", { name: HOSTILE }).click();
   await see("98,000");
+  await see("Allotments by range");
   assert.equal(await page.locator("table").nth(2).locator("tbody tr").count(), 4);
 
   await page.getByRole("link", { name: HOSTILE }).click();
   await see("Not charged yet: 600 tokens are held.");
   assert.equal(await page.locator("img").count(), 0);
+});
+
+test("shows a split of the workspace that the keyspace is filtered by", async () => {
+  await putLimit("filtered");
+  await open("keyspace?workspace=filtered");
+  await see("ranges in key order");
+  await api("POST", "admin/split", { workspace: "filtered", ways: 4 });
+  await see("split into");
+});
+
+test("shows usage while the lists of a split workspace are still being read", async () => {
+  let release;
+  const released = new Promise((resolve) => {
+    release = resolve;
+  });
+  await page.route("**/filtered/allotments*", (route) => released.then(() => route.continue()));
+  await open("workspace?workspace=filtered");
+  await page.getByRole("cell", { name: "100,000" }).first().waitFor();
+  release();
+  await see("is home");
+  await page.unrouteAll({ behavior: "wait" });
+});
+
+test("keeps a look-up's answer when the grants cannot be read", async () => {
+  await api("POST", "charge", { workspace: "filtered", key: "k", amounts: { tokens: 7 } });
+  const busy = { status: 503, json: { status: "busy" } };
+  await page.route("**/grants?*", (route) => route.fulfill(busy));
+  await open("key?workspace=filtered&key=k");
+  await see("Charged once: 7 tokens.");
+  await see("Grants under this key could not be looked up.");
+  await open("key?workspace=filtered&key=other");
+  await see("Not known");
+  await page.unrouteAll({ behavior: "wait" });
+});
+
+test("does not guess at another workspace, or doubt a key that cannot exist", async () => {
+  await putLimit("filtered ");
+  await open("key?workspace=filtered+&key=k");
+  await see("Nothing is recorded under “k” in “filtered ”.");
+  await open(`key?workspace=filtered&key=${"k".repeat(256)}`);
+  await see("No such key can exist");
+});
+
+test("lets a name of one space be clicked, and rounds no hold up to the whole limit", async () => {
+  await putLimit(" ");
+  const hold = { workspace: " ", key: "most", amounts: { tokens: 99_999 }, ttl_ms: 3_600_000 };
+  await api("POST", "reserve", hold);
+  await open("workspace");
+  await page.locator('a[href="#workspace?workspace=+"]').click();
+  await see("99.9%");
+});
+
+test("counts the nodes that its list shows down, even if they died after the totals", async () => {
+  const { nodes } = await api("GET", "admin/nodes");
+  nodes[1] = { ...nodes[1], state: "down", replicas: 0 };
+  await page.route("**/v1/admin/nodes", (route) => route.fulfill({ json: { nodes } }));
+  await open("nodes");
+  await see("2 of 3");
+  assert.equal(await page.locator("tbody td:nth-child(5)").first().innerText(), "?");
+  await page.unrouteAll({ behavior: "wait" });
 });
 
 test("says that a resent key was charged once", async () => {

@@ -14,12 +14,12 @@ export function useToken(token) {
 }
 
 /**
- * Throws with the server's message unless the call succeeds, or has the `tolerated` status.
+ * Throws with the server's message unless the call succeeds, or has a `tolerated` status.
  * @param {string} path
- * @param {{body?: object, tolerated?: string}} [options]
+ * @param {{body?: object, tolerated?: string[]}} [options]
  * @returns {Promise<any>}
  */
-export async function call(path, { body, tolerated } = {}) {
+export async function call(path, { body, tolerated = [] } = {}) {
   const token = sessionStorage.getItem("token");
   if (token && /[^!-~]/.test(token)) {
     throw new Error("That is not a token: a token has only ASCII letters, digits and signs.");
@@ -36,7 +36,7 @@ export async function call(path, { body, tolerated } = {}) {
     .then(async (response) => ({ ...(await response.json()), ok: response.ok }))
     .catch(() => Promise.reject(new Error("This node is not answering.")));
   await clickEnded();
-  if (!answer.ok && answer.status !== tolerated) {
+  if (!answer.ok && !tolerated.includes(answer.status)) {
     throw new Error(
       UNDECIDED.includes(answer.status)
         ? `The cluster cannot answer now (${answer.status}).`

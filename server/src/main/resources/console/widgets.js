@@ -70,13 +70,13 @@ export function tiles(figures) {
  * @param {Record<string, (row: Row) => Content | number>} columns by title
  */
 export function table(rows, columns) {
-  const [sample] = rows;
-  if (sample === undefined) {
+  const shown = rows.slice(0, MAX_ROWS);
+  if (shown.length === 0) {
     return note("None.");
   }
   const fields = Object.values(columns);
   const aligned = fields.map((field) => ({
-    className: typeof field(sample) === "number" ? "number" : "",
+    className: shown.some((row) => typeof field(row) === "number") ? "number" : "",
   }));
   /** @param {Row} row */
   const line = (row) => {
@@ -101,11 +101,11 @@ export function table(rows, columns) {
         ...Object.keys(columns).map((title, i) => element("th", { ...aligned[i] }, title)),
       ),
     ),
-    element("tbody", {}, ...rows.slice(0, MAX_ROWS).map(line)),
+    element("tbody", {}, ...shown.map(line)),
   );
   const cut =
     rows.length > MAX_ROWS ? [note(`The first ${MAX_ROWS} of ${count(rows.length)}.`)] : [];
-  return element("div", {}, grid, ...cut);
+  return element("div", { className: "scrolls" }, grid, ...cut);
 }
 
 /**

@@ -34,12 +34,15 @@ export const keyView = (parameters) => {
  * @returns {Promise<Node[]>}
  */
 async function describe(workspace, key) {
+  const path = `workspaces/${encodeURIComponent(workspace)}/grants?key=${encodeURIComponent(key)}`;
   const [found, granted] = await Promise.all([
-    call("lookup", { body: { workspace, key }, tolerated: "not_found" }),
-    call(`workspaces/${encodeURIComponent(workspace)}/grants?key=${encodeURIComponent(key)}`, {
-      tolerated: "not_found",
-    }),
+    call("lookup", { body: { workspace, key }, tolerated: ["not_found", "invalid"] }),
+    // Grants are at the workspace's home, which may be down while the key's range is up.
+    call(path, { tolerated: ["not_found"] }).catch((failure) => ({ failure })),
   ]);
+  if (found.status === "invalid") {
+    return [verdict(`No such key can exist: ${found.message}.`)];
+  }
   /** @type {Node[]} */
   const grants = (granted.grants ?? []).map((/** @type {any} */ grant) =>
     verdict(
@@ -51,13 +54,22 @@ async function describe(workspace, key) {
       verdict(outcome(found)),
       ...(await laterWork(workspace, key, found.hold)),
       ...grants,
+      ...(granted.failure ? [note("Grants under this key could not be looked up.")] : []),
       ...evidence(found),
     ];
+  }
+  if (granted.failure) {
+    throw granted.failure;
   }
   if (grants.length > 0) {
     return grants;
   }
-  const trimmed = { workspace: withoutSpaces(workspace), key: withoutSpaces(key) };
+  // A workspace that exists is the one meant, and the name without spaces another customer's.
+  const exists = granted.status !== "not_found";
+  const trimmed = {
+    workspace: exists ? workspace : withoutSpaces(workspace),
+    key: withoutSpaces(key),
+  };
   if (trimmed.workspace && trimmed.key && trimmed.workspace + trimmed.key !== workspace + key) {
     return [
       element(
@@ -109,7 +121,7 @@ async function laterWork(workspace, key, hold) {
     workspace,
     key: `record:${Array.from(hash, (byte) => byte.toString(16).padStart(2, "0")).join("")}`,
   };
-  const found = await call("lookup", { body: later, tolerated: "not_found" });
+  const found = await call("lookup", { body: later, tolerated: ["not_found"] });
   const link = element("a", { href: address("key", later) }, later.key);
   return found.status === "found"
     ? [verdict(`Its work was recorded later. ${outcome(found)}`), element("p", {}, "See ", link)]

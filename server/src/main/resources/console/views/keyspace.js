@@ -58,7 +58,7 @@ export const keyspaceView = (parameters) => {
     // Any name hashes to some range. Only that range can say whether the workspace exists.
     if (workspace && !exists && ranges[0]?.leader) {
       const path = `workspaces/${encodeURIComponent(workspace)}/limits`;
-      const answer = await call(path, { tolerated: "not_found" }).catch(() => null);
+      const answer = await call(path, { tolerated: ["not_found"] }).catch(() => null);
       exists = answer?.limits !== undefined;
       missing = answer?.status === "not_found";
     }

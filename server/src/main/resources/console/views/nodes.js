@@ -28,14 +28,17 @@ export const nodesView = () => {
         State: (node) => element("span", { className: node.state }, node.state),
         Zone: (node) => node.zone,
         Host: (node) => node.host,
-        Replicas: (node) => node.replicas,
+        Replicas: (node) => (node.state === "down" ? "?" : node.replicas),
         Leads: (node) => node.leaders,
         "Requests/s": (node) => node.requests_per_s,
       }),
   );
   async function refresh() {
-    /** @type {[any, {nodes: NodeInfo[]}]} */
-    const [status, { nodes }] = await Promise.all([call("admin/status"), call("admin/nodes")]);
+    // In this order, so that the list lacks no death that the totals have.
+    const status = await call("admin/status");
+    /** @type {{nodes: NodeInfo[]}} */
+    const { nodes } = await call("admin/nodes");
+    const up = Math.min(status.nodes_up, nodes.filter((node) => node.state !== "down").length);
     const atLeast = status.partial ? "at least " : "";
     patch(
       health,
@@ -43,7 +46,7 @@ export const nodesView = () => {
       ...(status.stale ? [unconfirmed()] : []),
       ...(status.partial ? [element("p", { className: "warning" }, PARTIAL)] : []),
       tiles({
-        "nodes up": `${count(status.nodes_up)} of ${count(status.nodes)}${status.partial ? "+" : ""}`,
+        "nodes up": `${count(up)} of ${count(status.nodes)}${status.partial ? "+" : ""}`,
         "requests a second": count(nodes.reduce((sum, node) => sum + node.requests_per_s, 0)),
         ranges: atLeast + count(status.ranges),
         "short of replicas": atLeast + count(status.under_replicated),

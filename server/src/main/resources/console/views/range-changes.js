@@ -8,15 +8,21 @@
  */
 export function rangeChanges(before, after) {
   const earlier = new Map(before.map((range) => [range.id, range]));
+  const later = new Map(after.map((range) => [range.id, range]));
   const changes = [];
-  for (const [index, range] of after.entries()) {
+  // Under a workspace's filter, the part that keeps the range's id may not be listed.
+  for (const old of before.filter((range) => later.get(range.id)?.last !== range.last)) {
+    const parts = after.filter((range) => old.first <= range.first && range.last <= old.last);
+    if (parts.some((part) => !earlier.has(part.id))) {
+      changes.push(
+        `Range ${old.id} split into ${parts.length}${later.has(old.id) ? "" : " listed here, and others"}`,
+      );
+    }
+  }
+  for (const range of after) {
     const old = earlier.get(range.id);
     if (!old) {
       continue;
-    }
-    if (range.last < old.last) {
-      const end = after.findIndex((later) => later.first > old.last);
-      changes.push(`Range ${range.id} split into ${(end < 0 ? after.length : end) - index}`);
     }
     for (const node of range.learners.filter((name) => !old.learners.includes(name))) {
       changes.push(`Range ${range.id} is being copied to ${node}`);

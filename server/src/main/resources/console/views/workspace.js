@@ -18,6 +18,7 @@ import { noWorkspace } from "./no-workspace.js";
 
 const MAX_RANGES = 256;
 const MAX_HOLD_PAGES = 10;
+const LISTS_WAIT_MS = 1_000;
 const PERCENT = new Intl.NumberFormat("en", { style: "percent", maximumFractionDigits: 1 });
 
 /** @type {(parameters: URLSearchParams) => import("../widgets.js").View} */
@@ -66,12 +67,13 @@ function workspaceDetails(workspace) {
     allotmentsTitle,
     allotments.root,
   );
-  async function read() {
-    const { usage, status } = await call(`${path}/usage`, { tolerated: "not_found" });
-    if (status === "not_found") {
-      root.hidden = true;
-      return noWorkspace("workspace", workspace);
-    }
+  /** @type {Promise<void> | null} */
+  let reading = null;
+  /** @type {Error | null} */
+  let failure = null;
+  /** @param {any[]} usage */
+  async function readLists(usage) {
+    const asOf = `Read from ${new Date().toLocaleTimeString("en-GB")} on.`;
     const [held, allotted] = await Promise.all([
       pages(`${path}/holds`, "holds", MAX_HOLD_PAGES, { page_size: "1000" }),
       pages(`${path}/allotments`, "allotments", MAX_RANGES),
@@ -79,17 +81,40 @@ function workspaceDetails(workspace) {
     patch(
       holdsTitle,
       heading("Open holds, the largest first"),
+      note(asOf),
       ...unread(held.more, `${count(held.items.length)} holds`),
     );
     holds.show(largestFirst(held.items, usage));
+    const [home] = allotted.items;
     patch(
       allotmentsTitle,
       heading("Allotments by range"),
-      note("The first range is home: what it has free is the pool."),
+      note(home ? `${asOf} Range ${home.range} is home: what it has free is the pool.` : asOf),
       ...unread(allotted.more, `${MAX_RANGES} ranges`),
     );
     allotments.show(allotted.items);
     root.hidden = false;
+  }
+  async function read() {
+    const { usage, status } = await call(`${path}/usage`, { tolerated: ["not_found"] });
+    if (status === "not_found") {
+      root.hidden = true;
+      return noWorkspace("workspace", workspace);
+    }
+    // The lists take a call for each range, so a long read goes on through several refreshes.
+    reading ??= readLists(usage)
+      .then(
+        () => null,
+        (error) => error,
+      )
+      .then((outcome) => {
+        failure = outcome;
+        reading = null;
+      });
+    await Promise.race([reading, new Promise((resume) => setTimeout(resume, LISTS_WAIT_MS))]);
+    if (failure) {
+      throw failure;
+    }
     return [heading("Usage"), usageTable(usage)];
   }
   return { root, read };
@@ -144,6 +169,14 @@ function largestFirst(holds, usage) {
     );
 }
 
+/**
+ * Only a hold that takes all of a limit reads 100%.
+ * @param {number} share
+ */
+function percent(share) {
+  return PERCENT.format(share < 1 ? Math.min(share, 0.999) : share);
+}
+
 /** @param {string} workspace */
 function holdList(workspace) {
   return filtered(
@@ -153,8 +186,7 @@ function holdList(workspace) {
       table(holds, {
         Key: ({ key }) => element("a", { href: address("key", { workspace, key }) }, key),
         Amounts: (hold) => amounts(hold.amounts),
-        "Of a limit": (hold) =>
-          hold.share === null ? "none in this period" : PERCENT.format(hold.share),
+        "Of a limit": (hold) => (hold.share === null ? "none in this period" : percent(hold.share)),
         Since: (hold) => hold.decided_at,
         Expires: (hold) => hold.expires_at,
       }),
