@@ -57,6 +57,7 @@ final class TestNode implements Clock {
   Cluster cluster;
   ReplicaHost host;
   FakeRanges ranges;
+  RecordStore records;
 
   /** Whom it has exchanged frames with, and how much, since these were last cleared. */
   final Set<String> contacts = new HashSet<>();
@@ -125,8 +126,7 @@ final class TestNode implements Clock {
               environment);
       ranges = new FakeRanges(world.demand, environment, () -> latestStampMs);
       StorageSettings storage = StorageSettings.TINY;
-      RecordStore records =
-          RecordStore.open(environment, storage, agreedClock(), cluster::retentionMs);
+      records = RecordStore.open(environment, storage, agreedClock(), cluster::retentionMs);
       host =
           ReplicaHost.open(
               environment.withWorkers(cluster.resources().timing(environment.workers())),

@@ -18,7 +18,9 @@ import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.host.ReplicaHost;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -35,6 +37,10 @@ public final class DirectoryService {
   private final DirectoryClient client;
   private final NodeLiveness liveness;
   private final int replicasWanted;
+
+  /** Drains that are proposed and not applied yet, by node. */
+  private final Set<Long> drainsInTheLog = new HashSet<>();
+
   private long leader = Peers.NOBODY;
   private boolean wasWhole;
 
@@ -91,6 +97,7 @@ public final class DirectoryService {
     if (view.group() == Groups.DIRECTORY && view.leader() != leader) {
       leader = view.leader();
       liveness.restart();
+      drainsInTheLog.clear();
     }
   }
 
@@ -193,8 +200,15 @@ public final class DirectoryService {
       return;
     }
     String refusal = refusal(state, change);
+    long drained =
+        change instanceof DirectoryCommand.SetDraining(long node, boolean draining)
+                && draining
+                && refusal == null
+            ? node
+            : Peers.NOBODY;
     Runnable answer =
         () -> {
+          drainsInTheLog.remove(drained);
           settings.adopt(state.settings());
           reply.accept(new Outcome(refusal, state.settings().version()));
         };
@@ -202,6 +216,8 @@ public final class DirectoryService {
       answer.run();
     } else if (!state.propose(change, answer)) {
       reply.accept(null);
+    } else if (drained != Peers.NOBODY) {
+      drainsInTheLog.add(drained);
     }
   }
 
@@ -229,9 +245,15 @@ public final class DirectoryService {
     long staying =
         state.members().stream()
             .filter(other -> other.member().id() != node && !other.draining())
+            .filter(other -> !drainsInTheLog.contains(other.member().id()))
             .filter(other -> liveness.isUp(other.member().id()))
             .count();
-    int needed = ReplicationPolicy.wanted(state.members().size(), replicasWanted);
+    // A range keeps its size when members are removed.
+    int needed =
+        state.ranges().all().stream()
+            .filter(range -> range.voters().contains(node))
+            .mapToInt(range -> Math.min(replicasWanted, range.voters().size()))
+            .reduce(ReplicationPolicy.wanted(state.members().size(), replicasWanted), Math::max);
     return staying >= needed
         ? null
         : "only %d nodes would be left for %d replicas; add a node first"

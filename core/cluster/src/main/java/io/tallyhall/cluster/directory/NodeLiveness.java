@@ -168,8 +168,10 @@ final class NodeLiveness {
     return wideOutage ? clock.monotonicMillis() - outageBeganMillis : 0;
   }
 
-  private void noteOutage() {
-    boolean wide = absent.size() >= Math.max(WIDE_NODES, WIDE_SHARE * members);
+  /** A member that has been replaced is no part of an outage, though nobody has removed it. */
+  private void noteOutage(DirectoryState state) {
+    long unreplaced = absent.stream().filter(member -> state.replicasOn(member.id()) > 0).count();
+    boolean wide = unreplaced >= Math.max(WIDE_NODES, WIDE_SHARE * members);
     if (wide && !wideOutage) {
       outageBeganMillis = clock.monotonicMillis() - overdueMillis() - NOTICE_MILLIS;
     }
@@ -214,7 +216,7 @@ final class NodeLiveness {
         }
       }
     }
-    noteOutage();
+    noteOutage(state);
     open.sort(Comparator.comparingDouble(peer -> peer.load().fullnessWithStandby()));
     lightestFirst = open;
     meanLed = led / Math.max(1, serving);

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Questions and replies between nodes. A call is sent once, and ends exactly once: with the reply,
- * or with null if the other node could not answer or took too long.
+ * or with null if the other node could not answer or took too long. Timeouts are given as for a
+ * near node, and stretch with its round trip.
  */
 public final class RpcEndpoint {
   /** {@code hops} counts the nodes that have passed the question on. */
@@ -39,6 +40,7 @@ public final class RpcEndpoint {
   private final Map<Long, Consumer<byte[]>> waiting = new HashMap<>();
   private final Set<Long> probed = new HashSet<>();
   private final Map<Class<?>, RecordCodec<?>> repetitive = new HashMap<>();
+  private final RoundTrips roundTrips = new RoundTrips();
   private long nextId;
 
   public RpcEndpoint(Environment environment, PeerTransport transport, AddressBook book) {
@@ -116,6 +118,11 @@ public final class RpcEndpoint {
     transport.sendAsGuest(address, encode(id, method.name(), 0, RecordJson.write(question)));
   }
 
+  /** A wait that includes a round trip to that node, given as for a near one. */
+  public long stretch(long node, long nearMillis) {
+    return node == Peers.NOBODY ? nearMillis : roundTrips.stretch(node, nearMillis);
+  }
+
   /** Lets {@link AddressBook#isReachable} catch up with a node that has been quiet that long. */
   public void probe(long node, long quietMillis) {
     if (book.silenceMillis(node) > quietMillis && probed.add(node)) {
@@ -131,24 +138,32 @@ public final class RpcEndpoint {
   }
 
   private <R> long await(
-      long node, RpcMethod<?, R> method, long timeoutMillis, Consumer<@Nullable R> done) {
+      long node, RpcMethod<?, R> method, long nearTimeoutMillis, Consumer<@Nullable R> done) {
     long id = nextId++;
+    long sentMillis = timers.nowMillis();
+    Runnable replied =
+        () -> {
+          waiting.remove(id);
+          roundTrips.measured(node, timers.nowMillis() - sentMillis);
+        };
     waiting.put(
         id,
         body -> {
           R reply = body.length == 0 ? null : codec(method, method.reply()).read(body);
-          waiting.remove(id);
+          replied.run();
           done.accept(reply);
         });
+    long timeoutMillis = stretch(node, nearTimeoutMillis);
     timers.after(
         timeoutMillis,
         () -> {
-          Consumer<byte[]> unanswered = waiting.get(id);
-          if (unanswered != null) {
+          // A reply that comes too late still tells how long the next call should wait.
+          if (waiting.replace(id, _ -> replied.run()) != null) {
+            timers.after(RoundTrips.LONGEST_MILLIS, () -> waiting.remove(id));
             if (book.silenceMillis(node) >= timeoutMillis) {
               book.suspect(node);
             }
-            unanswered.accept(NO_REPLY);
+            done.accept(null);
           }
         });
     return id;

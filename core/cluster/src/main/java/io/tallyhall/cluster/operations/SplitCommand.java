@@ -27,10 +27,15 @@ import java.util.random.RandomGenerator;
 public final class SplitCommand {
   private static final Retry.Policy CUT_RETRY =
       Retry.Policy.backingOff(10, 0.05, 1_500).within(30_000);
+
+  /** With one more range's 30 s, this is within the 170 s that proxies are told to wait. */
+  private static final long LONGEST_MILLIS = 130_000;
+
   private static final long CALL_TIMEOUT_MILLIS = 500;
   private static final Retry.Policy PUBLICATION_POLL = Retry.Policy.every(10).within(200);
 
-  private record Job(AdminRequest.Split request, Bounds workspace, Consumer<AdminReply> reply) {}
+  private record Job(
+      AdminRequest.Split request, Bounds workspace, long beganMillis, Consumer<AdminReply> reply) {}
 
   private final Timers timers;
   private final RandomGenerator random;
@@ -61,29 +66,46 @@ public final class SplitCommand {
   }
 
   void run(AdminRequest.Split request, Consumer<AdminReply> reply) {
-    Job job = new Job(request, Bounds.ofWorkspace(Position.home(request.workspace())), reply);
+    Job job =
+        new Job(
+            request,
+            Bounds.ofWorkspace(Position.home(request.workspace())),
+            timers.nowMillis(),
+            reply);
     listings.ranges(
         job.workspace(),
         before -> {
           int ways = before.ranges().size() >= request.ways() ? 1 : request.ways();
           List<Position> missing =
               new ArrayList<>(SplitPoints.spread(job.workspace().first(), ways));
-          Retry.run(
-              timers,
-              CUT_RETRY,
-              retry -> cut(job, missing, retry),
-              () ->
-                  reply.accept(
-                      new AdminReply.Failed(
-                          Status.UNKNOWN,
-                          "the split has not finished, because a range has no leader; see status")));
+          cutRest(job, missing);
         });
   }
 
+  /** Each range that is cut starts the pauses and the patience anew. */
+  private void cutRest(Job job, List<Position> missing) {
+    if (timers.nowMillis() - job.beganMillis() > LONGEST_MILLIS) {
+      giveUp(job, missing.size() + " cuts are left; repeat the call to go on");
+      return;
+    }
+    Retry.run(
+        timers,
+        CUT_RETRY,
+        retry -> cut(job, missing, retry),
+        () -> giveUp(job, "a range has not been cut for 30 s; see status"));
+  }
+
+  private static void giveUp(Job job, String why) {
+    job.reply().accept(new AdminReply.Failed(Status.UNKNOWN, "the split has not finished: " + why));
+  }
+
   private void cut(Job job, List<Position> missing, Retry retry) {
-    missing.removeIf(this::isBoundary);
+    boolean progressed = missing.removeIf(this::isBoundary);
     if (missing.isEmpty()) {
       awaitPublication(job);
+      return;
+    } else if (progressed) {
+      cutRest(job, missing);
       return;
     }
 

@@ -24,15 +24,15 @@ public final class MoveExecutor {
 
   private static final double BUSY_RATE = 2_000;
 
-  private record Copy(boolean complete) {}
+  /** {@code refused}: its records do not fit on the taker. */
+  record Copy(boolean complete, boolean refused) {}
 
-  private static final RpcMethod<Move, Copy> HAS_COPY =
-      new RpcMethod<>("has-copy", Move.class, Copy.class);
+  static final RpcMethod<Move, Copy> HAS_COPY = new RpcMethod<>("has-copy", Move.class, Copy.class);
 
   private static final class Lease {
     final long move;
     final long startedMillis;
-    long renewedMillis;
+    long endsMillis;
     boolean heldUp;
 
     Lease(long move, long nowMillis) {
@@ -59,24 +59,29 @@ public final class MoveExecutor {
     this.handover = handover;
     this.hook = hook;
     this.configuredReplicas = configuredReplicas;
-    site.rpc().serve(HAS_COPY, move -> new Copy(site.host().machine(move.group()) != null));
+    site.rpc()
+        .serve(
+            HAS_COPY,
+            move ->
+                new Copy(
+                    site.host().machine(move.group()) != null,
+                    site.host().room().hasRefusedCopy(move.group())));
     site.rpc()
         .serve(
             STEP,
-            order -> {
+            (caller, order, reply) -> {
               site.book().learn(order.destination());
-              return new Move.Progress(
-                  advance(order.move(), order.votersToKeep()),
-                  site.routes().pageOf(order.move().group()));
+              Move.State state = advance(order.move(), order.votersToKeep(), caller.id());
+              reply.accept(new Move.Progress(state, site.routes().pageOf(order.move().group())));
             });
   }
 
   boolean isLeased(long group) {
-    leases.values().removeIf(lease -> site.nowMillis() - lease.renewedMillis > LEASE_MILLIS);
+    leases.values().removeIf(lease -> site.nowMillis() > lease.endsMillis);
     return leases.containsKey(group);
   }
 
-  private Move.State advance(Move move, int votersToKeep) {
+  private Move.State advance(Move move, int votersToKeep, long requester) {
     ReplicaView view = site.host().view(move.group());
     if (view == null || !view.serving()) {
       return Move.State.UNDER_WAY;
@@ -93,7 +98,7 @@ public final class MoveExecutor {
     if (lease.move != move.id()) {
       return Move.State.BLOCKED;
     }
-    lease.renewedMillis = site.nowMillis();
+    lease.endsMillis = site.nowMillis() + site.rpc().stretch(requester, LEASE_MILLIS);
     lease.heldUp = false;
     boolean spareVoter = view.voters().size() % 2 == 0 && view.voters().size() > votersToKeep;
     Move.State state =

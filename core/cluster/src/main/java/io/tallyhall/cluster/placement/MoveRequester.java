@@ -24,6 +24,7 @@ public final class MoveRequester {
       Retry.Policy.backingOff(15, 0.05, 200).within(15 * 60_000);
   private static final long CALL_TIMEOUT_MILLIS = 500;
   private static final long DESTINATION_TIMEOUT_MILLIS = 5_000;
+  private static final long COPY_CHECK_MILLIS = 1_000;
 
   /** Two moves could otherwise pass the leadership to and fro for ever. */
   private static final long HANDOVER_TIMEOUT_MILLIS = 2_000;
@@ -35,6 +36,8 @@ public final class MoveRequester {
 
     final Consumer<Move.State> done;
     boolean blocked;
+    boolean copyRefused;
+    long copyCheckedMillis;
     long unfinishedMillis;
 
     Job(
@@ -48,6 +51,7 @@ public final class MoveRequester {
       this.votersToKeep = votersToKeep;
 
       this.unfinishedMillis = nowMillis;
+      this.copyCheckedMillis = nowMillis;
       this.done = done;
     }
   }
@@ -117,17 +121,23 @@ public final class MoveRequester {
     boolean destinationSilent = false;
     if (move.to() != Peers.NOBODY) {
       rpc.probe(move.to(), CALL_TIMEOUT_MILLIS);
-      destinationSilent = Math.min(age, book.silenceMillis(move.to())) > DESTINATION_TIMEOUT_MILLIS;
+      destinationSilent =
+          Math.min(age, book.silenceMillis(move.to()))
+              > rpc.stretch(move.to(), DESTINATION_TIMEOUT_MILLIS);
     }
-    if (range == null || destinationSilent) {
+    if (range == null || destinationSilent || job.copyRefused) {
       end(job, Move.State.ABANDONED);
       return;
+    }
+    if (range.learners().contains(move.to())) {
+      checkCopy(job);
     }
     if (job.blocked
         || range.voters().contains(move.from())
         || !range.voters().contains(move.to())) {
       job.unfinishedMillis = timers.nowMillis();
-    } else if (timers.nowMillis() - job.unfinishedMillis > HANDOVER_TIMEOUT_MILLIS) {
+    } else if (timers.nowMillis() - job.unfinishedMillis
+        > rpc.stretch(move.to(), HANDOVER_TIMEOUT_MILLIS)) {
       end(job, move.from() == Peers.NOBODY ? Move.State.ABANDONED : Move.State.DONE);
       return;
     }
@@ -149,6 +159,19 @@ public final class MoveRequester {
             end(job, state);
           }
         });
+  }
+
+  /** A taker that has no room would otherwise be waited for, though another has. */
+  private void checkCopy(Job job) {
+    if (timers.nowMillis() - job.copyCheckedMillis >= COPY_CHECK_MILLIS) {
+      job.copyCheckedMillis = timers.nowMillis();
+      rpc.call(
+          job.move.to(),
+          MoveExecutor.HAS_COPY,
+          job.move,
+          CALL_TIMEOUT_MILLIS,
+          copy -> job.copyRefused = copy != null && copy.refused() && !copy.complete());
+    }
   }
 
   private void refreshIfStale(RangeDescriptor range, long ageMillis) {

@@ -136,6 +136,9 @@ public final class Offers {
   }
 
   private boolean hasSpace(long giver, Offer offer) {
+    if (offer.replica() && site.host().room().hasRefusedCopy(offer.group())) {
+      return false;
+    }
     // A copy that has been begun is counted already.
     long growth = offer.heapBytes() - site.host().memory().bytesOf(offer.group());
     if (offer.replica()

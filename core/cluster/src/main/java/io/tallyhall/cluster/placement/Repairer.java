@@ -163,13 +163,14 @@ public final class Repairer {
     return offers.of(view, lead, true, Offer.Reason.NEEDED, site.meter().actual());
   }
 
-  /** The least overlap with the voters that stay; then a copy already begun; then the fittest. */
+  /** One with room; then the least overlap with the voters that stay; a copy begun; the fittest. */
   private Optional<MemberLoad> bestPlace(ReplicaView view, long leaving) {
     return offers.takers().stream()
         .filter(taker -> !view.voters().contains(taker.member().id()))
         .min(
-            Comparator.<MemberLoad>comparingInt(
-                    taker -> relocations.overlap(taker.member(), view, leaving))
+            Comparator.<MemberLoad, Boolean>comparing(
+                    taker -> offers.seemsFull(taker.member().id()))
+                .thenComparingInt(taker -> relocations.overlap(taker.member(), view, leaving))
                 .thenComparing(taker -> !view.learners().contains(taker.member().id()))
                 .thenComparing(taker -> taker.load().slow() != null)
                 .thenComparingDouble(taker -> taker.load().stored()));

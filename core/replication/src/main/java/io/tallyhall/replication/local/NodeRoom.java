@@ -22,6 +22,9 @@ public final class NodeRoom {
 
   private static final long COPY_PAUSE_MILLIS = 5_000;
 
+  /** Long enough for a move that has ended here to find another taker. */
+  private static final long REFUSAL_MEMORY_MILLIS = 60_000;
+
   private record Word(@Nullable Shortage shortage, boolean rations, long atMillis) {}
 
   private record RefusedCopy(Resource resource, long applied, long atMillis) {}
@@ -50,9 +53,18 @@ public final class NodeRoom {
   /** For operators: also while a replica stays behind because its records would not fit. */
   public @Nullable Shortage reportedShortage() {
     Shortage own = shortage();
-    return own != null || refusedCopies.isEmpty()
+    return own != null
         ? own
-        : new Shortage(refusedCopies.values().iterator().next().resource(), Level.SHORT);
+        : refusedCopies.entrySet().stream()
+            .filter(each -> !each.getKey().isRetired())
+            .map(each -> new Shortage(each.getValue().resource(), Level.SHORT))
+            .findFirst()
+            .orElse(null);
+  }
+
+  /** Whether that group's records did not fit when a copy was last tried, not long ago. */
+  public boolean hasRefusedCopy(long group) {
+    return refusedCopies.keySet().stream().anyMatch(replica -> replica.group() == group);
   }
 
   public boolean rations() {
@@ -78,7 +90,8 @@ public final class NodeRoom {
         .removeIf(
             each ->
                 each.getKey().isRetired()
-                    || each.getKey().raft().applied().index() > each.getValue().applied());
+                    ? clock.monotonicMillis() - each.getValue().atMillis() > REFUSAL_MEMORY_MILLIS
+                    : each.getKey().raft().applied().index() > each.getValue().applied());
   }
 
   boolean somePeerIsShort() {
