@@ -15,8 +15,8 @@ class UpgradeTest {
   private final TestCluster cluster = TestCluster.ready(3);
 
   @Test
-  void aNewClusterUsesFormatFour() {
-    assertThat(cluster.nodes).allMatch(node -> formatOf(node) == 4);
+  void aNewClusterUsesFormatFive() {
+    assertThat(cluster.nodes).allMatch(node -> formatOf(node) == 5);
   }
 
   @Test
