@@ -734,7 +734,7 @@ components:
       type: string
       minLength: 1
       maxLength: 255
-      description: 1 to 255 bytes of UTF-8 without control characters, compared byte for byte.
+      description: 1 to 255 bytes of UTF-8 without control characters, compared byte for byte. `maxLength` counts characters, so it allows more.
     Echo: { type: string, description: "As in the request, so that a caller can tell that the answer is its own." }
     Owner:
       type: string
@@ -745,6 +745,13 @@ components:
     Amounts:
       type: object
       description: Whole numbers by meter.
+      maxProperties: 64
+      propertyNames: { $ref: "#/components/schemas/Name" }
+      additionalProperties: { $ref: "#/components/schemas/Amount" }
+    SomeAmounts:
+      type: object
+      description: Whole numbers for at least one meter.
+      minProperties: 1
       maxProperties: 64
       propertyNames: { $ref: "#/components/schemas/Name" }
       additionalProperties: { $ref: "#/components/schemas/Amount" }
@@ -773,7 +780,7 @@ components:
       properties:
         workspace: { $ref: "#/components/schemas/Text" }
         key: { $ref: "#/components/schemas/Text" }
-        amounts: { $ref: "#/components/schemas/Amounts" }
+        amounts: { $ref: "#/components/schemas/SomeAmounts" }
         finish_only: { type: boolean, description: "Never charge: give the decision, or void the key." }
         include_usage: { type: boolean }
         first_sent_at: { $ref: "#/components/schemas/Instant" }
@@ -785,7 +792,7 @@ components:
       properties:
         workspace: { $ref: "#/components/schemas/Text" }
         key: { $ref: "#/components/schemas/Text" }
-        amounts: { $ref: "#/components/schemas/Amounts" }
+        amounts: { $ref: "#/components/schemas/SomeAmounts" }
         ttl_ms: { $ref: "#/components/schemas/Ttl" }
         owner: { $ref: "#/components/schemas/Owner" }
         finish_only: { type: boolean, description: "Never charge: give the decision, or void the key." }
@@ -799,7 +806,7 @@ components:
       properties:
         workspace: { $ref: "#/components/schemas/Text" }
         key: { $ref: "#/components/schemas/Text" }
-        amounts: { $ref: "#/components/schemas/Amounts" }
+        amounts: { $ref: "#/components/schemas/SomeAmounts" }
         include_usage: { type: boolean }
         first_sent_at: { $ref: "#/components/schemas/Instant" }
     Record:
@@ -810,7 +817,7 @@ components:
       properties:
         workspace: { $ref: "#/components/schemas/Text" }
         key: { $ref: "#/components/schemas/Text" }
-        amounts: { $ref: "#/components/schemas/Amounts" }
+        amounts: { $ref: "#/components/schemas/SomeAmounts" }
         include_usage: { type: boolean }
         first_sent_at: { $ref: "#/components/schemas/Instant" }
     Extend:
@@ -838,7 +845,7 @@ components:
       required: [workspace, amounts]
       properties:
         workspace: { $ref: "#/components/schemas/Text" }
-        amounts: { $ref: "#/components/schemas/Amounts" }
+        amounts: { $ref: "#/components/schemas/SomeAmounts" }
         include_usage: { type: boolean }
         first_sent_at: { $ref: "#/components/schemas/Instant" }
     BatchItem:
@@ -850,7 +857,7 @@ components:
         op: { enum: [charge, reserve, commit, record, release, extend, check, lookup] }
         workspace: { $ref: "#/components/schemas/Text" }
         key: { $ref: "#/components/schemas/Text" }
-        amounts: { $ref: "#/components/schemas/Amounts" }
+        amounts: { $ref: "#/components/schemas/SomeAmounts" }
         ttl_ms: { $ref: "#/components/schemas/Ttl" }
         owner: { $ref: "#/components/schemas/Owner" }
         finish_only: { type: boolean }
@@ -1064,7 +1071,7 @@ components:
       properties:
         index: { type: integer, minimum: 0, maximum: 999, description: The call's place in `requests` }
         status: { type: string }
-        resent: { enum: [true], description: In place of the header `Tallyhall-Resent` }
+        resent: { type: boolean, description: In place of the header `Tallyhall-Resent` }
     BatchAnswers:
       type: object
       additionalProperties: false

@@ -157,3 +157,8 @@ def test_the_server_knows_the_same_fields(cluster: Cluster, name: str) -> None:
         set(re.findall(r"\w+", refusal["message"].split("which takes")[1]))
         == schema["properties"].keys()
     )
+
+
+def test_every_enum_is_of_text() -> None:
+    """Generated Java clients do not compile otherwise."""
+    assert not re.search(r'"enum": \[[^"]', json.dumps(SPEC))
