@@ -73,13 +73,21 @@ def _free_ports(count: int) -> int:
 
 class Cluster:
     def __init__(
-        self, launcher: Path, folder: Path, size: int, port: int | None, *node_options: str
+        self,
+        launcher: Path,
+        folder: Path,
+        size: int,
+        port: int | None,
+        *node_options: str,
+        plain: bool = False,
     ) -> None:
+        """`plain` gives the nodes no options, for releases that lack them."""
         port = port or _free_ports(3 * size + 1)
         options = ["--testing", f"--nodes={size}", f"--dir={folder}", f"--port={port}"]
-        options += ["--", "--warm-up-seconds=0"]  # It only makes each of the many restarts slower.
-        options += ["--max-clock-jump-hours=1"]  # As in production; dev would follow any jump.
-        options += node_options
+        if not plain:
+            options += ["--", "--warm-up-seconds=0"]  # It only makes the many restarts slower.
+            options += ["--max-clock-jump-hours=1"]  # As in production; dev would follow any jump.
+            options += node_options
         self._dev = subprocess.Popen([launcher, "dev", *options], stdout=subprocess.PIPE, text=True)
         if not any(line.startswith("ready") for line in self._dev.stdout or ()):
             raise SystemExit(f"tallyhall dev did not start; see the logs in {folder}")

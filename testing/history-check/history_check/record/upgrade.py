@@ -14,7 +14,7 @@ from .faults import Faults
 
 # A node with so little heap writes a checkpoint within seconds, which the other release must read.
 _SMALL_HEAP = "TALLYHALL_JAVA_OPTS=-Xmx128m"
-_NEW_FORMAT = "Every node reads format 4"
+_NEW_FORMAT = "Every node reads format 5"
 
 
 class Upgrade:

@@ -65,6 +65,19 @@ class StepQueueTest {
     assertThat(takeEntry()).containsExactly(2L, 3L);
   }
 
+  /** A new leader of an earlier release's range logs its upgrade before it takes calls. */
+  @Test
+  void aBatchOpenedBeforeAnybodyEndsRowsStillEndsThem() {
+    add(1, 0, NEVER);
+    queue.endRowsBy(new StepsOfRows());
+    addRow(2, 9);
+
+    queue.shedLate(10);
+
+    assertThat(shed).containsExactly(2L);
+    assertThat(takeEntry()).containsExactly(1L);
+  }
+
   private final class StepsOfRows implements CallRows {
     @Override
     public long touch(long keyLow) {
