@@ -6,8 +6,10 @@ import io.tallyhall.server.ServerSettings;
 import io.tallyhall.server.net.Address;
 import io.tallyhall.server.net.Beat;
 import io.tallyhall.server.runtime.BackgroundThreads;
+import io.tallyhall.server.runtime.Halt;
 import io.tallyhall.server.runtime.HeapTarget;
 import io.tallyhall.server.runtime.IndexMemory;
+import io.tallyhall.server.runtime.QueuedLog;
 import io.tallyhall.server.runtime.WarmUp;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -178,6 +180,7 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ServerSettings settings = settings();
+    QueuedLog.install();
     WarmUp warmUp = new WarmUp(settings.warmUp(), Runtime.getRuntime().maxMemory());
     HeapTarget heap = HeapTarget.start(warmUp::allocatedBytes);
     Server server = Server.start(settings, warmUp);
@@ -237,7 +240,7 @@ final class NodeCommand implements Callable<Integer> {
   private static void stop(Server server) {
     try {
       server.stop();
-      Runtime.getRuntime().halt(0);
+      Halt.with(0);
     } catch (InterruptedException e) {
       log.warn("Stopping before leadership was handed over", e);
     }

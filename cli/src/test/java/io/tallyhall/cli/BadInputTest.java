@@ -183,6 +183,7 @@ class BadInputTest {
   @Test
   void theConsoleServesOnlyItsOwnFiles() {
     http.get("/console/..%2Fsimplelogger.properties").expect(404, "not_found");
+    http.get("/console/a" + ".a".repeat(2_000)).expect(404, "not_found");
   }
 
   @Test

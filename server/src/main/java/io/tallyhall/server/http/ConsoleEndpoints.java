@@ -15,7 +15,8 @@ import java.util.regex.Pattern;
 
 /** The console's static files, from the classpath folder {@code console/} and one level below. */
 final class ConsoleEndpoints {
-  private static final Pattern FILE = Pattern.compile("([\\w-]+/)?[\\w-]+(\\.\\w+)+");
+  private static final Pattern FILE =
+      Pattern.compile("([\\w-]{1,64}/)?[\\w-]{1,64}(\\.\\w{1,16}){1,4}");
   private static final String POLICY =
       "default-src 'self'; img-src 'self' data:; base-uri 'none'; form-action 'self'; frame-ancestors 'none'";
 

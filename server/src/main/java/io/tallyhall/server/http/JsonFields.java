@@ -3,13 +3,15 @@ package io.tallyhall.server.http;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectReader;
-import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tallyhall.api.Amounts;
@@ -31,17 +33,27 @@ final class JsonFields {
   private static final int MAX_DEPTH = 8;
   private static final int MAX_QUOTED_CHARS = 80;
 
-  private static final ObjectReader READER =
-      JsonMapper.builder(
-              JsonFactory.builder()
-                  .disable(JsonFactory.Feature.CHARSET_DETECTION)
-                  .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-                  .streamReadConstraints(
-                      StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
-                  .build())
-          .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
-          .build()
-          .readerFor(JsonNode.class);
+  /** The parser keeps some thousands of names between bodies, so they must be short. */
+  private static final int MAX_NAME_BYTES = 256;
+
+  /** Keeps a body's tree to about the size of the largest legal batch's, which has 150,000. */
+  private static final int MAX_TOKENS = 160_000;
+
+  private static final JsonMapper JSON =
+      new JsonMapper(
+          JsonFactory.builder()
+              .disable(JsonFactory.Feature.CHARSET_DETECTION)
+              .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+              .streamReadConstraints(
+                  StreamReadConstraints.builder()
+                      .maxNestingDepth(MAX_DEPTH)
+                      .maxNameLength(MAX_NAME_BYTES)
+                      .maxTokenCount(MAX_TOKENS)
+                      .build())
+              .build());
+
+  /** The value of a field that is given twice. It spoils only the call that it is in. */
+  private static final JsonNode REPEATED = MissingNode.getInstance();
 
   private final JsonNode object;
 
@@ -57,7 +69,7 @@ final class JsonFields {
     if (!ByteBufUtil.isText(Unpooled.wrappedBuffer(body), StandardCharsets.UTF_8)) {
       throw new InvalidRequestException("the body must be UTF-8");
     }
-    try (JsonParser parser = READER.createParser(body)) {
+    try (JsonParser parser = JSON.createParser(body)) {
       return parse(parser);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -66,21 +78,52 @@ final class JsonFields {
 
   private static JsonFields parse(JsonParser parser) throws IOException {
     try {
-      JsonFields fields = new JsonFields("the body", READER.readTree(parser));
+      JsonFields fields =
+          new JsonFields("the body", parser.nextToken() == null ? null : readValue(parser));
       if (parser.nextToken() != null) {
         throw new InvalidRequestException(
             "the body must be one JSON object, with nothing after it");
       }
       return fields;
-    } catch (MismatchedInputException e) {
-      throw new InvalidRequestException(shorten(parser.currentName()) + " must be given only once");
     } catch (StreamConstraintsException e) {
       throw new InvalidRequestException(
-          "the body must nest at most " + MAX_DEPTH + " deep, with no overlong name or number");
+          "the body must nest at most %d deep and have at most %d JSON tokens, with no overlong name or number"
+              .formatted(MAX_DEPTH, MAX_TOKENS));
     } catch (JsonProcessingException e) {
       throw new InvalidRequestException(
           "the body is not valid JSON near byte " + parser.currentLocation().getByteOffset());
     }
+  }
+
+  private static JsonNode readValue(JsonParser parser) throws IOException {
+    JsonNodeFactory nodes = JsonNodeFactory.instance;
+    return switch (parser.currentToken()) {
+      case START_OBJECT -> {
+        ObjectNode object = nodes.objectNode();
+        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+          parser.nextToken();
+          if (object.replace(name, readValue(parser)) != null) {
+            object.set(name, REPEATED);
+          }
+        }
+        yield object;
+      }
+      case START_ARRAY -> {
+        ArrayNode array = nodes.arrayNode();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          array.add(readValue(parser));
+        }
+        yield array;
+      }
+      case VALUE_STRING -> nodes.textNode(parser.getText());
+      case VALUE_NUMBER_INT ->
+          parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
+              ? nodes.numberNode(parser.getBigIntegerValue())
+              : nodes.numberNode(parser.getLongValue());
+      case VALUE_NUMBER_FLOAT -> nodes.numberNode(parser.getDoubleValue());
+      case VALUE_TRUE, VALUE_FALSE -> nodes.booleanNode(parser.getBooleanValue());
+      default -> nodes.nullNode();
+    };
   }
 
   /** Keeps a caller's own text from making an answer large. */
@@ -98,6 +141,7 @@ final class JsonFields {
                 + " is not a field of this call, which takes "
                 + String.join(", ", known));
       }
+      once(field.getKey(), field.getValue());
     }
     return this;
   }
@@ -189,6 +233,13 @@ final class JsonFields {
     JsonNode value = object.get(name);
     if (value == null) {
       throw new InvalidRequestException(name + " is required");
+    }
+    return once(name, value);
+  }
+
+  private static JsonNode once(String name, JsonNode value) {
+    if (value.isMissingNode()) {
+      throw new InvalidRequestException(shorten(name) + " must be given only once");
     }
     return value;
   }

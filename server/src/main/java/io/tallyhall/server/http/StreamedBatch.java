@@ -23,7 +23,7 @@ final class StreamedBatch implements Consumer<CallResult> {
   private static final AsciiString TYPE = AsciiString.cached("application/x-ndjson");
   private static final Pattern ACCEPTS =
       Pattern.compile(
-          "(?i)(^|,)\\s*application/x-ndjson\\s*(?!\\s*;\\s*q=0(\\.0*)?\\s*(,|$))([;,]|$)");
+          "(?i)(^|,)\\s*+application/x-ndjson\\s*+(?!;\\s*+q=0(\\.0*+)?\\s*+(,|$))([;,]|$)");
 
   private final HttpCall call;
   private final List<CallResult> unwritten = new ArrayList<>();

@@ -24,7 +24,16 @@ public final class Halt {
             noFile);
       }
     } finally {
-      Runtime.getRuntime().halt(EXIT_CODE);
+      with(EXIT_CODE);
+    }
+  }
+
+  /** Runs no shutdown hook, but lets the log's last lines out. */
+  public static void with(int exitCode) {
+    try {
+      QueuedLog.drainBeforeExit();
+    } finally {
+      Runtime.getRuntime().halt(exitCode);
     }
   }
 

@@ -8,6 +8,8 @@ import io.tallyhall.client.TextFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
 import java.util.List;
 
 /**
@@ -56,15 +58,14 @@ public record Credentials(
 
   private static Credentials load(Path folder, SslProvider provider) throws IOException {
     // A key of another run would only show later, as handshakes that fail.
-    var _ = Pem.keyOf(folder.resolve(CERTIFICATE), folder.resolve(KEY));
+    PrivateKey key = Pem.keyOf(folder.resolve(CERTIFICATE), folder.resolve(KEY));
     var authority = folder.resolve(AUTHORITY).toFile();
-    var certificate = folder.resolve(CERTIFICATE).toFile();
-    var key = folder.resolve(KEY).toFile();
-    var forCallers = SslContextBuilder.forServer(certificate, key).protocols(PROTOCOL, "TLSv1.2");
+    List<X509Certificate> chain = Pem.certificates(folder.resolve(CERTIFICATE));
+    var forCallers = SslContextBuilder.forServer(key, chain).protocols(PROTOCOL, "TLSv1.2");
     return new Credentials(
         forCallers.sslProvider(SslProvider.JDK).build(),
         forCallers.sslProvider(provider).build(),
-        SslContextBuilder.forServer(certificate, key)
+        SslContextBuilder.forServer(key, chain)
             .sslProvider(provider)
             .trustManager(authority)
             .clientAuth(ClientAuth.REQUIRE)
@@ -73,7 +74,7 @@ public record Credentials(
         // The authority signs only this cluster's nodes, so its signature is the whole identity.
         SslContextBuilder.forClient()
             .sslProvider(provider)
-            .keyManager(certificate, key)
+            .keyManager(key, chain)
             .trustManager(authority)
             .endpointIdentificationAlgorithm(null)
             .protocols(PROTOCOL)

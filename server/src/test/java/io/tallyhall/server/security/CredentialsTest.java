@@ -8,10 +8,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.PrivateKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.stream.Stream;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.sec.ECPrivateKey;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemWriter;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +67,22 @@ class CredentialsTest {
     renew();
     assertThat(Credentials.read(folder.resolve("node")).adminTokenHash())
         .isEqualTo(before.adminTokenHash());
+  }
+
+  @Test
+  void aKeyInItsAlgorithmsOwnFormIsRead() throws IOException {
+    Path file = folder.resolve("node/node-key.pem");
+    PrivateKey key = Pem.keyOf(folder.resolve("node/node.pem"), file);
+    PrivateKeyInfo info = PrivateKeyInfo.getInstance(key.getEncoded());
+    var sec1 =
+        new ECPrivateKey(
+            256,
+            ECPrivateKey.getInstance(info.parsePrivateKey()).getKey(),
+            info.getPrivateKeyAlgorithm().getParameters());
+    try (PemWriter pem = new PemWriter(Files.newBufferedWriter(file))) {
+      pem.writeObject(new PemObject("EC PRIVATE KEY", sec1.getEncoded()));
+    }
+    assertThat(Credentials.read(folder.resolve("node")).forPeers().isServer()).isTrue();
   }
 
   @Test

@@ -26,6 +26,7 @@ public final class HomeCalls {
   private final Ledger ledger;
   private final Escrow escrow;
   private final Set<Position> changesInFlight = new HashSet<>();
+  private final ReadAllowance reads = new ReadAllowance();
 
   public HomeCalls(LeaderTerm term, Escrow escrow) {
     this.term = term;
@@ -58,8 +59,12 @@ public final class HomeCalls {
   }
 
   public void usage(RangeAttempt attempt, Request.ReadUsage request) {
-    UsageReader reader = new UsageReader(term, attempt, request);
     Account known = account(attempt, request);
+    if (known != null && !reads.take(request, known.limitSet(), term.node().nanos())) {
+      term.refusals().busy(attempt, "busy: this workspace reads its past usage too often");
+      return;
+    }
+    UsageReader reader = new UsageReader(term, attempt, request);
     if (known != null && !reader.openPeriods(known)) {
       return;
     }

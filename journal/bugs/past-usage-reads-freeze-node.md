@@ -1,0 +1,12 @@
+# One workspace's reads of past usage stalled the others
+
+**Found by** a model, the tester "guards". 2,000 reads a second of 39 months ago, over 512 limits, made other tenants wait 6 to 8 s.
+
+**Cause.** Such a read looks at 20,000 periods, several times, on the decision thread. Admission counted it as 8 charges, and a turn started up to 2,048.
+
+**Fix.** `ReadAllowance` prices a read of the past, or of deleted limits, by its limits and periods. Each workspace may spend a tenth of the thread's
+time on them, and gets `busy` beyond that: about 10 such reads a second, or 2,500 with two limits. The price is an estimate and not a measurement, so that the
+simulation behaves the same and a pause is charged to nobody. Weighing reads against a turn's starts was dropped: calls start 64 at a time, before any is priced,
+and a neighbour in the same range would have got one call a turn.
+
+**Tests.** `PastReadsTest`.
