@@ -158,8 +158,7 @@ final class RestartRecovery {
       return;
     }
     learnSettled(log.settledMembership());
-    if (unheard().isEmpty()
-        && (givenUp.isEmpty() || !damaged || hasSoundMajorityWithout(givenUp))) {
+    if (unheard().isEmpty() && (!damaged || othersRememberWhatWasLost())) {
       conclude();
     } else if (isAsking() && isProvenBySeal()) {
       skipped.addAll(unheard());
@@ -287,6 +286,13 @@ final class RestartRecovery {
     recoveringRuns.clear();
     reports.clear();
     givenUp.clear();
+  }
+
+  /** What a quorum of damaged voters committed may be on no disk, so they wait for a salvage. */
+  private boolean othersRememberWhatWasLost() {
+    return givenUp.isEmpty()
+        ? memberships().noneMatch(membership -> membership.isQuorum(node -> !isSound(node)))
+        : hasSoundMajorityWithout(givenUp);
   }
 
   /** Such a majority knows of every vote and committed entry that a damaged disk has lost. */

@@ -15,6 +15,8 @@ import io.tallyhall.raft.RecoveryWait.Reason;
 import io.tallyhall.raft.TestGroup.Envelope;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RestartRecoveryTest {
   private final TestGroup group = new TestGroup(3);
@@ -195,6 +197,25 @@ class RestartRecoveryTest {
 
     assertThat(group.leader()).isEmpty();
     group.assertWaits(1, Reason.SNAPSHOT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aQuorumOfVotersWithCutLogsElectsNobody(int cut) {
+    List<TestDisk> before = group.nodes.stream().map(node -> node.disk.copy()).toList();
+    group.commitOn1And2Only();
+    group.nodes.forEach(TestNode::crash);
+    group.node(3).restart();
+    for (int node = 1; node <= cut; node++) {
+      group.node(node).restartFrom(before.get(node - 1));
+      group.node(node).restartBesideDamage();
+    }
+
+    group.heal();
+    group.run(5_000);
+
+    assertThat(group.leader()).isEmpty();
+    group.assertWaits(1, Reason.UNHEARD_VOTERS);
   }
 
   @Test

@@ -54,6 +54,7 @@ public final class DirectoryProtocol {
    * @param stuckAlike those beyond a few hundred, in brief, unless it was asked to report
    * @param silent peers that it does not hear
    * @param shortage null while it has room for key records
+   * @param lackingRecords the groups for which it has lost key records, or cannot read them
    */
   public record Report(
       Member member,
@@ -63,7 +64,8 @@ public final class DirectoryProtocol {
       List<StuckAlike> stuckAlike,
       List<Long> silent,
       boolean knowsTime,
-      @Nullable Shortage shortage) {
+      @Nullable Shortage shortage,
+      List<Long> lackingRecords) {
 
     /** The same, with every stuck replica in {@code stuck}. */
     Report spelledOut() {
@@ -71,7 +73,8 @@ public final class DirectoryProtocol {
       for (StuckAlike alike : stuckAlike) {
         alike.groups().forEach(group -> all.add(alike.pattern().inBriefAs(group)));
       }
-      return new Report(member, load, led, all, List.of(), silent, knowsTime, shortage);
+      return new Report(
+          member, load, led, all, List.of(), silent, knowsTime, shortage, lackingRecords);
     }
   }
 

@@ -31,6 +31,7 @@ public final class HealthCheck {
   private final List<AdminReply.SlowNode> slow = new ArrayList<>();
   private final Set<Long> withoutTime = new HashSet<>();
   private final Map<Long, List<StuckOn>> stuckByGroup = new TreeMap<>();
+  private final Map<Long, List<Long>> lackingRecordsByGroup = new TreeMap<>();
 
   public HealthCheck(LongFunction<String> names) {
     this.names = names;
@@ -48,6 +49,9 @@ public final class HealthCheck {
     }
     if (!report.knowsTime()) {
       withoutTime.add(node);
+    }
+    for (long group : report.lackingRecords()) {
+      lackingRecordsByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(node);
     }
     for (StuckReplica each : report.stuck()) {
       stuckByGroup
@@ -91,16 +95,21 @@ public final class HealthCheck {
       }
       List<StuckOn> stuck = stuckAmong(group, group.voters());
       boolean isRange = group.group() != Groups.DIRECTORY;
-      boolean isShort = live < Math.max(wantedReplicas, group.voters().size());
+      List<Long> lacking = votersLackingRecords(group);
+      boolean isShort = live - lacking.size() < Math.max(wantedReplicas, group.voters().size());
       ranges += isRange ? 1 : 0;
       underReplicated += isRange && isShort ? 1 : 0;
       directoryUnderReplicated |= !isRange && isShort;
       moving += group.learners().isEmpty() ? 0 : 1;
       boolean noMajority = 2 * (live - stuck.size()) <= group.voters().size();
-      if (noMajority || (isRange && withoutTime.contains(group.leader()))) {
+      boolean noRecords = live > 0 && lacking.size() == live;
+      if (noMajority || noRecords || (isRange && withoutTime.contains(group.leader()))) {
         unavailable += isRange ? 1 : 0;
         if (waits.size() < MAX_WAITS) {
-          waits.add(noMajority ? explain(group, stuck) : waitForTime(group));
+          waits.add(
+              noMajority
+                  ? explain(group, stuck)
+                  : noRecords ? waitForRecords(group, lacking) : waitForTime(group));
         }
       } else if (recovering.size() < MAX_WAITS) {
         waitForSilentNode(group, stuck).ifPresent(recovering::add);
@@ -120,6 +129,18 @@ public final class HealthCheck {
         slow);
   }
 
+  private List<Long> votersLackingRecords(RangeDescriptor group) {
+    List<Long> lacking = lackingRecordsByGroup.get(group.group());
+    return lacking == null ? List.of() : group.voters().stream().filter(lacking::contains).toList();
+  }
+
+  private AdminReply.Wait waitForRecords(RangeDescriptor group, List<Long> lacking) {
+    return waitOf(
+        group,
+        lacking,
+        "key records that are lost or unreadable on %s: mend the disk, start any other replica, or salvage");
+  }
+
   private AdminReply.Wait waitForTime(RangeDescriptor group) {
     return waitOf(
         group,
@@ -135,6 +156,13 @@ public final class HealthCheck {
     }
     if (2 * down.size() >= group.voters().size()) {
       return waitOf(group, down, "a majority of its replicas: start %s");
+    }
+    List<Long> cut =
+        nodesOf(stuck, each -> each.damaged() && each.waitsFor() != ReplicaView.Wait.BEST_LOG);
+    if (2 * cut.size() > group.voters().size()) {
+      String text =
+          "a salvage, since the disks of %s were damaged and may all lack acknowledged decisions: run backup --salvage";
+      return waitOf(group, cut.stream().sorted().toList(), text);
     }
     if (group.voters().size() == 1 && !nodesOf(stuck, HealthCheck::awaitsWitnesses).isEmpty()) {
       String text =

@@ -195,7 +195,8 @@ public final class NodeReporter {
             .toList(),
         silent,
         agreedClock.isKnown(),
-        host.room().reportedShortage());
+        host.room().reportedShortage(),
+        host.groupsLackingRecords());
   }
 
   private void receive(@Nullable ReportReply reply) {

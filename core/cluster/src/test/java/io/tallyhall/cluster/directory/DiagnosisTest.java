@@ -80,15 +80,46 @@ class DiagnosisTest {
     assertThat(health(voters, List.of()).unavailable()).allMatch(wait -> wait.vouch() == null);
   }
 
+  @Test
+  void aMajorityOfDamagedVotersWaitsForASalvage() {
+    up(2, stuck(ReplicaView.Wait.PEERS, true));
+    up(3, stuck(ReplicaView.Wait.PEERS, true));
+    up(4, LEADERLESS);
+
+    assertThat(health(List.of(2L, 3L, 4L), List.of()).unavailable())
+        .singleElement()
+        .matches(wait -> wait.vouch() == null && wait.waitsFor().contains("salvage"))
+        .matches(wait -> wait.nodes().equals(List.of("n2", "n3")));
+  }
+
+  @Test
+  void aVoterThatLacksKeyRecordsIsNoReplicaOfThem() {
+    List<Long> voters = List.of(2L, 3L, 4L);
+    List.of(3, 4).forEach(node -> healthCheck.up(node, null));
+    up(2, List.of(), List.of(RANGE));
+    assertThat(health(voters, List.of()).underReplicated()).isOne();
+    assertThat(health(voters, List.of()).unavailable()).isEmpty();
+
+    List.of(3, 4).forEach(node -> up(node, List.of(), List.of(RANGE)));
+    assertThat(health(voters, List.of()).unavailable())
+        .singleElement()
+        .matches(wait -> wait.waitsFor().contains("lost or unreadable on n2, n3, n4"));
+  }
+
   private static StuckReplica stuck(ReplicaView.Wait wait, boolean damaged, Long... unheard) {
     return new StuckReplica(RANGE, wait, List.of(unheard), damaged, null, List.of());
   }
 
   private void up(long node, StuckReplica stuck) {
+    up(node, List.of(stuck), List.of());
+  }
+
+  private void up(long node, List<StuckReplica> stuck, List<Long> lackingRecords) {
     var member = new Member(node, 1, "n" + node, "", "", "", "", "", 0, 0);
     healthCheck.up(
         node,
-        new Report(member, Load.NONE, List.of(), List.of(stuck), List.of(), List.of(), true, null));
+        new Report(
+            member, Load.NONE, List.of(), stuck, List.of(), List.of(), true, null, lackingRecords));
   }
 
   private Health health(List<Long> voters, List<Long> learners) {

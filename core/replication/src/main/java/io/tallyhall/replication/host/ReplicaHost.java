@@ -255,6 +255,13 @@ public final class ReplicaHost {
     return replicas.all().stream().map(views::of).toList();
   }
 
+  /** The groups for which this node has lost key records, or cannot read them. */
+  public List<Long> groupsLackingRecords() {
+    return repair.isNeeded()
+        ? replicas.all().stream().filter(repair::isNeededBy).map(LocalReplica::group).toList()
+        : List.of();
+  }
+
   /** The group's state here, if any. A snapshot replaces it, so do not keep it across turns. */
   public @Nullable StateMachine machine(long group) {
     LocalReplica replica = replicas.get(group);

@@ -184,9 +184,10 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
       drop(replica, removedBy);
       return false;
     }
-    if (damage.affects(replica.group()) && replica.raft().recoveryWait() == null) {
-      damage.repaired(replica.group());
-      host.replicaLog().write(new Repaired(replica.group()));
+    if (damage.affects(replica.group())
+        && replica.raft().recoveryWait() == null
+        && replica.hasAppliedAllOlderSplits()) {
+      noteRepaired(replica.group());
     }
     views.report(replica);
     if (split) {
@@ -194,6 +195,11 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
       toStep.moveToEnd(replica);
     }
     return !split && (!endsTurn || replica.hasUnapplied());
+  }
+
+  private void noteRepaired(long group) {
+    damage.repaired(group);
+    host.replicaLog().write(new Repaired(group));
   }
 
   public void found(long group, Bounds bounds, List<Long> voters, boolean newIdentity) {
@@ -238,6 +244,10 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     List<Long> groups = made.stream().map(AppliedState.Child::group).toList();
     host.replicaLog().write(new SplitApplied(parent.group(), split.index(), groups));
     for (AppliedState.Child child : made) {
+      if (damage.affects(child.group()) && !damage.affects(parent.group())) {
+        // It is younger than the parent's repair, so the damage took nothing from it.
+        noteRepaired(child.group());
+      }
       startChild(child, parent.raft().childStart(split, child.firstLeader()));
     }
   }
