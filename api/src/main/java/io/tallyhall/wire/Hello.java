@@ -3,22 +3,30 @@ package io.tallyhall.wire;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first frame each way. The client names the newest version that it speaks, and the node the
  * only one that it serves.
  *
  * @param token a bearer token, or empty; always empty from a node
+ * @param cluster null from a client, and from a node of 0.4.0
  */
-public record Hello(int version, String token) {
+public record Hello(int version, String token, @Nullable ClusterName cluster) {
   public static final int VERSION = 2;
   public static final int MAX_TOKEN_LENGTH = 1_024;
 
   /** "TALLYHAL" in ASCII. */
   private static final long MAGIC = 0x54414c4c5948414cL;
 
+  private static final int CLUSTER_FOLLOWS = 1;
+
   public static Hello of(String token) {
-    return new Hello(VERSION, token);
+    return new Hello(VERSION, token, null);
+  }
+
+  public static Hello fromNodeOf(ClusterName cluster) {
+    return new Hello(VERSION, "", cluster);
   }
 
   /** The whole frame, length included. */
@@ -26,12 +34,15 @@ public record Hello(int version, String token) {
     ByteWriter out = new ByteWriter();
     int start = Frames.begin(out);
     out.fixed64(MAGIC).varint(version).string(token);
+    if (cluster != null) {
+      out.u8(CLUSTER_FOLLOWS).fixed64(cluster.id()).bool(cluster.givenByAll());
+    }
     Frames.end(out, start);
     return out.toArray();
   }
 
   /**
-   * Reads a frame's body. Whatever a later version adds after the token is ignored.
+   * Reads a frame's body. Whatever a later version adds at the end is ignored.
    *
    * @throws MalformedException if it is not a hello
    */
@@ -45,7 +56,8 @@ public record Hello(int version, String token) {
     if (token.length() > MAX_TOKEN_LENGTH) {
       throw new MalformedException("the token is longer than " + MAX_TOKEN_LENGTH);
     }
-    return new Hello(version, token);
+    boolean named = in.remaining() > 1 + Long.BYTES && in.u8() == CLUSTER_FOLLOWS;
+    return new Hello(version, token, named ? new ClusterName(in.fixed64(), in.u8() != 0) : null);
   }
 
   @Override

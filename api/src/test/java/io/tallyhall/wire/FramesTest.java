@@ -219,9 +219,17 @@ class FramesTest {
 
   @Test
   void aLaterVersionsHelloIsRead() {
-    byte[] frame = Arrays.copyOf(new Hello(99, "secret").toFrame(), 40);
+    byte[] frame = Arrays.copyOf(new Hello(99, "secret", null).toFrame(), 40);
     Hello later = Hello.read(frame, 4, frame.length - 4);
-    assertThat(later).isEqualTo(new Hello(99, "secret"));
+    assertThat(later).isEqualTo(new Hello(99, "secret", null));
+  }
+
+  @Test
+  void aNodesHelloNamesItsCluster() {
+    Hello hello = Hello.fromNodeOf(new ClusterName(0x1234, true));
+    byte[] frame = hello.toFrame();
+    assertThat(HexFormat.of().formatHex(frame)).endsWith("020001000000000000123401");
+    assertThat(Hello.read(frame, 4, frame.length - 4)).isEqualTo(hello);
   }
 
   @Test

@@ -234,6 +234,7 @@ public final class Server {
                   paths.binaryFilter(),
                   memory.open(channel),
                   requireNonNull(bridges.get(channel.eventLoop())),
+                  node::cluster,
                   tokens,
                   admitted);
           requireNonNull(binary.get(channel.eventLoop())).add(channel, connection);

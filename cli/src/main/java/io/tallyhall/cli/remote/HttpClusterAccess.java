@@ -31,7 +31,10 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
-/** Reaches each node at the HTTP address that it advertises, with the scheme of {@code --url}. */
+/**
+ * Reaches each node at the HTTP address that it advertises, with the scheme of {@code --url}. An
+ * address that leads to another cluster than {@code --url} does counts as a silent node.
+ */
 final class HttpClusterAccess implements ClusterAccess {
   static final JsonMapper JSON =
       JsonMapper.builder()
@@ -59,6 +62,7 @@ final class HttpClusterAccess implements ClusterAccess {
   private final Endpoints endpoints;
   private final String scheme;
   private final Map<String, String> urls = new ConcurrentHashMap<>();
+  private long cluster;
 
   HttpClusterAccess(Api api) {
     this.api = api;
@@ -76,6 +80,7 @@ final class HttpClusterAccess implements ClusterAccess {
         String url = unasked.poll();
         if (url != null && asked.add(url)) {
           try {
+            call(url, url, new BackupRequest.Inventory(), BackupReply.Inventory.class);
             note(
                 send(
                     url,
@@ -97,6 +102,11 @@ final class HttpClusterAccess implements ClusterAccess {
   @Override
   public <R extends BackupReply> R call(String node, BackupRequest request, Class<R> reply)
       throws IOException {
+    return call(node, requireNonNull(urls.get(node)), request, reply);
+  }
+
+  private <R extends BackupReply> R call(
+      String node, String url, BackupRequest request, Class<R> reply) throws IOException {
     String path = "/v1/admin/backup/" + request.getClass().getSimpleName().toLowerCase(Locale.ROOT);
     ObjectNode body = Api.body();
     body.setAll(JSON.<ObjectNode>valueToTree(request));
@@ -104,9 +114,22 @@ final class HttpClusterAccess implements ClusterAccess {
         request instanceof BackupRequest.Open
             || request instanceof BackupRequest.Read
             || request instanceof BackupRequest.Scan;
-    Call call = new Call(Call.Kind.CHANGE, "POST", path, Map.of(), body);
-    return JSON.treeToValue(
-        send(node, requireNonNull(urls.get(node)), call, slow ? timeout() : SHORT_TIMEOUT), reply);
+    Map<String, String> meant = Map.of("Tallyhall-Cluster", Long.toString(cluster()));
+    Call call = new Call(Call.Kind.CHANGE, "POST", path, meant, body);
+    R answer = JSON.treeToValue(send(node, url, call, slow ? timeout() : SHORT_TIMEOUT), reply);
+    // A node of 0.4.0 ignores the header.
+    if (answer instanceof BackupReply.Inventory has && has.cluster() != cluster()) {
+      throw new Unavailable(node + ": its address leads to another cluster");
+    }
+    return answer;
+  }
+
+  private synchronized long cluster() throws IOException {
+    if (cluster == 0) {
+      cluster =
+          api.send("POST", "/v1/admin/backup/inventory", Api.body(), true).path("cluster").asLong();
+    }
+    return cluster;
   }
 
   @Override

@@ -16,11 +16,13 @@ import io.tallyhall.client.socket.DirectSocket;
 import io.tallyhall.client.socket.FrameSplitter;
 import io.tallyhall.client.socket.PacedFlush;
 import io.tallyhall.routing.Router;
+import io.tallyhall.wire.ClusterName;
 import io.tallyhall.wire.FrameWriter;
 import io.tallyhall.wire.Frames;
 import io.tallyhall.wire.Hello;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLEngine;
@@ -47,6 +49,7 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
   private final String address;
   private final EventLoop loop;
   private final Router router;
+  private final Function<@Nullable ClusterName, @Nullable String> objection;
   private final Runnable forget;
   private final FrameWriter requests = new FrameWriter();
   private final PacedFlush pacedFlush;
@@ -56,12 +59,20 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
   private @Nullable Channel channel;
   private @Nullable DirectSocket socket;
   private @Nullable Future<?> timeout;
+  private @Nullable ClusterName cluster;
   private long heardNanos;
 
   private boolean greeted;
   private boolean ended;
 
-  Connection(String address, EventLoop loop, Router router, Runnable forget) {
+  /** {@code objection} says why a node of that cluster must be sent nothing, or gives null. */
+  Connection(
+      String address,
+      EventLoop loop,
+      Router router,
+      Function<@Nullable ClusterName, @Nullable String> objection,
+      Runnable forget) {
+    this.objection = objection;
     this.address = address;
     this.loop = loop;
     this.router = router;
@@ -106,6 +117,14 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
     end("the client is closed");
   }
 
+  /** Ends it if it has reached a node that the client no longer calls. */
+  void keepTo(ClusterPin pin) {
+    String problem = greeted ? pin.objectionTo(cluster) : null;
+    if (problem != null) {
+      end(problem);
+    }
+  }
+
   @Override
   public void opened() {
     awaitStep("it sent no hello; is this a node's binary port?");
@@ -126,14 +145,20 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
       Frames.readAnswers(body, offset, length, this);
       return;
     }
-    int version = Hello.read(body, offset, length).version();
-    if (version == Hello.VERSION) {
+    Hello theirs = Hello.read(body, offset, length);
+    cluster = theirs.cluster();
+    String problem =
+        theirs.version() == Hello.VERSION
+            ? objection.apply(cluster)
+            : "it speaks protocol version %d, and this client %d"
+                .formatted(theirs.version(), Hello.VERSION);
+    if (problem != null) {
+      end(problem);
+    } else if (!ended) {
       greeted = true;
       cancelTimeout();
       endIfIdle();
       flush();
-    } else {
-      end("it speaks protocol version " + version + ", and this client " + Hello.VERSION);
     }
   }
 

@@ -3,7 +3,9 @@ package io.tallyhall.client;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.wire.ClusterName;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A node in this process, reached without a socket. */
 public interface LocalNode {
@@ -12,4 +14,9 @@ public interface LocalNode {
    * cheapest from that loop.
    */
   void attempt(Request request, Position position, long timeoutMs, Consumer<Answer> answer);
+
+  /** What its hello would say. Called on the client's event loop. */
+  default @Nullable ClusterName cluster() {
+    return null;
+  }
 }

@@ -10,11 +10,13 @@ import io.tallyhall.api.Request;
 import io.tallyhall.client.socket.DirectSocket;
 import io.tallyhall.routing.Resender;
 import io.tallyhall.routing.Router;
+import io.tallyhall.wire.ClusterName;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client that lives on one Netty event loop: it may be built anywhere, but is then used only from
@@ -29,6 +31,7 @@ public final class LoopClient implements AutoCloseable {
   private final Resender resender;
   private final Map<String, Connection> connections = new HashMap<>();
   private final Map<String, LocalNode> localNodes = new HashMap<>();
+  private final ClusterPin pin;
   private boolean closed;
 
   /**
@@ -38,6 +41,7 @@ public final class LoopClient implements AutoCloseable {
       EventLoop loop, Class<? extends SocketChannel> channelType, ClientSettings settings) {
     this.loop = loop;
     this.settings = settings;
+    this.pin = new ClusterPin(settings.seeds());
     this.bootstrap =
         new Bootstrap()
             .group(loop)
@@ -86,10 +90,29 @@ public final class LoopClient implements AutoCloseable {
     } else if (closed) {
       router.unreachable(address, "the client is closed");
     } else {
-      connection = new Connection(address, loop, router, () -> connections.remove(address));
+      connection =
+          new Connection(
+              address,
+              loop,
+              router,
+              named -> objectionTo(address, named),
+              () -> connections.remove(address));
       connections.put(address, connection);
       connection.send(id, timeoutMs, request);
       connection.open(bootstrap, settings);
+    }
+  }
+
+  private @Nullable String objectionTo(String address, @Nullable ClusterName named) {
+    // A local node sends no hello.
+    localNodes.forEach((local, node) -> hear(local, node.cluster()));
+    hear(address, named);
+    return pin.objectionTo(named);
+  }
+
+  private void hear(String address, @Nullable ClusterName named) {
+    if (pin.hear(address, named)) {
+      List.copyOf(connections.values()).forEach(connection -> connection.keepTo(pin));
     }
   }
 

@@ -5,6 +5,7 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Route;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.wire.ClusterName;
 import io.tallyhall.wire.FrameWriter;
 import io.tallyhall.wire.Frames;
 import io.tallyhall.wire.Hello;
@@ -18,6 +19,7 @@ import java.net.Socket;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -31,6 +33,10 @@ final class ScriptedNode implements Closeable {
   final AtomicInteger frames = new AtomicInteger();
   volatile int version = Hello.VERSION;
   volatile String token = "";
+  volatile @Nullable ClusterName cluster;
+
+  /** The leader that its routes name; itself if null. */
+  volatile @Nullable ScriptedNode leader;
 
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final Function<Request, @Nullable Answer> script;
@@ -63,7 +69,7 @@ final class ScriptedNode implements Closeable {
   private void serve(DataInputStream in, OutputStream out) throws IOException {
     byte[] hello = in.readNBytes(in.readInt());
     token = Hello.read(hello, 0, hello.length).token();
-    out.write(new Hello(version, "").toFrame());
+    out.write(new Hello(version, "", cluster).toFrame());
     while (true) {
       byte[] body = in.readNBytes(in.readInt());
       frames.incrementAndGet();
@@ -84,7 +90,8 @@ final class ScriptedNode implements Closeable {
   private @Nullable Answer answer(Request request) {
     if (request instanceof Request.FindRoutes) {
       List<String> self = settings().seeds();
-      return new Answer.Routes(List.of(new Route(1, Bounds.ALL, 1, 1, self.get(0), self)));
+      String leads = Objects.requireNonNullElse(leader, this).settings().seeds().get(0);
+      return new Answer.Routes(List.of(new Route(1, Bounds.ALL, 1, 1, leads, self)));
     }
     received.add(request);
     return script.apply(request);

@@ -9,6 +9,7 @@ import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import io.tallyhall.wire.ClusterName;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -56,6 +57,19 @@ class TallyhallClientTest {
     try (var node = new ScriptedNode(r -> ((Request.Decide) r).finishOnly() ? voided : null);
         var client = new TallyhallClient(node.settings().withTimeout(Duration.ofSeconds(2)))) {
       assertThat(client.charge("w", ONE).answer()).isEqualTo(voided);
+    }
+  }
+
+  @Test
+  void aRouteIntoAnotherClusterIsNotFollowed() throws IOException {
+    try (var seed = new ScriptedNode(r -> ALLOWED);
+        var stranger = new ScriptedNode(r -> ALLOWED);
+        var client = new TallyhallClient(seed.settings())) {
+      seed.cluster = new ClusterName(1, true);
+      seed.leader = stranger;
+      stranger.cluster = new ClusterName(2, true);
+      assertThat(client.charge("w", ONE).allowed()).isTrue();
+      assertThat(stranger.frames).hasValue(0);
     }
   }
 

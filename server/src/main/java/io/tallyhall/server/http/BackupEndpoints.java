@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.api.Status;
 import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupRequest;
 import io.tallyhall.server.runtime.RunningNode;
@@ -31,11 +32,17 @@ final class BackupEndpoints {
       routes.add(
           "POST /v1/admin/backup/" + type.getSimpleName().toLowerCase(Locale.ROOT),
           Routes.Guard.of(Scope.ADMIN),
-          call ->
-              node.backup(
-                  parse(call.content(), type.asSubclass(BackupRequest.class)),
-                  HttpCall.OFF_THREAD,
-                  reply -> call.replyFromAnyThread(response(reply))));
+          call -> serve(node, call, parse(call.content(), type.asSubclass(BackupRequest.class))));
+    }
+  }
+
+  /** The caller has this address from a listing, and it may have passed to another cluster. */
+  private static void serve(RunningNode node, HttpCall call, BackupRequest request) {
+    String meant = call.headers().get("Tallyhall-Cluster");
+    if (meant != null && !meant.equals(Long.toString(node.cluster().id()))) {
+      call.reply(Responses.refusal(Status.NOT_FOUND, "its address leads to another cluster"));
+    } else {
+      node.backup(request, HttpCall.OFF_THREAD, reply -> call.replyFromAnyThread(response(reply)));
     }
   }
 

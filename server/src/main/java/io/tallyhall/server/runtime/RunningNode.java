@@ -9,6 +9,7 @@ import io.tallyhall.node.Node;
 import io.tallyhall.node.NodeStats;
 import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupRequest;
+import io.tallyhall.wire.ClusterName;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -145,6 +146,10 @@ public final class RunningNode {
 
   public boolean hasValidCertificate() {
     return certificateHolds.getAsBoolean();
+  }
+
+  public ClusterName cluster() {
+    return node.clusterName();
   }
 
   public boolean isStopping() {

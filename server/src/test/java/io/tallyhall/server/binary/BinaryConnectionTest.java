@@ -14,6 +14,7 @@ import io.tallyhall.server.net.IoThread;
 import io.tallyhall.server.runtime.DecisionBridge;
 import io.tallyhall.server.runtime.SystemClock;
 import io.tallyhall.server.security.Tokens;
+import io.tallyhall.wire.ClusterName;
 import io.tallyhall.wire.FrameWriter;
 import io.tallyhall.wire.Hello;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,7 +32,14 @@ class BinaryConnectionTest {
         new DecisionBridge(null, new Unpaced(channel.eventLoop()), new SystemClock(), null);
     var _ =
         new BinaryConnection(
-            channel, null, FrameFilter.NONE, memory.open(channel), bridge, new Tokens(null), false);
+            channel,
+            null,
+            FrameFilter.NONE,
+            memory.open(channel),
+            bridge,
+            () -> ClusterName.NONE,
+            new Tokens(null),
+            false);
     receive(Unpooled.wrappedBuffer(Hello.of("").toFrame()));
   }
 

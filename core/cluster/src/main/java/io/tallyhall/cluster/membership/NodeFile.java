@@ -71,7 +71,8 @@ public final class NodeFile {
 
   private final Environment environment;
   private final boolean newIdentity;
-  private Content content;
+  // Other threads read the cluster's id.
+  private volatile Content content;
   private boolean writing;
   private boolean vanished;
 

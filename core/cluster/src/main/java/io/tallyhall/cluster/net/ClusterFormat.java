@@ -34,7 +34,7 @@ public final class ClusterFormat {
 
   private final int newest;
   private final SequencedSet<Long> refused = new LinkedHashSet<>();
-  private int inUse = OLDEST;
+  private volatile int inUse = OLDEST;
 
   ClusterFormat(int newest) {
     this.newest = newest;

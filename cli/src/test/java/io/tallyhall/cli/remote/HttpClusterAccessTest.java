@@ -1,0 +1,62 @@
+package io.tallyhall.cli.remote;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import io.tallyhall.cli.backup.ClusterAccess;
+import io.tallyhall.node.backup.BackupReply;
+import io.tallyhall.node.backup.BackupRequest;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class HttpClusterAccessTest {
+  private final List<HttpServer> servers = new ArrayList<>();
+  private final List<String> clustersMeant = new CopyOnWriteArrayList<>();
+
+  @AfterEach
+  void stop() {
+    servers.forEach(server -> server.stop(0));
+  }
+
+  @Test
+  void aListedAddressThatLeadsToAnotherClusterCountsAsSilent() throws IOException {
+    List<String> urls = List.of("http://" + node(1, node(2, "")));
+    var endpoints = new Endpoints(HttpClient.newBuilder(), urls, "", Duration.ofMinutes(1), true);
+    var access = new HttpClusterAccess(new Api(endpoints));
+    assertThat(access.nodes()).containsExactly("n");
+    assertThatThrownBy(
+            () -> access.call("n", new BackupRequest.Inventory(), BackupReply.Inventory.class))
+        .isInstanceOf(ClusterAccess.Unavailable.class)
+        .hasMessageContaining("another cluster");
+    assertThat(clustersMeant).last().isEqualTo("1");
+  }
+
+  /** Gives one answer, which serves as a listing and as an inventory. */
+  private String node(long cluster, String listed) throws IOException {
+    var answer =
+        Api.body().put("status", "ok").put("cluster", cluster).put("directory_leader", "n");
+    answer.putArray("nodes").addObject().put("name", "n").put("http", listed);
+    HttpServer node = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    node.createContext(
+        "/",
+        exchange -> {
+          clustersMeant.add(
+              String.valueOf(exchange.getRequestHeaders().getFirst("Tallyhall-Cluster")));
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write(answer.toString().getBytes(UTF_8));
+          exchange.close();
+        });
+    node.start();
+    servers.add(node);
+    return "127.0.0.1:" + node.getAddress().getPort();
+  }
+}

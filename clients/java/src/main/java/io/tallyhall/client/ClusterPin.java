@@ -1,0 +1,52 @@
+package io.tallyhall.client;
+
+import io.tallyhall.wire.ClusterName;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a client in one cluster, since an address that it has learned may pass to another. The
+ * cluster is that of the first seed to name one. It changes only once every seed names the same
+ * other one, as after a restore at the same addresses.
+ */
+final class ClusterPin {
+  private final List<String> seeds;
+  private final Map<String, Long> lastNamedBySeed = new HashMap<>();
+  private ClusterName pinned = ClusterName.NONE;
+
+  ClusterPin(List<String> seeds) {
+    this.seeds = seeds;
+  }
+
+  /** Notes a node's hello, and says whether that has changed the cluster. */
+  boolean hear(String address, @Nullable ClusterName named) {
+    if (named == null || named.id() == 0) {
+      return false;
+    } else if (seeds.contains(address)) {
+      lastNamedBySeed.put(address, named.id());
+    }
+    if (named.id() == pinned.id()) {
+      pinned = pinned.givenByAll() ? pinned : named;
+      return false;
+    }
+    boolean changes =
+        seeds.contains(address)
+            && (pinned.id() == 0
+                || seeds.stream()
+                    .allMatch(seed -> lastNamedBySeed.getOrDefault(seed, 0L) == named.id()));
+    pinned = changes ? named : pinned;
+    return changes;
+  }
+
+  /** Why a node with that hello must be sent nothing, or null if it may. */
+  @Nullable String objectionTo(@Nullable ClusterName named) {
+    if (named != null && named.id() == 0) {
+      return "it has not joined a cluster yet";
+    }
+    boolean foreign =
+        named == null ? pinned.givenByAll() : pinned.id() != 0 && named.id() != pinned.id();
+    return foreign ? "it belongs to another cluster than this client first reached" : null;
+  }
+}
