@@ -42,6 +42,11 @@ public final class Resender {
      * @param resent another attempt of the call is in doubt, so it may be what this answer replays
      */
     void ended(Answer answer, boolean resent);
+
+    /** Once this is false, no further attempt is made. */
+    default boolean wantsResends() {
+      return true;
+    }
   }
 
   private final Router router;
@@ -140,8 +145,7 @@ public final class Resender {
 
   private void dispatchAfter(Call call, long delayNanos) {
     long untilDeadline = call.deadlineNanos - scheduler.nanos();
-    scheduler.after(
-        Math.min(delayNanos, untilDeadline), () -> dispatch(call, remainingMs(call.deadlineNanos)));
+    scheduler.after(Math.min(delayNanos, untilDeadline), () -> dispatch(call, remainingMs(call)));
   }
 
   /** The node's hint, or else about 1, 2, 4 and up to 32 ms. */
@@ -156,8 +160,10 @@ public final class Resender {
     return route == null ? -1 : route.range();
   }
 
-  private long remainingMs(long deadlineNanos) {
-    return NANOSECONDS.toMillis(deadlineNanos - scheduler.nanos());
+  private long remainingMs(Call call) {
+    return call.done.wantsResends()
+        ? NANOSECONDS.toMillis(call.deadlineNanos - scheduler.nanos())
+        : 0;
   }
 
   /** A request from its first attempt to its one answer. */
@@ -276,7 +282,7 @@ public final class Resender {
       call.turnedAway(retry);
       if (retry.status() == Status.BUSY) {
         long waitMs = retry.retryAfterMs();
-        if (waitMs >= LONG_WAIT_MS && waitMs > remainingMs(call.deadlineNanos) && !call.inDoubt()) {
+        if (waitMs >= LONG_WAIT_MS && waitMs > remainingMs(call) && !call.inDoubt()) {
           call.giveUp();
         } else {
           dispatchAfter(call, pauseNanos(retry, call.pauses++));
@@ -339,7 +345,7 @@ public final class Resender {
       releasing = true;
       while (owed > 0 && !held.isEmpty()) {
         Call call = held.remove();
-        long remainingMs = remainingMs(call.deadlineNanos);
+        long remainingMs = remainingMs(call);
         Gate owner = gates.get(rangeOf(call));
         if (call.ended || remainingMs <= 0) {
           expire(call);

@@ -63,6 +63,30 @@ class ResenderTest {
     assertThat(stage.statuses()).containsExactly(Status.UNKNOWN);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"MOVING", "BUSY"})
+  void aCallIsNotResentOnceThatIsUnwanted(Status status) {
+    Request change = new Request.DeleteLimit("w", "tokens", null, 1);
+    stage.resender.forward(
+        change,
+        change.position(),
+        100,
+        new Resender.Listener() {
+          @Override
+          public void ended(Answer answer, boolean resent) {
+            stage.answers.add(answer);
+          }
+
+          @Override
+          public boolean wantsResends() {
+            return false;
+          }
+        });
+    stage.keepAnswering(new Answer.Retry(status, "", 5, null), 200);
+    assertThat(stage.statuses()).containsExactly(status);
+    assertThat(stage.resender.resends()).isZero();
+  }
+
   @Test
   void aRefusedLookupDoesNotSayThatNothingWasCharged() {
     stage.resender.send(Request.Decide.lookup("w", "k"), 100, stage.answers::add);

@@ -174,6 +174,14 @@ class RemoteCommandsTest {
         Files.createTempFile(dir, "limits", ".csv"), "workspace;name;limit;period\n" + rows);
   }
 
+  @Test
+  void aPasswordInTheUrlIsRefusedAndNotShown() {
+    String url = cluster.url(0).replace("//", "//billing:made-up@");
+    assertThat(CommandResult.against(url, "status").toString())
+        .contains("no user or password")
+        .doesNotContain("made-up");
+  }
+
   private static CommandResult run(String line) {
     return CommandResult.against(cluster.url(0), line);
   }

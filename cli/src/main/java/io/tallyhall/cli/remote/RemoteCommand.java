@@ -104,7 +104,10 @@ abstract class RemoteCommand implements Callable<Integer> {
 
   private Api connect() {
     for (String url : urls) {
-      if (!url.strip().matches("https?://[^/\\s]+(/\\S*)?")) {
+      if (url.contains("@")) {
+        // It would not be sent, and messages name the URL.
+        throw new IllegalArgumentException("--url takes no user or password; give --token-file");
+      } else if (!url.strip().matches("https?://[^/\\s]+(/\\S*)?")) {
         throw new IllegalArgumentException("--url must be like http://127.0.0.1:7400, not " + url);
       }
     }

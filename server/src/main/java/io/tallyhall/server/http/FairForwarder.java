@@ -1,5 +1,6 @@
 package io.tallyhall.server.http;
 
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.fairness.FairShares;
 import io.tallyhall.routing.Resender;
@@ -29,9 +30,17 @@ public final class FairForwarder {
     forwarder.send(
         request,
         waitedMs,
-        (answer, resent) -> {
-          shares.leave(workspace, 1);
-          listener.ended(answer, resent);
+        new Resender.Listener() {
+          @Override
+          public void ended(Answer answer, boolean resent) {
+            shares.leave(workspace, 1);
+            listener.ended(answer, resent);
+          }
+
+          @Override
+          public boolean wantsResends() {
+            return listener.wantsResends();
+          }
         });
   }
 

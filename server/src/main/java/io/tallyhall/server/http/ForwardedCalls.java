@@ -3,6 +3,7 @@ package io.tallyhall.server.http;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import io.tallyhall.routing.Resender;
 import io.tallyhall.server.net.CallerMemory;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
@@ -11,6 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,14 @@ final class ForwardedCalls {
   /** Calls that find no room try again this often, until {@link Responses#REFUSAL_DELAY_MS}. */
   static final long RETRY_MS = 25;
 
+  private static final Answer CALLER_GONE =
+      new Answer.Refused(
+          Status.INVALID,
+          "a limit is changed only while the caller keeps both sides of its connection open");
+
+  /** An I/O thread runs its timers at most twice between two looks at its sockets. */
+  private static final int TIMERS_PER_LOOK = 3;
+
   interface Timer {
     void after(long delayMs, Runnable task);
   }
@@ -38,6 +48,7 @@ final class ForwardedCalls {
   private final Timer timer;
   private final CallerMemory.Share memory;
   private final Consumer<Throwable> failed;
+  private final BooleanSupplier callerWaits;
 
   /** The forwarder holds only indexes, so that ending frees what these refer to at once. */
   private final List<Consumer<Answer>> listeners = new ArrayList<>(1);
@@ -53,7 +64,9 @@ final class ForwardedCalls {
       CallerMemory.Share memory,
       Timer timer,
       LongSupplier nanos,
-      Consumer<Throwable> failed) {
+      Consumer<Throwable> failed,
+      BooleanSupplier callerWaits) {
+    this.callerWaits = callerWaits;
     this.timer = timer;
     this.nanos = nanos;
     this.forwarder = forwarder;
@@ -63,6 +76,24 @@ final class ForwardedCalls {
 
   /** {@code item} is the call's place in its batch, or 0. */
   void send(Request request, int item, Consumer<Answer> listener) {
+    if (request instanceof Request.LimitChange) {
+      // It may have lain unread while this node stood still, with the caller's hang-up behind it.
+      afterTimers(TIMERS_PER_LOOK, () -> sendOrWait(request, item, listener));
+    } else {
+      sendOrWait(request, item, listener);
+    }
+  }
+
+  private void afterTimers(int count, Runnable task) {
+    timer.after(0, count == 1 ? task : () -> afterTimers(count - 1, task));
+  }
+
+  /** A caller that has hung up may have made a later change, which this one must not undo. */
+  private boolean isGivenUp(Request request) {
+    return request instanceof Request.LimitChange && !callerWaits.getAsBoolean();
+  }
+
+  private void sendOrWait(Request request, int item, Consumer<Answer> listener) {
     if (ended) {
       return;
     }
@@ -87,16 +118,28 @@ final class ForwardedCalls {
   }
 
   private void forward(Request request, long waitedMs, int item, Consumer<Answer> listener) {
+    if (isGivenUp(request)) {
+      listener.accept(CALLER_GONE);
+      return;
+    }
     int index = listeners.size();
     listeners.add(listener);
     forwarder.send(
         request,
         waitedMs,
-        (answer, resent) -> {
-          if (resent && isReplay(answer)) {
-            resentItems.set(item);
+        new Resender.Listener() {
+          @Override
+          public void ended(Answer answer, boolean resent) {
+            if (resent && isReplay(answer)) {
+              resentItems.set(item);
+            }
+            deliver(index, answer);
           }
-          deliver(index, answer);
+
+          @Override
+          public boolean wantsResends() {
+            return !isGivenUp(request);
+          }
         });
   }
 

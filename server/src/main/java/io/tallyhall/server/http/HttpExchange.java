@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -74,7 +75,8 @@ final class HttpExchange implements Responder {
     this.channel = channel;
     this.memory = memory;
     this.forwarded =
-        new ForwardedCalls(forwarder, memory, this::afterMs, System::nanoTime, this::fail);
+        new ForwardedCalls(
+            forwarder, memory, this::afterMs, System::nanoTime, this::fail, this::callerWaits);
     this.answered = answered;
     hold(RequestHead.bytes(head));
   }
@@ -255,6 +257,12 @@ final class HttpExchange implements Responder {
           }
         };
     return channel.eventLoop().schedule(guarded, delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  /** A caller that has closed only its sending side cannot be told from one that has hung up. */
+  private boolean callerWaits() {
+    return channel.isActive()
+        && !(channel instanceof DuplexChannel socket && socket.isInputShutdown());
   }
 
   private void afterMs(long delayMs, Runnable task) {

@@ -23,13 +23,40 @@ class ForwardedCallsTest {
   private final List<Runnable> delayed = new ArrayList<>();
   private final List<Throwable> failures = new ArrayList<>();
   private long nowMs;
+  private boolean callerWaits = true;
   private final ForwardedCalls calls =
       new ForwardedCalls(
           new FairForwarder((_, _, listener) -> sent.add(listener), ROOM),
           new CallerMemory(1_000, () -> 0).open(new EmbeddedChannel()),
           (_, task) -> delayed.add(task),
           () -> nowMs * 1_000_000,
-          failures::add);
+          failures::add,
+          () -> callerWaits);
+
+  @Test
+  void aChangeIsNotMadeIfAHangUpLiesBehindIt() {
+    calls.send(new Request.DeleteLimit("w", "tokens", null, 1), 0, answers::add);
+    callerWaits = false;
+    runTimers();
+    assertThat(sent).isEmpty();
+    assertThat(answers).extracting(Answer::status).containsExactly(Status.INVALID);
+  }
+
+  @Test
+  void onlyAChangeIsNoLongerResentOnceItsCallerHasHungUp() {
+    calls.send(REQUEST, 0, answers::add);
+    calls.send(new Request.DeleteLimit("w", "tokens", null, 1), 0, answers::add);
+    runTimers();
+    assertThat(sent).map(Resender.Listener::wantsResends).containsExactly(true, true);
+    callerWaits = false;
+    assertThat(sent).map(Resender.Listener::wantsResends).containsExactly(true, false);
+  }
+
+  private void runTimers() {
+    while (!delayed.isEmpty()) {
+      delayed.removeFirst().run();
+    }
+  }
 
   @Test
   void callsBeyondTheRoomWaitForItAndAreRefusedAfterASecond() {
