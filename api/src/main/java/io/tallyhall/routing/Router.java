@@ -44,7 +44,7 @@ public final class Router {
   private final Transport transport;
   private final Scheduler scheduler;
   private final int maxInFlight;
-  private final RouteMap routes = new RouteMap();
+  private RouteMap routes = new RouteMap();
   private final Destinations nodes;
   private List<Attempt> awaitingRoutes = new ArrayList<>();
   private long lastId;
@@ -107,6 +107,11 @@ public final class Router {
   public long slowRoundTripMs(Position position) {
     Route route = nodes.anyIsSlow() ? routes.get(position) : null;
     return route == null || route.leader() == null ? 0 : nodes.slowRoundTripMs(route.leader());
+  }
+
+  /** For a change of cluster: the old one's routes may outrank the new one's for good. */
+  public void forgetRoutes() {
+    routes = new RouteMap();
   }
 
   /** Takes a route from elsewhere; it is kept where it is the newest. */

@@ -112,6 +112,7 @@ public final class LoopClient implements AutoCloseable {
 
   private void hear(String address, @Nullable ClusterName named) {
     if (pin.hear(address, named)) {
+      router.forgetRoutes();
       List.copyOf(connections.values()).forEach(connection -> connection.keepTo(pin));
     }
   }

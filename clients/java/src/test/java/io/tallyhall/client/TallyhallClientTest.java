@@ -74,6 +74,23 @@ class TallyhallClientTest {
   }
 
   @Test
+  void theRoutesOfAnEarlierClusterAreForgotten() throws IOException {
+    AtomicInteger seen = new AtomicInteger();
+    try (var seed = new ScriptedNode(r -> seen.incrementAndGet() == 2 ? null : ALLOWED);
+        var added = new ScriptedNode(r -> ALLOWED);
+        var client = new TallyhallClient(seed.settings())) {
+      seed.cluster = new ClusterName(1, true);
+      assertThat(client.charge("w", ONE).allowed()).isTrue();
+      seed.cluster = new ClusterName(2, true);
+      added.cluster = seed.cluster;
+      seed.leader = added;
+      assertThat(client.charge("w", ONE).allowed()).as("across a new hello").isTrue();
+      assertThat(client.charge("w", ONE).allowed()).isTrue();
+      assertThat(added.received).isNotEmpty();
+    }
+  }
+
+  @Test
   void anotherProtocolVersionIsSentNothingAndNamed() throws IOException {
     try (var node = new ScriptedNode(r -> ALLOWED);
         var client = new TallyhallClient(node.settings().withTimeout(Duration.ofSeconds(2)))) {
