@@ -69,6 +69,21 @@ class StalledRepairTest {
   }
 
   @Test
+  void aThousandEmptyRangesAreRebuiltWithinAMinute() {
+    TestCluster cluster = TestCluster.ready(3);
+    var split = new AdminRequest.Split("wide", 1_024, true, 0);
+    cluster.admin(cluster.node("n1"), split, AdminReply.Ranges.class);
+    TestNode wiped = cluster.node("n3");
+    wiped.kill();
+    wiped.wipe();
+    wiped.start();
+
+    cluster.run(60_000);
+    assertThat(wiped.isReady()).isTrue();
+    assertThat(cluster.isWhole(3)).isTrue();
+  }
+
+  @Test
   void ofTwoDrainsAtOnceOneIsRefused() {
     TestCluster cluster = TestCluster.ready(4);
     List<AdminReply> first = cluster.ask(cluster.node("n4"), new AdminRequest.Drain("n1", false));

@@ -88,6 +88,11 @@ public final class Offers {
     return refusers.contains(node);
   }
 
+  /** A replica has arrived there, so that node has a place for the next. */
+  void noteArrivalAt(long node) {
+    refusers.remove(node);
+  }
+
   /** Whether it has lately had no space for an offer, or has not answered one. */
   boolean seemsFull(long node) {
     return full.contains(node);

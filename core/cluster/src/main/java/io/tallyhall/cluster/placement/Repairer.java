@@ -24,6 +24,9 @@ public final class Repairer {
   /** In a cluster of one zone every replica overlaps for good, so the search is not made often. */
   private static final long OVERLAP_CHECK_MILLIS = 5_000;
 
+  /** With no tick for this long, the node is stopping. */
+  private static final long TICKING_MILLIS = 500;
+
   private final Site site;
   private final FailureDetector failureDetector;
   private final Offers offers;
@@ -35,6 +38,7 @@ public final class Repairer {
   private final Map<Long, Long> unfinishedSinceMillis = new HashMap<>();
 
   private long nextOverlapCheckMillis = Long.MIN_VALUE;
+  private long tickedMillis;
 
   public Repairer(
       Site site,
@@ -54,6 +58,7 @@ public final class Repairer {
   /** Returns whether a replica still lacks a place. */
   boolean tick(Departure departure) {
     unfinishedSinceMillis.keySet().removeIf(group -> !site.replicas().leads(group));
+    tickedMillis = site.nowMillis();
     boolean mayLeave = departure != Departure.NONE || site.nowMillis() >= nextOverlapCheckMillis;
     if (mayLeave) {
       nextOverlapCheckMillis = site.nowMillis() + OVERLAP_CHECK_MILLIS;
@@ -100,6 +105,24 @@ public final class Repairer {
     return false;
   }
 
+  /**
+   * One for one, since a taker admits few at a time. Ticks alone would allow only a dozen a second.
+   */
+  private void repairNext(long taker, Move.State ended) {
+    if (ended != Move.State.DONE || site.nowMillis() - tickedMillis > TICKING_MILLIS) {
+      return;
+    }
+    offers.noteArrivalAt(taker);
+    int underWay = relocations.underWay();
+    for (ReplicaView view : site.meter().inFocus()) {
+      if (relocations.underWay() > underWay) {
+        return;
+      } else if (view.serving() && !relocations.isBusy(view.group())) {
+        repair(view);
+      }
+    }
+  }
+
   private boolean isAbandoned(long group) {
     long now = site.nowMillis();
     return now - unfinishedSinceMillis.computeIfAbsent(group, _ -> now)
@@ -119,7 +142,12 @@ public final class Repairer {
                     "Copying range {} to {}, which lacks a replica",
                     view.group(),
                     taker.member().name());
-                moveRequester.start(view.group(), dead, taker.member().id(), false, _ -> {});
+                moveRequester.start(
+                    view.group(),
+                    dead,
+                    taker.member().id(),
+                    false,
+                    ended -> repairNext(taker.member().id(), ended));
               };
           offers.make(taker.member().id(), needed(view, false), start);
         });
