@@ -1196,6 +1196,10 @@ components:
         amounts: { $ref: "#/components/schemas/Amounts" }
         decided_at: { $ref: "#/components/schemas/Instant" }
         expires_at: { $ref: "#/components/schemas/Instant" }
+        limits:
+          type: array
+          description: The limits in whose current period it takes room. Absent if a leader of 0.4.0 listed it.
+          items: { $ref: "#/components/schemas/Name" }
     Holds:
       type: object
       additionalProperties: false

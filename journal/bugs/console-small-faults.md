@@ -9,6 +9,8 @@
 | Under a workspace's filter, its split was not among the changes | The part that keeps the id may lie outside the workspace | A split is new ranges inside an old one's bounds |
 | `"trail "` showed a charge of the workspace `trail` | The second guess trimmed a workspace that exists | Only an unknown one is trimmed |
 | A key of 256 bytes "may have been charged" | Any refusal was a failed look-up | `invalid` says that no such key can exist |
+| An earlier hold was blamed for a limit that was put after it | Holds did not name their limits | [They do](retry-after-counts-old-plans-holds.md) |
+| An allotment's "Used" was 1,900 where the usage was 4,900 | Overage that later finds room stays overage on its range, and only home knows | A range's figure includes its overage, so the ranges add up to `used + overage` |
 | A dead node had 0 replicas | It reports none | It shows "?" |
 | A hold of 9,999 on 10,000 read 100% | Rounding | At most 99.9% |
 | "The first range is home" under a filter | | The range is named |

@@ -201,6 +201,21 @@ test("does not blame this period on a hold from the one before", async () => {
   await screenshot("earlier-hold");
 });
 
+test("blames a limit only on the holds that it admitted, and counts overage once", async () => {
+  const send = (op, key, tokens, more) =>
+    api("POST", op, { workspace: "plans", key, amounts: { tokens }, ...more });
+  await putLimit("plans");
+  await send("reserve", "earlier", 900, { ttl_ms: 600_000 });
+  const small = { limit: 1_000, period: "lifetime", meter: "tokens" };
+  await api("PUT", "workspaces/plans/limits/small", small);
+  await send("reserve", "later", 600, { ttl_ms: 600_000 });
+  await send("record", "job", 700);
+  await open("workspace?workspace=plans");
+  await see("Allotments by range");
+  assert.match(await shown(), /later\s+600 tokens\s+60%.*\s+earlier\s+900 tokens\s+0.9%/);
+  assert.match(await page.locator("table").last().innerText(), /small\s+0\s+700/);
+});
+
 test("keeps the selection, the focus and a slow click through refreshes", async () => {
   const hold = (key) =>
     api("POST", "reserve", { workspace: "desk", key, amounts: { tokens: 1 }, ttl_ms: 3_600_000 });

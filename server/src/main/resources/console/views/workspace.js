@@ -13,7 +13,7 @@ import {
 } from "../widgets.js";
 import { noWorkspace } from "./no-workspace.js";
 
-/** @typedef {{key: string, amounts: import("../api.js").Amounts, decided_at: string, expires_at: string, share: number | null}} Hold */
+/** @typedef {{key: string, amounts: import("../api.js").Amounts, decided_at: string, expires_at: string, limits?: string[], share: number | null}} Hold */
 /** @typedef {{range: number, name: string, free: number, used: number}} Allotment */
 
 const MAX_RANGES = 256;
@@ -146,15 +146,15 @@ function usageTable(usage) {
 
 /**
  * Meters have different units, so holds are compared by their largest share of any limit. A hold
- * takes room only in the period that admitted it; one from before every current period has no share.
+ * takes room only on the limits, and in the periods, that admitted it.
  * @param {Hold[]} holds
- * @param {{meter: string, limit: number, period_start: string | null}[]} usage
+ * @param {{name: string, meter: string, limit: number, period_start: string | null}[]} usage
  */
 function largestFirst(holds, usage) {
   /** @param {Hold} hold */
   const share = (hold) => {
     const shares = usage
-      .filter(({ meter }) => Object.hasOwn(hold.amounts, meter))
+      .filter(({ name, meter }) => hold.limits?.includes(name) ?? Object.hasOwn(hold.amounts, meter))
       .filter(
         ({ period_start: start }) => !start || Date.parse(start) <= Date.parse(hold.decided_at),
       )
@@ -202,7 +202,7 @@ function allotmentList() {
         Range: (share) => String(share.range),
         Limit: (share) => share.name,
         Free: (share) => share.free,
-        Used: (share) => share.used,
+        "Used and overage": (share) => share.used,
       }),
   );
 }

@@ -156,7 +156,19 @@ public sealed interface Answer {
 
   record Grants(List<Grant> grants) implements Ok {}
 
-  record OpenHold(String key, Amounts amounts, long decidedAtMs, long expiresAtMs) {}
+  /**
+   * {@code limits}: those in whose current period it takes room; null unless they were asked for.
+   */
+  record OpenHold(
+      String key,
+      Amounts amounts,
+      long decidedAtMs,
+      long expiresAtMs,
+      @Nullable List<String> limits) {
+    public OpenHold(String key, Amounts amounts, long decidedAtMs, long expiresAtMs) {
+      this(key, amounts, decidedAtMs, expiresAtMs, null);
+    }
+  }
 
   /** A page, possibly empty; {@code next} is where to go on, or null at the end. */
   record Holds(List<OpenHold> holds, @Nullable Position next) implements Ok {}
@@ -164,7 +176,11 @@ public sealed interface Answer {
   /** A page, possibly empty; {@code next} is where to go on, or null at the end. */
   record Workspaces(List<String> names, @Nullable Position next) implements Ok {}
 
-  /** One range's part of one limit's current period. At home, {@code free} is the pool. */
+  /**
+   * One range's part of one limit's current period. At home, {@code free} is the pool.
+   *
+   * @param used with overage, since only home knows how much of that has found room since
+   */
   record Share(String limit, long free, long used) {}
 
   /** {@code next} is the first position of the workspace's next range, or null. */

@@ -414,7 +414,12 @@ public sealed interface Request {
   }
 
   /** One range's open holds from {@code position} on; answered by {@link Answer.Holds}. */
-  record ListHolds(String workspace, Position position, int max) implements OnWorkspace {
+  record ListHolds(String workspace, Position position, int max, boolean withLimits)
+      implements OnWorkspace {
+    public ListHolds(String workspace, Position position, int max) {
+      this(workspace, position, max, false);
+    }
+
     public ListHolds {
       Rules.checkWorkspace(workspace);
       Rules.checkRange("page_size", max, 1, Rules.MAX_PAGE, "");

@@ -36,6 +36,7 @@ public final class AnswerCodec {
   private static final int ALLOTMENTS = 15;
   private static final int ROUTES = 16;
   private static final int GRANTS = 17;
+  private static final int HOLDS_WITH_LIMITS = 20;
 
   /** The frame's last {@code Retry} again, with another delay. Only within a frame. */
   static final int SAME_RETRY = 18;
@@ -91,7 +92,8 @@ public final class AnswerCodec {
     } else if (answer instanceof Answer.Limits a) {
       out.u8(LIMITS).list(a.limits(), AnswerCodec::writeLimit);
     } else if (answer instanceof Answer.Holds a) {
-      out.u8(HOLDS).list(a.holds(), AnswerCodec::writeOpenHold);
+      boolean withLimits = !a.holds().isEmpty() && a.holds().get(0).limits() != null;
+      out.u8(withLimits ? HOLDS_WITH_LIMITS : HOLDS).list(a.holds(), AnswerCodec::writeOpenHold);
       Fields.writeOptional(a.next(), out, Position::write);
     } else if (answer instanceof Answer.Workspaces a) {
       out.u8(WORKSPACES).list(a.names(), Fields::writeString);
@@ -147,7 +149,8 @@ public final class AnswerCodec {
       case USAGE -> new Answer.Usage(in.list(AnswerCodec::readUsage));
       case LIMIT -> readLimit(in);
       case LIMITS -> new Answer.Limits(in.list(AnswerCodec::readLimit));
-      case HOLDS -> new Answer.Holds(in.list(AnswerCodec::readOpenHold), readNext(in));
+      case HOLDS -> readHolds(in, false);
+      case HOLDS_WITH_LIMITS -> readHolds(in, true);
       case WORKSPACES -> new Answer.Workspaces(in.list(ByteReader::string), readNext(in));
       case ALLOTMENTS ->
           new Answer.Allotments(
@@ -171,10 +174,22 @@ public final class AnswerCodec {
   private static void writeOpenHold(Answer.OpenHold hold, ByteWriter out) {
     hold.amounts().write(out.string(hold.key()));
     out.varint(hold.decidedAtMs()).varint(hold.expiresAtMs());
+    if (hold.limits() != null) {
+      out.list(hold.limits(), Fields::writeString);
+    }
   }
 
-  private static Answer.OpenHold readOpenHold(ByteReader in) {
-    return new Answer.OpenHold(in.string(), Amounts.read(in), in.varint(), in.varint());
+  private static Answer readHolds(ByteReader in, boolean withLimits) {
+    return new Answer.Holds(in.list(each -> readOpenHold(each, withLimits)), readNext(in));
+  }
+
+  private static Answer.OpenHold readOpenHold(ByteReader in, boolean withLimits) {
+    return new Answer.OpenHold(
+        in.string(),
+        Amounts.read(in),
+        in.varint(),
+        in.varint(),
+        withLimits ? in.list(ByteReader::string) : null);
   }
 
   private static void writeLimit(Answer.Limit limit, ByteWriter out) {

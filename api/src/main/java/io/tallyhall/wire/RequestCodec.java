@@ -26,6 +26,7 @@ public final class RequestCodec {
   private static final int FIND_ROUTES = 24;
   private static final int FIND_GRANTS = 25;
   private static final int READ_USAGE_BY_KIND = 26;
+  private static final int LIST_HOLDS_WITH_LIMITS = 27;
 
   private RequestCodec() {}
 
@@ -54,7 +55,9 @@ public final class RequestCodec {
     } else if (request instanceof Request.Grant r) {
       out.u8(GRANT).string(r.workspace()).string(r.name()).string(r.key()).varint(r.amount());
     } else if (request instanceof Request.ListHolds r) {
-      r.position().write(out.u8(LIST_HOLDS).string(r.workspace()));
+      r.position()
+          .write(
+              out.u8(r.withLimits() ? LIST_HOLDS_WITH_LIMITS : LIST_HOLDS).string(r.workspace()));
       out.varint(r.max());
     } else if (request instanceof Request.ReadAllotments r) {
       r.position().write(out.u8(READ_ALLOTMENTS).string(r.workspace()));
@@ -99,8 +102,9 @@ public final class RequestCodec {
               text(in), in.string(), optionalNumber(in), in.fixed64(), text(in));
       case LIST_LIMITS -> new Request.ListLimits(text(in));
       case GRANT -> new Request.Grant(text(in), in.string(), text(in), in.varint());
-      case LIST_HOLDS ->
-          new Request.ListHolds(text(in), Position.read(in), in.upTo(Integer.MAX_VALUE));
+      case LIST_HOLDS, LIST_HOLDS_WITH_LIMITS ->
+          new Request.ListHolds(
+              text(in), Position.read(in), in.upTo(Integer.MAX_VALUE), tag != LIST_HOLDS);
       case READ_ALLOTMENTS -> new Request.ReadAllotments(text(in), Position.read(in));
       case LIST_WORKSPACES ->
           new Request.ListWorkspaces(Position.read(in), in.upTo(Integer.MAX_VALUE));

@@ -159,6 +159,10 @@ final class AnswerJson {
     amounts("amounts", hold.amounts());
     instant("decided_at", hold.decidedAtMs());
     instant("expires_at", hold.expiresAtMs());
+    if (hold.limits() != null) {
+      json.writeFieldName("limits");
+      json.writeArray(hold.limits().toArray(String[]::new), 0, hold.limits().size());
+    }
   }
 
   private void share(long range, Answer.Share share) throws IOException {

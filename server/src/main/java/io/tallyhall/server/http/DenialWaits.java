@@ -171,31 +171,23 @@ final class DenialWaits {
     List<Answer.OpenHold> found = new ArrayList<>();
     CompletableFuture<List<Answer.OpenHold>> done = new CompletableFuture<>();
     reader.timer.after(PATIENCE_MS, () -> done.complete(found));
-    readHolds(
-        new Request.ListHolds(workspace, Position.home(workspace), MOST_HOLDS),
-        reader,
-        found,
-        done);
+    readHolds(new HoldPages(reader.ask, workspace), Position.home(workspace), found, done);
     return done;
   }
 
   private static void readHolds(
-      Request.ListHolds request,
-      Reader reader,
+      HoldPages pages,
+      Position from,
       List<Answer.OpenHold> found,
       CompletableFuture<List<Answer.OpenHold>> done) {
-    reader.ask.accept(
-        request,
+    pages.read(
+        from,
+        MOST_HOLDS - found.size(),
         answer -> {
           if (answer instanceof Answer.Holds page && !done.isDone()) {
             found.addAll(page.holds());
-            int more = MOST_HOLDS - found.size();
-            if (page.next() != null && more > 0) {
-              readHolds(
-                  new Request.ListHolds(request.workspace(), page.next(), more),
-                  reader,
-                  found,
-                  done);
+            if (page.next() != null && found.size() < MOST_HOLDS) {
+              readHolds(pages, page.next(), found, done);
               return;
             }
           }

@@ -45,6 +45,7 @@ record RoomForecast(List<LimitUsage> usage, Amounts amounts) {
     List<Answer.OpenHold> inTheWay =
         holds.stream()
             .filter(hold -> hold.decidedAtMs() >= limit.periodStartMs())
+            .filter(hold -> hold.limits() == null || hold.limits().contains(limit.name()))
             .filter(hold -> hold.amounts().get(limit.meter()) > 0)
             .sorted(Comparator.comparingLong(Answer.OpenHold::expiresAtMs))
             .toList();

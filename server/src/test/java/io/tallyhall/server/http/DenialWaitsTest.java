@@ -63,6 +63,14 @@ class DenialWaitsTest {
   }
 
   @Test
+  void aHoldThatTheLimitDidNotAdmitFreesNothingOnIt() {
+    usage = List.of(limit(10, 1, 9, 10, MONTH));
+    holds.add(new Answer.OpenHold("old plan's", Amounts.of("t", 9), NOW, NOW + 1_000, List.of()));
+    holds.add(new Answer.OpenHold("own", Amounts.of("t", 9), NOW, NOW + 9_000, List.of("l")));
+    assertThat(waitFor(1)).hasValue(9_000 + SLACK);
+  }
+
+  @Test
   void overageTakesWhatHoldsFreeFirst() {
     usage = List.of(new LimitUsage("l", "t", 10, 4, 6, 10, 1, NOW + MONTH, false, false, 2));
     holds.addAll(List.of(hold(3, 5_000), hold(3, 20_000)));

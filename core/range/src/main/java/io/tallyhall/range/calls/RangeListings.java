@@ -3,6 +3,7 @@ package io.tallyhall.range.calls;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.budget.Account;
@@ -11,6 +12,7 @@ import io.tallyhall.ledger.limits.Limit;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Pages of one range's workspaces, holds and allotments, for operators. */
@@ -74,9 +76,20 @@ public final class RangeListings {
                         new String(hold.key(), StandardCharsets.UTF_8),
                         account.limitSet().amountsOf(hold.cost()),
                         hold.decidedAtMs(),
-                        hold.expiresAtMs()))
+                        hold.expiresAtMs(),
+                        request.withLimits() ? limitsNow(account, hold, ledger.timeMs()) : null))
             .toList(),
         next);
+  }
+
+  /** A limit that was put after the hold did not admit it, though it caps the same meter. */
+  private static List<String> limitsNow(Account account, Hold hold, long nowMs) {
+    return IntStream.range(0, hold.limits().length)
+        .filter(i -> hold.periods().get(i).contains(nowMs))
+        .mapToObj(i -> account.limitSet().limit(hold.limits()[i]))
+        .filter(Limit::live)
+        .map(Limit::name)
+        .toList();
   }
 
   public static Answer allotments(Ledger ledger, long range, Request.ReadAllotments request) {
@@ -87,7 +100,11 @@ public final class RangeListings {
     List<Answer.Share> shares = new ArrayList<>();
     for (Limit limit : account.limitSet().live()) {
       BudgetCounters counters = account.preview(limit.id(), ledger.timeMs()).counters();
-      shares.add(new Answer.Share(limit.name(), counters.free(), counters.used()));
+      shares.add(
+          new Answer.Share(
+              limit.name(),
+              counters.free(),
+              Math.min(counters.used() + counters.overage(), Rules.MAX_AMOUNT)));
     }
     return new Answer.Allotments(
         range, shares, after(ledger, request.position().lastOfWorkspace()));

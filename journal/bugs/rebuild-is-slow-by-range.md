@@ -1,0 +1,14 @@
+# A wiped node was rebuilt at 12 ranges a second, however empty
+
+**Found by** a model, the tester "history": 1,024 empty ranges took 96 s, all that time on two replicas.
+
+**Cause.** A taker admits three arrivals at once, and repairs began only on a tick, four times a second.
+
+**Fix.** A repair that ends starts one more.
+
+**A fix that failed.** That alone changed nothing: each tick offers more than three, so the taker had always just refused, and was left
+alone for 200 ms. An arrival now ends that pause. The tester's guess, `MOVES_AT_ONCE`, was not the bound.
+
+**Cost.** None: no more copies run at once than before.
+
+**Test.** `StalledRepairTest.aThousandEmptyRangesAreRebuiltWithinAMinute`.
