@@ -24,9 +24,9 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Folders that real nodes of 0.2.0 and 0.3.0 left after {@code kill -9} and after a clean stop.
- * Never write them again. The workspace {@code restarted} is in the checkpoint, and {@code killed}
- * only in the log. In each, the node:
+ * Folders that real nodes of 0.2.0, 0.3.0 and 0.4.0 left after {@code kill -9} and after a clean
+ * stop. Never write them again. The workspace {@code restarted} is in the checkpoint, and {@code
+ * killed} only in the log. In each, the node:
  *
  * <ol>
  *   <li>Put 1,000 tokens a month and 5,000 a day, and granted the month 100.
@@ -35,10 +35,10 @@ import org.junit.jupiter.params.provider.CsvSource;
  *   <li>Reserved 700 and 50, which took claims.
  *   <li>Committed 200 on the 50 and recorded 150, which left the month 250 of overage.
  *   <li>Denied 1 and released the 700.
- *   <li>Under 0.2.0, charged 600, which fitted only because overage was no debt. Under 0.3.0,
+ *   <li>Under 0.2.0, charged 600, which fitted only because overage was no debt. From 0.3.0,
  *       charged the 450 that repayment left, and recorded 150 more.
- *   <li>Under 0.3.0, in a second workspace, put 100, charged 10, deleted the limit, put it again
- *       and charged 5.
+ *   <li>From 0.3.0, in a second workspace, put 100, charged 10, deleted the limit, put it again and
+ *       charged 5.
  * </ol>
  */
 @ParameterizedClass
@@ -46,7 +46,9 @@ import org.junit.jupiter.params.provider.CsvSource;
   "2, killed, 2027-01-05T18:28:46Z",
   "2, stopped, 2027-01-05T18:28:46Z",
   "3, killed, 2027-01-06T11:09:00Z",
-  "3, stopped, 2027-01-06T11:09:00Z"
+  "3, stopped, 2027-01-06T11:09:00Z",
+  "4, killed, 2027-01-06T16:58:34Z",
+  "4, stopped, 2027-01-06T16:58:34Z"
 })
 class ReleasedDataTest {
   private static final long MONTH_START = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
@@ -114,7 +116,7 @@ class ReleasedDataTest {
     }
     checkAllowedBefore(
         node.ask(Decide.charge(workspace, "after", tokens(format == 2 ? 600 : 450))));
-    if (format == 3) {
+    if (format >= 3) {
       checkWhatFormatThreeAdded(node, workspace);
     }
     assertThat(node.ask(Decide.commit(workspace, "over", tokens(200))))

@@ -20,12 +20,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Folders that 0.2.0 and 0.3.0 backed up into twice, once after each workspace's calls. Never write
- * them again. The server's {@code ReleasedDataTest} lists those calls.
+ * Folders that 0.2.0, 0.3.0 and 0.4.0 backed up into twice, once after each workspace's calls.
+ * Never write them again. The server's {@code ReleasedDataTest} lists those calls.
  */
 class ReleasedBackupTest {
   @ParameterizedTest
-  @CsvSource({"1, 2027-01-05T19:28:46Z", "2, 2027-01-06T12:09:00Z"})
+  @CsvSource({"1, 2027-01-05T19:28:46Z", "2, 2027-01-06T12:09:00Z", "3, 2027-01-06T17:58:34Z"})
   void itRestoresWhole(int format, Instant anHourLater) throws IOException {
     Path stored = Path.of("src/test/resources/backup-format-" + format);
     MemoryAccess copy =
@@ -57,7 +57,7 @@ class ReleasedBackupTest {
               tuple("daily", 1_190L, 0L, 0L),
               tuple("monthly", 1_100L, 0L, 90L),
               tuple("seats", 3L, 0L, 0L));
-      if (format == 2) {
+      if (format >= 2) {
         assertThat(((Answer.Found) copy.ask(Decide.lookup(workspace, "owed"))).limit())
             .isEqualTo("monthly");
         assertThat(

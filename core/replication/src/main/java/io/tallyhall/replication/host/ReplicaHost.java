@@ -114,6 +114,7 @@ public final class ReplicaHost {
     StateMachineFactories machines = new StateMachineFactories(ranges, directory);
     SnapshotFiles snapshotFiles = new SnapshotFiles(environment);
     StartupReplay replay = new StartupReplay(machines, snapshotFiles);
+    records.beginReplay();
     SharedLog log = replay.run(environment, storage, peers.self(), past, records.check());
     ReplicaLog replicaLog = new ReplicaLog(log);
     NodeRoom room = new NodeRoom(peers.self(), environment.clock(), replicaLog, records);
@@ -128,6 +129,7 @@ public final class ReplicaHost {
   private void start() {
     host.replicaLog().write(new ReplicaLogRecord.StoreSaved(host.records().version()));
     replicas.applyCommitted();
+    host.records().endReplay();
     host.peers().listen(Peers.Topic.RAFT, new RaftInbox(host, replicas, checkpointer::logHasGap));
     listenUnlessLogHasGap(
         Peers.Topic.PULSE,

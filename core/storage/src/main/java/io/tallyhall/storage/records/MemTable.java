@@ -56,6 +56,11 @@ final class MemTable {
     return payloadStarts.length - 1;
   }
 
+  /** How many typical records would fill as much of it. Wide ones fill it with few. */
+  int fill() {
+    return Math.max(size, payloadStarts[size] / TYPICAL_PAYLOAD_BYTES);
+  }
+
   boolean isFull() {
     return size == capacity()
         || payloadStarts[size] > payloads.length - KeyRecords.MAX_PAYLOAD_BYTES;

@@ -187,7 +187,7 @@ final class TestStore {
     }
   }
 
-  private static String describe(KeyRecords.Stored record) {
+  static String describe(KeyRecords.Stored record) {
     return record.endedAtMs() + ":" + HexFormat.of().formatHex(record.payload());
   }
 }
