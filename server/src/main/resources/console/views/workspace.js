@@ -154,7 +154,9 @@ function largestFirst(holds, usage) {
   /** @param {Hold} hold */
   const share = (hold) => {
     const shares = usage
-      .filter(({ name, meter }) => hold.limits?.includes(name) ?? Object.hasOwn(hold.amounts, meter))
+      .filter(
+        ({ name, meter }) => hold.limits?.includes(name) ?? Object.hasOwn(hold.amounts, meter),
+      )
       .filter(
         ({ period_start: start }) => !start || Date.parse(start) <= Date.parse(hold.decided_at),
       )
