@@ -50,7 +50,7 @@ leader that still has them, and needs no snapshot.
 
 Files that are sound but missing or of different ages are in [mixed-files.md](mixed-files.md).
 
-A group's only replica refuses to start from a damaged folder. A node that has found damage refuses
+A group's only replica refuses to start from a damaged folder, and a [damaged quorum](bugs/all-logs-damaged-goes-on.md) waits for a salvage. A node that has found damage refuses
 `vouch` for each replica until that has recovered; see [vouch.md](vouch.md).
 
 One bug was found by reading the log's contract against the host: a damaged log is replayed only up

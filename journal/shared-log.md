@@ -27,7 +27,10 @@ entries, so every restarted replica already distrusts its log until it has heard
 **Start-up never writes over a torn frame.** It begins a new segment. Otherwise a short new frame
 could be followed by sectors of a longer torn one. It also syncs what it replays, since after
 `kill -9` the page cache shows writes that a later power cut would take back. Piece files have the
-same trap with names, so reading one syncs the folder first.
+same trap with names, so reading one syncs the folder first. A frame whose sync had failed cannot be synced again, so it is
+[copied](bugs/failed-sync-trusted-after-restart.md).
+
+**A frame ends with its sector**, since a torn write may spoil [all of a sector](bugs/all-logs-damaged-goes-on.md).
 
 **Segments are written before use.** Appending changes a file's size, which makes `fdatasync` wait
 for the file system's journal as well. A 2,000-byte write and sync on ext4 took 273 to 343 µs at the

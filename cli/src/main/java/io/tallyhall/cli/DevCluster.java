@@ -62,7 +62,7 @@ final class DevCluster implements AutoCloseable {
   /** How many nodes the cluster in this folder has; 0 if there is none. */
   static int sizeOf(Path folder) throws IOException {
     Path listing = folder.resolve(LISTING);
-    return Files.exists(listing) ? JSON.readTree(listing.toFile()).path("nodes").size() : 0;
+    return Files.notExists(listing) ? 0 : JSON.readTree(listing.toFile()).path("nodes").size();
   }
 
   /** Returns once every node is ready. */

@@ -67,7 +67,7 @@ public final class Backup {
     this.out = out;
     progress = new ProgressLines(cluster, out);
     map = new ReplicaMap(cluster);
-    earlier = new EarlierBackup(folder);
+    earlier = new EarlierBackup(folder, options.salvage());
     long bytesPerSecond =
         options.bytesPerSecond() > 0
             ? options.bytesPerSecond()

@@ -24,13 +24,15 @@ final class EarlierBackup {
   private static final int FILES_AT_ONCE = 8;
 
   private final BackupFolder folder;
+  private final boolean salvage;
   private final TreeMap<Position, Part> parts = new TreeMap<>();
   private final List<Slice> sound = new ArrayList<>();
   private final List<Slice> damaged = new ArrayList<>();
   private final Set<String> damagedImages = new HashSet<>();
 
-  /** Empty until {@link #read}. */
-  EarlierBackup(BackupFolder folder) {
+  /** Empty until {@link #read}. In a salvage, its files may be the last copy of something. */
+  EarlierBackup(BackupFolder folder, boolean salvage) {
+    this.salvage = salvage;
     this.folder = folder;
   }
 
@@ -46,6 +48,7 @@ final class EarlierBackup {
         try {
           folder.read(image.file());
         } catch (IOException e) {
+          requireDispensable(e);
           damagedImages.add(image.file());
           problems.add(e.getMessage());
         }
@@ -61,6 +64,7 @@ final class EarlierBackup {
           try {
             found.put(file.file(), check(file));
           } catch (IOException | MalformedException e) {
+            requireDispensable(e);
             unreadable.put(file.file(), String.valueOf(e.getMessage()));
           }
           progress.update(
@@ -84,6 +88,18 @@ final class EarlierBackup {
       out.accept(
           "%d of the folder's files are damaged (%s); what the cluster has of them is copied again"
               .formatted(problems.size(), problems.getFirst()));
+    }
+  }
+
+  /**
+   * A sound cluster has everything again, but a salvage cannot give up a file that may be sound.
+   */
+  private void requireDispensable(Exception failure) throws IOException {
+    if (salvage
+        && !(failure instanceof DamagedException || failure instanceof MalformedException)) {
+      throw new IOException(
+          failure.getMessage() + "; run it again, or delete that file if it stays unreadable",
+          failure);
     }
   }
 

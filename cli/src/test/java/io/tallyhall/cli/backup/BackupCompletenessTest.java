@@ -16,6 +16,7 @@ import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupRequest;
 import io.tallyhall.platform.Zones;
+import io.tallyhall.platform.fake.FailingReads;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.storage.PieceFile;
 import io.tallyhall.storage.records.ExportedRecords;
@@ -246,6 +247,20 @@ class BackupCompletenessTest {
     PieceFile.write(folder, "backup", "#!/bin/sh".getBytes(UTF_8));
     assertThatThrownBy(() -> backUp(source)).hasMessageContaining("holds backup, and no backup");
     assertThat(folder.list()).containsExactly("backup");
+  }
+
+  @Test
+  void aSalvageDoesNotTakeAFailedReadForALostFile() throws IOException {
+    backUp(source);
+    List<String> files = folder.list();
+    source.cutPower("n0");
+    source.cutPower("n1");
+    for (String kind : List.of(".image", ".records")) {
+      var failing = new FailingReads(folder, (name, _, _) -> name.endsWith(kind));
+      assertThatThrownBy(() -> Backup.take(source, failing, SALVAGE, source.random, _ -> {}))
+          .hasMessageContaining("run it again");
+    }
+    assertThat(folder.list()).isEqualTo(files);
   }
 
   @Test

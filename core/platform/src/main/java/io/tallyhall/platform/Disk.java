@@ -28,14 +28,17 @@ public interface Disk {
 
     void truncate(long size) throws IOException;
 
-    /** {@code fdatasync}. After a failure nothing is known about the file: the node must stop. */
+    /**
+     * {@code fdatasync}. After a failure the node must stop: what was written may stay readable,
+     * even in the next process, and yet no later sync makes it durable.
+     */
     void sync() throws IOException;
   }
 
   /** Opens the file, making it if it is missing. */
   File open(String name) throws IOException;
 
-  /** File names, sorted. */
+  /** File names, sorted. It throws rather than leave out a file that may be there. */
   List<String> list() throws IOException;
 
   /** Replaces {@code to} atomically. */
@@ -47,4 +50,10 @@ public interface Disk {
   void syncNames() throws IOException;
 
   long freeBytes() throws IOException;
+
+  /** A power cut may spoil every byte of a sector that is being written, old bytes too. */
+  int sectorBytes();
+
+  /** Waits before a failed read is tried again. A disk in memory has nothing to wait for. */
+  default void pause(long millis) {}
 }

@@ -307,7 +307,7 @@ class LyingDiskTest {
     List<String> names = disk.list().stream().filter(name -> name.startsWith(prefix)).toList();
     assertThat(names).isNotEmpty();
     for (String name : names) {
-      for (int offset = 40; offset < disk.size(name); offset += 997) {
+      for (int offset = 40; offset < disk.size(name); offset += disk.sectorBytes()) {
         disk.rot(name, offset);
       }
     }

@@ -69,6 +69,24 @@ class VouchTest {
   }
 
   @Test
+  void aChildThatIsYoungerThanItsParentsRepairIsNotDamaged() {
+    cluster.add(0, 500);
+    damage(b, "checkpoint");
+    b.start();
+    cluster.await("the repair", () -> b.host().view(RANGE) != null && !b.view(RANGE).damaged());
+    cluster.run(1_000);
+    b.kill();
+    long child = cluster.split(RANGE, 100);
+    cluster.loses = packet -> packet.touches(b) && packet.touches(c);
+
+    b.start();
+    cluster.await(
+        "the split", () -> b.host().view(child) != null && b.view(child).bounds() != null);
+
+    assertThat(b.view(child).damaged()).isFalse();
+  }
+
+  @Test
   void newDamageUndoesEarlierRepairs() {
     cluster.add(0, 500);
     damage(b, "checkpoint");

@@ -26,6 +26,10 @@ public final class PieceFile {
     void emit(Consumer<byte[]> pieces);
   }
 
+  private interface Source {
+    void read(long offset, ByteBuffer target) throws IOException;
+  }
+
   private PieceFile() {}
 
   /** Returns once the file and its name are durable. After a failure the old file stands. */
@@ -40,12 +44,34 @@ public final class PieceFile {
         throw e.getCause();
       }
       writer.finish();
+      try {
+        disk.rename(draft, name);
+      } catch (IOException e) {
+        if (disk.list().contains(draft)) {
+          throw e;
+        }
+        // Somebody has deleted the draft, and the content can be had only once.
+        copy(file, disk, draft);
+        disk.rename(draft, name);
+      }
     } catch (Disk.FullException e) {
       disk.delete(draft);
       throw e;
     }
-    disk.rename(draft, name);
     disk.syncNames();
+  }
+
+  private static void copy(Disk.File source, Disk disk, String name) throws IOException {
+    try (Disk.File target = disk.open(name)) {
+      LargeFileWriter appender = new LargeFileWriter(target);
+      while (appender.size() < source.size()) {
+        var bytes =
+            ByteBuffer.allocate((int) Math.min(WRITE_BYTES, source.size() - appender.size()));
+        source.read(appender.size(), bytes);
+        appender.append(bytes.flip());
+      }
+      DiskFailures.sync(target);
+    }
   }
 
   public static void write(Disk disk, String name, byte[] onlyPiece) throws IOException {
@@ -55,7 +81,7 @@ public final class PieceFile {
   /**
    * All the pieces, or nothing if there is no such file.
    *
-   * @throws DamagedException if any byte is wrong or missing
+   * @throws DamagedException if any byte is wrong, missing or in a bad sector
    */
   public static Optional<List<byte[]>> read(Disk disk, String name) throws IOException {
     // A killed process may have left a rename that a power cut would still undo.
@@ -63,13 +89,19 @@ public final class PieceFile {
     if (!disk.list().contains(name)) {
       return Optional.empty();
     }
-    return Optional.of(readExisting(disk, name));
+    try (Disk.File file = disk.open(name)) {
+      Source source = new PatientReader(disk, name, file)::read;
+      return Optional.of(new Reader(source, file.size(), name).readAll());
+    }
   }
 
-  /** As {@link #read}, for a file that is known to be there. It changes nothing on the disk. */
+  /**
+   * As {@link #read}, for a file that is known to be there. It changes nothing on the disk, and
+   * never takes a failed read for damage.
+   */
   public static List<byte[]> readExisting(Disk disk, String name) throws IOException {
     try (Disk.File file = disk.open(name)) {
-      return new Reader(file, name).readAll();
+      return new Reader(file::read, file.size(), name).readAll();
     }
   }
 
@@ -122,16 +154,16 @@ public final class PieceFile {
   }
 
   private static final class Reader {
-    private final Disk.File file;
+    private final Source file;
     private final String name;
     private final long size;
     private final CRC32C checksum = new CRC32C();
     private long offset;
 
-    Reader(Disk.File file, String name) throws IOException {
+    Reader(Source file, long size, String name) {
       this.file = file;
       this.name = name;
-      this.size = file.size();
+      this.size = size;
     }
 
     List<byte[]> readAll() throws IOException {

@@ -4,6 +4,8 @@ import java.util.Locale;
 
 /** What a node lacks room in, and how badly. Nodes tell each other, so the names are fixed. */
 public record Shortage(Resource resource, Level level) {
+  public static final Shortage UNUSABLE_DISK = new Shortage(Resource.DISK, Level.UNWRITABLE);
+
   public enum Resource {
     DISK,
     INDEX_MEMORY;
@@ -19,7 +21,7 @@ public record Shortage(Resource resource, Level level) {
     SHORT,
     /** Nor does it take the new keys of other leaders. */
     FULL,
-    /** Its log cannot be written. */
+    /** Its log cannot be written, or its disk hangs. */
     UNWRITABLE
   }
 

@@ -78,4 +78,18 @@ class PieceFileTest {
     assertThat(disk.list()).containsExactly("state");
     assertThat(PieceFile.read(disk, "state").orElseThrow()).containsExactlyElementsOf(OLD);
   }
+
+  @Test
+  void aDraftThatIsDeletedMeanwhileIsWrittenAgain() throws IOException {
+    PieceFile.write(
+        disk,
+        "state",
+        pieces -> {
+          OLD.forEach(pieces);
+          disk.delete("state.draft");
+        });
+
+    disk.powerCut();
+    assertThat(PieceFile.read(disk, "state").orElseThrow()).containsExactlyElementsOf(OLD);
+  }
 }

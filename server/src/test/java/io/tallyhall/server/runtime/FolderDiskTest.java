@@ -7,13 +7,40 @@ import io.tallyhall.platform.Disk;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FolderDiskTest {
   @TempDir Path dir;
+
+  @Test
+  void aFileThatCannotBeExaminedFailsTheListing() throws IOException {
+    try (FolderDisk disk = new FolderDisk(dir)) {
+      Files.createSymbolicLink(dir.resolve("log"), dir.resolve("log"));
+
+      assertThatThrownBy(disk::list).isInstanceOf(IOException.class).hasMessageContaining("log");
+    }
+  }
+
+  @Test
+  void aDeletedLockIsTakenAgain() throws IOException {
+    Path file = dir.resolve(FolderLock.NAME);
+    try (FolderLock lock = new FolderLock(dir)) {
+      Files.delete(file);
+
+      assertThat(lock.takeAgainIfDeleted()).isTrue();
+
+      try (FileChannel second = FileChannel.open(file, StandardOpenOption.WRITE)) {
+        assertThatThrownBy(second::tryLock).isInstanceOf(OverlappingFileLockException.class);
+      }
+    }
+  }
 
   @Test
   void aLargeFileReadsBackAfterItIsRenamedAndDeleted() throws IOException {

@@ -42,4 +42,9 @@ public final class HeapDisk implements Disk {
   public long freeBytes() {
     return FREE_BYTES;
   }
+
+  @Override
+  public int sectorBytes() {
+    return 1;
+  }
 }

@@ -57,8 +57,10 @@ public final class LeaderlessLog {
       return switch (wait.reason()) {
         case SNAPSHOT -> "this node has no copy of the data yet";
         case UNHEARD_VOTERS ->
-            "this node has restarted, and has to hear from "
-                + (wait.nodes().isEmpty() ? "another node or its seeds" : names(wait.nodes()));
+            wait.nodes().isEmpty() && raft.membership().voters().size() > 1
+                ? "this node's disk was damaged, and too few voters have a sound one"
+                : "this node has restarted, and has to hear from "
+                    + (wait.nodes().isEmpty() ? "another node or its seeds" : names(wait.nodes()));
         case BETTER_LOG -> "this node has restarted, and lacks entries of " + names(wait.nodes());
       };
     }

@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's room for key records, what its peers say of theirs, and what follows for a range. */
 public final class NodeRoom {
-  private static final Shortage UNWRITABLE = new Shortage(Resource.DISK, Level.UNWRITABLE);
-
   /** Three heartbeats. */
   private static final long SILENT_MILLIS = 3_000;
 
@@ -47,7 +45,7 @@ public final class NodeRoom {
   }
 
   public @Nullable Shortage shortage() {
-    return log.hasRoom() ? records.shortage() : UNWRITABLE;
+    return log.hasRoom() ? records.shortage() : Shortage.UNUSABLE_DISK;
   }
 
   /** For operators: also while a replica stays behind because its records would not fit. */

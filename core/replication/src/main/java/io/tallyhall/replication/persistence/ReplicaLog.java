@@ -46,9 +46,9 @@ public final class ReplicaLog {
     return log.durableEnd();
   }
 
-  /** Since this start. */
+  /** Since this start, with the padding, which takes disk like the rest. */
   public long bytesWritten() {
-    return bytesWritten;
+    return bytesWritten + log.paddingBytes();
   }
 
   public boolean hasRoom() {

@@ -3,7 +3,9 @@ package io.tallyhall.storage.log;
 import static io.tallyhall.storage.Checksums.checksum;
 
 import io.tallyhall.platform.Disk;
+import io.tallyhall.storage.DamagedException;
 import io.tallyhall.storage.DiskFailures;
+import io.tallyhall.storage.PatientReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -31,7 +33,7 @@ public final class ControlFile {
     this.owner = owner;
   }
 
-  /** Nothing if the file is missing or unreadable. */
+  /** Nothing if the file is missing or torn, which may have left a bad sector. */
   public static Optional<Content> read(Disk disk) throws IOException {
     if (!disk.list().contains(NAME)) {
       return Optional.empty();
@@ -41,17 +43,22 @@ public final class ControlFile {
       if (file.size() < BYTES) {
         return Optional.empty();
       }
-      file.read(0, bytes);
+      new PatientReader(disk, NAME, file).read(0, bytes);
+    } catch (DamagedException _) {
+      return Optional.empty();
     }
-    bytes.rewind();
     var content = new Content(bytes.getLong(), new LogPosition(bytes.getLong(), bytes.getLong()));
     return Optional.of(content)
         .filter(_ -> bytes.getInt() == checksum(bytes.array(), 0, CHECKED_BYTES));
   }
 
   /** Makes sure that the file exists, even after a power cut. */
-  void open() throws IOException {
+  void open(boolean keepContent) throws IOException {
     file = disk.open(NAME);
+    if (!keepContent) {
+      // To write a part of a bad sector, the kernel would first have to read it.
+      file.truncate(0);
+    }
     disk.syncNames();
   }
 
@@ -68,7 +75,7 @@ public final class ControlFile {
       fresh.write(0, bytes);
       DiskFailures.sync(fresh);
     }
-    open();
+    open(true);
   }
 
   void close() throws IOException {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param after the position that it continues from
  * @param run the process that wrote it
+ * @param bodyBytes of its records, and of the zeros that fill its last sector
  */
 record LogFrame(LogPosition after, long run, int count, int bodyBytes) {
   static final int HEADER_BYTES = 48;
@@ -50,6 +51,14 @@ record LogFrame(LogPosition after, long run, int count, int bodyBytes) {
         .putLong(after.run())
         .putLong(run)
         .putInt(checksum(frame, 0, HEADER_BYTES - Integer.BYTES) ^ (int) offset);
+  }
+
+  /** Turns this frame's sealed bytes into the first frame of another segment. */
+  void moveToStartOf(long segment, byte[] frame) {
+    int headerChecksum = headerBytes() - Integer.BYTES;
+    ByteBuffer.wrap(frame)
+        .putLong(0, marker(frame[0], segment))
+        .putInt(headerChecksum, checksum(frame, 0, headerChecksum));
   }
 
   /** The whole, undamaged frame at this offset of a segment's content, if there is one. */

@@ -2,10 +2,13 @@ package io.tallyhall.storage.log;
 
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.platform.Disk;
+import io.tallyhall.storage.DamagedException;
 import io.tallyhall.storage.DiskFailures;
+import io.tallyhall.storage.PatientReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +26,21 @@ public final class LogRecovery {
     void record(long number, byte[] record);
   }
 
+  /** A frame, as it lies in the content of a segment. */
+  record Found(LogFrame frame, Segment segment, byte[] content, int offset) {
+    byte[] bytes() {
+      return Arrays.copyOfRange(content, offset, offset + frame.headerBytes() + frame.bodyBytes());
+    }
+  }
+
   final long owner;
   final List<Segment> segments = new ArrayList<>();
+
+  /** The last frame replayed, unless its sync is known to have succeeded. */
+  @Nullable Found unconfirmed;
+
+  /** Whether the control file could be read. */
+  boolean hasControl;
 
   private final LogPosition from;
   private final Replay replay;
@@ -44,7 +60,10 @@ public final class LogRecovery {
     advanceTo(from);
   }
 
-  /** Blocks while it replays the records after {@code from}, all of which are then durable. */
+  /**
+   * Blocks while it replays the records after {@code from}. {@link SharedLog#open} makes them
+   * durable.
+   */
   public static LogRecovery read(Disk disk, long owner, LogPosition from, Replay replay)
       throws IOException {
     LogRecovery log = new LogRecovery(owner, from, replay);
@@ -52,9 +71,8 @@ public final class LogRecovery {
       try (Disk.File file = disk.open(Segment.NAMES.of(number))) {
         // What a killed process wrote is about to be trusted.
         DiskFailures.sync(file);
-        byte[] content = new byte[Math.toIntExact(file.size())];
-        file.read(0, ByteBuffer.wrap(content));
-        log.segments.add(log.scan(number, content));
+        log.readSegment(
+            number, new PatientReader(disk, Segment.NAMES.of(number), file), file.size());
       }
     }
     log.checkEnd(disk);
@@ -100,6 +118,21 @@ public final class LogRecovery {
     return Math.max(replayed.number(), highestEnd);
   }
 
+  private void readSegment(long number, PatientReader file, long size) throws IOException {
+    byte[] content = new byte[Math.toIntExact(size)];
+    String badSector = null;
+    try {
+      file.read(0, ByteBuffer.wrap(content));
+    } catch (DamagedException e) {
+      badSector = e.getMessage();
+    }
+    boolean wasSound = damage == null;
+    segments.add(scan(number, content));
+    if (badSector != null && wasSound) {
+      overrule(badSector);
+    }
+  }
+
   private Segment scan(long number, byte[] content) {
     Segment segment = new Segment(number, content.length);
     for (int offset = 0; offset <= content.length - LogFrame.SHORTEST_HEADER_BYTES; ) {
@@ -108,20 +141,20 @@ public final class LogRecovery {
         offset++;
         continue;
       }
-      offset += frame.headerBytes();
-      accept(segment, frame, new ByteReader(content, offset, frame.bodyBytes()));
-      offset += frame.bodyBytes();
+      accept(new Found(frame, segment, content, offset));
+      offset += frame.headerBytes() + frame.bodyBytes();
       segment.usedBytes = offset;
       segment.end = Math.max(segment.end, frame.end().number());
     }
     return segment;
   }
 
-  private void accept(Segment segment, LogFrame frame, ByteReader body) {
+  private void accept(Found found) {
+    LogFrame frame = found.frame();
     long end = frame.end().number();
     highestEnd = Math.max(highestEnd, end);
     needsControl |= frame.run() != LogPosition.VERSION_1_RUN;
-    // A frame that met a full disk is written again, perhaps to the next segment.
+    // A frame that met a full disk, or was unconfirmed, is written again to a later segment.
     boolean repeated = end <= replayedByRun.getOrDefault(frame.run(), 0L);
     if (damage != null || end <= from.number() || repeated) {
       return;
@@ -129,9 +162,11 @@ public final class LogRecovery {
     if (!continues(frame)) {
       noteDamage(
           "%s does not continue from record %d: the checkpoint or a log file is missing, damaged, of another age or from another folder"
-              .formatted(segment.name(), replayed.number()));
+              .formatted(found.segment().name(), replayed.number()));
       return;
     }
+    var body =
+        new ByteReader(found.content(), found.offset() + frame.headerBytes(), frame.bodyBytes());
     for (long number = frame.first(); number < end; number++) {
       byte[] record = body.bytes();
       if (number >= replayed.number()) {
@@ -139,6 +174,7 @@ public final class LogRecovery {
       }
     }
     advanceTo(frame.end());
+    unconfirmed = found;
   }
 
   private boolean continues(LogFrame frame) {
@@ -167,5 +203,9 @@ public final class LogRecovery {
       noteDamage("the file 'control' is from another folder");
     }
     control.ifPresent(content -> expect(content.synced(), ControlFile.NAME));
+    hasControl = control.isPresent();
+    if (hasControl && control.get().synced().equals(replayed)) {
+      unconfirmed = null;
+    }
   }
 }

@@ -6,6 +6,7 @@ import io.tallyhall.platform.Workers;
 import io.tallyhall.storage.DiskFailures;
 import io.tallyhall.storage.StorageSettings;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +44,33 @@ final class Segments {
     nextNumber = found.isEmpty() ? 1 : found.getLast().number + 1;
     current = open(Segment.prepare(environment.disk(), nextNumber++, settings.minSegmentBytes()));
     currentSinceNanos = environment.clock().nanos();
+  }
+
+  /**
+   * Blocks, at start-up. If the frame's sync failed, it is only in the kernel's cache, and syncing
+   * again does nothing. It is copied, since writing over it could tear what was acknowledged.
+   */
+  void writeAgain(LogRecovery.Found found) throws IOException {
+    Segment segment = current.segment();
+    byte[] copy = found.bytes();
+    found.frame().moveToStartOf(segment.number, copy);
+    try {
+      current.file().write(0, ByteBuffer.wrap(copy));
+      DiskFailures.sync(current.file());
+      segment.usedBytes = (long) copy.length + paddingAfter(copy.length);
+      segment.end = found.frame().end().number();
+    } catch (Disk.FullException _) {
+      // Only its own place needs no room.
+      try (Disk.File file = environment.disk().open(found.segment().name())) {
+        file.write(found.offset(), ByteBuffer.wrap(found.bytes()));
+        DiskFailures.sync(file);
+      }
+    }
+  }
+
+  /** What fills a frame's last sector, so that tearing the next frame cannot harm it. */
+  int paddingAfter(int frameBytes) {
+    return Math.floorMod(-frameBytes, environment.disk().sectorBytes());
   }
 
   /** Where the next frame goes. No write may be under way. */

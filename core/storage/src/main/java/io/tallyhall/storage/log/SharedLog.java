@@ -4,6 +4,7 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.storage.DiskFailures;
+import io.tallyhall.storage.HangWatch;
 import io.tallyhall.storage.StorageSettings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -25,17 +26,20 @@ public final class SharedLog {
   private static final long SHRINK_EVERY_MS = 60_000;
 
   private final Environment environment;
+  private final HangWatch writer;
   private final Segments segments;
   private final ControlFile control;
   private final long maxWaitingBytes;
   private final long run;
   private final boolean damaged;
+  private final byte[] zeros;
   private final List<LongConsumer> listeners = new ArrayList<>();
   private ByteWriter waiting = emptied(new ByteWriter());
   private ByteWriter writing = emptied(new ByteWriter());
   private long end;
   private LogPosition durable;
   private long wantedEnd;
+  private long paddingBytes;
   private boolean busy;
   private boolean full;
   private boolean reopenControl;
@@ -43,7 +47,9 @@ public final class SharedLog {
   private SharedLog(Environment environment, StorageSettings settings, LogRecovery found)
       throws IOException {
     this.environment = environment;
+    writer = new HangWatch(environment, "A write of the log");
     maxWaitingBytes = settings.waitingLogBytes();
+    zeros = new byte[environment.disk().sectorBytes()];
     run = newRun();
     damaged = found.damage().isPresent();
     // What is written after damage continues from nothing, so later starts find the damage too.
@@ -52,7 +58,10 @@ public final class SharedLog {
     control = new ControlFile(environment.disk(), found.owner);
     segments = new Segments(environment, settings, found.segments);
     if (!damaged) {
-      control.open();
+      control.open(found.hasControl);
+      if (found.unconfirmed != null) {
+        segments.writeAgain(found.unconfirmed);
+      }
     }
   }
 
@@ -138,14 +147,22 @@ public final class SharedLog {
     return segments.usedBytes() + waiting.size() - LogFrame.HEADER_BYTES;
   }
 
+  /** What has been written since this start only to end each frame with its sector. */
+  public long paddingBytes() {
+    return paddingBytes;
+  }
+
   /** The part of {@link #bytes} that a checkpoint would free. */
   public long droppableBytes() {
     return segments.filledBytes();
   }
 
-  /** False while the disk is full or far behind. Appended records wait, and are written later. */
+  /**
+   * False while the disk is full, hangs or is far behind. Appended records wait, and are written
+   * later.
+   */
   public boolean hasRoom() {
-    return !full && waiting.size() < maxWaitingBytes;
+    return !full && !writer.hangs() && waiting.size() < maxWaitingBytes;
   }
 
   /** Closes the files, once the workers have stopped. */
@@ -166,6 +183,9 @@ public final class SharedLog {
     ByteWriter records = waiting;
     waiting = emptied(writing);
     writing = records;
+    int padding = segments.paddingAfter(records.size());
+    records.raw(zeros, 0, padding);
+    paddingBytes += padding;
     write(
         new LogFrame(
             durable,
@@ -182,33 +202,31 @@ public final class SharedLog {
     long offset = segment.usedBytes;
     boolean reopen = reopenControl;
     reopenControl = false;
-    environment
-        .workers()
-        .submit(
-            Workers.Lane.LOG,
-            () -> {
-              frame.seal(bytes, segment.number, offset);
-              target.file().write(offset, ByteBuffer.wrap(bytes, 0, length));
-              DiskFailures.sync(target.file());
-              if (reopen) {
-                control.close();
-              }
-              control.write(frame.end());
-              return frame;
-            },
-            _ -> {
-              segment.usedBytes += length;
-              segment.end = frame.end().number();
-              written(frame);
-            },
-            failure -> {
-              DiskFailures.stopUnlessFull(failure);
-              if (!full) {
-                LOG.warn("The disk is full; new decisions are refused until it has room");
-              }
-              full = true;
-              environment.timers().after(DiskFailures.RETRY_MS, () -> write(frame));
-            });
+    writer.submit(
+        Workers.Lane.LOG,
+        () -> {
+          frame.seal(bytes, segment.number, offset);
+          target.file().write(offset, ByteBuffer.wrap(bytes, 0, length));
+          DiskFailures.sync(target.file());
+          if (reopen) {
+            control.close();
+          }
+          control.write(frame.end());
+          return frame;
+        },
+        _ -> {
+          segment.usedBytes += length;
+          segment.end = frame.end().number();
+          written(frame);
+        },
+        failure -> {
+          DiskFailures.stopUnlessFull(failure);
+          if (!full) {
+            LOG.warn("The disk is full; new decisions are refused until it has room");
+          }
+          full = true;
+          environment.timers().after(DiskFailures.RETRY_MS, () -> write(frame));
+        });
   }
 
   private void written(LogFrame frame) {

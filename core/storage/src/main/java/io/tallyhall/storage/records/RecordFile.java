@@ -3,7 +3,9 @@ package io.tallyhall.storage.records;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Memory;
+import io.tallyhall.storage.DamagedException;
 import io.tallyhall.storage.NumberedNames;
+import io.tallyhall.storage.PatientReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -49,18 +51,33 @@ final class RecordFile {
   /** Reads the index and the filter; nothing if they are damaged. Blocks are checked when read. */
   static Optional<RecordFile> load(Environment environment, FileSummary summary, int folds)
       throws IOException {
-    Disk.File file = environment.disk().open(NAMES.of(summary.id()));
+    String name = NAMES.of(summary.id());
+    Disk.File file = environment.disk().open(name);
     long trailerBytes = file.size() - summary.fileBytes();
     if (trailerBytes == TRAILER_BYTES || trailerBytes == 0) {
-      CRC32C checksum = new CRC32C();
+      var reader = new PatientReader(environment.disk(), name, file);
       byte[] index = new byte[summary.indexBytes()];
+      BloomFilter filter = new BloomFilter(environment.memory(), summary.filterBytes(), folds);
+      if (readSoundly(reader, summary, index, filter, new byte[(int) trailerBytes])) {
+        return Optional.of(new RecordFile(summary, new BlockIndex(index), filter, file));
+      }
+      filter.free();
+    }
+    file.close();
+    return Optional.empty();
+  }
+
+  private static boolean readSoundly(
+      PatientReader file, FileSummary summary, byte[] index, BloomFilter filter, byte[] trailer)
+      throws IOException {
+    CRC32C checksum = new CRC32C();
+    try {
       for (int at = 0; at < index.length; at += COPY_BYTES) {
         file.read(
             summary.blockBytes() + at,
             ByteBuffer.wrap(index, at, Math.min(COPY_BYTES, index.length - at)));
       }
       checksum.update(index);
-      BloomFilter filter = new BloomFilter(environment.memory(), summary.filterBytes(), folds);
       byte[] buffer = new byte[(int) Math.min(COPY_BYTES, summary.filterBytes())];
       for (long at = 0; at < summary.filterBytes(); at += buffer.length) {
         int length = (int) Math.min(buffer.length, summary.filterBytes() - at);
@@ -68,16 +85,12 @@ final class RecordFile {
         checksum.update(buffer, 0, length);
         filter.copyFrom(at, buffer, length);
       }
-      byte[] trailer = new byte[(int) trailerBytes];
       file.read(summary.fileBytes(), ByteBuffer.wrap(trailer));
-      checksum.update(trailer);
-      if ((int) checksum.getValue() == summary.checksum()) {
-        return Optional.of(new RecordFile(summary, new BlockIndex(index), filter, file));
-      }
-      filter.free();
+    } catch (DamagedException _) {
+      return false;
     }
-    file.close();
-    return Optional.empty();
+    checksum.update(trailer);
+    return (int) checksum.getValue() == summary.checksum();
   }
 
   /** Replaces this file, which nobody uses yet, with one whose filter is smaller in memory. */

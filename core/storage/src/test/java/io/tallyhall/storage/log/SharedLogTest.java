@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.platform.Workers;
+import io.tallyhall.platform.fake.FailingReads;
 import io.tallyhall.platform.fake.FakeMachine;
 import io.tallyhall.platform.fake.MemoryDisk;
+import io.tallyhall.storage.DamagedException;
 import io.tallyhall.storage.StorageSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,9 +20,14 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SharedLogTest {
   private static final long OWNER = 7;
+
+  /** What {@link #commit} writes for each record, with the padding. */
+  private static final int FRAME_BYTES = 192;
 
   private FakeMachine machine = new FakeMachine(1);
   private final Map<Long, LogPosition> positions =
@@ -88,7 +95,7 @@ class SharedLogTest {
   @Test
   void aDamagedFrameBeforeTheTailIsReportedUntilACheckpointPassesIt() throws IOException {
     commit(open(0), 100);
-    machine.disk().rot(Segment.NAMES.of(1), 300);
+    machine.disk().rot(Segment.NAMES.of(1), 2 * FRAME_BYTES + 2);
 
     machine.powerCut();
     SharedLog log = open(0);
@@ -150,7 +157,7 @@ class SharedLogTest {
       log.dropBefore(log.end());
     }
     long busyBytes = machine.disk().usedBytes();
-    assertThat(busyBytes).isLessThan(100_000);
+    assertThat(busyBytes).isLessThan(670 * FRAME_BYTES);
     assertThat(log.bytes()).isLessThanOrEqualTo(StorageSettings.TINY.maxSegmentBytes());
     machine.advanceMillis(60_000);
     assertThat(machine.disk().usedBytes()).isLessThan(busyBytes / 3);
@@ -185,17 +192,73 @@ class SharedLogTest {
     assertThat(log.durableEnd()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFrameWhoseSyncFailedIsMadeDurableByTheRestartThatReadsIt(boolean full) throws IOException {
+    SharedLog log = open(0);
+    commit(log, 1);
+    machine.disk().failNextSync();
+    assertThatThrownBy(() -> commit(log, 1)).isInstanceOf(UncheckedIOException.class);
+    machine.kill();
+    machine.disk().setCapacity(full ? machine.disk().usedBytes() : 1 << 20);
+
+    SharedLog restarted = open(0);
+    assertThat(replayed).hasSize(2);
+    machine.disk().setCapacity(1 << 20);
+    commit(restarted, 1);
+
+    machine.powerCut();
+    assertThat(open(0).isDamaged()).isFalse();
+    assertThat(replayed).hasSize(3);
+  }
+
+  @Test
+  void noTwoFramesShareASector() throws IOException {
+    SharedLog log = open(0);
+    for (int frame = 0; frame < 5; frame++) {
+      commit(log, 1);
+      assertThat(log.bytes() % machine.disk().sectorBytes()).isZero();
+    }
+  }
+
+  @Test
+  void aBadSectorIsDamageThatNamesItsFile() throws IOException {
+    commit(open(0), 5);
+    machine.kill();
+    machine.failReads(FailingReads.Plan.badByte(Segment.NAMES.of(1), 2 * FRAME_BYTES + 2));
+
+    assertThat(read(0).damage().orElseThrow()).startsWith(Segment.NAMES.of(1) + " has a bad");
+    assertThat(replayed.keySet()).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void readsThatFailForAMomentOrEverywhereAreNoDamage() throws IOException {
+    commit(open(0), 5);
+    machine.kill();
+    machine.failReads((name, _, _) -> name.startsWith("log-"));
+    assertThatThrownBy(() -> open(0))
+        .isNotInstanceOf(DamagedException.class)
+        .hasMessageContaining(Segment.NAMES.of(1));
+
+    int[] left = {6};
+    machine.failReads((name, _, _) -> name.startsWith("log-") && left[0]-- > 0);
+    assertThat(open(0).isDamaged()).isFalse();
+    assertThat(replayed).hasSize(5);
+  }
+
   private SharedLog open(long from) throws IOException {
-    replayed.clear();
-    LogRecovery found =
-        LogRecovery.read(
-            machine.disk(),
-            OWNER,
-            requireNonNull(positions.get(from)),
-            (number, record) -> replayed.put(number, new String(record, StandardCharsets.UTF_8)));
-    SharedLog log = SharedLog.open(machine.environment(), StorageSettings.TINY, found);
+    SharedLog log = SharedLog.open(machine.environment(), StorageSettings.TINY, read(from));
     positions.put(log.end(), log.position());
     return log;
+  }
+
+  private LogRecovery read(long from) throws IOException {
+    replayed.clear();
+    return LogRecovery.read(
+        machine.environment().disk(),
+        OWNER,
+        requireNonNull(positions.get(from)),
+        (number, record) -> replayed.put(number, new String(record, StandardCharsets.UTF_8)));
   }
 
   private void commit(SharedLog log, int records) {

@@ -12,6 +12,7 @@ public final class FakeMachine {
   private final SplittableRandom random;
   private final ManualClock clock = new ManualClock();
   private final MemoryDisk disk;
+  private FailingReads.Plan failingReads = FailingReads.Plan.NONE;
   private ManualWorkers workers = new ManualWorkers();
   private Timers timers = new Timers(clock);
 
@@ -26,7 +27,13 @@ public final class FakeMachine {
   }
 
   public Environment environment(Network network) {
-    return new Environment(clock, timers, random, network, disk, workers);
+    var failing = new FailingReads(disk, (name, at, bytes) -> failingReads.fails(name, at, bytes));
+    return new Environment(clock, timers, random, network, failing, workers);
+  }
+
+  /** Takes effect at once, in every {@link #environment}. */
+  public void failReads(FailingReads.Plan plan) {
+    failingReads = plan;
   }
 
   public ManualClock clock() {

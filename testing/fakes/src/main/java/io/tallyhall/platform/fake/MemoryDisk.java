@@ -53,7 +53,9 @@ public final class MemoryDisk implements Disk {
     crashAtOperation = operations + count;
   }
 
-  /** The next sync of a file throws, and makes nothing durable. */
+  /**
+   * The next sync of a file throws. As on Linux, its writes stay readable but never get durable.
+   */
   public void failNextSync() {
     failNextSync = true;
   }
@@ -198,6 +200,11 @@ public final class MemoryDisk implements Disk {
     return Math.max(0, capacityBytes - usedBytes());
   }
 
+  @Override
+  public int sectorBytes() {
+    return MemoryFile.SECTOR_BYTES;
+  }
+
   private void changeNames(Consumer<Map<String, MemoryFile>> change) {
     operate();
     change.accept(files);
@@ -264,6 +271,7 @@ public final class MemoryDisk implements Disk {
       syncs++;
       if (failNextSync) {
         failNextSync = false;
+        live().failSync();
         throw new SyncFailure();
       }
       live().sync();

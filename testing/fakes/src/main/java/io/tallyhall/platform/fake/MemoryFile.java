@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A file's content as a process sees it, and as it would be after a power cut. */
 final class MemoryFile {
-  private static final int SECTOR_BYTES = 512;
+  /** Small, like the sizes in tests, so that most writes cross several. */
+  static final int SECTOR_BYTES = 64;
 
   /** A write, or with no bytes a truncation to {@code offset}. */
   private record Change(int offset, byte @Nullable [] bytes) {
@@ -32,6 +33,7 @@ final class MemoryFile {
 
   private HeapFile seen = new HeapFile();
   private HeapFile durable = new HeapFile();
+  private boolean hasFailedSync;
 
   int size() {
     return (int) seen.size();
@@ -54,23 +56,31 @@ final class MemoryFile {
     unsynced.clear();
   }
 
-  /** Each unsynced change is lost, kept or torn, whatever became of those before it. */
+  void failSync() {
+    hasFailedSync |= unsynced.removeIf(change -> change.bytes() != null);
+  }
+
+  /** Each unsynced change is lost, kept, torn or spoilt, whatever became of those before it. */
   void powerCut(RandomGenerator random) {
-    if (unsynced.isEmpty()) {
+    if (unsynced.isEmpty() && !hasFailedSync) {
       return;
     }
     for (Change change : unsynced) {
       byte[] bytes = change.bytes();
-      int fate = random.nextInt(4);
+      int fate = random.nextInt(5);
       if (fate == 1) {
         change.applyTo(durable);
       } else if (fate == 2 && bytes != null) {
         durable.write(change.offset(), ByteBuffer.wrap(bytes, 0, random.nextInt(bytes.length + 1)));
       } else if (fate == 3 && bytes != null) {
         keepSomeSectors(change.offset(), bytes, random);
+      } else if (fate == 4 && bytes != null) {
+        change.applyTo(durable);
+        spoilSector(change.offset() + (random.nextBoolean() ? 0 : random.nextInt(bytes.length)));
       }
     }
     unsynced.clear();
+    hasFailedSync = false;
     seen = copyOf(durable);
   }
 
@@ -110,6 +120,11 @@ final class MemoryFile {
       }
       from += length;
     }
+  }
+
+  private void spoilSector(int offset) {
+    int start = offset - offset % SECTOR_BYTES;
+    durable.write(start, ByteBuffer.allocate((int) Math.min(SECTOR_BYTES, durable.size() - start)));
   }
 
   private void change(Change change) {
