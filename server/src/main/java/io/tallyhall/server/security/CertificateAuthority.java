@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.netty.util.NetUtil;
 import io.tallyhall.client.TextFile;
+import io.tallyhall.server.runtime.DurableFiles;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
@@ -139,8 +140,8 @@ public final class CertificateAuthority {
 
   private void issue(GeneralNames hosts)
       throws IOException, GeneralSecurityException, OperatorCreationException {
-    Path node = Files.createDirectories(folder.resolve(NODE_FOLDER));
-    if (!Files.exists(folder.resolve(Credentials.AUTHORITY))) {
+    Path node = DurableFiles.createFolder(folder.resolve(NODE_FOLDER));
+    if (Files.notExists(folder.resolve(Credentials.AUTHORITY))) {
       makeAuthority();
     }
     X509CertificateHolder authority = Pem.certificate(folder.resolve(Credentials.AUTHORITY));
@@ -162,9 +163,9 @@ public final class CertificateAuthority {
                 false,
                 new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(authority));
     writeKey(node.resolve(Credentials.KEY), keys);
-    Files.writeString(node.resolve(Credentials.CERTIFICATE), sign(certificate, authorityKey));
-    Files.writeString(node.resolve(Credentials.AUTHORITY), pem(authority));
-    Files.writeString(
+    DurableFiles.replace(node.resolve(Credentials.CERTIFICATE), sign(certificate, authorityKey));
+    DurableFiles.replace(node.resolve(Credentials.AUTHORITY), pem(authority));
+    DurableFiles.replace(
         node.resolve(Credentials.ADMIN_TOKEN_HASH), StoredToken.hash(adminToken) + "\n");
   }
 
@@ -177,7 +178,8 @@ public final class CertificateAuthority {
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
     writeKey(folder.resolve(AUTHORITY_KEY), keys);
-    Files.writeString(folder.resolve(Credentials.AUTHORITY), sign(certificate, keys.getPrivate()));
+    DurableFiles.replace(
+        folder.resolve(Credentials.AUTHORITY), sign(certificate, keys.getPrivate()));
   }
 
   private X509v3CertificateBuilder certificate(
@@ -230,7 +232,7 @@ public final class CertificateAuthority {
   }
 
   private static String keptToken(Path file) throws IOException {
-    if (!Files.exists(file)) {
+    if (Files.notExists(file)) {
       writeSecret(file, StoredToken.newSecret() + "\n");
     }
     return TextFile.readToken(file);
@@ -241,9 +243,7 @@ public final class CertificateAuthority {
   }
 
   private static void writeSecret(Path file, String text) throws IOException {
-    Files.deleteIfExists(file);
-    Files.createFile(
-        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.writeString(file, text);
+    var ownerOnly = PosixFilePermissions.fromString("rw-------");
+    DurableFiles.replace(file, text, PosixFilePermissions.asFileAttribute(ownerOnly));
   }
 }

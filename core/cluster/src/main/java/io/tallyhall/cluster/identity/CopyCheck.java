@@ -10,6 +10,7 @@ import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.PeerTransport;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
+import io.tallyhall.storage.DiskFailures;
 import io.tallyhall.storage.PieceFile;
 import java.io.IOException;
 import java.util.HashSet;
@@ -152,7 +153,10 @@ final class CopyCheck {
               return proof;
             },
             _ -> {},
-            failure -> LOG.warn("Could not mark this folder as a copy: {}", failure.toString()));
+            failure -> {
+              DiskFailures.stopUnlessFull(failure);
+              LOG.warn("Could not mark this folder as a copy: {}", failure.toString());
+            });
   }
 
   private void standDown(String proof) {

@@ -7,6 +7,7 @@ import io.tallyhall.cluster.net.RecordJson;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.storage.DamagedException;
+import io.tallyhall.storage.DiskFailures;
 import io.tallyhall.storage.PieceFile;
 import java.io.IOException;
 import java.util.HashSet;
@@ -123,6 +124,7 @@ final class Bootstrapper {
               LOG.info("Founded a cluster of {} nodes", founders.size());
             },
             failure -> {
+              DiskFailures.stopUnlessFull(failure);
               writing = false;
               LOG.warn("Could not save the bootstrap plan: {}", failure.toString());
             });

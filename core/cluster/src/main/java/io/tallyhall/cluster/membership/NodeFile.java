@@ -8,6 +8,7 @@ import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.replication.PastRuns;
 import io.tallyhall.storage.DamagedException;
+import io.tallyhall.storage.DiskFailures;
 import io.tallyhall.storage.FileWatch;
 import io.tallyhall.storage.PieceFile;
 import java.io.IOException;
@@ -179,6 +180,7 @@ public final class NodeFile {
               done.run();
             },
             failure -> {
+              DiskFailures.stopUnlessFull(failure);
               writing = false;
               LOG.warn("Could not save the node's contacts: {}", failure.toString());
             });
