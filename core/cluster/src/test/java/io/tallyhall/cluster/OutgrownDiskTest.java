@@ -33,6 +33,28 @@ class OutgrownDiskTest {
     cluster.await("every group has three voters", 20_000, () -> cluster.isWhole(3));
   }
 
+  @ParameterizedTest
+  @CsvSource({"n1,0", "n1,200", "n1,1000", "n3,200", "n3,1000"})
+  void aLogThatIsCutBeforeTheGrowthIsRebuiltFromPeers(String name, int rottenByte) {
+    restartWithSeeds(cluster.plan(1).startAll().node("n1"), "n1:1", "n2:1");
+    cluster.plan(2).startAll();
+    cluster.await("every group has three voters", 20_000, () -> cluster.isWhole(3));
+    cluster.run(3_000);
+    TestNode node = cluster.node(name);
+    node.kill();
+    node.disk.rot("log-0000000000000001", rottenByte);
+
+    node.start();
+
+    cluster.await(
+        "it has caught up",
+        60_000,
+        () -> {
+          assertThat(node.cluster.replicas().led()).noneMatch(led -> led.voters().size() == 1);
+          return node.isReady() && cluster.isWhole(3);
+        });
+  }
+
   @Test
   void anotherNameForItsOwnAddressIsNoOtherSeed() {
     TestNode lone = cluster.plan(1).startAll().node("n1");

@@ -98,7 +98,7 @@ public final class StartupReplay {
       findings.add("the file 'records' is missing, damaged, too old or from another folder");
     }
     if (!findings.isEmpty()) {
-      if (past.alone() || replicas.values().stream().anyMatch(this::isOnlyReplica)) {
+      if (past.alone() || holdsOnlyReplica(self, past)) {
         throw cannotRebuild(String.join("; ", findings));
       }
       LOG.warn("The data folder is damaged, and will be rebuilt from peers: {}", findings);
@@ -190,10 +190,14 @@ public final class StartupReplay {
             + "; put the right ones back, or empty the data folder to rejoin as a new node");
   }
 
-  /** A log that lost its end may stop at a time when the group had one voter. */
-  private boolean isOnlyReplica(RecoveredReplica replica) {
-    return replica.latestVoters().size() == 1
-        || (lostState && replica.appliedMembership().voters().size() == 1);
+  /**
+   * A log that lost its end may stop before its groups gained voters, so a node that has served
+   * goes by {@link PastRuns#alone}. Such a replica is safe to start, since a damaged only voter
+   * never ends its recovery.
+   */
+  private boolean holdsOnlyReplica(long self, PastRuns past) {
+    return !(lostState && past.served())
+        && replicas.values().stream().anyMatch(each -> each.latestVoters().equals(List.of(self)));
   }
 
   private LogPosition load(Checkpoint.Stored stored) {
