@@ -32,6 +32,7 @@ public final class RecordImport {
   private final Catalog catalog;
   private final Bounds bounds;
   private final boolean whole;
+  private final long damageAtStart;
   private boolean abandoned;
   private boolean installed;
   private long forgottenThroughMs;
@@ -57,6 +58,7 @@ public final class RecordImport {
     this.catalog = catalog;
     this.bounds = bounds;
     this.batch = batch;
+    damageAtStart = catalog.damageCount();
   }
 
   /** Several chunks may be under way; {@code done} is for flow control. A bad chunk fails. */
@@ -80,7 +82,8 @@ public final class RecordImport {
         files -> {
           installed = true;
           releaseMemory();
-          if (whole) {
+          // What was lost meanwhile may be newer than the export.
+          if (whole && catalog.damageCount() == damageAtStart) {
             catalog.forgetLosses(bounds);
           }
           catalog.noteForgotten(forgottenThroughMs);

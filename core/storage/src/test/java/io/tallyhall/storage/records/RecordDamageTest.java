@@ -63,6 +63,21 @@ class RecordDamageTest {
   }
 
   @Test
+  void anImportDoesNotEndALossThatCameAfterItsBeginning() throws IOException {
+    TestStore node = new TestStore(1);
+    RecordImport older = node.store.beginImport(Bounds.ALL);
+    Position key = node.putMany(20).firstKey();
+    node.flush();
+    node.machine.disk().rot(RecordFile.NAMES.of(1), 0);
+    assertThatThrownBy(() -> node.export(Bounds.ALL)).isInstanceOf(DamagedException.class);
+
+    older.finish(() -> {}, _ -> {});
+    node.machine.workers().runAll();
+
+    assertThat(node.find(key)).isEqualTo(TestStore.UNAVAILABLE);
+  }
+
+  @Test
   void aMissingFileIsDamageUntilItsRecordsWouldHaveExpired() throws IOException {
     TestStore node = new TestStore(1);
     Position key = node.putMany(20).firstKey();
