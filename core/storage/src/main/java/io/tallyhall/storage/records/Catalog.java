@@ -32,6 +32,7 @@ final class Catalog implements StoreCheck {
 
   private final Environment environment;
   private final List<RecordFile> files = new ArrayList<>();
+  private final UnreadableBlocks unreadable = new UnreadableBlocks();
   private final List<Runnable> damageListeners = new ArrayList<>();
   private final List<String> unusableFiles = new ArrayList<>();
   private final List<String> rubbish = new ArrayList<>();
@@ -229,6 +230,7 @@ final class Catalog implements StoreCheck {
   private void replace(List<RecordFile> removed, List<RecordFile> added) {
     List<RecordFile> gone = removed.stream().filter(files::contains).toList();
     files.removeAll(gone);
+    unreadable.removeFiles(gone);
     files.addAll(added);
     retired.addAll(gone);
     reindex();
@@ -244,6 +246,7 @@ final class Catalog implements StoreCheck {
   void forgetLosses(Bounds bounds) {
     losses =
         new ArrayList<>(losses.stream().flatMap(loss -> loss.without(bounds).stream()).toList());
+    unreadable.replaced(bounds);
   }
 
   /** Gives a time to what was lost or forgotten at an unknown one. */
@@ -286,11 +289,24 @@ final class Catalog implements StoreCheck {
   }
 
   boolean hasLosses() {
-    return !losses.isEmpty();
+    return !losses.isEmpty() || !unreadable.isEmpty();
   }
 
   boolean isLost(Bounds bounds) {
-    return losses.stream().anyMatch(loss -> loss.bounds().overlaps(bounds));
+    return losses.stream().anyMatch(loss -> loss.bounds().overlaps(bounds))
+        || unreadable.overlap(bounds);
+  }
+
+  UnreadableBlocks unreadable() {
+    return unreadable;
+  }
+
+  void readAgain(List<BadBlock> passed) {
+    if (!passed.isEmpty()) {
+      LOG.info("{} can be read again", passed.getFirst().file().name());
+      passed.forEach(unreadable::remove);
+      changeListener.run();
+    }
   }
 
   /** Rises with each loss. A reader that met a bad block may pass it only if this has not risen. */
@@ -298,22 +314,35 @@ final class Catalog implements StoreCheck {
     return damageCount;
   }
 
+  /** The listeners hear at once, so that nothing that began before a loss can end it. */
   void report(List<BadBlock> badBlocks) {
     long before = damageCount;
+    boolean mustSave = false;
     for (BadBlock bad : badBlocks) {
-      RecordFile file = bad.file();
-      if (file.badBlocks.add(bad.block())) {
-        losses.add(new LostRecords(file.index.bounds(bad.block()), file.summary.newestMs()));
+      if (!bad.isAccountedFor() && note(bad)) {
+        mustSave |= !bad.readFailed();
         if (damageCount++ == before) {
-          LOG.error(
-              "Block {} of {} is damaged", bad.block(), RecordFile.NAMES.of(file.summary.id()));
+          String state = bad.readFailed() ? "cannot be read" : "is damaged";
+          LOG.error("Block {} of {} {}", bad.block(), bad.file().name(), state);
         }
       }
     }
-    if (damageCount != before) {
+    if (mustSave) {
       whenSaved(() -> {});
-      environment.timers().after(0, () -> damageListeners.forEach(Runnable::run));
     }
+    if (damageCount != before) {
+      damageListeners.forEach(Runnable::run);
+    }
+  }
+
+  /** False if it is no news. */
+  private boolean note(BadBlock bad) {
+    if (bad.readFailed()) {
+      // If the file has been merged meanwhile, only its reader lacks the records.
+      return !files.contains(bad.file()) || unreadable.add(bad);
+    }
+    bad.file().badBlocks.add(bad.block());
+    return losses.add(bad.loss());
   }
 
   /** Keeps the files readable until {@link #release}. */

@@ -3,10 +3,9 @@ package io.tallyhall.storage.records;
 import io.tallyhall.api.Bounds;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 
-/** Reads the blocks of a file that may hold some bounds, in a worker, skipping damaged ones. */
+/** Reads the blocks of a file that may hold some bounds, in a worker, listing those it skips. */
 final class FileCursor extends Blocks.Reader {
   /** Keeps buffers and exported chunks under the 256 KB at which allocating can stall a thread. */
   static final int BLOCKS_PER_READ = 16;
@@ -52,19 +51,22 @@ final class FileCursor extends Blocks.Reader {
   }
 
   private void startBlock() {
-    if (block == bufferEndBlock) {
-      fill();
+    // A failed read may pass, or be the fault of another block.
+    if (block == bufferEndBlock && !fill(BLOCKS_PER_READ) && !fill(1)) {
+      badBlocks.add(new BadBlock(source, block++, true));
+      return;
     }
     long offset = source.index.offset(block);
     int length = (int) (source.index.offset(block + 1) - offset);
     if (!start(buffer, (int) (offset - bufferOffset), length)) {
-      badBlocks.add(new BadBlock(source, block));
+      badBlocks.add(new BadBlock(source, block, false));
     }
     block++;
   }
 
-  private void fill() {
-    bufferEndBlock = Math.min(endBlock, block + BLOCKS_PER_READ);
+  /** False if the read failed. */
+  private boolean fill(int blocks) {
+    bufferEndBlock = Math.min(endBlock, block + blocks);
     bufferOffset = source.index.offset(block);
     int length = (int) (source.index.offset(bufferEndBlock) - bufferOffset);
     if (length > buffer.length) {
@@ -72,9 +74,9 @@ final class FileCursor extends Blocks.Reader {
     }
     try {
       source.file.read(bufferOffset, ByteBuffer.wrap(buffer, 0, length));
-    } catch (IOException e) {
-      // A bad sector shows as a failed read. Zeros fail the checksums, and so report the damage.
-      Arrays.fill(buffer, (byte) 0);
+      return true;
+    } catch (IOException _) {
+      return false;
     }
   }
 }

@@ -4,14 +4,16 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.platform.Disk;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Merges some files of one window into one, in a worker, a step at a time. */
 final class Merge {
-  /** How a step ended; the last has the merged file, unless no record could be read. */
-  record Step(List<BadBlock> badBlocks, Optional<List<RecordFile>> output) {}
+  /** How a step ended; the last has the merged file, unless no record was sound. */
+  record Step(List<BadBlock> badBlocks, Optional<List<RecordFile>> output, boolean givenUp) {}
 
   final List<RecordFile> inputs;
   final long records;
@@ -23,6 +25,9 @@ final class Merge {
   private final FileBatch batch;
   private final List<BadBlock> badBlocks = new ArrayList<>();
 
+  /** Blocks that the output can do without, even if they are sound. */
+  private final Set<BadBlock> dispensable = new HashSet<>();
+
   private final MergedRows rows = new MergedRows();
   private @Nullable RecordFileWriter writer;
 
@@ -31,6 +36,9 @@ final class Merge {
     this.inputs = inputs;
     this.id = id;
     this.batch = batch;
+    for (RecordFile file : inputs) {
+      file.badBlocks.forEach(block -> dispensable.add(new BadBlock(file, block, true)));
+    }
     records = inputs.stream().mapToLong(file -> file.summary.records()).sum();
   }
 
@@ -46,12 +54,15 @@ final class Merge {
         inputs.forEach(input -> rows.add(new FileCursor(input, Bounds.ALL, badBlocks)));
       }
       copy(writer, maxRecords);
-      Step step =
-          new Step(
-              List.copyOf(badBlocks),
-              rows.isEmpty() ? Optional.of(batch.finish()) : Optional.empty());
+      List<BadBlock> skipped = List.copyOf(badBlocks);
       badBlocks.clear();
-      return step;
+      if (skipped.stream().anyMatch(bad -> bad.readFailed() && !dispensable.contains(bad))) {
+        // The error may pass, and the inputs may be the only copy.
+        batch.abandon();
+        return new Step(skipped, Optional.empty(), true);
+      }
+      return new Step(
+          skipped, rows.isEmpty() ? Optional.of(batch.finish()) : Optional.empty(), false);
     } catch (Disk.FullException e) {
       batch.abandon();
       throw e;

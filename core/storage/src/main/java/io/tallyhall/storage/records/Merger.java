@@ -73,7 +73,7 @@ final class Merger {
   void rewrite(Set<String> names) {
     for (RecordFile file : catalog.files()) {
       if (names.contains(file.name())
-          && !isMerging(file)
+          && mayMerge(file)
           && room.fitsOnDisk(file.summary.fileBytes())) {
         begin(List.of(file));
       }
@@ -84,7 +84,7 @@ final class Merger {
   void plan() {
     TreeMap<Long, List<RecordFile>> windows = new TreeMap<>();
     for (RecordFile file : catalog.files()) {
-      if (!isMerging(file)) {
+      if (mayMerge(file)) {
         windows.computeIfAbsent(file.summary.windowMs(), _ -> new ArrayList<>()).add(file);
       }
     }
@@ -97,8 +97,9 @@ final class Merger {
     step();
   }
 
-  private boolean isMerging(RecordFile file) {
-    return merges.stream().anyMatch(merge -> merge.inputs.contains(file));
+  private boolean mayMerge(RecordFile file) {
+    return merges.stream().noneMatch(merge -> merge.inputs.contains(file))
+        && !catalog.unreadable().areIn(file);
   }
 
   /** The most small files whose sum is {@code growth} times the largest, and whose copy fits. */
@@ -166,6 +167,9 @@ final class Merger {
   private void stepped(Merge merge, Merge.Step step) {
     stepping = false;
     catalog.report(step.badBlocks());
+    if (step.givenUp()) {
+      end(merge);
+    }
     step.output()
         .ifPresent(
             output -> {

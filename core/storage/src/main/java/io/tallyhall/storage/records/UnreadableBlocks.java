@@ -1,0 +1,62 @@
+package io.tallyhall.storage.records;
+
+import io.tallyhall.api.Bounds;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+
+/**
+ * The live files' blocks that the disk has failed to read. Their records count as lost until a read
+ * succeeds or an import replaces them. None of this is stored: the file is kept meanwhile, so after
+ * a restart the first read finds out again.
+ */
+final class UnreadableBlocks {
+  /** Each with the part of it that no import has replaced; the longest untried first. */
+  private final SequencedMap<BadBlock, List<LostRecords>> lost = new LinkedHashMap<>();
+
+  boolean isEmpty() {
+    return lost.isEmpty();
+  }
+
+  boolean overlap(Bounds bounds) {
+    return lost.values().stream()
+        .flatMap(List::stream)
+        .anyMatch(loss -> loss.bounds().overlaps(bounds));
+  }
+
+  boolean areIn(RecordFile file) {
+    return lost.keySet().stream().anyMatch(bad -> bad.file().equals(file));
+  }
+
+  /** False if it was known. */
+  boolean add(BadBlock bad) {
+    return lost.putIfAbsent(bad, List.of(bad.loss())) == null;
+  }
+
+  void remove(BadBlock bad) {
+    lost.remove(bad);
+  }
+
+  void removeFiles(List<RecordFile> files) {
+    lost.keySet().removeIf(bad -> files.contains(bad.file()));
+  }
+
+  /** Other files now have every record of the bounds. */
+  void replaced(Bounds bounds) {
+    lost.replaceAll(
+        (_, losses) -> losses.stream().flatMap(loss -> loss.without(bounds).stream()).toList());
+    for (BadBlock bad : List.copyOf(lost.keySet())) {
+      if (lost.remove(bad, List.of())) {
+        bad.file().badBlocks.add(bad.block());
+      }
+    }
+  }
+
+  /** Up to that many, each in its turn. */
+  List<BadBlock> nextToTry(int most) {
+    var next = lost.entrySet().stream().limit(most).map(Map.Entry::copyOf).toList();
+    next.forEach(entry -> lost.putLast(entry.getKey(), entry.getValue()));
+    return next.stream().map(Map.Entry::getKey).toList();
+  }
+}
