@@ -113,6 +113,7 @@ public final class Server {
     tokens = new Tokens(credentials);
     paths = settings.node().testing() ? new FaultyPaths(clock, tokens) : TrafficPaths.DIRECT;
     disk = new FolderDisk(settings.data());
+    disk.guardLock();
     boolean hasData = !disk.list().isEmpty();
     warmUp.start(HttpWarmUp::json);
     metrics = new Metrics(disk, settings.indexMemoryBytes());
