@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a file at start-up, where damage has it replaced. So a failed read counts as damage only if
- * it is a bad sector: it fails for seconds on end, while the disk around it can be read.
+ * it is a bad sector: it fails for seconds on end, while every file can be read elsewhere.
  */
 public final class PatientReader {
   private static final int TRIES = 9;
@@ -56,7 +56,7 @@ public final class PatientReader {
       if (failure == null) {
         return false;
       }
-      restIsReadable &= canReadElsewhere();
+      restIsReadable &= canReadTheRest();
       if (tries == TRIES && restIsReadable) {
         return true;
       } else if (tries == TRIES) {
@@ -66,18 +66,16 @@ public final class PatientReader {
     }
   }
 
-  private boolean canReadElsewhere() throws IOException {
-    if (file.size() > sectorBytes()) {
-      return canReadAnEndOf(file);
-    }
-    for (String other : disk.list()) {
-      try (Disk.File opened = disk.open(other)) {
-        if (!other.equals(name) && opened.size() > 0 && canReadAnEndOf(opened)) {
-          return true;
+  /** Tries an end of every file, except of this one if it has no other sector. */
+  private boolean canReadTheRest() throws IOException {
+    for (String each : disk.list()) {
+      try (Disk.File opened = disk.open(each)) {
+        if (opened.size() > (each.equals(name) ? sectorBytes() : 0) && !canReadAnEndOf(opened)) {
+          return false;
         }
       }
     }
-    return false;
+    return true;
   }
 
   private int sectorBytes() {

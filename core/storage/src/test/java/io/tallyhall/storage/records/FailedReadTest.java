@@ -90,6 +90,17 @@ class FailedReadTest {
   }
 
   @Test
+  void aStartReplacesNothingWhileAnotherFileIsUnreadableToo() {
+    node.machine.failReads(
+        (name, offset, length) ->
+            EVERY_RECORD_FILE.fails(name, offset, length)
+                || Plan.badByte(Manifest.NAME, 0).fails(name, offset, length));
+
+    assertThatThrownBy(node::restart).hasMessageContaining("cannot read " + Manifest.NAME);
+    assertThat(node.machine.disk().list()).contains(FIRST_FILE);
+  }
+
+  @Test
   void aStartTakesABadSectorForDamageButNotADiskThatFailsAllOver() throws IOException {
     node.machine.failReads(EVERY_RECORD_FILE);
     assertThatThrownBy(node::restart).hasMessageContaining("cannot read " + FIRST_FILE);
