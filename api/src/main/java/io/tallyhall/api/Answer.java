@@ -126,7 +126,7 @@ public sealed interface Answer {
   }
 
   /**
-   * Nothing changed, and resending will not help: {@code MISMATCH}, {@code NO_LIMIT}, {@code
+   * Nothing changed, and no client resends it: {@code MISMATCH}, {@code NO_LIMIT}, {@code
    * NOT_FOUND}, {@code TOO_OLD}, {@code INVALID}, {@code UNAUTHORIZED} or {@code FORBIDDEN}.
    */
   record Refused(Status status, String message) implements Answer {}

@@ -30,6 +30,9 @@ public final class BackgroundResolver extends AddressResolverGroup<InetSocketAdd
   private final Map<String, CompletableFuture<List<InetAddress>>> underWay =
       new ConcurrentHashMap<>();
 
+  /** One entry for each node's name that has several addresses. */
+  private final Map<String, Integer> turns = new ConcurrentHashMap<>();
+
   private BackgroundResolver() {}
 
   @Override
@@ -37,7 +40,7 @@ public final class BackgroundResolver extends AddressResolverGroup<InetSocketAdd
     return new InetNameResolver(loop) {
       @Override
       protected void doResolve(String host, Promise<InetAddress> promise) {
-        complete(promise, host, all -> all.get(0));
+        complete(promise, host, all -> inTurn(host, all));
       }
 
       @Override
@@ -45,6 +48,16 @@ public final class BackgroundResolver extends AddressResolverGroup<InetSocketAdd
         complete(promise, host, all -> all);
       }
     }.asAddressResolver();
+  }
+
+  /** Each connection takes the next address of the first one's family, since any may be down. */
+  InetAddress inTurn(String host, List<InetAddress> all) {
+    List<InetAddress> alike =
+        all.stream().filter(each -> each.getClass().equals(all.get(0).getClass())).toList();
+    if (alike.size() == 1) {
+      return alike.get(0);
+    }
+    return alike.get(Math.floorMod(turns.merge(host, 1, Integer::sum) - 1, alike.size()));
   }
 
   private <T> void complete(Promise<T> promise, String host, Function<List<InetAddress>, T> pick) {

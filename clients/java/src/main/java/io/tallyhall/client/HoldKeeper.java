@@ -1,5 +1,6 @@
 package io.tallyhall.client;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -7,6 +8,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.HoldState;
+import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import java.util.ArrayList;
@@ -23,24 +25,33 @@ import org.jspecify.annotations.Nullable;
 final class HoldKeeper {
   static final long GRACE_MS = 2_000;
 
-  /** Work that has counted and is then silent for this long, and a time to live, is abandoned. */
+  /** Work that has counted and is then silent for this long, or a time to live, is abandoned. */
   static final long MIN_IDLE_MS = 60_000;
 
-  private static final System.Logger LOG = System.getLogger("tallyhall");
+  /** If these are all slow, the time to live is shorter than a round trip. */
+  private static final int MAX_CONFIRMATIONS = 3;
+
   private static final long RESEND_PAUSE_MS = 1_000;
   private static final long RESEND_MS = 3_600_000;
 
   final Request.Decide reserve;
   final CompletableFuture<Decision> reserved = new CompletableFuture<>();
+  final CompletableFuture<Void> workEnded = new CompletableFuture<>();
   final AtomicLong expiresAtMs = new AtomicLong();
   volatile Answer.@Nullable Usage usage;
   volatile @Nullable Decision settlement;
 
   private final TallyhallClient client;
+  private final boolean ownerGiven;
   private final boolean withUsage;
   private final long patienceMs;
   private final WorkTally tally;
   private final List<Request.Decide> givenUpByClosing = new ArrayList<>();
+
+  /** Who waits in {@link #billNow} for the next bill, and who for the one under way. */
+  private final List<CompletableFuture<Void>> awaitNextBill = new ArrayList<>();
+
+  private final List<CompletableFuture<Void>> awaitThisBill = new ArrayList<>();
 
   /** The next bill is due: the work has ended or is abandoned, or the client closes. */
   private volatile CompletableFuture<Void> timeToBill = new CompletableFuture<>();
@@ -54,12 +65,19 @@ final class HoldKeeper {
   private volatile CompletableFuture<Void> timer = new CompletableFuture<>();
   private volatile boolean settling;
   private volatile boolean closing;
+  private volatile boolean leavesHoldOpen;
   private Request.@Nullable Decide underWay;
   private long idleAtMs = Long.MIN_VALUE;
   private boolean resting;
   private boolean hasGivenUp;
 
-  HoldKeeper(TallyhallClient client, Request.Decide reserve, boolean withUsage, long minIdleMs) {
+  HoldKeeper(
+      TallyhallClient client,
+      Request.Decide reserve,
+      boolean ownerGiven,
+      boolean withUsage,
+      long minIdleMs) {
+    this.ownerGiven = ownerGiven;
     this.client = client;
     this.reserve = reserve;
     this.withUsage = withUsage;
@@ -87,20 +105,23 @@ final class HoldKeeper {
    */
   CompletableFuture<Void> keep(boolean pursues) {
     long sentMs = nowMs();
+    ExitHook.UNSETTLED.add(this);
     return client
-        .reserveForHold(reserve, withUsage)
+        .reserveForHold(reserve)
+        .thenCompose(decision -> confirm(decision, sentMs, MAX_CONFIRMATIONS))
+        .thenCompose(decision -> startExtending(decision, sentMs))
         .thenCompose(
             decision -> {
               usage = decision.usage();
               if (decision.answer() instanceof Answer.Allowed allowed && allowed.hold() != null) {
-                expiresAtMs.set(allowed.hold().expiresAtMs());
+                expiresAtMs.accumulateAndGet(allowed.hold().expiresAtMs(), Math::max);
               }
               reserved.complete(decision);
               return decision.status() == Status.UNKNOWN && pursues
                   ? resend(client, reserve.asFinishOnly(), decision, nowMs() + reserve.ttlMs())
                   : completedFuture(decision);
             })
-        .thenCompose(decision -> isOpen(decision) ? hold(decision, sentMs) : billAnyRest(client))
+        .thenCompose(decision -> isOpen(decision) ? hold() : billAnyRest(client))
         .whenComplete((nothing, failure) -> wakeAfter(failure));
   }
 
@@ -108,8 +129,30 @@ final class HoldKeeper {
     synchronized (this) {
       tally.use(meter, amount);
       stillWorking(0);
+      if (resting && amount > 0) {
+        ExitHook.UNSETTLED.add(this);
+      }
     }
-    resume();
+    if (amount == 0 || !ExitHook.billsEachUse()) {
+      resume();
+    } else if (client.mayBlock()) {
+      KeptHolds.billNow(List.of(this));
+    } else {
+      var unused = billNow();
+    }
+  }
+
+  /** The caller's next try, if it gave an owner, may already be working under the hold. */
+  void cancelledBeforeTheWork() {
+    leavesHoldOpen = ownerGiven;
+  }
+
+  boolean isOf(TallyhallClient owner) {
+    return client.equals(owner);
+  }
+
+  long longestBillMs() {
+    return client.longestBillMs();
   }
 
   /** The work is not abandoned, nor will it be within that time. */
@@ -122,6 +165,7 @@ final class HoldKeeper {
     synchronized (this) {
       tally.end(success);
     }
+    workEnded.complete(null);
     settleNow();
     resume();
     return reported;
@@ -132,18 +176,41 @@ final class HoldKeeper {
     timeToBill.complete(null);
   }
 
-  /** Gives the work a moment to end, then settles, and resends for no more than one timeout. */
-  synchronized void close() {
+  /** From now on a bill is resent for one timeout, and waits for the work's end or for a call. */
+  void close() {
     closing = true;
-    var unused = timeToBill.completeOnTimeout(null, GRACE_MS, MILLISECONDS);
   }
 
-  /** What closing made it give up on, and the bill that it is still sending. */
-  synchronized List<Request.Decide> unbilled() {
-    List<Request.Decide> bills = new ArrayList<>(givenUpByClosing);
-    if (underWay != null) {
-      bills.add(underWay);
+  /** Closes it, and ends when all that is counted by now is billed or given up on. */
+  CompletableFuture<Void> billNow() {
+    CompletableFuture<Void> billed = new CompletableFuture<>();
+    synchronized (this) {
+      closing = true;
+      if (resting && !tally.hasRest()) {
+        return done();
+      }
+      awaitNextBill.add(billed);
     }
+    settleNow();
+    resume();
+    return billed;
+  }
+
+  /** For when {@link #billNow} cannot be awaited any longer. */
+  synchronized void logOwed() {
+    if (underWay != null) {
+      giveUp(underWay, "no answer in time");
+    }
+    if (tally.hasRest()) {
+      String key = Reservation.recordKey(keyBeforeNextRecord(underWay));
+      giveUp(Request.Decide.record(reserve.workspace(), key, tally.rest()), "no time to send it");
+    }
+  }
+
+  /** What closing made it give up on since the last call. */
+  synchronized List<Request.Decide> unbilled() {
+    List<Request.Decide> bills = List.copyOf(givenUpByClosing);
+    givenUpByClosing.clear();
     return bills;
   }
 
@@ -153,10 +220,41 @@ final class HoldKeeper {
     }
   }
 
-  private CompletableFuture<Void> hold(Decision decision, long sentMs) {
-    // A hold that was resumed may be about to expire.
-    boolean resumed = ((Answer.Allowed) decision.answer()).replayed();
-    extendAt(resumed ? sentMs : sentMs + reserve.ttlMs() / 3);
+  /** The hold may have expired while its answer was on the way. */
+  private CompletableFuture<Decision> confirm(Decision decision, long sentMs, int tries) {
+    long nowMs = nowMs();
+    if (!isOpen(decision) || tries == 0 || nowMs - sentMs < reserve.ttlMs() * 2 / 3) {
+      return completedFuture(decision);
+    }
+    Answer.Allowed allowed = (Answer.Allowed) decision.answer();
+    Answer.HoldView expired =
+        new Answer.HoldView(HoldState.EXPIRED, requireNonNull(allowed.hold()).expiresAtMs());
+    Answer tooLate = new Answer.Allowed(allowed.decidedAtMs(), expired, allowed.replayed());
+    return sendExtension()
+        .thenCompose(
+            extension ->
+                switch (extension.status()) {
+                  case EXTENDED -> confirm(decision, nowMs, tries - 1);
+                  case EXPIRED -> completedFuture(new Decision(decision.key(), tooLate, null));
+                  default -> completedFuture(extension);
+                });
+  }
+
+  /** The read of usage may take a third of the time to live, and must not delay an extension. */
+  private CompletableFuture<Decision> startExtending(Decision decision, long sentMs) {
+    long longestReadMs = Long.MAX_VALUE;
+    if (isOpen(decision)) {
+      // A hold that was resumed may be about to expire.
+      boolean resumed = ((Answer.Allowed) decision.answer()).replayed();
+      extendAt(resumed ? sentMs : sentMs + reserve.ttlMs() / 3);
+      longestReadMs = reserve.ttlMs() / 3;
+    }
+    return withUsage
+        ? client.addUsage(reserve.workspace(), decision, longestReadMs)
+        : completedFuture(decision);
+  }
+
+  private CompletableFuture<Void> hold() {
     watchForSilence(timeToBill);
     return timeToBill.thenCompose(nothing -> settle()).thenCompose(nothing -> billAnyRest(client));
   }
@@ -185,50 +283,64 @@ final class HoldKeeper {
 
   private void extend() {
     long sentMs = nowMs();
-    Request.Decide extend =
-        Request.Decide.extend(reserve.workspace(), reserve.key(), reserve.ttlMs());
     var unused =
-        client
-            .decideForHold(extend, false)
+        sendExtension()
             .thenAccept(
                 decision -> {
-                  extended(decision);
                   if (decision.status() == Status.EXTENDED || isUndecided(decision)) {
                     extendAt(sentMs + reserve.ttlMs() / 3);
                   }
                 });
   }
 
+  private CompletableFuture<Decision> sendExtension() {
+    return client
+        .decideForHold(
+            Request.Decide.extend(reserve.workspace(), reserve.key(), reserve.ttlMs()), false)
+        .thenApply(
+            decision -> {
+              extended(decision);
+              return decision;
+            });
+  }
+
   private CompletableFuture<Void> settle() {
     settling = true;
     timer.cancel(false);
     Amounts due = takeRest();
+    if (leavesHoldOpen) {
+      return done();
+    }
     Request.Decide request =
         due.isEmpty()
             ? Request.Decide.release(reserve.workspace(), reserve.key())
             : Request.Decide.commit(reserve.workspace(), reserve.key(), due);
     return bill(client, request)
-        .thenCompose(
-            decision -> {
-              if (decision.status() == Status.EXPIRED) {
-                return record(client, due);
-              } else if (!isBilled(decision)) {
-                // Whoever makes this commit later may need its record key.
-                lastKey = Reservation.recordKey(reserve.key());
-              }
-              return done();
-            });
+        .thenCompose(decision -> findsHoldGone(decision) ? record(client, due) : done());
+  }
+
+  private static boolean findsHoldGone(Decision decision) {
+    return decision.status() == Status.EXPIRED
+        || (decision.answer() instanceof Answer.Conflict conflict
+            && conflict.hold() == HoldState.RELEASED);
   }
 
   private synchronized Amounts takeRest() {
+    awaitThisBill.addAll(awaitNextBill);
+    awaitNextBill.clear();
     return tally.takeRest();
   }
 
-  /** Once the client is closed, a further bill waits for the work's end. */
   private synchronized boolean beginsAnotherBill() {
-    resting = !tally.hasRest() || (closing && !tally.hasEnded());
+    boolean isDue = tally.hasEnded() || !awaitNextBill.isEmpty();
+    resting = !tally.hasRest() || (closing && !isDue);
+    if (tally.hasRest()) {
+      ExitHook.UNSETTLED.add(this);
+    } else {
+      ExitHook.UNSETTLED.remove(this);
+    }
     if (!resting) {
-      timeToBill = tally.hasEnded() ? done() : new CompletableFuture<>();
+      timeToBill = isDue ? done() : new CompletableFuture<>();
     }
     return !resting;
   }
@@ -244,15 +356,20 @@ final class HoldKeeper {
   }
 
   private CompletableFuture<Void> billAnyRest(TallyhallClient via) {
-    CompletableFuture<Void> finished;
+    List<CompletableFuture<Void>> finished;
+    boolean goesOn;
     synchronized (this) {
-      finished = beginsAnotherBill() ? null : reported;
+      goesOn = beginsAnotherBill();
+      finished = new ArrayList<>(awaitThisBill);
+      awaitThisBill.clear();
+      if (!goesOn) {
+        finished.addAll(awaitNextBill);
+        awaitNextBill.clear();
+        finished.add(reported);
+      }
     }
-    if (finished == null) {
-      return billRest(via);
-    }
-    finished.complete(null);
-    return done();
+    finished.forEach(waiter -> waiter.complete(null));
+    return goesOn ? billRest(via) : done();
   }
 
   /** Bills the work that went on after its hold had been settled. */
@@ -272,19 +389,46 @@ final class HoldKeeper {
   }
 
   private CompletableFuture<Void> record(TallyhallClient via, Amounts amounts) {
-    String key = Reservation.recordKey(lastKey);
-    lastKey = key;
-    return bill(via, Request.Decide.record(reserve.workspace(), key, amounts))
+    return bill(via, Request.Decide.record(reserve.workspace(), nextRecordKey(), amounts))
         .thenCompose(decision -> done());
   }
 
-  /** The scope waits for one timeout. The request is resent for longer, behind its back. */
+  private synchronized String nextRecordKey() {
+    lastKey = Reservation.recordKey(lastKey);
+    return lastKey;
+  }
+
+  /** Whoever makes a lost commit later may need its record key. */
+  private String keyBeforeNextRecord(Request.@Nullable Decide lost) {
+    return lost != null && lost.op() == Op.COMMIT ? Reservation.recordKey(lost.key()) : lastKey;
+  }
+
   private CompletableFuture<Decision> bill(TallyhallClient via, Request.Decide request) {
     Request.Decide stamped = request.firstSentAt(System.currentTimeMillis());
     synchronized (this) {
-      underWay = WorkTally.hasWork(request.amounts()) ? stamped : null;
+      underWay = stamped;
     }
-    return via.decideForHold(stamped, withUsage)
+    return sendForCappedMeters(via, stamped);
+  }
+
+  /** Each try has the same key, so that at most one is ever billed. */
+  private CompletableFuture<Decision> sendForCappedMeters(
+      TallyhallClient via, Request.Decide bill) {
+    return send(via, bill)
+        .thenCompose(
+            decision -> {
+              Amounts capped = WorkTally.withoutUncappedMeter(bill.amounts(), decision.answer());
+              if (bill.op() != Op.RECORD || !WorkTally.hasWork(capped)) {
+                return completedFuture(concluded(bill.amounts(), decision));
+              }
+              Request.Decide record = Request.Decide.record(bill.workspace(), bill.key(), capped);
+              return sendForCappedMeters(via, record.firstSentAt(bill.firstSentAtMs()));
+            });
+  }
+
+  /** The scope waits for one timeout. The request is resent for longer, behind its back. */
+  private CompletableFuture<Decision> send(TallyhallClient via, Request.Decide stamped) {
+    return via.decideForHold(stamped, withUsage && !ExitHook.billsEachUse())
         .thenCompose(
             first -> {
               if (!(first.answer() instanceof Answer.Retry retry)) {
@@ -302,8 +446,7 @@ final class HoldKeeper {
                         reported = new CompletableFuture<>();
                         return isBilled(last) ? report(last) : last;
                       });
-            })
-        .thenApply(this::concluded);
+            });
   }
 
   /** A later success must not hide an earlier failure. */
@@ -315,18 +458,30 @@ final class HoldKeeper {
     return decision;
   }
 
-  private synchronized Decision concluded(Decision decision) {
-    Request.Decide bill = underWay;
+  private synchronized Decision concluded(Amounts sent, Decision decision) {
+    Request.Decide bill = requireNonNull(underWay);
     underWay = null;
-    if (bill != null && !isBilled(decision) && decision.status() != Status.EXPIRED) {
+    if (isBilled(decision)) {
+      Amounts leftOut = WorkTally.without(bill.amounts(), sent.toMap().keySet());
+      if (WorkTally.hasWork(leftOut)) {
+        Request.Decide lost = Request.Decide.record(bill.workspace(), nextRecordKey(), leftOut);
+        giveUp(lost, "its meters had lost their limits");
+      }
+    } else if (!findsHoldGone(decision) && WorkTally.hasWork(bill.amounts())) {
       hasGivenUp = true;
+      lastKey = keyBeforeNextRecord(bill);
+      giveUp(bill, decision.answer());
+    }
+    return decision;
+  }
+
+  private void giveUp(Request.Decide bill, Object cause) {
+    if (WorkTally.hasWork(bill.amounts())) {
       if (closing) {
         givenUpByClosing.add(bill);
       }
-      String message = "gave up on work that may be unbilled: " + bill + ", after ";
-      LOG.log(System.Logger.Level.ERROR, message + decision.answer());
+      ExitHook.logUnbilled("gave up on work that may be unbilled: " + bill + ", after " + cause);
     }
-    return decision;
   }
 
   private CompletableFuture<Decision> resend(

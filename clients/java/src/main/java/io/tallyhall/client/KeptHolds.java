@@ -4,43 +4,86 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tallyhall.api.Request;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One client's unsettled reservations, which are settled when it closes or the JVM exits. */
+/** One client's unsettled reservations, which are settled when it closes. */
 final class KeptHolds {
   private final IdentityHashMap<CompletableFuture<Void>, HoldKeeper> running =
       new IdentityHashMap<>();
-  private final long exitPatienceMs;
-  private @Nullable Thread exitHook;
+  private boolean closing;
   private boolean closed;
 
+  /** Gives their work a moment to end. From now on they resend for no more than one timeout. */
+  static void letWorkEnd(List<HoldKeeper> keepers) {
+    keepers.forEach(HoldKeeper::close);
+    await(keepers.stream().map(keeper -> keeper.workEnded), HoldKeeper.GRACE_MS);
+  }
+
   /**
-   * @param exitPatienceMs how long an exit may be delayed, since it may have been called for on the
-   *     very thread that settles
+   * Waits until all that they have counted is billed or logged. The wait is bounded, since an exit
+   * may have been called for on the very thread that settles.
    */
-  KeptHolds(long exitPatienceMs) {
-    this.exitPatienceMs = exitPatienceMs;
+  static void billNow(List<HoldKeeper> keepers) {
+    long patienceMs = keepers.stream().mapToLong(HoldKeeper::longestBillMs).max().orElse(0);
+    IdentityHashMap<HoldKeeper, CompletableFuture<Void>> bills = new IdentityHashMap<>();
+    keepers.forEach(keeper -> bills.put(keeper, keeper.billNow()));
+    await(bills.values().stream(), patienceMs);
+    bills.forEach(
+        (keeper, billed) -> {
+          if (!billed.isDone()) {
+            keeper.logOwed();
+          }
+        });
   }
 
   synchronized int size() {
     return running.size();
   }
 
-  /** Starts the steps, which closing then waits for. Null, with nothing started, once closed. */
-  @Nullable CompletableFuture<Void> run(
+  /** Starts a new reservation's steps, unless closing has begun. */
+  boolean start(HoldKeeper keeper, Supplier<CompletableFuture<Void>> steps) {
+    return run(keeper, true, steps) != null;
+  }
+
+  /** Starts further steps of a reservation. Null, with nothing started, once closed. */
+  @Nullable CompletableFuture<Void> resume(
       HoldKeeper keeper, Supplier<CompletableFuture<Void>> steps) {
+    return run(keeper, false, steps);
+  }
+
+  /** Takes no more, bills all that the client's work has counted, and returns what was given up. */
+  List<Request.Decide> close(TallyhallClient client) {
+    Set<HoldKeeper> keepers = new LinkedHashSet<>();
+    synchronized (this) {
+      closing = true;
+      keepers.addAll(running.values());
+    }
+    letWorkEnd(List.copyOf(keepers));
+    ExitHook.UNSETTLED.stream().filter(keeper -> keeper.isOf(client)).forEach(keepers::add);
+    billNow(List.copyOf(keepers));
+    IdentityHashMap<CompletableFuture<Void>, HoldKeeper> last;
+    synchronized (this) {
+      closed = true;
+      last = new IdentityHashMap<>(running);
+    }
+    keepers.addAll(last.values());
+    billNow(List.copyOf(last.values()));
+    await(last.keySet().stream(), client.longestBillMs());
+    return keepers.stream().flatMap(keeper -> keeper.unbilled().stream()).toList();
+  }
+
+  private @Nullable CompletableFuture<Void> run(
+      HoldKeeper keeper, boolean isNew, Supplier<CompletableFuture<Void>> steps) {
     CompletableFuture<Void> ended = new CompletableFuture<>();
     synchronized (this) {
-      if (closed) {
+      if (isNew ? closing : closed) {
         return null;
-      }
-      if (exitHook == null) {
-        Thread hook = new Thread(this::settleBeforeExit, "tallyhall-exit");
-        exitHook = hook;
-        unlessExiting(() -> Runtime.getRuntime().addShutdownHook(hook));
       }
       running.put(ended, keeper);
     }
@@ -55,49 +98,13 @@ final class KeptHolds {
     return ended;
   }
 
-  /** Takes no more, and waits until those it has are settled, and returns what was given up on. */
-  List<Request.Decide> close() {
-    Thread hook;
-    synchronized (this) {
-      closed = true;
-      hook = exitHook;
-    }
-    List<Request.Decide> unbilled = settleAll(Long.MAX_VALUE);
-    if (hook != null) {
-      unlessExiting(() -> Runtime.getRuntime().removeShutdownHook(hook));
-    }
-    return unbilled;
-  }
-
-  private void settleBeforeExit() {
-    List<Request.Decide> unbilled = settleAll(exitPatienceMs);
-    if (!unbilled.isEmpty()) {
-      // Logging has an exit hook too, and may have shut down already.
-      System.err.println("tallyhall: " + new UnbilledException(unbilled).getMessage());
-    }
-  }
-
-  private List<Request.Decide> settleAll(long patienceMs) {
-    List<HoldKeeper> keepers;
-    CompletableFuture<Void> all;
-    synchronized (this) {
-      keepers = running.values().stream().distinct().toList();
-      all = CompletableFuture.allOf(running.keySet().toArray(CompletableFuture<?>[]::new));
-    }
-    keepers.forEach(HoldKeeper::close);
-    all.completeOnTimeout(null, patienceMs, MILLISECONDS).join();
-    return keepers.stream().flatMap(keeper -> keeper.unbilled().stream()).toList();
-  }
-
   private synchronized void forget(CompletableFuture<Void> ended) {
     running.remove(ended);
   }
 
-  private static void unlessExiting(Runnable changeOfHooks) {
-    try {
-      changeOfHooks.run();
-    } catch (IllegalStateException exiting) {
-      // The hooks have been started already.
-    }
+  private static void await(Stream<CompletableFuture<Void>> futures, long ms) {
+    CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, ms, MILLISECONDS)
+        .join();
   }
 }

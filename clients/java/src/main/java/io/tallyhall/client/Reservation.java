@@ -21,10 +21,12 @@ import org.jspecify.annotations.Nullable;
  * An open hold, inside {@link TallyhallClient#withReservation}. It extends itself. When the work
  * ends, what {@link #use} added up is committed. Without {@code use}, work that succeeded commits
  * the whole hold, and work that failed releases it. Work that has counted and then falls silent for
- * a minute and a time to live is settled as abandoned. If it goes on after all, the rest is
- * recorded. Any thread may use it.
+ * a minute, or its time to live if longer, is settled as abandoned. If it goes on after all, the
+ * rest is recorded. Any thread may use it.
  */
 public final class Reservation {
+  static final String RECORD_PREFIX = "record:";
+
   private final TallyhallClient client;
   private final HoldKeeper keeper;
 
@@ -37,7 +39,7 @@ public final class Reservation {
   public static String recordKey(String key) {
     try {
       byte[] hash = MessageDigest.getInstance("SHA-256").digest(key.getBytes(UTF_8));
-      return "record:" + HexFormat.of().formatHex(hash);
+      return RECORD_PREFIX + HexFormat.of().formatHex(hash);
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every JVM has SHA-256", e);
     }
@@ -66,7 +68,10 @@ public final class Reservation {
     return keeper.usage;
   }
 
-  /** Adds to what will be committed. Nothing is sent yet. */
+  /**
+   * Adds to what will be committed. Nothing is sent yet, unless the JVM is exiting: then this waits
+   * for the bill.
+   */
   public void use(String meter, long amount) {
     keeper.use(meter, amount);
   }
@@ -132,7 +137,7 @@ public final class Reservation {
                 reservation ->
                     reservation.settleAfter(
                         result.isDone()
-                            ? CompletableFuture.<T>failedFuture(new CancellationException())
+                            ? reservation.<T>cancelledWork()
                             : CompletableFuture.completedFuture(reservation).thenCompose(work)))
             .whenComplete(
                 (value, failure) -> {
@@ -156,6 +161,11 @@ public final class Reservation {
           }
           return new Reservation(client, keeper);
         });
+  }
+
+  private <T> CompletableFuture<T> cancelledWork() {
+    keeper.cancelledBeforeTheWork();
+    return CompletableFuture.failedFuture(new CancellationException());
   }
 
   private <T> CompletableFuture<T> settleAfter(CompletableFuture<T> work) {

@@ -53,7 +53,7 @@ public final class TallyhallClient implements AutoCloseable {
   private final EventLoop loop = threads.next();
   private final ClientSettings settings;
   private final LoopClient client;
-  private final KeptHolds holds;
+  private final KeptHolds holds = new KeptHolds();
   private final long timeoutMs;
   private final long minIdleMs;
   private final int maxCalls;
@@ -72,8 +72,6 @@ public final class TallyhallClient implements AutoCloseable {
     int allCalls = (int) Math.min(Integer.MAX_VALUE, 2L * settings.maxCalls());
     this.client = new LoopClient(loop, BestTransport.CHANNEL_TYPE, settings.withMaxCalls(allCalls));
     this.timeoutMs = settings.timeout().toMillis();
-    // Enough for a commit that finds its hold expired, and the record after it.
-    this.holds = new KeptHolds(HoldKeeper.GRACE_MS + MAX_FINISH_MS + 2 * timeoutMs);
     this.maxCalls = settings.maxCalls();
     this.room = new Semaphore(maxCalls);
   }
@@ -125,7 +123,8 @@ public final class TallyhallClient implements AutoCloseable {
   }
 
   public CompletableFuture<Decision> decideWithUsageAsync(Request.Decide request) {
-    return decideAsync(request).thenCompose(decision -> addUsage(request.workspace(), decision));
+    return decideAsync(request)
+        .thenCompose(decision -> addUsage(request.workspace(), decision, timeoutMs));
   }
 
   /** {@link #withReservation(Request.Decide, Work)} under a new key. */
@@ -228,7 +227,7 @@ public final class TallyhallClient implements AutoCloseable {
     checkMayBlock();
     if (!closed) {
       closed = true;
-      List<Request.Decide> unbilled = holds.close();
+      List<Request.Decide> unbilled = holds.close(this);
       room.acquireUninterruptibly(maxCalls);
       loop.execute(client::close);
       threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
@@ -249,11 +248,8 @@ public final class TallyhallClient implements AutoCloseable {
   }
 
   /** A reserve that {@link #keep} has let in. It needs room, as any new call does. */
-  CompletableFuture<Decision> reserveForHold(Request.Decide reserve, boolean withUsage) {
-    return decideAsync(reserve, this::submitIfRoom)
-        .thenCompose(
-            decision ->
-                withUsage ? addUsage(reserve.workspace(), decision) : completedFuture(decision));
+  CompletableFuture<Decision> reserveForHold(Request.Decide reserve) {
+    return decideAsync(reserve, this::submitIfRoom);
   }
 
   /** A call that follows a reserve, which is made even while the client is full or closing. */
@@ -261,24 +257,36 @@ public final class TallyhallClient implements AutoCloseable {
     return decideAsync(request, call -> onLoop(call, () -> {}))
         .thenCompose(
             decision ->
-                withUsage ? addUsage(request.workspace(), decision) : completedFuture(decision));
+                withUsage
+                    ? addUsage(request.workspace(), decision, timeoutMs)
+                    : completedFuture(decision));
   }
 
   /** Work that outlives its client is billed through a new one. */
   CompletableFuture<Void> keepEvenIfClosed(
       HoldKeeper keeper, Function<TallyhallClient, CompletableFuture<Void>> steps) {
-    CompletableFuture<Void> kept = holds.run(keeper, () -> steps.apply(this));
+    CompletableFuture<Void> kept = holds.resume(keeper, () -> steps.apply(this));
     if (kept != null) {
       return kept;
     }
     keeper.close();
+    keeper.settleNow();
     TallyhallClient once = new TallyhallClient(settings);
     return once.keepEvenIfClosed(keeper, steps)
         .whenCompleteAsync((nothing, failure) -> once.close());
   }
 
+  /** Enough for a reserve, a commit that finds its hold expired, and two records after it. */
+  long longestBillMs() {
+    return MAX_FINISH_MS + 4 * timeoutMs;
+  }
+
+  boolean mayBlock() {
+    return !loop.inEventLoop();
+  }
+
   private void checkMayBlock() {
-    if (loop.inEventLoop()) {
+    if (!mayBlock()) {
       throw new IllegalStateException("a callback must not block the client: use an Async method");
     }
   }
@@ -287,12 +295,16 @@ public final class TallyhallClient implements AutoCloseable {
     if (reserve.op() != Op.RESERVE) {
       throw new InvalidRequestException("a reservation must start with a reserve request");
     }
+    if (reserve.key().startsWith(Reservation.RECORD_PREFIX)) {
+      throw new InvalidRequestException(
+          "a scope's key cannot begin with " + Reservation.RECORD_PREFIX);
+    }
     boolean ownerGiven = !reserve.owner().isEmpty();
     // Whoever gave an owner may try again as that owner, and must find the hold still there.
     boolean pursues = !ownerGiven && holds.size() < MAX_HOLDS_TO_PURSUE;
     Request.Decide owned = stamped(ownerGiven ? reserve : reserve.ownedBy(newKey()));
-    HoldKeeper keeper = new HoldKeeper(this, owned, withUsage, minIdleMs);
-    if (holds.run(keeper, () -> keeper.keep(pursues)) == null) {
+    HoldKeeper keeper = new HoldKeeper(this, owned, ownerGiven, withUsage, minIdleMs);
+    if (!holds.start(keeper, () -> keeper.keep(pursues))) {
       throw new IllegalStateException("the client is closed");
     }
     return keeper;
@@ -316,12 +328,12 @@ public final class TallyhallClient implements AutoCloseable {
         .thenApply(answer -> new Decision(request.key(), answer, null));
   }
 
-  private CompletableFuture<Decision> addUsage(String workspace, Decision decision) {
+  CompletableFuture<Decision> addUsage(String workspace, Decision decision, long withinMs) {
     if (decision.answer() instanceof Answer.Retry || closed) {
       return completedFuture(decision);
     }
     Request read = new Request.ReadUsage(workspace, null);
-    return submitIfRoom(done -> client.resender().send(read, timeoutMs, done))
+    return submitIfRoom(done -> client.resender().send(read, Math.min(timeoutMs, withinMs), done))
         .thenApply(
             answer ->
                 new Decision(

@@ -1,10 +1,13 @@
 package io.tallyhall.client;
 
 import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Rules;
+import io.tallyhall.api.Status;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /** What a scope's work has used, and how much of that is in bills. Its keeper guards it. */
 final class WorkTally {
@@ -20,6 +23,21 @@ final class WorkTally {
 
   static boolean hasWork(Amounts amounts) {
     return amounts.toMap().values().stream().anyMatch(amount -> amount > 0);
+  }
+
+  static Amounts without(Amounts amounts, Set<String> meters) {
+    Map<String, Long> others = amounts.toMap();
+    others.keySet().removeAll(meters);
+    return others.isEmpty() ? Amounts.NONE : Amounts.of(others);
+  }
+
+  /** The message of {@code no_limit} ends with the meter's name. Empty after any other answer. */
+  static Amounts withoutUncappedMeter(Amounts amounts, Answer answer) {
+    if (answer instanceof Answer.Refused refused && refused.status() == Status.NO_LIMIT) {
+      String meter = refused.message().substring(refused.message().lastIndexOf(' ') + 1);
+      return amounts.toMap().containsKey(meter) ? without(amounts, Set.of(meter)) : Amounts.NONE;
+    }
+    return Amounts.NONE;
   }
 
   void use(String meter, long amount) {
@@ -62,7 +80,7 @@ final class WorkTally {
     return rest;
   }
 
-  private Amounts rest() {
+  Amounts rest() {
     Map<String, Long> rest = due().toMap();
     rest.replaceAll((meter, due) -> due - billed.get(meter));
     return rest.isEmpty() ? Amounts.NONE : Amounts.of(rest);

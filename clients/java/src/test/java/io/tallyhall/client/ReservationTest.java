@@ -13,6 +13,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -227,6 +228,62 @@ class ReservationTest {
           .withStreamReservationAsync(RESERVE, hold -> CompletableFuture.completedFuture(7))
           .get(30, SECONDS);
       assertThat(bills(node)).containsExactly("k 0");
+    }
+  }
+
+  @Test
+  void workStartsWithoutUsageThatCannotBeReadInAThirdOfTheTimeToLive() throws Exception {
+    AtomicBoolean started = new AtomicBoolean();
+    Answer busy = new Answer.Retry(Status.BUSY, "busy", 50, null);
+    Answer usage = new Answer.Usage(List.of());
+    try (var node =
+            new ScriptedNode(
+                r -> r instanceof Request.Decide ? agree(r) : started.get() ? usage : busy);
+        var client = new TallyhallClient(node.settings().withTimeout(Duration.ofMinutes(1)))) {
+      CompletableFuture<Boolean> scope =
+          client.withReservationAndUsageAsync(
+              Request.Decide.reserve("w", "k", tokens(9), 3_000),
+              hold -> CompletableFuture.completedFuture(started.getAndSet(true)));
+      assertThat(scope.get(30, SECONDS)).isFalse();
+    }
+  }
+
+  @Test
+  void closingThrowsTheWorkOnAMeterThatLostItsLimit() throws Exception {
+    Amounts both = Amounts.of(Map.of("images", 2L, "tokens", 9L));
+    Answer noLimit = new Answer.Refused(Status.NO_LIMIT, "no limit on the meter images");
+    try (var node =
+        new ScriptedNode(
+            r ->
+                switch (op(r)) {
+                  case COMMIT -> new Answer.Closed(Status.EXPIRED, true);
+                  case RECORD -> ((Request.Decide) r).amounts().equals(both) ? noLimit : agree(r);
+                  default -> agree(r);
+                })) {
+      var client = new TallyhallClient(node.settings());
+      String key = Reservation.recordKey("k");
+      UnbilledException thrown =
+          client.withStreamReservation(
+              Request.Decide.reserve("w", "k", both, 60_000),
+              hold -> {
+                both.toMap().forEach(hold::use);
+                return catchThrowableOfType(UnbilledException.class, client::close);
+              });
+      assertThat(bills(node)).containsExactly("k 9", key + " 9", key + " 9");
+      assertThat(thrown.bills())
+          .containsExactly(
+              Request.Decide.record("w", Reservation.recordKey(key), Amounts.of("images", 2)));
+    }
+  }
+
+  @Test
+  void workDoesNotStartOnAHoldThatExpiredOnTheWay() throws Exception {
+    Answer expired = new Answer.Closed(Status.EXPIRED, true);
+    try (var node = new ScriptedNode(r -> op(r) == Op.EXTEND ? expired : agree(r));
+        var client = new TallyhallClient(node.settings())) {
+      Request.Decide instant = Request.Decide.reserve("w", "k", tokens(9), 1);
+      assertThatThrownBy(() -> client.withReservation(instant, hold -> 7))
+          .hasMessageContaining("the hold has already ended");
     }
   }
 
