@@ -5,6 +5,10 @@ from typing import Any
 
 import httpx
 from tallyhall import AsyncClient, Client
+from tallyhall._batching import entry
+
+# A scripted answer is never late, however crowded the machine.
+entry.LATE_ANSWER_SECONDS = 60
 
 AT = "2027-01-01T00:00:00Z"
 ONE = {"tokens": 1}

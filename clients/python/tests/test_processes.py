@@ -46,7 +46,9 @@ class Handler(BaseHTTPRequestHandler):
         ]
         self.server.requests.append((self.path, self.headers["authorization"]))
         answers = [
-            (COMMITTED if call["op"] == "commit" else ALLOWED) | echo_of(call) | {"index": index}
+            (COMMITTED if call["op"] in ("commit", "record") else ALLOWED)
+            | echo_of(call)
+            | {"index": index}
             for index, call in enumerate(calls)
         ]
         body = "".join(json.dumps(answer) + "\n" for answer in answers).encode()
@@ -110,6 +112,76 @@ threading.Thread(target=work, daemon=True).start()
 started.wait()
 """)
     assert [path for path, _, _ in node.calls] == ["/v1/reserve", "/v1/commit"]
+
+
+def test_an_exit_from_inside_a_task_bills_every_stream(node: Node) -> None:
+    """As when a signal handler calls `sys.exit`."""
+    node.run(f"""
+client, counted = tallyhall.AsyncClient(url), asyncio.Barrier(5)
+async def stream(workspace):
+    async with client.stream_reservation(workspace, {ONE}) as hold:
+        hold.use("tokens", 1)
+        if await counted.wait() == 0:
+            sys.exit()
+        await asyncio.Event().wait()
+async def main():
+    await asyncio.gather(*map(stream, "abcde"))
+asyncio.run(main())
+""")
+    assert {name for path, name, _ in node.calls if path == "/v1/commit"} == set("abcde")
+
+
+def test_a_forked_worker_settles_once_its_threads_have_ended(node: Node) -> None:
+    node.run(f"""
+import multiprocessing
+client, scopes = tallyhall.Client(url), []
+def open_scope(workspace):
+    scopes.append(client.stream_reservation(workspace, {ONE}))
+    scopes[-1].__enter__().use("tokens", 1)
+def later():
+    threading.main_thread().join()
+    open_scope("later")
+def work():
+    open_scope("first")
+    threading.Thread(target=later).start()
+worker = multiprocessing.get_context("fork").Process(target=work)
+worker.start()
+worker.join()
+""")
+    assert {name for path, name, _ in node.calls if path == "/v1/commit"} == {"first", "later"}
+
+
+def test_what_a_later_exit_hook_counts_is_billed(node: Node) -> None:
+    program = f"""
+import atexit
+atexit.register(lambda: hold.use("tokens", 1))
+import tallyhall
+hold = (scope := tallyhall.Client({node.url!r}).stream_reservation("w", {ONE})).__enter__()
+"""
+    subprocess.run([sys.executable, "-c", program], check=True, timeout=60)
+    assert [path for path, _, _ in node.calls] == ["/v1/reserve", "/v1/commit", "/v1/record"]
+
+
+def test_a_signal_at_any_step_of_a_call_leaves_the_client_working(node: Node) -> None:
+    node.run(f"""
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+client, other = tallyhall.Client(url, timeout=30), ThreadPoolExecutor(1)
+assert client.charge("w", {ONE})
+for step in itertools.count():
+    left = itertools.count(step, -1)
+    def interrupt(frame, event, _):
+        if event in ("call", "c_return") and next(left) == 0:
+            raise SystemExit
+    try:
+        sys.setprofile(interrupt)
+        client.charge("w", {ONE})
+        sys.setprofile(None)
+        break
+    except SystemExit:
+        assert other.submit(client.charge, "w", {ONE}).result(40), step
+assert step > 10
+""")
 
 
 def test_holds_are_settled_even_if_no_thread_can_start(node: Node) -> None:

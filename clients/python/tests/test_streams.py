@@ -51,7 +51,7 @@ def test_an_abandoned_stream_is_billed_and_so_is_what_follows(script: Script, sc
     stream = reply()
     for count in (1, 2):
         next(stream)
-        until(lambda: all(owner is not client for owner, _ in _blocking._kept.copy().values()))
+        until(lambda: all(each.home is not client for each in _blocking._kept.copy().values()))
         assert bills(script) == BILLS[:count]
     assert list(stream) == []
     assert bills(script) == BILLS
@@ -99,12 +99,12 @@ def test_a_generator_can_be_collected_on_a_thread_that_its_keeper_needs() -> Non
             yield
 
     def collect() -> None:
-        with client._sender()._changed:
-            stream.close()
+        stream.close()
+        collected.set()
 
     next(stream := reply())
-    (collector := threading.Thread(target=collect, daemon=True)).start()
-    collector.join(30)
-    assert not collector.is_alive()
+    collected = threading.Event()
+    client._sender()._post(collect)
+    assert collected.wait(30)
     client.close()
     assert bills(script) == [("k", 1)]

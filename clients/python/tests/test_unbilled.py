@@ -1,6 +1,7 @@
 """Work that cannot be billed is never dropped in silence."""
 
 import asyncio
+import time
 
 import pytest
 from script import ALLOWED, BUSY, COMMITTED, LOST, Script, refusal
@@ -85,3 +86,39 @@ def test_work_after_a_lost_commit_is_recorded_under_a_key_that_the_commit_cannot
         work()
     last = script.bodies()[-1]
     assert (last["key"], last["amounts"]) == (record_key(record_key("k")), {"tokens": 2})
+
+
+def test_work_on_a_meter_that_lost_its_limit_is_logged(caplog: pytest.LogCaptureFixture) -> None:
+    no_limit = {"status": "no_limit", "message": "the workspace has no limit on the meter images"}
+    script = Script(ALLOWED, {"status": "expired"}, no_limit, COMMITTED)
+    with script.client().reservation("w", NINE | {"images": 2}, key="k"):
+        pass
+    last = script.bodies()[-1]
+    assert (last["key"], last["amounts"]) == (record_key("k"), NINE)
+    assert repr(Bill("record", "w", record_key(record_key("k")), {"images": 2})) in caplog.text
+
+
+def test_a_change_is_resent_under_the_key_of_its_answer() -> None:
+    script = Script(LOST)
+    client = script.client(timeout=0.2)
+    key = client.put_limit("w", "tokens", 1, "month").key
+    assert client.put_limit("w", "tokens", 1, "month", key=key).key == key
+    assert {request.headers["idempotency-key"] for request in script.requests} == {key}
+
+
+@pytest.mark.parametrize(("code", "message"), [(400, "the body ended early"), (408, "too slow")])
+def test_a_commit_that_arrived_in_part_is_resent(code: int, message: str) -> None:
+    script = Script(ALLOWED, (code, {"status": "invalid", "message": message}), COMMITTED)
+    with script.client().reservation("w", NINE):
+        pass
+    assert script.calls() == ["reserve", "commit", "commit"]
+
+
+def test_work_does_not_start_on_a_hold_that_expired_on_the_way() -> None:
+    def late(_: object) -> object:
+        time.sleep(0.01)
+        return ALLOWED
+
+    client = Script(late, {"status": "expired"}).client()
+    with pytest.raises(Refused, match="already ended"), client.reservation("w", NINE, ttl=0.01):
+        pytest.fail("the work ran")

@@ -13,8 +13,8 @@ from tallyhall._answers import (
 )
 from tallyhall._async import AsyncClient
 from tallyhall._blocking import Client
-from tallyhall._hold_keeper import record_key
 from tallyhall._reservations import AsyncReservation, Reservation
+from tallyhall._tally import record_key
 
 __all__ = [
     "Amounts",

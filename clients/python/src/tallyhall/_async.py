@@ -6,8 +6,9 @@ from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Self
+from typing import Any, Self
 from urllib.request import getproxies
+from weakref import WeakSet
 
 import httpx
 
@@ -16,8 +17,10 @@ from tallyhall._base import BaseClient, unbilled_noted_on
 from tallyhall._batching.batcher import Batcher
 from tallyhall._batching.entry import Attempt
 from tallyhall._call import Call
-from tallyhall._hold_keeper import HoldKeeper, KeeperSteps, Result, Wait, check_billed
+from tallyhall._exit import bill_together
+from tallyhall._hold_keeper import HoldKeeper, KeeperSteps, Result, Wait, check_billed, unsettled
 from tallyhall._http.async_sender import AsyncSender, HttpxPool, Pool
+from tallyhall._http.blocking_sender import BlockingSender
 from tallyhall._http.direct_pool import DirectPool
 from tallyhall._reservations import AsyncReservation, Awaited
 
@@ -28,6 +31,7 @@ class _LoopState:
 
     sender: AsyncSender
     kept: dict[asyncio.Task[None], HoldKeeper[asyncio.Event]] = field(default_factory=dict)
+    keepers: WeakSet[HoldKeeper[asyncio.Event]] = field(default_factory=WeakSet)
 
 
 class AsyncClient(BaseClient[Awaited]):
@@ -73,8 +77,9 @@ class AsyncClient(BaseClient[Awaited]):
         loop = asyncio.get_running_loop()
 
         def resume() -> None:
-            # `use` may be called on any thread.
-            loop.call_soon_threadsafe(self._start, keeper, keeper.bill_rest())
+            # `use` may be called on any thread. If the loop has ended, the exit bills the rest.
+            with suppress(RuntimeError):
+                loop.call_soon_threadsafe(self._start, keeper, keeper.bill_rest())
 
         hold = AsyncReservation(self, keeper, resume)
         try:
@@ -116,11 +121,15 @@ class AsyncClient(BaseClient[Awaited]):
         """
         self._closed = True
         state = self._loop_state()
-        keepers = dict.fromkeys(state.kept.values())
+        keepers = [keeper for keeper in state.keepers if keeper in unsettled]
         for keeper in keepers:
             keeper.close()
+            keeper.woken.set()
         if state.kept:
             await asyncio.wait(state.kept)
+        await asyncio.gather(
+            *(self._keep(keeper, keeper.bill_now()) for keeper in keepers if keeper in unsettled)
+        )
         await state.sender.pool.aclose()
         check_billed(keepers)
 
@@ -131,15 +140,29 @@ class AsyncClient(BaseClient[Awaited]):
         with unbilled_noted_on(failure):
             await self.aclose()
 
-    def _start(self, keeper: HoldKeeper[asyncio.Event], steps: KeeperSteps[None]) -> None:
-        async def keep() -> None:
-            try:
-                await self._drive(steps, keeper)
-            except Exception as error:
-                keeper.error = error
+    def _let_work_end(self, keepers: list[HoldKeeper[Any]]) -> None:
+        """At an exit, their event loop has stopped or is about to."""
 
-        kept = self._loop_state().kept
-        task = asyncio.create_task(keep(), name="tallyhall-hold")
+    def _bill_now(self, keepers: list[HoldKeeper[Any]]) -> None:
+        """A `transport` needs an event loop, so with one the exit can only log."""
+        if self._transport is None:
+            new_client = partial(httpx.Client, **self._httpx_settings)
+            sender = BlockingSender(Batcher(self._nodes), new_client, shares_transport=False)
+            bill_together(keepers, sender)
+
+    async def _keep(self, keeper: HoldKeeper[asyncio.Event], steps: KeeperSteps[None]) -> None:
+        try:
+            await self._drive(steps, keeper)
+        except Exception as error:
+            keeper.error = error
+            keeper.give_up(repr(error))
+
+    def _start(self, keeper: HoldKeeper[asyncio.Event], steps: KeeperSteps[None]) -> None:
+        state = self._loop_state()
+        kept = state.kept
+        unsettled.add(keeper)
+        state.keepers.add(keeper)
+        task = asyncio.create_task(self._keep(keeper, steps), name="tallyhall-hold")
         kept[task] = keeper
         stopped = keeper.on_stop()
         task.add_done_callback(kept.pop)
@@ -178,7 +201,10 @@ class AsyncClient(BaseClient[Awaited]):
                 return result
             try:
                 if isinstance(step, Attempt):
-                    answer = await self._loop_state().sender.send(step)
+                    sender = self._loop_state().sender
+                    sent = sender.send(step)
+                    may_overrun = keeper or isinstance(sender.pool, HttpxPool)
+                    answer = await (_in_time(step, sent) if may_overrun else sent)
                 elif isinstance(step, Wait):
                     assert keeper
                     with suppress(TimeoutError):
@@ -210,9 +236,16 @@ class AsyncClient(BaseClient[Awaited]):
     def _new_pool(self) -> Pool:
         urls = self._nodes.urls
         has_proxy = getproxies().keys() & {"http", "https", "all"}
-        if self._transport or has_proxy or any(httpx.URL(url).userinfo for url in urls):
+        if self._transport or has_proxy or any(self._nodes.headers.values()):
             settings = self._httpx_settings
-            return HttpxPool(
-                urls, partial(httpx.AsyncClient, transport=self._transport, **settings)
-            )
+            new_client = partial(httpx.AsyncClient, transport=self._transport, **settings)
+            return HttpxPool(urls, new_client, shares_transport=self._transport is not None)
         return DirectPool(urls, self._headers, self._tls)
+
+
+async def _in_time(attempt: Attempt, sent: asyncio.Future[Answer]) -> Answer:
+    """httpx bounds only each read. And a signal can break the sender that an exit waits for."""
+    with suppress(TimeoutError):
+        async with asyncio.timeout(attempt.seconds_to_wait()):
+            return await sent
+    return attempt.unanswered()

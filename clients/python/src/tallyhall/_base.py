@@ -1,20 +1,23 @@
 """The base class of the blocking client and the async one."""
 
+import os
 import ssl
 import uuid
+from abc import abstractmethod
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
-from os import PathLike
 from typing import Any
 
 import httpx
 
-from tallyhall._answers import Amounts, Unbilled
+from tallyhall._answers import Amounts, Answer, Refused, Unbilled
 from tallyhall._batching.window import MAX_BATCHES
 from tallyhall._calls import CallBuilder, Calls, Result
+from tallyhall._exit import watch_exit
 from tallyhall._hold_keeper import MAX_KEEPERS_FOR_FOLLOW_UP, Event, HoldKeeper
 from tallyhall._nodes import Nodes
 from tallyhall._resending import Resender
+from tallyhall._tally import RECORD_PREFIX
 
 # Enough for every request that the windows allow.
 _POOL_LIMITS = httpx.Limits(max_keepalive_connections=2 * MAX_BATCHES, keepalive_expiry=30)
@@ -36,7 +39,7 @@ class BaseClient(Calls[Result]):
         self,
         urls: str | Sequence[str],
         token: str | None,
-        ca: str | PathLike[str] | None,
+        ca: str | os.PathLike[str] | None,
         timeout: float,
         *,
         has_transport: bool,
@@ -59,6 +62,12 @@ class BaseClient(Calls[Result]):
         }
         self._closed = False
 
+    @abstractmethod
+    def _let_work_end(self, keepers: list[HoldKeeper[Any]]) -> None: ...
+
+    @abstractmethod
+    def _bill_now(self, keepers: list[HoldKeeper[Any]]) -> None: ...
+
     def _check_not_closed(self) -> None:
         if self._closed:
             raise RuntimeError("the client is closed")
@@ -74,8 +83,14 @@ class BaseClient(Calls[Result]):
         **options: Any,
     ) -> HoldKeeper[Event]:
         self._check_not_closed()
-        # A caller that gave an owner may resume the hold later, so it must not be released.
-        follows_up = owner is None and keepers < MAX_KEEPERS_FOR_FOLLOW_UP
+        watch_exit(os.getpid())
+        owner_given = owner is not None
         owner = str(uuid.uuid4()) if owner is None else owner
         reserve = CallBuilder().reserve(workspace, amounts, owner=owner, **options)
-        return HoldKeeper(self._resender, reserve, new_event, follows_up=follows_up)
+        if str(reserve.key).startswith(RECORD_PREFIX):
+            problem = f"a scope's key cannot begin with {RECORD_PREFIX}"
+            raise Refused("nothing was reserved", Answer("invalid", reserve.key, problem))
+        follows_up = not owner_given and keepers < MAX_KEEPERS_FOR_FOLLOW_UP
+        return HoldKeeper(
+            self, self._resender, reserve, new_event, owner_given=owner_given, follows_up=follows_up
+        )

@@ -1,6 +1,5 @@
 """The blocking client."""
 
-import atexit
 import contextvars
 import os
 import threading
@@ -8,7 +7,7 @@ import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
-from typing import Self
+from typing import Any, Self
 
 import httpx
 
@@ -17,7 +16,17 @@ from tallyhall._base import BaseClient, unbilled_noted_on
 from tallyhall._batching.batcher import Batcher
 from tallyhall._batching.entry import Attempt
 from tallyhall._call import Call
-from tallyhall._hold_keeper import HoldKeeper, KeeperSteps, Result, Wait, check_billed
+from tallyhall._exit import bill_together, own_keepers
+from tallyhall._flag import Flag
+from tallyhall._hold_keeper import (
+    GRACE_SECONDS,
+    HoldKeeper,
+    KeeperSteps,
+    Result,
+    Wait,
+    check_billed,
+    unsettled,
+)
 from tallyhall._http.blocking_sender import BlockingSender
 from tallyhall._reservations import Reservation
 
@@ -25,7 +34,7 @@ from tallyhall._reservations import Reservation
 _GENERATOR_EXIT_SECONDS = 1.0
 
 # The holds that are being kept, by the threads that keep them.
-_kept: dict[threading.Thread, tuple["Client", HoldKeeper[threading.Event]]] = {}
+_kept: dict[threading.Thread, HoldKeeper[Flag]] = {}
 
 
 class Client(BaseClient[Answer]):
@@ -65,12 +74,12 @@ class Client(BaseClient[Answer]):
         """
         options = {"ttl": ttl, "key": key, "include_usage": include_usage}
         keeper = self._new_keeper(
-            workspace, amounts, threading.Event, owner=owner, keepers=len(_kept), **options
+            workspace, amounts, Flag, owner=owner, keepers=len(_kept), **options
         )
         hold = Reservation(self, keeper, partial(self._resume, keeper))
         try:
             self._start(keeper, keeper.steps())
-            keeper.started.wait()
+            keeper.started.wait(self._patience())
             hold._check_open()
         except BaseException:
             hold._end(succeeded=False)
@@ -106,7 +115,11 @@ class Client(BaseClient[Answer]):
         Then raises `Unbilled` if it had to give up on a commit or record.
         """
         self._closed = True
-        keepers = _settle_holds(self)
+        keepers = [keeper for keeper in own_keepers() if keeper.home is self]
+        for keeper in keepers:
+            keeper.close()
+        self._let_work_end(keepers)
+        self._bill_now(keepers)
         self._sender().close()
         check_billed(keepers)
 
@@ -117,7 +130,22 @@ class Client(BaseClient[Answer]):
         with unbilled_noted_on(failure):
             self.close()
 
-    def _start(self, keeper: HoldKeeper[threading.Event], steps: KeeperSteps[None]) -> None:
+    def _patience(self) -> float:
+        """The longest wait for a keeper: enough for an extension, a commit and a record in turn."""
+        return 2 * GRACE_SECONDS + 3 * self._resender.timeout
+
+    def _let_work_end(self, keepers: list[HoldKeeper[Any]]) -> None:
+        deadline, awaited = time.monotonic() + self._patience(), set(keepers)
+        for keeper in keepers:
+            keeper.woken.set()
+        for thread, keeper in _kept.copy().items():
+            if keeper in awaited and thread.is_alive():
+                thread.join(min(max(deadline - time.monotonic(), 0), threading.TIMEOUT_MAX))
+
+    def _bill_now(self, keepers: list[HoldKeeper[Any]]) -> None:
+        bill_together([keeper for keeper in keepers if keeper in unsettled], self._sender())
+
+    def _start(self, keeper: HoldKeeper[Flag], steps: KeeperSteps[None]) -> None:
         def keep() -> None:
             try:
                 self._keep(keeper, steps)
@@ -128,30 +156,32 @@ class Client(BaseClient[Answer]):
         thread = threading.Thread(
             target=contextvars.copy_context().run, args=[keep], name="tallyhall-hold", daemon=True
         )
-        _kept[thread] = (self, keeper)
+        _kept[thread] = keeper
+        unsettled.add(keeper)
         thread.start()
 
-    def _resume(self, keeper: HoldKeeper[threading.Event]) -> None:
+    def _resume(self, keeper: HoldKeeper[Flag]) -> None:
         # No thread can start while the interpreter exits.
         (self._keep if keeper.is_closing else self._start)(keeper, keeper.bill_rest())
 
     def _end(
-        self, hold: Reservation, keeper: HoldKeeper[threading.Event], failure: BaseException | None
+        self, hold: Reservation, keeper: HoldKeeper[Flag], failure: BaseException | None
     ) -> None:
         # A process that was forked inside the block leaves the hold to its parent.
         if keeper.pid == os.getpid():
             hold._end(succeeded=failure is None)
             keeper.reported.wait(
-                _GENERATOR_EXIT_SECONDS if isinstance(failure, GeneratorExit) else None
+                _GENERATOR_EXIT_SECONDS if isinstance(failure, GeneratorExit) else self._patience()
             )
             hold._check_settled(failure)
 
-    def _keep(self, keeper: HoldKeeper[threading.Event], steps: KeeperSteps[None]) -> None:
+    def _keep(self, keeper: HoldKeeper[Flag], steps: KeeperSteps[None]) -> None:
         stopped = keeper.on_stop()
         try:
             self._drive(steps, keeper.woken)
         except Exception as error:
             keeper.error = error
+            keeper.give_up(repr(error))
         finally:
             stopped()
 
@@ -159,7 +189,7 @@ class Client(BaseClient[Answer]):
         self._check_not_closed()
         return self._drive(self._resender.steps(call))
 
-    def _drive(self, steps: KeeperSteps[Result], woken: threading.Event | None = None) -> Result:
+    def _drive(self, steps: KeeperSteps[Result], woken: Flag | None = None) -> Result:
         answer = None
         while True:
             try:
@@ -168,7 +198,7 @@ class Client(BaseClient[Answer]):
                 result: Result = end.value
                 return result
             if isinstance(step, Attempt):
-                answer = self._sender().send(step)
+                [answer] = self._sender().send_all([step])
             elif isinstance(step, Wait):
                 assert woken
                 woken.wait(step.seconds)
@@ -187,18 +217,6 @@ class Client(BaseClient[Answer]):
         return senders[pid]
 
     def _new_sender(self) -> BlockingSender:
-        new_pool = partial(httpx.Client, transport=self._transport, **self._httpx_settings)
-        return BlockingSender(Batcher(self._nodes), new_pool)
-
-
-@atexit.register
-def _settle_holds(only: Client | None = None) -> list[HoldKeeper[threading.Event]]:
-    keepers = {}
-    for thread, (client, keeper) in _kept.copy().items():
-        if only in (None, client) and keeper.pid == os.getpid():
-            keeper.close()
-            keepers[thread] = keeper
-    for thread in keepers:
-        if thread.is_alive():
-            thread.join()
-    return list(dict.fromkeys(keepers.values()))
+        new_client = partial(httpx.Client, transport=self._transport, **self._httpx_settings)
+        shares_transport = self._transport is not None
+        return BlockingSender(Batcher(self._nodes), new_client, shares_transport=shares_transport)

@@ -1,12 +1,14 @@
 """One request to the API."""
 
 import json
+import re
 from typing import Any
 from urllib.parse import quote, urlencode
 
 _SETTLEMENTS = {"commit", "release", "extend", "record"}
 # A repeat of one of these is a replay. `clients/conformance/joins.csv` has the rules of joining.
 _JOINABLE = {"charge", "reserve", "commit", "record"}
+_HEADER_KEY = re.compile(r"[!#-~]+")
 
 
 class Call:
@@ -24,11 +26,12 @@ class Call:
         segments: tuple[str, ...],
         body: dict[str, Any] | None = None,
         query: dict[str, Any] | None = None,
+        change_key: str | None = None,
     ) -> None:
         self.op, self.method, self.segments, self.query = op, method, segments, query
         self.body = body = body or {}
         self.workspace: str | None = segments[0] if segments else body.get("workspace")
-        self.key: str | None = body.get("key")
+        self.key: str | None = body.get("key", change_key)
         is_named = isinstance(self.workspace, str) and isinstance(self.key, str)
         may_join = is_named and op in _JOINABLE and "include_usage" not in body
         self.join_key = (op, self.workspace, self.key) if may_join else None
@@ -43,6 +46,10 @@ class Call:
         return self.op in _SETTLEMENTS or "finish_only" in self.body
 
     @property
+    def is_change(self) -> bool:
+        return self.method in ("PUT", "DELETE")
+
+    @property
     def is_read(self) -> bool:
         return self.method == "GET" or self.op in ("check", "lookup")
 
@@ -55,10 +62,12 @@ class Call:
         return f"{path}?{query}" if query else path
 
     def problem(self) -> str | None:
-        """Names a segment that would change which endpoint the URL means."""
+        """Names a segment that would change which endpoint the URL means, or an unsendable key."""
         for segment in self.segments:
             if not isinstance(segment, str) or segment in ("", ".", ".."):
                 return f"{segment!r} cannot be the name of a workspace or a limit"
+        if self.is_change and not (isinstance(self.key, str) and _HEADER_KEY.fullmatch(self.key)):
+            return "the key of a change must be printable ASCII, without spaces or quotes"
         return None
 
     def finish_only(self) -> "Call":

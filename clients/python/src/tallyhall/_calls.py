@@ -126,8 +126,12 @@ class Calls(ABC, Generic[Result]):
         anchor: datetime | None = None,
         if_version: int | None = None,
         replace: bool = False,
+        key: str | None = None,
     ) -> Result:
-        """Creates a limit or changes its size. With `replace`, anything else may change too."""
+        """Creates a limit or changes its size. With `replace`, anything else may change too.
+
+        It takes effect once for the key. Without a key, one is made.
+        """
         body = _without_none(
             limit=limit,
             period=period,
@@ -137,11 +141,14 @@ class Calls(ABC, Generic[Result]):
             if_version=if_version,
             replace=replace or None,
         )
-        return self._run(Call("put_limit", "PUT", (workspace, "limits", name), body))
+        path = (workspace, "limits", name)
+        return self._run(Call("put_limit", "PUT", path, body, change_key=_key_or_new(key)))
 
-    def delete_limit(self, workspace: str, name: str, *, if_version: int | None = None) -> Result:
-        query = _without_none(if_version=if_version)
-        return self._run(Call("delete_limit", "DELETE", (workspace, "limits", name), query=query))
+    def delete_limit(
+        self, workspace: str, name: str, *, if_version: int | None = None, key: str | None = None
+    ) -> Result:
+        path, query = (workspace, "limits", name), _without_none(if_version=if_version)
+        return self._run(Call("delete_limit", "DELETE", path, None, query, _key_or_new(key)))
 
     def grant(self, workspace: str, name: str, amount: int, *, key: str | None = None) -> Result:
         """Adds to this period's limit, once for the key."""

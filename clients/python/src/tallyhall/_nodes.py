@@ -1,19 +1,69 @@
 """Which node gets the calls."""
 
+import base64
+import math
 import random
+import re
+import time
 from collections.abc import Sequence
+from urllib.parse import unquote_to_bytes
+
+from tallyhall._answers import UNDECIDED, Status
+
+_URL = re.compile(r"(https?://)(?:([^/?#]*)@)?([^@]+)")
+# How long a node that gave no response is avoided.
+_SILENT_SECONDS = 30.0
+# A node that has decided a call this lately is working, whatever else it refuses.
+_WORKING_SECONDS = 1.0
 
 
 class Nodes:
-    """Stays with one node until it fails or refuses, then tries the next."""
+    """Stays with one node until it fails or refuses, then tries the next.
+
+    `urls` are without any user and password, so that no message or log can show them.
+    """
 
     def __init__(self, urls: str | Sequence[str]) -> None:
         given = [urls] if isinstance(urls, str) else urls
-        self.urls = list(dict.fromkeys(url.rstrip("/") for url in given))
-        if not self.urls or not all(url.startswith(("http://", "https://")) for url in self.urls):
-            raise ValueError(f"give one or more URLs such as http://127.0.0.1:7400, not {urls!r}")
+        parts = [match for url in given if (match := _URL.fullmatch(url.rstrip("/")))]
+        if not parts or len(parts) < len(given):
+            shown = [re.sub(".*@", "...@", url) for url in given]
+            raise ValueError(f"give one or more URLs such as http://127.0.0.1:7400, not {shown}")
+        self.headers = {match[1] + match[3]: _login_headers(match[2]) for match in parts}
+        self.urls = list(self.headers)
         self.current = random.choice(self.urls)
+        self._silent_at = dict.fromkeys(self.urls, -math.inf)
+        self._decided_at = dict.fromkeys(self.urls, -math.inf)
 
-    def leave(self, url: str) -> None:
-        if url == self.current:
-            self.current = self.urls[(self.urls.index(url) + 1) % len(self.urls)]
+    def answered(self, url: str, status: Status) -> None:
+        now = time.monotonic()
+        self._silent_at[url] = -math.inf
+        if status not in UNDECIDED:
+            self._decided_at[url] = now
+        elif now - self._decided_at[url] > _WORKING_SECONDS:
+            self._leave(url, even_for_silent=True)
+        elif status != "moving":
+            self._leave(url, even_for_silent=False)
+
+    def fell_silent(self, url: str, asked_at: float) -> None:
+        """If it went on deciding other calls through that wait, only a workspace is slow."""
+        now = time.monotonic()
+        if self._decided_at[url] <= (asked_at + now) / 2:
+            self._silent_at[url] = now
+            self._leave(url, even_for_silent=True)
+
+    def _leave(self, url: str, *, even_for_silent: bool) -> None:
+        at = self.urls.index(url)
+        others = self.urls[at + 1 :] + self.urls[:at]
+        if url == self.current and others:
+            forgiven = time.monotonic() - _SILENT_SECONDS
+            best = min(others, key=lambda other: max(self._silent_at[other], forgiven))
+            if even_for_silent or self._silent_at[best] <= forgiven:
+                self.current = best
+
+
+def _login_headers(login: str | None) -> dict[str, str]:
+    if not login:
+        return {}
+    pair = unquote_to_bytes(login if ":" in login else f"{login}:")
+    return {"Authorization": f"Basic {base64.b64encode(pair).decode()}"}

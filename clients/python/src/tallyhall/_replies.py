@@ -55,6 +55,7 @@ _STATUSES_BY_OP = {
     "delete_limit": {"ok", "conflict", "not_found"},
 }
 REFUSALS_UNREAD = ("moving", "busy", "unknown", "invalid", "unauthorized", "forbidden")
+_CUT_SHORT = "the body ended early"
 _RESULT_FIELDS = {"put_limit": "version", "delete_limit": "version"}
 
 
@@ -70,10 +71,17 @@ def read_body(body: Any, code: int, url: str, call: Call) -> Answer:
         if _is_answer(body, code, call):
             if not _echoes(body, call):
                 return Answer("unknown", call.key, f"{url} gave the answer to another request")
+            if _arrived_in_part(body, code):
+                return Answer("busy", call.key, f"{url} did not get the whole request")
             return parse_answer(body, call.key)
     except (ValueError, TypeError, KeyError):
         pass
     return Answer("unknown", call.key, f"{url} gave HTTP {code}, not an answer: {body!r:.200}")
+
+
+def _arrived_in_part(body: Any, code: int) -> bool:
+    """The node calls that `invalid`, but the fault is the connection's."""
+    return body["status"] == "invalid" and (code == 408 or body["message"] == _CUT_SHORT)
 
 
 def _echoes(body: Any, call: Call) -> bool:

@@ -1,9 +1,9 @@
 """When to send, wait and give up. It does no I/O, so both clients run the same rules."""
 
 import json
+import math
 import random
 import time
-import uuid
 from collections.abc import Generator
 from typing import Any
 
@@ -29,14 +29,14 @@ class Resender:
     def __init__(self, timeout: float) -> None:
         if not timeout > 0:
             raise ValueError("timeout must be a positive number of seconds")
-        self._timeout = timeout
+        self.timeout = timeout
 
-    def steps(self, call: Call) -> Steps:
+    def steps(self, call: Call, at_most: float = math.inf) -> Steps:
         if call.segments and (problem := call.problem()):
             return Answer("invalid", call.key, problem)
-        answer = yield from _resend(call, self._timeout, in_doubt=False)
+        answer = yield from _resend(call, min(self.timeout, at_most), in_doubt=False)
         if answer.status == "unknown" and call.op in ("charge", "reserve"):
-            seconds = min(self._timeout, _FINISH_SECONDS)
+            seconds = min(self.timeout, _FINISH_SECONDS)
             answer = yield from _resend(call.finish_only(), seconds, in_doubt=True)
         return answer
 
@@ -45,8 +45,7 @@ def _resend(call: Call, seconds: float, *, in_doubt: bool) -> Steps:
     deadline = time.monotonic() + seconds
     content = _encode(call.body) if call.method in ("POST", "PUT") else ""
     # So that a late copy of a change of limit cannot undo a later change.
-    is_change = call.method in ("PUT", "DELETE")
-    headers = {"Idempotency-Key": str(uuid.uuid4())} if is_change else {}
+    headers = {"Idempotency-Key": str(call.key)} if call.is_change else {}
     backoff = _FIRST_PAUSE_SECONDS
     while True:
         send_by = deadline - min(seconds, 3_600) * (1 - _MAX_SHARE_UNSENT)

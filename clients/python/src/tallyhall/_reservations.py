@@ -1,11 +1,11 @@
 """What the work inside a scoped reservation sees of its hold."""
 
 import os
-import threading
 from collections.abc import Callable, Coroutine
 from datetime import datetime
 from typing import Any, Generic
 
+from tallyhall import _exit
 from tallyhall._answers import Answer, Refused, Usage
 from tallyhall._calls import Calls, Result
 from tallyhall._hold_keeper import HoldKeeper, is_open
@@ -23,7 +23,6 @@ class _Hold(Generic[Result]):
         self._resume = resume
         self._calls = calls
         self._keeper = keeper
-        self._lock = threading.Lock()
 
     @property
     def key(self) -> str:
@@ -50,26 +49,29 @@ class _Hold(Generic[Result]):
 
     def use(self, meter: str, amount: int) -> None:
         """Adds to what will be committed. Nothing is sent yet."""
-        keeper = self._keeper
+        keeper, tally = self._keeper, self._keeper.tally
         if keeper.pid != os.getpid():
             raise RuntimeError("the reservation belongs to the process that made it")
-        if meter not in keeper.amounts:
+        if meter not in tally.reserved:
             raise ValueError(f"{meter} was not reserved")
         if type(amount) is not int or amount < 0:
             raise ValueError(f"amount must be a whole number from 0, not {amount!r}")
-        with self._lock:
-            if keeper.succeeded is not None:
+        with tally.lock:
+            if tally.succeeded is not None:
                 raise RuntimeError("the reservation is already settled")
-            total = keeper.used.get(meter, 0) + amount
+            total = tally.used.get(meter, 0) + amount
             if total > _MAX_AMOUNT:
                 raise ValueError(f"the total used must be at most {_MAX_AMOUNT}, not {total}")
+            _exit.end_thread_if_sealed(keeper, meter, amount)
             keeper.still_working()
-            keeper.used = {**keeper.used, meter: total}
-        if keeper.resumes():
+            tally.used = {**tally.used, meter: total}
+            resumes = keeper.resumes()
+        if resumes:
             self._resume()
+        _exit.bill_if_sealed(keeper)
 
     def _count_from_zero(self) -> None:
-        for meter in self._keeper.amounts:
+        for meter in self._keeper.tally.reserved:
             self.use(meter, 0)
 
     def _check_open(self) -> None:
@@ -79,6 +81,7 @@ class _Hold(Generic[Result]):
         if not is_open(reserved):
             problem = "the hold has already ended" if reserved.allowed else "nothing was reserved"
             raise Refused(problem, reserved)
+        self._keeper.tally.has_begun = True
 
     def _extended(self, answer: Answer, ttl: float) -> None:
         if answer.status != "extended":
@@ -87,8 +90,7 @@ class _Hold(Generic[Result]):
         self._keeper.still_working(ttl)
 
     def _end(self, *, succeeded: bool) -> None:
-        with self._lock:
-            self._keeper.end(succeeded=succeeded)
+        self._keeper.end(succeeded=succeeded)
         if self._keeper.resumes():
             self._resume()
 
@@ -112,8 +114,8 @@ class Reservation(_Hold[Answer]):
     """An open hold, which extends itself. When its block ends, what `use` added up is committed.
 
     Without `use`, a block that succeeded commits the whole hold, and one that raised releases it.
-    A block that has counted and then falls silent for a minute and a time to live is settled as
-    abandoned. If it goes on after all, the rest is recorded.
+    A block that has counted and then falls silent for a minute, or its time to live if longer, is
+    settled as abandoned. If it goes on after all, the rest is recorded.
     """
 
     def extend(self, ttl: float) -> None:

@@ -18,8 +18,11 @@ Answers = Iterator[tuple[Entry, Answer]]
 
 
 class Batch:
-    def __init__(self, window: Window, entries: list[Entry], node: str, now: float) -> None:
+    def __init__(
+        self, window: Window, entries: list[Entry], node: str, login: dict[str, str], now: float
+    ) -> None:
         self.window, self.entries, self.node = window, entries, node
+        self.sent_at = now
         self.unanswered = dict(enumerate(entries))
         self.unanswered_by_workspace = Counter(entry.workspace for entry in entries)
         self.deadline = max(attempt.deadline for entry in entries for attempt in entry.attempts)
@@ -32,6 +35,7 @@ class Batch:
             items = ",".join([f'{{"op":"{each.call.op}",{each.content[1:]}' for each in entries])
             self.method, self.path = "POST", "/v1/batch"
             self.headers, self.content = {"Accept": _NDJSON}, f'{{"requests":[{items}]}}'.encode()
+        self.headers = self.headers | login
         self._code = 0
         self._streams = False
         self._unread = bytearray()

@@ -3,7 +3,7 @@
 import math
 import time
 
-from tallyhall._answers import UNDECIDED, Answer
+from tallyhall._answers import Answer
 from tallyhall._batching.batch import Batch
 from tallyhall._batching.entry import Attempt, Entry
 from tallyhall._batching.window import Window
@@ -75,7 +75,8 @@ class Batcher:
         batch = None
         for window in (self._batched, self._single):
             if entries := window.take(now, expired):
-                batch = Batch(window, entries, self._nodes.current, now)
+                node = self._nodes.current
+                batch = Batch(window, entries, node, self._nodes.headers[node], now)
                 self._under_way.add(batch)
                 break
         for entry in expired:
@@ -84,6 +85,7 @@ class Batcher:
 
     def received(self, batch: Batch, data: bytes) -> None:
         for entry, answer in batch.read(data):
+            self._nodes.answered(batch.node, answer.status)
             self._answer(batch, entry, answer)
 
     def ended(self, batch: Batch, error: Exception | None) -> None:
@@ -94,6 +96,10 @@ class Batcher:
         batch.window.release_batch(batch.entries)
         answers, is_invalid = batch.finish(error)
         for entry, answer in answers:
+            if error is None:
+                self._nodes.answered(batch.node, answer.status)
+            elif isinstance(error, NETWORK_ERRORS):
+                self._nodes.fell_silent(batch.node, batch.sent_at)
             if error and not isinstance(error, NETWORK_ERRORS):
                 for attempt in entry.attempts:
                     if not attempt.waiter.done():
@@ -110,8 +116,6 @@ class Batcher:
     def _answer(self, batch: Batch, entry: Entry, answer: Answer) -> None:
         self._release(batch, entry)
         self._forget(entry)
-        if answer.status in UNDECIDED:
-            self._nodes.leave(batch.node)
         for attempt in entry.end(answer):
             attempt.joined_after_send = False
             self.add(attempt)
@@ -133,7 +137,9 @@ class Batcher:
             times += [each.send_by for entry in window.unsent_entries() for each in entry.attempts]
         for batch in self._under_way:
             for entry in batch.unanswered.values():
-                entry.expire(now)
+                is_awaited = bool(entry.attempts)
+                if is_awaited and not entry.expire(now):
+                    self._nodes.fell_silent(batch.node, batch.sent_at)
                 times += [each.deadline for each in entry.attempts]
         self._sweep_at = min(times)
         self._no_sweep_before = now + _SWEEP_SECONDS + len(times) * _SWEEP_SECONDS_PER_ENTRY

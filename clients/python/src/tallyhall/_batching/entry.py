@@ -1,6 +1,7 @@
 """A request that waits or is under way, and the attempts that share its answer."""
 
 import json
+import time
 from dataclasses import dataclass, field, replace
 from typing import Protocol
 
@@ -8,6 +9,8 @@ from tallyhall._answers import UNDECIDED, Answer
 from tallyhall._call import Call
 
 _REPLAYABLE = {"allowed", "denied", "voided", "committed", "expired"}
+# Beyond its deadline, for the answer that its request's own timeout gives an attempt.
+LATE_ANSWER_SECONDS = 0.1
 
 
 class Waiter(Protocol):
@@ -39,6 +42,12 @@ class Attempt:
         """Ends an attempt that was never sent."""
         self.dropped = True
         self.end(Answer("busy", self.call.key, why))
+
+    def seconds_to_wait(self) -> float:
+        return self.deadline + LATE_ANSWER_SECONDS - time.monotonic()
+
+    def unanswered(self) -> Answer:
+        return Answer("unknown", self.call.key, "no answer came in time")
 
     def end(self, answer: Answer) -> None:
         if not self.waiter.done():
@@ -73,7 +82,7 @@ class Entry:
             if not self.sent and now >= attempt.send_by:
                 attempt.drop("time ran out while the call waited in the client")
             elif now >= attempt.deadline:
-                attempt.end(Answer("unknown", self.call.key, "no answer came in time"))
+                attempt.end(attempt.unanswered())
             elif not attempt.waiter.done():
                 waiting.append(attempt)
         self.attempts = waiting

@@ -4,9 +4,8 @@ import asyncio
 import math
 import time
 from collections.abc import Callable
-from contextlib import AsyncExitStack
 from functools import partial
-from typing import Any, Protocol
+from typing import Any, Protocol, cast
 
 import httpx
 
@@ -52,6 +51,10 @@ class AsyncSender:
             task = self._loop.create_task(self._transmit(batch), name="tallyhall-send")
             self._tasks.add(task)
             task.add_done_callback(partial(self._stopped, batch))
+            if (entry := batch.entries[0]).call.is_change:
+                # Hanging up is what keeps a node from making a change that was given up on.
+                answer = cast("asyncio.Future[Answer]", entry.attempts[0].waiter)
+                answer.add_done_callback(partial(_cancel_with, task))
         if self._timer:
             self._timer.cancel()
         delay = self._batcher.wake_at() - time.monotonic()
@@ -77,32 +80,56 @@ class AsyncSender:
         self._flush_soon()
 
 
+def _cancel_with(task: asyncio.Task[None], answer: asyncio.Future[Answer]) -> None:
+    if answer.cancelled():
+        task.cancel()
+
+
 class HttpxPool:
     """For what only httpx can do: a custom transport, a proxy, or a password in the URL."""
 
-    def __init__(self, urls: list[str], new_client: Callable[[], httpx.AsyncClient]) -> None:
+    def __init__(
+        self,
+        urls: list[str],
+        new_client: Callable[[], httpx.AsyncClient],
+        *,
+        shares_transport: bool,
+    ) -> None:
         self._urls = set(urls)
         self._slow_to_connect: set[str] = set()
         self._new_client = new_client
-        self._client = new_client()
+        self._shares_transport = shares_transport
+        # One for each batch, so that the idle connections can be closed alone.
+        self._idle: list[httpx.AsyncClient] = []
+        self._closed = False
 
     async def exchange(self, batch: Batch, received: Callable[[bytes], None]) -> None:
-        async with AsyncExitStack() as stack:
-            client = self._client
-            if client.is_closed:
-                client = await stack.enter_async_context(self._new_client())
-            try:
-                response = await stack.enter_async_context(client.stream(**self._request(batch)))
-            except httpx.ConnectTimeout:
+        client = self._idle.pop() if self._idle else self._new_client()
+        is_stale = False
+        try:
+            async with client.stream(**self._request(batch)) as response:
+                self._slow_to_connect.discard(batch.node)
+                batch.begin(response.status_code, response.headers.get("content-type", ""))
+                async for data in response.aiter_bytes():
+                    received(data)
+        except httpx.TimeoutException as error:
+            is_stale = True
+            if isinstance(error, httpx.ConnectTimeout):
                 self._slow_to_connect.add(batch.node)
-                raise
-            self._slow_to_connect.discard(batch.node)
-            batch.begin(response.status_code, response.headers.get("content-type", ""))
-            async for data in response.aiter_bytes():
-                received(data)
+            raise
+        finally:
+            self._idle.append(client)
+            if (is_stale or self._closed) and not self._shares_transport:
+                await self._close_idle()
 
     async def aclose(self) -> None:
-        await self._client.aclose()
+        self._closed = True
+        await self._close_idle()
+
+    async def _close_idle(self) -> None:
+        idle, self._idle = self._idle, []
+        for client in idle:
+            await client.aclose()
 
     def _request(self, batch: Batch) -> dict[str, Any]:
         request = httpx_request(batch)

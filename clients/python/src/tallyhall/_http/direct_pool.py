@@ -45,6 +45,9 @@ class DirectPool:
                 connection = _reuse(idle) or await self._connect(url)
                 await connection.exchange(request, batch, received)
         except OSError as error:
+            # What silenced one connection has probably silenced the idle ones too.
+            while idle and isinstance(error, TimeoutError):
+                idle.pop().close()
             if connection is None:
                 raise httpx.ConnectError(repr(error)) from error
             raise

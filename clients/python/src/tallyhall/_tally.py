@@ -1,0 +1,129 @@
+"""What a scope's work has used, and the calls that bill it, one at a time."""
+
+import hashlib
+import threading
+from dataclasses import dataclass, replace
+
+from tallyhall._answers import Amounts, Answer, Bill
+from tallyhall._call import Call
+from tallyhall._calls import CallBuilder
+
+RECORD_PREFIX = "record:"
+_CALLS = CallBuilder()
+
+
+def record_key(key: str) -> str:
+    """The key under which work is recorded once the hold of `key` has ended."""
+    return RECORD_PREFIX + hashlib.sha256(key.encode()).hexdigest()
+
+
+@dataclass(frozen=True)
+class _Books:
+    """`call` makes `bill`, less any meter that has lost its limit.
+
+    Each record's key is derived from `last_key`, which is None until the hold's own bill is made.
+    """
+
+    billed: Amounts
+    last_key: str | None = None
+    bill: Bill | None = None
+    call: Call | None = None
+
+
+class Tally:
+    """Each change is one assignment, so a signal that ends one sender leaves it whole for the next.
+
+    Two may send the same call at once. Only the first answer counts.
+    """
+
+    def __init__(self, reserve: Call, *, releases_unused: bool) -> None:
+        self.workspace: str = reserve.body["workspace"]
+        self.key: str = reserve.body["key"]
+        self.reserved: Amounts = reserve.body["amounts"]
+        self.used: Amounts = {}
+        self.has_begun = False
+        self.succeeded: bool | None = None
+        # Reentrant, since the garbage collector can end a generator's scope on any thread.
+        self.lock = threading.RLock()
+        self._releases_unused = releases_unused
+        self._include_usage: bool = reserve.body.get("include_usage", False)
+        self._books = _Books({})
+
+    @property
+    def under_way(self) -> Call | None:
+        return self._books.call
+
+    def owes(self) -> bool:
+        return self.under_way is not None or any(self._rest(self._due()).values())
+
+    def next_call(self) -> Call | None:
+        """The call under way, or else one for all that is due now."""
+        with self.lock:
+            books, due = self._books, self._due()
+            if books.call:
+                return books.call
+            if books.last_key is None and (self.has_begun or self._releases_unused):
+                self._begin(Bill("commit", self.workspace, self.key, due), due)
+            elif books.last_key is not None and self.owes():
+                key = record_key(books.last_key)
+                self._begin(Bill("record", self.workspace, key, self._rest(due)), due)
+            return self.under_way
+
+    def conclude(self, call: Call, answer: Answer) -> Bill | None:
+        """Takes a call's last answer, after which another may be under way. Gives what is lost."""
+        with self.lock:
+            books = self._books
+            if books.call is not call or not (bill := books.bill):
+                return None
+            sent = call.body.get("amounts", {})
+            if call.op == "commit" and _finds_hold_gone(answer):
+                self._begin(replace(bill, call="record", key=record_key(bill.key)), books.billed)
+                return None
+            if call.op == "record" and (capped := _without_uncapped_meter(sent, answer)):
+                # Under the same key, so that at most one of the two is ever billed.
+                self._books = replace(books, call=self._call_for(replace(bill, amounts=capped)))
+                return None
+            if answer:
+                left_out = {meter: n for meter, n in bill.amounts.items() if meter not in sent}
+                bill = Bill("record", self.workspace, record_key(bill.key), left_out)
+            is_lost = any(bill.amounts.values())
+            last_key = books.last_key
+            if is_lost:
+                # Whoever makes that bill later needs its key, or a commit's record key.
+                last_key = record_key(bill.key) if bill.call == "commit" else bill.key
+            self._books = _Books(books.billed, last_key)
+            return bill if is_lost else None
+
+    def _begin(self, bill: Bill, billed: Amounts) -> None:
+        self._books = _Books(billed, bill.key, bill, self._call_for(bill))
+
+    def _call_for(self, bill: Bill) -> Call:
+        usage = self._include_usage
+        if bill.call == "record":
+            return _CALLS.record(bill.workspace, bill.amounts, key=bill.key, include_usage=usage)
+        if bill.amounts:
+            return _CALLS.commit(bill.workspace, bill.key, bill.amounts, include_usage=usage)
+        return _CALLS.release(bill.workspace, bill.key, include_usage=usage)
+
+    def _due(self) -> Amounts:
+        """Empty if the hold is to be released."""
+        if used := self.used:
+            return {meter: used.get(meter, 0) for meter in self.reserved}
+        return self.reserved if self.succeeded else {}
+
+    def _rest(self, due: Amounts) -> Amounts:
+        billed = self._books.billed
+        return {meter: amount - billed.get(meter, 0) for meter, amount in due.items()}
+
+
+def _finds_hold_gone(answer: Answer) -> bool:
+    return answer.status == "expired" or (answer.status == "conflict" and answer.hold == "released")
+
+
+def _without_uncapped_meter(amounts: Amounts, answer: Answer) -> Amounts:
+    """The message of `no_limit` ends with the meter's name. Empty if that leaves no work."""
+    uncapped = (answer.message or "").rpartition(" ")[2]
+    if answer.status != "no_limit" or uncapped not in amounts:
+        return {}
+    capped = {meter: amount for meter, amount in amounts.items() if meter != uncapped}
+    return capped if any(capped.values()) else {}

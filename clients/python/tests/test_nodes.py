@@ -1,0 +1,121 @@
+"""Which node and which connection get a call, when some are silent."""
+
+import asyncio
+import logging
+import socket
+import threading
+from collections.abc import Iterator
+from contextlib import ExitStack
+
+import httpx
+import pytest
+from script import ALLOWED, COMMITTED, LOST, ONE, UNKNOWN, Script
+from tallyhall import AsyncClient, Client
+from tallyhall._batching import batch, entry
+from tallyhall._nodes import Nodes
+
+URLS = ["http://a", "http://b", "http://c"]
+
+
+def test_refusals_do_not_lead_back_to_a_silent_node(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("time.monotonic", lambda: 100.0)
+    nodes = Nodes(URLS)
+    dead = nodes.current
+    nodes.fell_silent(dead, 98)
+    for _ in range(4):
+        working = nodes.current
+        nodes.answered(working, "allowed")
+        nodes.answered(working, "moving")
+        nodes.fell_silent(working, 98)
+        assert nodes.current == working
+        nodes.answered(working, "busy")
+        assert nodes.current not in (working, dead)
+
+
+def test_a_node_that_decides_nothing_is_left_even_for_a_silent_one() -> None:
+    nodes = Nodes(URLS[:2])
+    nodes.fell_silent(silent := nodes.current, 0)
+    nodes.answered(nodes.current, "moving")
+    assert nodes.current == silent
+
+
+def test_a_password_is_sent_and_never_shown(caplog: pytest.LogCaptureFixture) -> None:
+    caplog.set_level(logging.INFO)
+    script = Script((502, "no"), LOST)
+    answer = Client("http://a:s%40cret@b.invalid", timeout=0.2, transport=script).check("w", ONE)
+    assert script.requests[0].headers["authorization"] == "Basic YTpzQGNyZXQ="
+    with pytest.raises(ValueError, match="URLs") as raised:
+        Client("ftp://a:s%40cret@b.invalid")
+    assert "cret" not in f"{answer} {caplog.text} {raised.value}"
+
+
+def test_a_blocking_call_ends_although_its_request_does_not(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(entry, "LATE_ANSWER_SECONDS", 0)
+    stuck = threading.Event()
+
+    def never(_: object) -> httpx.Response:
+        stuck.wait(60)
+        raise AssertionError("the call outlasted its timeout")
+
+    client = Client(URLS, timeout=0.2, transport=httpx.MockTransport(never))
+    assert client.check("w", ONE).status in ("unknown", "busy")
+    stuck.set()
+
+
+def test_an_extension_waits_for_a_third_of_the_time_to_live_at_most() -> None:
+    extended = threading.Event()
+
+    def extend(body: dict[str, object]) -> object:
+        extended.set()
+        return UNKNOWN if "ttl_ms" in body else COMMITTED
+
+    script = Script(ALLOWED, extend)
+    with script.client().reservation("w", ONE, ttl=3):
+        assert extended.wait(60)
+    assert script.requests[1].extensions["timeout"]["read"] <= 1
+
+
+@pytest.fixture
+def forgetful_url() -> Iterator[str]:
+    """Answers one request on each connection, and the first four only once all have come."""
+    with socket.create_server(("127.0.0.1", 0)) as listener, ExitStack() as connections:
+
+        def serve() -> None:
+            for count in (4, 1):
+                callers = [connections.enter_context(listener.accept()[0]) for _ in range(count)]
+                for caller in callers:
+                    caller.recv(65_536)
+                    body = b'{"status":"ok","limits":[]}'
+                    caller.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 27\r\n\r\n" + body)
+
+        threading.Thread(target=serve, daemon=True).start()
+        yield f"127.0.0.1:{listener.getsockname()[1]}"
+
+
+@pytest.mark.parametrize("kind", ["blocking", "direct", "through httpx"])
+def test_one_silent_connection_condemns_the_idle_ones(
+    forgetful_url: str, kind: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    url = f"http://{'a:b@' if kind == 'through httpx' else ''}{forgetful_url}"
+    silences: list[str] = []
+    monkeypatch.setattr(Nodes, "fell_silent", lambda _, node, at: silences.append(node))
+    monkeypatch.setattr(batch, "_MAX_SECONDS", 60)
+
+    async def run() -> None:
+        blocking = Client(url, timeout=60)
+        async with AsyncClient(url, timeout=60) as client:
+
+            async def ask(workspace: str) -> bool:
+                if kind == "blocking":
+                    return bool(await asyncio.to_thread(blocking.limits, workspace))
+                return bool(await client.limits(workspace))
+
+            assert all(await asyncio.gather(*map(ask, "abcd")))
+            monkeypatch.setattr(batch, "_MAX_SECONDS", 2)
+            assert await ask("a")
+        blocking.close()
+
+    asyncio.run(run())
+    assert len(silences) < 4
