@@ -38,7 +38,7 @@ export interface Undecided {
   retry_after_ms: number;
 }
 
-/** Nothing changed, and resending will not help. */
+/** Nothing changed. The client does not resend, though a limit or a hold may appear later. */
 export interface Rejected {
   status:
     | "conflict"
@@ -98,4 +98,5 @@ export type Settlement = Keyed<Committed | { status: "released" | "expired" }>;
 export type Recording = Keyed<Committed | { status: "voided" }>;
 export type Extension = Keyed<{ status: "extended"; expires_at: string } | { status: "expired" }>;
 export type Grant = Keyed<{ status: "granted"; amount: number; period_start: string }>;
+export type Change = Keyed<{ status: "ok" } & Limit>;
 export type Check = Answer<Allowed | Denied> & { allowed: boolean; usage?: Usage[] };

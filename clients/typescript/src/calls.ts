@@ -1,6 +1,7 @@
 import type {
   Amounts,
   Answer,
+  Change,
   Check,
   Decision,
   Extension,
@@ -24,6 +25,7 @@ import type { AnyAnswer } from "./replies.js";
 import {
   type Argument,
   type Call,
+  changeKeyOf,
   type Decide,
   type Fields,
   fieldsOf,
@@ -133,9 +135,14 @@ export class Calls {
     }));
   }
 
-  /** Creates a limit or changes its size. With `replace`, anything else may change too. */
-  putLimit(workspace: string, name: string, options: LimitOptions): Promise<Ok<Limit>> {
-    return this.#ask(() => ({
+  /** Creates a limit or changes its size, once for the key. With `replace`, anything may change. */
+  putLimit(
+    workspace: string,
+    name: string,
+    options: LimitOptions,
+    key: string = crypto.randomUUID(),
+  ): Promise<Change> {
+    return this.#askWithKey(key, () => ({
       op: "putLimit",
       method: "PUT",
       segments: segmentsOf(workspace, "limits", name),
@@ -148,32 +155,42 @@ export class Calls {
         "ifVersion",
         "replace",
       ]),
+      changeKey: changeKeyOf(key),
     }));
   }
 
-  deleteLimit(workspace: string, name: string, ifVersion?: number): Promise<Ok<Limit>> {
-    return this.#ask(() => ({
+  deleteLimit(
+    workspace: string,
+    name: string,
+    ifVersion?: number,
+    key: string = crypto.randomUUID(),
+  ): Promise<Change> {
+    return this.#askWithKey(key, () => ({
       op: "deleteLimit",
       method: "DELETE",
       segments: segmentsOf(workspace, "limits", name),
       query: fieldsOf({ ifVersion }, ["ifVersion"]),
+      changeKey: changeKeyOf(key),
     }));
   }
 
   /** Adds to this period's limit, once for the key. */
-  async grant(
+  grant(
     workspace: string,
     name: string,
     amount: number,
     key: string = crypto.randomUUID(),
   ): Promise<Grant> {
-    const answer = await this.#ask<Grant>(() => ({
+    return this.#askWithKey(key, () => ({
       op: "grant",
       method: "POST",
       segments: segmentsOf(workspace, "limits", name, "grants"),
       body: fieldsOf({ key, amount }, ["key", "amount"]),
     }));
-    return { ...answer, key };
+  }
+
+  async #askWithKey<Result>(key: string, build: () => Call): Promise<Result> {
+    return { ...(await this.#ask<Result>(build)), key };
   }
 
   async #decide<Result>(

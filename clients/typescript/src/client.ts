@@ -4,7 +4,8 @@ import { HoldKeeper } from "./hold-keeper.js";
 import type { ClientOptions, ScopeOptions } from "./options.js";
 import { flatten } from "./request.js";
 import { Resender } from "./resender.js";
-import { Reservation } from "./reservation.js";
+import { RefusedError, Reservation } from "./reservation.js";
+import { RECORD_PREFIX } from "./tally.js";
 import { UnbilledError } from "./unbilled.js";
 
 /** Above this many unsettled holds, a reserve that ended `unknown` is left to expire. */
@@ -13,7 +14,7 @@ const MAX_KEEPERS_FOR_FOLLOW_UP = 1_000;
 /** A client of one cluster. Every call resolves to an answer, whatever the network does. */
 export class Client extends Calls {
   /** Used by reservations, which must still settle after `close`. */
-  readonly #keeperCalls: Calls;
+  readonly #keeperCalls: (withinMs: number) => Calls;
   readonly #keepers = new Set<HoldKeeper>();
   #closed = false;
 
@@ -24,7 +25,7 @@ export class Client extends Calls {
       this.#checkNotClosed();
       return resender.send(call);
     });
-    this.#keeperCalls = new Calls((call) => resender.send(call));
+    this.#keeperCalls = (withinMs) => new Calls((call) => resender.send(call, withinMs));
   }
 
   /**
@@ -43,16 +44,21 @@ export class Client extends Calls {
     if (typeof options !== "object" || typeof work !== "function") {
       throw new TypeError("withReservation takes a workspace, amounts, options and the work");
     }
-    const { signal, owner = crypto.randomUUID(), ...rest } = flatten(options);
+    const { signal, ...rest } = flatten(options);
     signal?.throwIfAborted();
+    const { key } = rest;
+    if (typeof key === "string" && key.startsWith(RECORD_PREFIX)) {
+      const message = `a scope's key cannot begin with ${RECORD_PREFIX}`;
+      throw new RefusedError("nothing was reserved", { status: "invalid", message, key });
+    }
     // A caller that gave an owner may resume the hold later, so it must not be released.
-    const followsUp = options.owner === undefined && this.#keepers.size < MAX_KEEPERS_FOR_FOLLOW_UP;
+    const followsUp = rest.owner === undefined && this.#keepers.size < MAX_KEEPERS_FOR_FOLLOW_UP;
     const keeper = new HoldKeeper(
       this.#keeperCalls,
       this.#keepers,
       workspace,
       amounts,
-      { ...rest, owner },
+      rest,
       followsUp,
     );
     return Reservation.run(keeper, signal, work);
@@ -85,7 +91,7 @@ export class Client extends Calls {
     this.#closed = true;
     const keepers = [...this.#keepers];
     await Promise.all(keepers.map((keeper) => keeper.close()));
-    const bills = keepers.flatMap((keeper) => keeper.unbilled);
+    const bills = keepers.flatMap((keeper) => keeper.unbilled.splice(0));
     if (bills.length > 0) {
       throw new UnbilledError(bills);
     }

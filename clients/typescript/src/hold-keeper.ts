@@ -1,32 +1,24 @@
-import type { Amounts, Decision, Extension, Recording, Settlement, Usage } from "./answers.js";
+import type { Amounts, Decision, Extension, Usage } from "./answers.js";
 import type { Calls } from "./calls.js";
 import type { ReserveOptions } from "./options.js";
 import { type AnyAnswer, isUndecided, undecided } from "./replies.js";
 import { flatten } from "./request.js";
-import { type Bill, exitReports, hasWork, logUnbilled } from "./unbilled.js";
+import { isBilled, type Settled, Tally } from "./tally.js";
+import { type Bill, exitReports, logUnbilled } from "./unbilled.js";
 
 const DEFAULT_TTL_MS = 60_000;
-/** Work that has counted and then falls silent for this long, and a time to live, is abandoned. */
+/** Work that has counted and then falls silent for this long, or a time to live, is abandoned. */
 const MIN_IDLE_MS = 60_000;
 const GRACE_MS = 2_000;
+const MIN_EXTENSION_MS = 250;
+/** If these are all slow, the time to live is shorter than a round trip. */
+const MAX_CONFIRMATIONS = 3;
 const RESEND_PAUSE_MS = 1_000;
 const RESEND_MS = 3_600_000;
-
-export type Settled = Settlement | Recording;
-
-/** The key under which work is recorded once the hold of `key` has ended. */
-export async function recordKey(key: string): Promise<string> {
-  const hash = new Uint8Array(await crypto.subtle.digest("SHA-256", new TextEncoder().encode(key)));
-  return `record:${Array.from(hash, (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
-}
 
 /** A replayed reservation is `allowed` even if its hold has ended, so check both. */
 export function isOpen(reserved: Decision): boolean {
   return reserved.status === "allowed" && reserved.hold === "open";
-}
-
-export function isBilled(answer: Settled | undefined): boolean {
-  return answer?.status === "committed" || answer?.status === "released";
 }
 
 /**
@@ -35,8 +27,7 @@ export function isBilled(answer: Settled | undefined): boolean {
  */
 export class HoldKeeper {
   readonly reserved: Promise<Decision>;
-  readonly amounts: Amounts;
-  readonly used = new Map<string, number>();
+  readonly tally: Tally;
   /** What closing made it give up on. */
   readonly unbilled: Bill[] = [];
   key = "";
@@ -44,12 +35,12 @@ export class HoldKeeper {
   expiresAt = new Date(0);
   usage?: Usage[];
   settlement?: Settled;
-  /** Undefined until the work ends. */
-  succeeded?: boolean;
   readonly #calls: Calls;
+  readonly #extensions: Calls;
   readonly #running: Set<HoldKeeper>;
   readonly #workspace: string;
   readonly #options: ReserveOptions;
+  readonly #isOwnerGiven: boolean;
   readonly #ttlMs: number;
   #stopped: Promise<void>;
   #isResting = false;
@@ -57,31 +48,34 @@ export class HoldKeeper {
   #wake = () => {};
   #settleBy = Number.POSITIVE_INFINITY;
   #idleAt = 0;
-  #billed: Amounts = {};
-  /** Each record's key is derived from the key before it. */
-  #lastKey = "";
-  #underWay?: Bill;
+  #sentAt = 0;
+  #mustBillNow = false;
   #isDelayed = false;
   #hasGivenUp = false;
 
   /**
-   * @param running has this keeper while it has anything to do
+   * @param callsWithin gives calls that take no longer than that
+   * @param running has this keeper while it has anything to do or to bill
    * @param followsUp a reserve that ends `unknown` is followed up, and its hold released
    */
   constructor(
-    calls: Calls,
+    callsWithin: (ms: number) => Calls,
     running: Set<HoldKeeper>,
     workspace: string,
     amounts: Amounts,
     options: ReserveOptions,
     followsUp: boolean,
   ) {
-    this.#calls = calls;
     this.#running = running;
     this.#workspace = workspace;
-    this.#options = options;
+    const { owner = crypto.randomUUID() } = options;
+    this.#options = { ...options, owner };
+    this.#isOwnerGiven = options.owner !== undefined;
     this.#ttlMs = options.ttlMs ?? DEFAULT_TTL_MS;
-    this.amounts = flatten(Object(amounts));
+    this.#calls = callsWithin(Number.POSITIVE_INFINITY);
+    // A silent node must leave time to ask another before the hold expires.
+    this.#extensions = callsWithin(Math.max(this.#ttlMs / 3, MIN_EXTENSION_MS));
+    this.tally = new Tally(workspace, flatten(Object(amounts)));
     this.reserved = this.#reserve(amounts);
     this.#stopped = this.#run(this.#keep(followsUp));
   }
@@ -95,7 +89,7 @@ export class HoldKeeper {
 
   /** The work is over. Resolves once it is billed, or one timeout has passed. */
   async end(succeeded: boolean): Promise<void> {
-    this.succeeded = succeeded;
+    this.tally.succeeded = succeeded;
     this.#wake();
     this.#resume();
     if (!this.#isDelayed) {
@@ -109,12 +103,14 @@ export class HoldKeeper {
   /** Gives the work a moment to end, then settles for what it has used so far. */
   close(): Promise<void> {
     this.#settleBy = Math.min(this.#settleBy, performance.now() + GRACE_MS);
+    this.#mustBillNow = true;
     this.#wake();
+    this.#resume();
     return this.#stopped;
   }
 
-  async extend(ttlMs: number): Promise<Extension> {
-    const answer = await this.#calls.extend(this.#workspace, this.key, ttlMs);
+  async extend(ttlMs: number, calls = this.#calls): Promise<Extension> {
+    const answer = await calls.extend(this.#workspace, this.key, ttlMs);
     if (answer.status === "extended") {
       this.expiresAt = new Date(Math.max(+this.expiresAt, Date.parse(answer.expires_at)));
     }
@@ -122,27 +118,49 @@ export class HoldKeeper {
   }
 
   async #reserve(amounts: Amounts): Promise<Decision> {
-    const answer = await this.#calls.reserve(this.#workspace, amounts, this.#options);
-    this.key = this.#lastKey = answer.key;
+    this.#sentAt = performance.now();
+    let answer = await this.#calls.reserve(this.#workspace, amounts, this.#options);
+    this.key = this.tally.key = answer.key;
     this.usage = answer.usage;
     if (answer.status === "allowed") {
       this.decidedAt = new Date(answer.decided_at);
       this.expiresAt = new Date(`${answer.expires_at}`);
     }
+    for (let tries = 0; tries < MAX_CONFIRMATIONS && this.#mayHaveExpired(answer); tries++) {
+      this.#sentAt = performance.now();
+      const extension = await this.extend(this.#ttlMs);
+      if (extension.status === "expired") {
+        answer = { ...answer, hold: "expired" } as Decision;
+      } else if (extension.status !== "extended") {
+        answer = { ...extension, allowed: false };
+      }
+    }
     return answer;
+  }
+
+  /** While its answer was on the way. */
+  #mayHaveExpired(reserved: Decision): boolean {
+    const isAwaited = isOpen(reserved) && this.tally.succeeded === undefined;
+    return isAwaited && performance.now() - this.#sentAt >= (this.#ttlMs * 2) / 3;
   }
 
   #resume(): void {
     if (this.#isResting && this.#hasMoreToBill()) {
       this.#isResting = false;
       this.#stopped = this.#run(this.#recordRest().then(() => true));
+    } else if (this.#isResting) {
+      this.#register(this.tally.hasRest());
     }
+  }
+
+  #register(isUnsettled: boolean): void {
+    this.#running[isUnsettled ? "add" : "delete"](this);
+    exitReports[isUnsettled ? "add" : "delete"](this.#reportExit);
   }
 
   /** `first` resolves to false if no work ran, so nothing can follow it. */
   async #run(first: Promise<boolean>): Promise<void> {
-    this.#running.add(this);
-    exitReports.add(this.#reportExit);
+    this.#register(true);
     try {
       if (await first) {
         while (this.#hasMoreToBill()) {
@@ -151,23 +169,24 @@ export class HoldKeeper {
         this.#isResting = true;
       }
     } finally {
-      this.#running.delete(this);
-      exitReports.delete(this.#reportExit);
+      this.#register(this.tally.hasRest());
     }
   }
 
   async #keep(followsUp: boolean): Promise<boolean> {
-    const sent = performance.now();
     let answer = await this.reserved;
     if (answer.status === "unknown" && followsUp) {
       const options = { ...this.#options, key: this.key, finishOnly: true };
-      const finish = () => this.#calls.reserve(this.#workspace, this.amounts, options);
+      const finish = () => this.#calls.reserve(this.#workspace, this.tally.reserved, options);
       answer = await this.#resend(finish, answer, this.#ttlMs);
     }
     if (isOpen(answer)) {
       // A hold that was resumed may be about to expire.
-      await this.#awaitWork(answer.replayed ? 0 : sent + this.#ttlMs / 3);
-      await this.#settle();
+      await this.#awaitWork(answer.replayed ? 0 : this.#sentAt + this.#ttlMs / 3);
+      // The caller's next try, as the same owner, may already be working under the hold.
+      if (this.tally.hasBegun || this.tally.succeeded === undefined || !this.#isOwnerGiven) {
+        await this.#billDue();
+      }
     }
     return isOpen(answer);
   }
@@ -175,84 +194,61 @@ export class HoldKeeper {
   /** Extends the hold until the work ends or is abandoned, or the client closes. */
   async #awaitWork(firstExtension: number): Promise<void> {
     let due = firstExtension;
-    while (this.succeeded === undefined) {
+    while (this.tally.succeeded === undefined) {
       const now = performance.now();
-      const settleAt = this.used.size > 0 ? Math.min(this.#settleBy, this.#idleAt) : this.#settleBy;
+      const settleAt =
+        this.tally.used.size > 0 ? Math.min(this.#settleBy, this.#idleAt) : this.#settleBy;
       if (now >= settleAt) {
         return;
       }
       if (now < due) {
         await this.#wait(Math.min(due - now, settleAt - now, this.#ttlMs));
       } else {
-        const answer = await this.extend(this.#ttlMs);
+        const answer = await this.extend(this.#ttlMs, this.#extensions);
         const mayBeOpen = answer.status === "extended" || isUndecided(answer);
         due = mayBeOpen ? now + this.#ttlMs / 3 : Number.POSITIVE_INFINITY;
       }
     }
   }
 
-  /** Undefined if the hold is to be released. */
-  #due(): Amounts | undefined {
-    if (this.used.size === 0) {
-      return this.succeeded ? this.amounts : undefined;
-    }
-    return Object.fromEntries(
-      Object.keys(this.amounts).map((meter) => [meter, this.used.get(meter) ?? 0]),
-    );
-  }
-
-  /** What is due beyond the bills made so far. */
-  #rest(): Amounts {
-    const billed = new Map(Object.entries(this.#billed));
-    const due = Object.entries(this.#due() ?? {});
-    return Object.fromEntries(due.map(([meter, all]) => [meter, all - (billed.get(meter) ?? 0)]));
-  }
-
-  /** Once the client is closed, that waits for the work's end. */
+  /** Once the client is closed, that waits for the work's end, or for another `close`. */
   #hasMoreToBill(): boolean {
-    return (this.succeeded !== undefined || !this.#isClosing()) && hasWork(this.#rest());
-  }
-
-  async #settle(): Promise<void> {
-    const due = this.#due();
-    const [workspace, key] = [this.#workspace, this.key];
-    const options = { includeUsage: this.#options.includeUsage };
-    this.#billed = due ?? {};
-    const answer = await this.#bill(
-      { call: "commit", workspace, key, amounts: this.#billed },
-      () =>
-        due
-          ? this.#calls.commit(workspace, key, due, options)
-          : this.#calls.release(workspace, key, options),
-    );
-    if (due && answer.status === "expired") {
-      await this.#record(due);
-    } else if (!isBilled(answer)) {
-      // Whoever makes this commit later may need its record key.
-      this.#lastKey = await recordKey(key);
-    }
+    const waits = this.#isClosing() && !this.#mustBillNow && this.tally.succeeded === undefined;
+    return !waits && this.tally.hasRest();
   }
 
   /** Bills the work that went on after its hold had been settled. */
   async #recordRest(): Promise<void> {
     await this.#awaitWork(Number.POSITIVE_INFINITY);
-    const rest = this.#rest();
-    this.#billed = this.#due() ?? {};
-    await this.#record(rest);
+    await this.#billDue();
   }
 
-  async #record(amounts: Amounts): Promise<void> {
-    const [workspace, key] = [this.#workspace, await recordKey(this.#lastKey)];
-    const options = { key, firstSentAt: new Date(), includeUsage: this.#options.includeUsage };
-    this.#lastKey = key;
-    await this.#bill({ call: "record", workspace, key, amounts }, () =>
-      this.#calls.record(workspace, amounts, options),
-    );
+  async #billDue(): Promise<void> {
+    const { tally } = this;
+    await tally.prepare();
+    this.#mustBillNow = false;
+    for (tally.begin(); tally.underWay; ) {
+      const answer = await this.#bill(tally.underWay);
+      const lost = await tally.conclude(answer);
+      if (lost) {
+        this.#hasGivenUp ||= !isBilled(answer);
+        this.#giveUp(lost, isBilled(answer) ? "its meters had lost their limits" : answer);
+      }
+    }
   }
 
   /** The scope waits for one timeout. After that the call is resent in the background. */
-  async #bill(bill: Bill, send: () => Promise<Settled>): Promise<Settled> {
-    this.#underWay = bill;
+  async #bill({ call, workspace, key, amounts }: Bill): Promise<Settled> {
+    const options = { includeUsage: this.#options.includeUsage };
+    const firstSentAt = new Date();
+    const send = (): Promise<Settled> => {
+      if (call === "record") {
+        return this.#calls.record(workspace, amounts, { ...options, key, firstSentAt });
+      }
+      return Object.keys(amounts).length > 0
+        ? this.#calls.commit(workspace, key, amounts, options)
+        : this.#calls.release(workspace, key, options);
+    };
     const first = await send();
     let answer = first;
     if (isUndecided(first)) {
@@ -263,12 +259,8 @@ export class HoldKeeper {
       answer = await this.#resend(send, first, RESEND_MS);
       this.#isDelayed = false;
     }
-    this.#underWay = undefined;
     if (!isUndecided(first) || isBilled(answer)) {
       this.#report(answer);
-    }
-    if (!isBilled(answer) && answer.status !== "expired") {
-      this.#giveUp(bill, answer);
     }
     return answer;
   }
@@ -282,23 +274,15 @@ export class HoldKeeper {
   }
 
   #giveUp(bill: Bill, cause: unknown): void {
-    if (hasWork(bill.amounts)) {
-      this.#hasGivenUp = true;
-      if (this.#isClosing()) {
-        this.unbilled.push(bill);
-      }
-      logUnbilled(bill, cause);
+    if (this.#isClosing()) {
+      this.unbilled.push(bill);
     }
+    logUnbilled(bill, cause);
   }
 
   readonly #reportExit = (): void => {
-    const cause = "the process exited before the client was closed";
-    if (this.#underWay) {
-      this.#giveUp(this.#underWay, cause);
-    }
-    const amounts = this.#rest();
-    if (hasWork(amounts)) {
-      logUnbilled({ workspace: this.#workspace, key: this.key, amounts }, cause);
+    for (const bill of this.tally.owed()) {
+      logUnbilled(bill, "the process exited before this work was billed");
     }
   };
 

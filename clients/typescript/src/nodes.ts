@@ -1,19 +1,76 @@
+import { type AnyAnswer, isUndecided } from "./replies.js";
+
+const URL_PARTS = /^(https?:\/\/)(?:([^/?#]*)@)?([^@]+)$/;
+/** How long a node that gave no response is avoided. */
+const SILENT_MS = 30_000;
+/** A node that has decided a call this lately is working, whatever else it refuses. */
+const WORKING_MS = 1_000;
+const NEVER = Number.NEGATIVE_INFINITY;
+
 /** Stays with one node until it fails or refuses, then tries the next. */
 export class Nodes {
   current: string;
+  /** Without any user and password, so that no message or log can show them. */
   readonly urls: string[];
+  /** The `Authorization` header for each URL that had a user. */
+  readonly logins = new Map<string, string>();
+  readonly #silentAt = new Map<string, number>();
+  readonly #decidedAt = new Map<string, number>();
 
   constructor(urls: string | readonly string[]) {
-    this.urls = [...new Set([urls].flat().map((url) => url.replace(/\/$/, "")))];
-    if (this.urls.length === 0 || !this.urls.every((url) => /^https?:\/\//.test(url))) {
-      throw new TypeError(`give one or more URLs such as http://127.0.0.1:7400, not "${urls}"`);
+    const given = [urls].flat();
+    const parts = given.map((url) => URL_PARTS.exec(url.replace(/\/$/, "")));
+    if (parts.length === 0 || parts.includes(null)) {
+      const shown = given.map((url) => url.replace(/.*@/, "...@"));
+      throw new TypeError(`give one or more URLs such as http://127.0.0.1:7400, not "${shown}"`);
     }
+    const bare = (parts as RegExpExecArray[]).map(([, scheme, login, rest]) => {
+      if (login) {
+        this.logins.set(`${scheme}${rest}`, basic(login));
+      }
+      return `${scheme}${rest}`;
+    });
+    this.urls = [...new Set(bare)];
     this.current = `${this.urls[Math.floor(Math.random() * this.urls.length)]}`;
   }
 
-  leave(url: string): void {
-    if (url === this.current) {
-      this.current = `${this.urls[(this.urls.indexOf(url) + 1) % this.urls.length]}`;
+  answered(url: string, answer: AnyAnswer): void {
+    const now = performance.now();
+    this.#silentAt.delete(url);
+    if (!isUndecided(answer)) {
+      this.#decidedAt.set(url, now);
+    } else if (now - (this.#decidedAt.get(url) ?? NEVER) > WORKING_MS) {
+      this.#leave(url, true);
+    } else if (answer.status !== "moving") {
+      this.#leave(url, false);
     }
   }
+
+  /** If it went on deciding other calls through that wait, only a workspace is slow. */
+  fellSilent(url: string, askedAt: number): void {
+    const now = performance.now();
+    if ((this.#decidedAt.get(url) ?? NEVER) <= (askedAt + now) / 2) {
+      this.#silentAt.set(url, now);
+      this.#leave(url, true);
+    }
+  }
+
+  #leave(url: string, evenForSilent: boolean): void {
+    if (url !== this.current) {
+      return;
+    }
+    const forgiven = performance.now() - SILENT_MS;
+    const silentAt = (node: string) => Math.max(this.#silentAt.get(node) ?? NEVER, forgiven);
+    const at = this.urls.indexOf(url);
+    const others = [...this.urls.slice(at + 1), ...this.urls.slice(0, at)];
+    const [best] = others.sort((a, b) => silentAt(a) - silentAt(b));
+    if (best !== undefined && (evenForSilent || silentAt(best) === forgiven)) {
+      this.current = best;
+    }
+  }
+}
+
+function basic(login: string): string {
+  const pair = decodeURIComponent(login.includes(":") ? login : `${login}:`);
+  return `Basic ${btoa(String.fromCharCode(...new TextEncoder().encode(pair)))}`;
 }

@@ -37,7 +37,7 @@ export interface ReserveOptions extends ChargeOptions {
 }
 
 export interface ScopeOptions extends Omit<ReserveOptions, "finishOnly"> {
-  /** If it aborts before the work starts, the hold is released and its reason thrown. */
+  /** If it aborts before the work starts, its reason is thrown. A hold without a given `owner` is released. */
   signal?: AbortSignal;
 }
 

@@ -94,6 +94,11 @@ export function readBody(
   if (isAnswer(body, code, call) && !echoes(body, call)) {
     return undecided("unknown", `${url} gave the answer to another request`);
   }
+  // The node calls a request that arrived in part `invalid`, but the fault is the connection's.
+  const isCutShort = code === 408 || body.message === "the body ended early";
+  if (isAnswer(body, code, call) && body.status === "invalid" && isCutShort) {
+    return undecided("busy", `${url} did not get the whole request`);
+  }
   return isAnswer(body, code, call)
     ? body
     : undecided(

@@ -15,6 +15,8 @@ export interface Call {
   segments?: string[];
   query?: Fields;
   body?: Fields;
+  /** The `Idempotency-Key` of a change of limit, so that a late copy cannot undo a later change. */
+  changeKey?: string;
 }
 
 const SETTLEMENTS: Op[] = ["commit", "release", "extend", "record"];
@@ -100,6 +102,13 @@ export function segmentsOf(...segments: string[]): string[] {
     }
   }
   return segments;
+}
+
+export function changeKeyOf(key: unknown): string {
+  if (typeof key !== "string" || !/^[!#-~]+$/.test(key)) {
+    refuse("the key of a change must be printable ASCII, without spaces or quotes");
+  }
+  return key;
 }
 
 export function pathOf({ op, segments, query = {} }: Call): string {

@@ -47,13 +47,13 @@ export class Resender {
     if (options.token !== undefined) {
       headers.set("authorization", `Bearer ${options.token.trim()}`);
     }
-    const http = { fetch: options.fetch ?? fetch, headers };
+    const http = { fetch: options.fetch ?? fetch, headers, logins: nodes.logins };
     const shared = new Batcher(nodes, http);
     this.#batcher = isolatesRequests() ? () => new Batcher(nodes, http) : () => shared;
   }
 
-  async send(call: Call): Promise<AnyAnswer> {
-    const answer = await this.#resend(call, this.#timeoutMs, false);
+  async send(call: Call, withinMs = Number.POSITIVE_INFINITY): Promise<AnyAnswer> {
+    const answer = await this.#resend(call, Math.min(this.#timeoutMs, withinMs), false);
     if (answer.status === "unknown" && (call.op === "charge" || call.op === "reserve")) {
       const finish = { ...call, body: { ...call.body, finish_only: true } };
       return this.#resend(finish, Math.min(this.#timeoutMs, FINISH_MS), true);
@@ -64,9 +64,6 @@ export class Resender {
   async #resend(call: Call, timeoutMs: number, startsInDoubt: boolean): Promise<AnyAnswer> {
     const deadline = performance.now() + timeoutMs;
     const content = JSON.stringify(call.body);
-    // So that a late copy of a change of limit cannot undo a later change.
-    const changeId =
-      call.method === "PUT" || call.method === "DELETE" ? crypto.randomUUID() : undefined;
     let inDoubt = startsInDoubt;
     let leftMs = timeoutMs;
     for (let backoffMs = FIRST_PAUSE_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_PAUSE_MS)) {
@@ -76,7 +73,6 @@ export class Resender {
         attempt = {
           call,
           content,
-          changeId,
           sendBy,
           deadline,
           inDoubt,

@@ -1,5 +1,6 @@
 import type { Decision, Extension, Usage } from "./answers.js";
-import { type HoldKeeper, isBilled, isOpen, type Settled } from "./hold-keeper.js";
+import { type HoldKeeper, isOpen } from "./hold-keeper.js";
+import { isBilled, type Settled } from "./tally.js";
 
 /** A scoped reservation could not start, be extended or be settled. */
 export class RefusedError extends Error {
@@ -16,8 +17,8 @@ export class RefusedError extends Error {
 /**
  * An open hold, which extends itself. When the work ends, what `use` added up is committed.
  * Without `use`, work that succeeded commits the whole hold, and work that threw releases it.
- * Work that has counted and then falls silent for a minute and a time to live is settled as
- * abandoned. If it goes on after all, the rest is recorded.
+ * Work that has counted and then falls silent for a minute, or its time to live if longer, is
+ * settled as abandoned. If it goes on after all, the rest is recorded.
  */
 export class Reservation {
   readonly #keeper: HoldKeeper;
@@ -41,6 +42,7 @@ export class Reservation {
       void keeper.end(false);
       throw failure;
     }
+    keeper.tally.hasBegun = true;
     let result: T;
     try {
       result = await work(new Reservation(keeper));
@@ -80,11 +82,11 @@ export class Reservation {
 
   /** Adds to what will be committed. Nothing is sent yet. */
   use(meter: string, amount: number): void {
-    const { amounts, used, succeeded } = this.#keeper;
+    const { reserved, used, succeeded } = this.#keeper.tally;
     if (succeeded !== undefined) {
       throw new Error("the reservation is already settled");
     }
-    if (!Object.keys(amounts).includes(meter)) {
+    if (!Object.keys(reserved).includes(meter)) {
       throw new RangeError(`${meter} was not reserved`);
     }
     if (!Number.isSafeInteger(amount) || amount < 0) {

@@ -22,7 +22,7 @@ export function hasWork(amounts: Amounts): boolean {
   return Object.values(amounts).some((amount) => amount > 0);
 }
 
-export function logUnbilled(work: Omit<Bill, "call">, cause: unknown): void {
+export function logUnbilled(work: Bill, cause: unknown): void {
   const details = `${JSON.stringify(work)}, after ${JSON.stringify(cause)}`;
   console.error(`tallyhall: gave up on work that may be unbilled: ${details}`);
 }

@@ -7,6 +7,7 @@ const NDJSON = "application/x-ndjson";
 export interface Http {
   fetch: typeof fetch;
   headers: Headers;
+  logins: ReadonlyMap<string, string>;
 }
 
 /** Without an answer, the node could not read the batch as a whole, and ran none of it. */
@@ -16,14 +17,17 @@ export type Listener = (entry: Entry, answer: AnyAnswer | undefined) => void;
 export class Batch {
   /** By index in the request. */
   readonly unanswered: (Entry | undefined)[];
+  readonly node: string;
+  readonly sentAt = performance.now();
+  /** The request failed, or ran out of time. */
+  hasFailed = false;
   readonly #entries: Entry[];
-  readonly #node: string;
   readonly #listener: Listener;
 
   constructor(entries: Entry[], node: string, listener: Listener) {
     this.unanswered = [...entries];
     this.#entries = entries;
-    this.#node = node;
+    this.node = node;
     this.#listener = listener;
   }
 
@@ -47,14 +51,19 @@ export class Batch {
       }
     } catch (error) {
       failure = error;
+      this.hasFailed = true;
     }
-    this.#answerRest(() => readFailure(failure, this.#node));
+    this.#answerRest(() => readFailure(failure, this.node));
     return responded;
   }
 
-  #request({ fetch, headers: common }: Http, maxMs: number): Promise<Response> {
+  #request({ fetch, headers: common, logins }: Http, maxMs: number): Promise<Response> {
     const headers = new Headers(common);
-    const { call, content, changeId } = (this.#entries[0] as Entry).first;
+    const login = logins.get(this.node);
+    if (login !== undefined) {
+      headers.set("authorization", login);
+    }
+    const { call, content } = (this.#entries[0] as Entry).first;
     let [path, body] = [pathOf(call), content];
     if (this.#entries.length > 1) {
       const items = this.#entries.map(
@@ -62,8 +71,8 @@ export class Batch {
       );
       [path, body] = ["/v1/batch", `{"requests":[${items.join(",")}]}`];
       headers.set("accept", NDJSON);
-    } else if (changeId !== undefined) {
-      headers.set("idempotency-key", changeId);
+    } else if (call.changeKey !== undefined) {
+      headers.set("idempotency-key", call.changeKey);
     }
     let deadline = 0;
     for (const { attempts } of this.#entries) {
@@ -72,7 +81,7 @@ export class Batch {
       }
     }
     const timeoutMs = Math.ceil(Math.min(Math.max(deadline - performance.now(), 1), maxMs));
-    return fetch(this.#node + path, {
+    return fetch(this.node + path, {
       method: call.method,
       headers,
       body,
@@ -94,7 +103,7 @@ export class Batch {
         const entry = typeof index === "number" && this.unanswered[index];
         if (entry) {
           this.unanswered[index] = undefined;
-          this.#listener(entry, readBody(answer, 200, this.#node, entry.first.call, line));
+          this.#listener(entry, readBody(answer, 200, this.node, entry.first.call, line));
         }
       }
     }
@@ -103,7 +112,7 @@ export class Batch {
   #readWhole(code: number, text: string): void {
     const body = parse(text);
     const read = (answer: unknown, entry: Entry) =>
-      readBody({ ...Object(answer) }, code, this.#node, entry.first.call, text);
+      readBody({ ...Object(answer) }, code, this.node, entry.first.call, text);
     const { status } = body;
     if (this.#entries.length === 1) {
       this.#answerRest((entry) => read(body, entry));

@@ -1,5 +1,5 @@
 import type { Nodes } from "../nodes.js";
-import { type AnyAnswer, isUndecided } from "../replies.js";
+import type { AnyAnswer } from "../replies.js";
 import { isFinishOnly, joinKeyOf } from "../request.js";
 import { Batch, type Http } from "./batch.js";
 import { type Attempt, drop, Entry } from "./entry.js";
@@ -102,10 +102,10 @@ export class Batcher {
     for (const { workspace } of entries) {
       unanswered.set(workspace, (unanswered.get(workspace) ?? 0) + 1);
     }
-    const batch = new Batch(entries, node, (entry, answer) => {
+    const batch: Batch = new Batch(entries, node, (entry, answer) => {
       const left = (unanswered.get(entry.workspace) ?? 0) - 1;
       unanswered.set(entry.workspace, left);
-      this.#answered(entry, answer, node);
+      this.#answered(entry, answer, batch);
       if (left === 0) {
         window.releaseShare(entry.workspace);
         this.#flushSoon();
@@ -119,7 +119,7 @@ export class Batcher {
     this.#flushSoon();
   }
 
-  #answered(entry: Entry, answer: AnyAnswer | undefined, node: string): void {
+  #answered(entry: Entry, answer: AnyAnswer | undefined, batch: Batch): void {
     if (answer === undefined) {
       // One call can make the whole body unreadable, so each is now sent alone.
       entry.sent = false;
@@ -128,8 +128,10 @@ export class Batcher {
       return;
     }
     this.#forget(entry);
-    if (isUndecided(answer)) {
-      this.#nodes.leave(node);
+    if (batch.hasFailed) {
+      this.#nodes.fellSilent(batch.node, batch.sentAt);
+    } else {
+      this.#nodes.answered(batch.node, answer);
     }
     entry.end(answer, this.add);
   }
@@ -145,7 +147,11 @@ export class Batcher {
     let next = Math.min(this.#batched.expire(now), this.#single.expire(now));
     for (const batch of this.#underWay) {
       for (const entry of batch.unanswered) {
+        const isAwaited = entry?.attempts.length;
         next = Math.min(next, entry?.expire(now) ?? next);
+        if (isAwaited && entry.attempts.length === 0) {
+          this.#nodes.fellSilent(batch.node, batch.sentAt);
+        }
       }
     }
     this.#sweepAt = next;

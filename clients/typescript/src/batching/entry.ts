@@ -7,8 +7,6 @@ const REPLAYABLE = new Set(["allowed", "denied", "voided", "committed", "expired
 export interface Attempt {
   readonly call: Call;
   readonly content: string | undefined;
-  /** The `Idempotency-Key` of a change of limit. */
-  readonly changeId: string | undefined;
   readonly sendBy: number;
   readonly deadline: number;
   /** An earlier try may take effect. Joining another attempt can set it. */

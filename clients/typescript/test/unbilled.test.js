@@ -1,0 +1,64 @@
+import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
+import { test } from "node:test";
+import { recordKey } from "tallyhall";
+import { ALLOWED, COMMITTED, ONE, scripted, withCode } from "./script.js";
+
+test("work on a meter that lost its limit is logged", async (t) => {
+  const logged = t.mock.method(console, "error", () => {});
+  const noLimit = { status: "no_limit", message: "the workspace has no limit on the meter images" };
+  const { client, sent } = scripted(60_000, ALLOWED, { status: "expired" }, noLimit, COMMITTED);
+  await client.withReservation("w", { tokens: 9, images: 2 }, { key: "k" }, () => {});
+  const { key, amounts } = sent.at(-1).body;
+  assert.deepEqual([key, amounts], [await recordKey("k"), { tokens: 9 }]);
+  const bill = {
+    call: "record",
+    workspace: "w",
+    key: await recordKey(key),
+    amounts: { images: 2 },
+  };
+  assert.ok(logged.mock.calls[0].arguments[0].includes(JSON.stringify(bill)));
+});
+
+test("an exit names the work that was counted after closing", async () => {
+  const program = `
+    import { ALLOWED, COMMITTED, scripted } from "${new URL("script.js", import.meta.url)}";
+    const { client } = scripted(60_000, ALLOWED, COMMITTED);
+    await client.withStreamReservation("w", { tokens: 9 }, { key: "k" }, async (hold) => {
+      await client.close();
+      hold.use("tokens", 2);
+      process.exit();
+    });`;
+  const { stderr } = spawnSync(process.execPath, ["--input-type=module", "-e", program]);
+  const bill = {
+    call: "record",
+    workspace: "w",
+    key: await recordKey("k"),
+    amounts: { tokens: 2 },
+  };
+  assert.ok(String(stderr).includes(JSON.stringify(bill)), String(stderr));
+});
+
+for (const [code, message] of [
+  [400, "the body ended early"],
+  [408, "too slow"],
+]) {
+  test(`a commit is resent after "${message}"`, async () => {
+    const cut = withCode(code, { status: "invalid", message });
+    const { client, sent } = scripted(60_000, ALLOWED, cut, COMMITTED);
+    await client.withReservation("w", ONE, {}, () => {});
+    assert.equal(sent.length, 3);
+  });
+}
+
+test("work does not start on a hold that expired on the way", async () => {
+  const late = () => {
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 10);
+    return ALLOWED;
+  };
+  const { client } = scripted(60_000, late, { status: "expired" });
+  await assert.rejects(
+    client.withReservation("w", ONE, { ttlMs: 10 }, assert.fail),
+    /already ended/,
+  );
+});
