@@ -12,16 +12,9 @@ from tallyhall import AsyncClient, AsyncReservation, Refused
 
 # Short, so that a worker that dies frees its holds soon. The client keeps extending them.
 HOLD_SECONDS = 3
-CODES = {
-    "denied": 429,
-    "invalid": 400,
-    "no_limit": 404,
-    # These four mean that the Idempotency-Key has been used.
-    "allowed": 409,
-    "conflict": 409,
-    "mismatch": 409,
-    "voided": 409,
-}
+CODES = {"denied": 429, "invalid": 400, "no_limit": 404}
+# Not `voided`: an outage closed that key before anything was done, so it is a 503.
+KEY_IS_USED = {"allowed", "conflict", "mismatch"}
 
 tallyhall = AsyncClient(
     os.environ.get("TALLYHALL_URL", "http://127.0.0.1:7400").split(","),
@@ -41,13 +34,17 @@ app = FastAPI(lifespan=lifespan)
 
 
 @app.exception_handler(Refused)
-async def refuse(_: Request, refusal: Refused) -> JSONResponse:
+async def refuse(request: Request, refusal: Refused) -> JSONResponse:
     status = refusal.answer.status
-    return JSONResponse({"status": status, "message": str(refusal)}, CODES.get(status, 503))
+    is_repeat = status in KEY_IS_USED and "idempotency-key" in request.headers
+    return JSONResponse({"status": status}, 409 if is_repeat else CODES.get(status, 503))
 
 
-async def charge_one_request(workspace: str) -> None:
-    """A real service would take the workspace from the caller's credentials."""
+async def charge_one_request(workspace: str, prompt: str) -> None:
+    """A real service would take the workspace from the caller's credentials.
+
+    It takes the endpoint's parameters too, or it would run, and charge, when they are invalid.
+    """
     answer = await tallyhall.charge(workspace, {"requests": 1})
     if not answer.allowed:
         raise Refused("nothing was done", answer)
@@ -68,8 +65,10 @@ async def hold_tokens(
     It ends after the response, also if the caller hangs up. The stream's generator is then only
     dropped, so a scope inside it would stay open.
     """
+    # The prefix keeps a caller from taking a key that a bill will need.
+    key = idempotency_key and f"chat:{idempotency_key}"
     async with tallyhall.stream_reservation(
-        workspace, {"tokens": max_tokens}, ttl=HOLD_SECONDS, key=idempotency_key
+        workspace, {"tokens": max_tokens}, ttl=HOLD_SECONDS, key=key
     ) as hold:
         yield hold
 

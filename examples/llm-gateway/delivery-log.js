@@ -1,5 +1,10 @@
-import { appendFileSync, openSync, readFileSync } from "node:fs";
+import { appendFileSync, openSync, readSync } from "node:fs";
+import { StringDecoder } from "node:string_decoder";
 import { recordKey } from "tallyhall";
+
+const PIECE_BYTES = 1 << 20;
+/** These say that the bill may get through later. */
+const PASSING = new Set(["moving", "busy", "unknown", "unauthorized"]);
 
 /**
  * The gateway's own account of what it delivered, as lines of JSON. A gateway that is killed cannot
@@ -9,21 +14,23 @@ export class DeliveryLog {
   #file;
   #unbilled = new Map();
   /** False if the file may end in half a line, which must not swallow the next. */
-  #endsWithLine;
+  #endsWithLine = true;
 
   constructor(path) {
-    this.#file = openSync(path, "a");
-    const text = readFileSync(path, "utf8");
-    this.#endsWithLine = text === "" || text.endsWith("\n");
-    for (const { workspace, key, tokens, billed } of entriesOf(text)) {
-      const id = JSON.stringify([workspace, key]);
+    this.#file = openSync(path, "a+");
+    for (const { workspace, key, tokens, billed } of entriesOf(this.#lines())) {
       if (billed) {
-        this.#unbilled.delete(id);
+        this.#unbilled.delete(idOf(workspace, key));
       } else {
-        const before = this.#unbilled.get(id)?.tokens ?? 0;
-        this.#unbilled.set(id, { workspace, key, tokens: before + tokens });
+        this.owes(workspace, key, tokens);
       }
     }
+  }
+
+  /** Leaves those tokens of a stream that has ended to `recover`. */
+  owes(workspace, key, tokens) {
+    const before = this.#unbilled.get(idOf(workspace, key))?.tokens ?? 0;
+    this.#unbilled.set(idOf(workspace, key), { workspace, key, tokens: before + tokens });
   }
 
   delivered(workspace, key, tokens) {
@@ -40,7 +47,7 @@ export class DeliveryLog {
   }
 
   /**
-   * Bills what earlier gateways left unbilled. These are the calls that they would have made, under
+   * Bills the streams that ended unbilled. These are the calls that their scopes made, under
    * the same keys, so one that did get through is not billed twice.
    */
   async recover(tallyhall) {
@@ -49,16 +56,33 @@ export class DeliveryLog {
     await Promise.all(
       streams.map(async ({ workspace, key, tokens }) => {
         let answer = await tallyhall.commit(workspace, key, { tokens });
-        if (answer.status === "expired") {
+        if (answer.status === "expired" || answer.hold === "released") {
           answer = await tallyhall.record(workspace, { tokens }, { key: await recordKey(key) });
         }
         if (answer.status === "committed") {
           this.billed(workspace, key);
         } else {
           console.error(`${tokens} tokens are still unbilled: ${JSON.stringify(answer)}`);
+          if (PASSING.has(answer.status)) {
+            this.owes(workspace, key, tokens);
+          }
         }
       }),
     );
+  }
+
+  /** In pieces, since the file may be longer than a string. Zeros end a line too. */
+  *#lines() {
+    const [piece, decoder] = [Buffer.alloc(PIECE_BYTES), new StringDecoder()];
+    let partial = "";
+    for (let at = 0, length = 1; length > 0; at += length) {
+      length = readSync(this.#file, piece, 0, PIECE_BYTES, at);
+      const lines = (partial + decoder.write(piece.subarray(0, length))).split(/[\n\0]+/);
+      partial = lines.pop().slice(0, PIECE_BYTES);
+      this.#endsWithLine = length > 0 ? piece[length - 1] === 0x0a : this.#endsWithLine;
+      yield* lines;
+    }
+    yield partial;
   }
 
   #append(entry) {
@@ -69,13 +93,17 @@ export class DeliveryLog {
   }
 }
 
+function idOf(workspace, key) {
+  return JSON.stringify([workspace, key]);
+}
+
 /** A power cut or a full disk can leave half a line, or zeros in place of lines. */
-function* entriesOf(text) {
-  for (const line of text.replaceAll("\0", "\n").split("\n").filter(Boolean)) {
+function* entriesOf(lines) {
+  for (const line of lines) {
     const entry = parse(line);
     if (entry?.key !== undefined && (entry.billed || Number.isInteger(entry.tokens))) {
       yield entry;
-    } else {
+    } else if (line) {
       console.error(`skipped a damaged line of the log: ${JSON.stringify(line.slice(0, 200))}`);
     }
   }

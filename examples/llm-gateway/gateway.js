@@ -10,11 +10,9 @@ const CODES = {
   denied: 429,
   invalid: 400,
   no_limit: 404,
-  allowed: 409,
-  conflict: 409,
-  mismatch: 409,
-  voided: 409,
 };
+/** Not `voided`: an outage closed that key before anything was done, so it is a 503. */
+const KEY_IS_USED = ["allowed", "conflict", "mismatch"];
 
 /**
  * Serves `GET /chat?workspace=&prompt=&max_tokens=`, and bills for exactly what it delivered.
@@ -41,8 +39,11 @@ export function createGateway(tallyhall, modelUrl, log) {
     response.on("close", () => hangUp.abort());
     response.setTimeout(IDLE_MS);
     const { signal } = hangUp;
-    const options = { key: request.headers["idempotency-key"], ttlMs: HOLD_MS, signal };
+    // The prefix keeps a caller from taking a key that a bill will need.
+    const given = request.headers["idempotency-key"];
+    const options = { key: given && `chat:${given}`, ttlMs: HOLD_MS, signal };
     let stream;
+    let tokens = 0;
     let isWhole = false;
     try {
       await tallyhall.withStreamReservation(
@@ -54,6 +55,7 @@ export function createGateway(tallyhall, modelUrl, log) {
           for await (const token of ask(modelUrl, question, signal)) {
             await deliver(response, `${token} `, signal);
             hold.use("tokens", 1);
+            tokens++;
             log?.delivered(workspace, hold.key, 1);
           }
           isWhole = true;
@@ -62,10 +64,12 @@ export function createGateway(tallyhall, modelUrl, log) {
       response.end();
     } catch (error) {
       // If the whole reply was delivered, end it normally even though settling failed.
-      isWhole ? response.end() : fail(response, error);
+      isWhole ? response.end() : fail(response, error, given);
     }
     if (stream?.settlement.status === "committed") {
       log?.billed(workspace, stream.key);
+    } else if (tokens > 0) {
+      log?.owes(workspace, stream.key, tokens);
     }
   });
 }
@@ -101,12 +105,18 @@ function deliver(response, text, signal) {
   });
 }
 
-function fail(response, error) {
+function fail(response, error, givenKey) {
   if (response.headersSent) {
     response.destroy();
+  } else if (error instanceof RefusedError) {
+    const { status } = error.answer;
+    refuse(
+      response,
+      givenKey && KEY_IS_USED.includes(status) ? 409 : (CODES[status] ?? 503),
+      status,
+    );
   } else {
-    const code = error instanceof RefusedError ? (CODES[error.answer.status] ?? 503) : 502;
-    refuse(response, code, error.message);
+    refuse(response, 502, "the model failed");
   }
 }
 

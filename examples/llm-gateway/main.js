@@ -1,8 +1,11 @@
 import { once } from "node:events";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Client } from "tallyhall";
 import { DeliveryLog } from "./delivery-log.js";
 import { createGateway } from "./gateway.js";
 import { createMockModel } from "./mock-model.js";
+
+const RECOVERY_PAUSE_MS = 10_000;
 
 const {
   TALLYHALL_URL = "http://127.0.0.1:7400",
@@ -43,3 +46,8 @@ for (const signal of ["SIGINT", "SIGTERM"]) {
 await log.recover(tallyhall);
 console.log(`ready ${url}`);
 console.log(`curl -N '${url}/chat?workspace=gateway-demo&prompt=every+word+costs+one+token'`);
+
+// The client gives a bill up after an hour. The log does not.
+while (await sleep(RECOVERY_PAUSE_MS).then(() => gateway.listening)) {
+  await log.recover(tallyhall).catch((error) => console.error(error.message));
+}
