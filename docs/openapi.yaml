@@ -721,7 +721,7 @@ components:
       description: The key is voided, its hold has expired, or it is too old. Nothing was charged.
       content: { application/json: { schema: { $ref: "#/components/schemas/Closed" } } }
     Refused:
-      description: Nothing changed, and resending will not help.
+      description: Nothing changed. After `no_limit` or `not_found` the limit or hold may yet appear, and an earlier attempt in doubt may still take effect.
       content: { application/json: { schema: { $ref: "#/components/schemas/Refused" } } }
     Undecided:
       description: No decision yet (503), or none known (504). Resend with the same key.
@@ -735,7 +735,7 @@ components:
       minLength: 1
       maxLength: 255
       description: 1 to 255 bytes of UTF-8 without control characters, compared byte for byte. `maxLength` counts characters, so it allows more.
-    Echo: { type: string, description: "As in the request, so that a caller can tell that the answer is its own." }
+    Echo: { type: string, description: "As in the request, so that a caller can tell that the answer is its own. Of the decisions, only that of a check has no key." }
     Owner:
       type: string
       maxLength: 64
@@ -951,7 +951,7 @@ components:
     Allowed:
       type: object
       additionalProperties: false
-      required: [status, decided_at]
+      required: [status, workspace, decided_at]
       properties:
         status: { enum: [allowed] }
         workspace: { $ref: "#/components/schemas/Echo" }
@@ -965,7 +965,7 @@ components:
     Denied:
       type: object
       additionalProperties: false
-      required: [status, decided_at, limit, resets_at]
+      required: [status, workspace, decided_at, limit, resets_at]
       properties:
         status: { enum: [denied] }
         workspace: { $ref: "#/components/schemas/Echo" }
@@ -979,7 +979,7 @@ components:
     Committed:
       type: object
       additionalProperties: false
-      required: [status, amounts]
+      required: [status, workspace, key, amounts]
       properties:
         status: { enum: [committed] }
         workspace: { $ref: "#/components/schemas/Echo" }
@@ -993,7 +993,7 @@ components:
     Released:
       type: object
       additionalProperties: false
-      required: [status]
+      required: [status, workspace, key]
       properties:
         status: { enum: [released] }
         workspace: { $ref: "#/components/schemas/Echo" }
@@ -1004,7 +1004,7 @@ components:
     Extended:
       type: object
       additionalProperties: false
-      required: [status, expires_at]
+      required: [status, workspace, key, expires_at]
       properties:
         status: { enum: [extended] }
         workspace: { $ref: "#/components/schemas/Echo" }
@@ -1015,7 +1015,7 @@ components:
     Closed:
       type: object
       additionalProperties: false
-      required: [status]
+      required: [status, workspace, key]
       properties:
         status: { enum: [voided, expired, too_old] }
         workspace: { $ref: "#/components/schemas/Echo" }
@@ -1027,7 +1027,7 @@ components:
     Found:
       type: object
       additionalProperties: false
-      required: [status, decision, amounts, decided_at]
+      required: [status, workspace, key, decision, amounts, decided_at]
       properties:
         status: { enum: [found] }
         workspace: { $ref: "#/components/schemas/Echo" }
@@ -1126,7 +1126,7 @@ components:
     Granted:
       type: object
       additionalProperties: false
-      required: [status, amount, period_start]
+      required: [status, workspace, key, amount, period_start]
       properties:
         status: { enum: [granted] }
         workspace: { $ref: "#/components/schemas/Echo" }

@@ -40,6 +40,11 @@ would break a server that is still draining its streams when the JVM's hooks run
 what was used so far, and lets the work go on. The rest is recorded when it ends, on a new connection if need be. That
 record's key is derived from the settlement's key, so it differs from the first record's if the hold had expired too.
 
+A keeper that waits for its work's end is still on a list for the whole process, so that another `close` or the exit bills it. An exit
+needs a last instant after which nothing is counted in silence. From then on Java [bills each `use` before it returns](bugs/java-drain-after-sigterm-unbilled.md),
+and Python [ends the thread](bugs/sigterm-exit-hangs-blocking-client.md). Python's exit does not rely on the keepers' threads or tasks, which
+[a signal can break](bugs/sigterm-exit-drops-async-bills.md): it takes over their tallies and sends the same calls itself.
+
 Python and TypeScript install no signal handlers, because a library's would replace or change the program's own.
 
 ## An outage during the settlement
@@ -76,7 +81,7 @@ keeper extended the hold meanwhile. We had assumed that work always ends. A prom
 None of the first four was built. A wrong guess of abandonment costs the hold's protection but no money: the next `use` starts
 the keeper again, and it records the rest. In between it has no thread or timer, so streams that never come back leak nothing.
 
-The collector can close a generator on any thread, including one that holds the sender's lock. Waiting there for the settlement
+The collector can close a generator on any thread, including the one that sends. Waiting there for the settlement
 would never end, so after `GeneratorExit` the blocking scope waits for a second at most.
 
 ## A reply with no tokens

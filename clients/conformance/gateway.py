@@ -1,5 +1,6 @@
 """The example gateway as a process, in front of a model that misbehaves."""
 
+import hashlib
 import json
 import os
 import subprocess
@@ -10,8 +11,31 @@ from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
-from cluster import Cluster
+import httpx
+from cluster import Cluster, eventually
 from conftest import INSTALLED
+
+
+def check_record_key_is_safe(chat: str, cluster: Cluster, workspace: str) -> None:
+    """For both examples: a stream whose hold is released is recorded, whatever keys came before."""
+    query = {"workspace": workspace, "prompt": "word", "max_tokens": "40"}
+    for key in (b"job", b"chat:job"):
+        headers = {"Idempotency-Key": f"record:{hashlib.sha256(key).hexdigest()}"}
+        httpx.get(chat, params=query, headers=headers, timeout=60).raise_for_status()
+    query["prompt"] = "word " * 40
+    headers = {"Idempotency-Key": "job"}
+    with httpx.stream("GET", chat, params=query, headers=headers, timeout=60) as reply:
+        cluster.post("/v1/release", workspace=workspace, key="chat:job")
+        assert len(reply.read().split()) == 40
+    eventually(lambda: cluster.figures(workspace) == (42, 0))
+
+
+def check_voided_key_is_no_repeat(chat: str, cluster: Cluster, workspace: str) -> None:
+    """For both examples. An outage leaves a first request's key like this."""
+    cluster.post("/v1/release", workspace=workspace, key="chat:k")
+    query = {"workspace": workspace, "prompt": "word"}
+    reply = httpx.get(chat, params=query, headers={"Idempotency-Key": "k"}, timeout=60)
+    assert (reply.status_code, "voided" in reply.text) == (503, True)
 
 
 class _Model(BaseHTTPRequestHandler):

@@ -11,6 +11,7 @@ import httpx
 import pytest
 from cluster import ROOT, Cluster, eventually
 from conftest import INSTALLED
+from gateway import check_record_key_is_safe, check_voided_key_is_no_repeat
 
 
 @dataclass
@@ -48,6 +49,7 @@ def test_calls_are_billed_and_refusals_keep_their_meaning(
         return service.http.get("/chat", params=query, headers={"Idempotency-Key": key})
 
     assert service.http.get("/count", params={"prompt": "two words"}).json() == {"words": 2}
+    assert service.http.get("/count").status_code == 422
     assert cluster.usage(workspace)["requests"]["used"] == 1
     assert service.http.get("/count", params={"prompt": "", "workspace": "x"}).status_code == 404
 
@@ -65,6 +67,16 @@ def test_a_caller_that_hangs_up_pays_for_what_was_sent(
     # Sooner than the minute after which the client would settle it as abandoned.
     eventually(lambda: cluster.figures(workspace)[1] == 0, seconds=30)
     assert 1 <= cluster.figures(workspace)[0] < 100
+
+
+def test_a_caller_cannot_take_the_record_key_of_its_stream(
+    service: Service, cluster: Cluster, workspace: str
+) -> None:
+    check_record_key_is_safe(str(service.http.base_url.join("/chat")), cluster, workspace)
+
+
+def test_a_voided_key_is_no_repeat(service: Service, cluster: Cluster, workspace: str) -> None:
+    check_voided_key_is_no_repeat(str(service.http.base_url.join("/chat")), cluster, workspace)
 
 
 def test_a_stream_is_finished_and_billed_before_the_service_stops(

@@ -11,7 +11,7 @@ from pathlib import Path
 import httpx
 import pytest
 from cluster import Cluster, eventually
-from gateway import Gateway
+from gateway import Gateway, check_record_key_is_safe, check_voided_key_is_no_repeat
 
 
 @pytest.fixture
@@ -75,7 +75,8 @@ def test_a_caller_that_hangs_up_during_the_reserve_pays_nothing(
         time.sleep(0.3)
     eventually(
         lambda: (
-            cluster.post("/v1/lookup", workspace=workspace, key="k").get("hold", "open") != "open"
+            cluster.post("/v1/lookup", workspace=workspace, key="chat:k").get("hold", "open")
+            != "open"
         )
     )
     assert cluster.figures(workspace) == (0, 0)
@@ -110,6 +111,39 @@ def test_the_whole_lines_of_a_damaged_log_are_billed(
     gateway.start()
     assert cluster.figures(workspace) == (3, 0)
     assert json.loads(gateway.log.read_text().splitlines()[-1])["billed"]
+
+
+def test_a_log_longer_than_a_string_is_billed(
+    gateway: Gateway, cluster: Cluster, workspace: str
+) -> None:
+    cluster.post("/v1/reserve", workspace=workspace, key="k", amounts={"tokens": 10})
+    line = json.dumps({"workspace": workspace, "key": "k", "tokens": 1}).encode() + b"\n"
+    with gateway.log.open("wb") as log:
+        log.write(line)
+        log.seek((513 << 20) - 10)
+        log.write(line)
+    gateway.start()
+    assert cluster.figures(workspace) == (2, 0)
+
+
+def test_a_stream_whose_hold_was_released_is_billed_from_the_log(
+    gateway: Gateway, cluster: Cluster, workspace: str
+) -> None:
+    cluster.post("/v1/reserve", workspace=workspace, key="k", amounts={"tokens": 10})
+    cluster.post("/v1/release", workspace=workspace, key="k")
+    gateway.log.write_text(json.dumps({"workspace": workspace, "key": "k", "tokens": 3}) + "\n")
+    gateway.start()
+    assert cluster.figures(workspace) == (3, 0)
+
+
+def test_a_caller_cannot_take_the_record_key_of_its_stream(
+    chat: str, cluster: Cluster, workspace: str
+) -> None:
+    check_record_key_is_safe(chat, cluster, workspace)
+
+
+def test_a_voided_key_is_no_repeat(chat: str, cluster: Cluster, workspace: str) -> None:
+    check_voided_key_is_no_repeat(chat, cluster, workspace)
 
 
 def test_a_gateway_that_is_stopped_bills_its_open_streams_first(

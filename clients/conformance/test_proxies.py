@@ -1,6 +1,7 @@
 """Calls through nginx and HAProxy. Each fault is shared, to save time."""
 
 import json
+import re
 import uuid
 from collections import Counter
 from collections.abc import Iterator
@@ -10,7 +11,8 @@ from urllib.parse import quote
 
 import proxies
 import pytest
-from cluster import Cluster, eventually
+import yaml
+from cluster import ROOT, Cluster, eventually
 from conftest import Driver
 from test_bursts import charge
 
@@ -48,6 +50,15 @@ def test_names_refusals_and_limits_pass_unchanged(
     answers = [client("charge", **call)["status"] for call in calls]
     assert answers == ["allowed", "denied", "invalid"]
     assert cluster.figures(quote(workspace, safe="")) == (5, 0)
+
+
+def test_nginx_resends_no_put_or_delete() -> None:
+    settings = (ROOT / "deploy" / "nginx.conf").read_text()
+    [pattern] = re.findall(r"location ~ (\S+) {[^}]*proxy_next_upstream off;", settings)
+    paths = yaml.safe_load((ROOT / "docs" / "openapi.yaml").read_text())["paths"]
+    changes = [path for path, methods in paths.items() if methods.keys() & {"put", "delete"}]
+    assert changes
+    assert [path for path in changes if not re.search(pattern, path)] == []
 
 
 def test_an_answer_does_not_wait_for_a_stalled_one_in_its_batch(

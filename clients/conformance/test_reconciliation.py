@@ -159,10 +159,11 @@ def reconcile(
     served = [reply for reply in callers.replies if reply.tokens]
     assert len({(reply.workspace, reply.key) for reply in served}) == len(served)
     for reply in served:
-        unread = logged[reply.workspace, reply.key] - reply.tokens
+        key = f"chat:{reply.key}"
+        unread = logged[reply.workspace, key] - reply.tokens
         # A kill can fall between a token and its line in the log.
         assert unread == 0 if reply.ending == "whole" else unread >= -1, reply
-        record_key = "record:" + hashlib.sha256(reply.key.encode()).hexdigest()
+        record_key = "record:" + hashlib.sha256(key.encode()).hexdigest()
         found = cluster.post("/v1/lookup", workspace=reply.workspace, key=record_key)
         totals.update(recorded=int(found["status"] == "found"), received=reply.tokens)
     totals.update(reply.ending for reply in callers.replies)

@@ -164,11 +164,77 @@ def test_closing_settles_the_hold_and_later_work_is_billed_too(
     assert (at_close, cluster.figures(workspace)) == ((1, 0), (3, 0))
 
 
+@pytest.mark.parametrize(
+    "steps",
+    [["use", "use"], ["use", "drain"], ["use", "close", "use"], ["use", "close", "drain"]],
+    ids=" ".join,
+)
 def test_a_process_that_is_stopped_during_the_work_settles_first(
-    client: Driver, cluster: Cluster, workspace: str, gate: Gate
+    client: Driver, cluster: Cluster, workspace: str, gate: Gate, steps: list[str]
 ) -> None:
     doomed = Driver(client.language, cluster)
-    gate.start(doomed, workspace, ["use", "use", "wait"])
+    gate.start(doomed, workspace, [*steps, "wait"])
     doomed.signal(signal.SIGTERM)
     doomed.stop()
     assert cluster.figures(workspace) == (2, 0)
+
+
+def test_a_cancelled_scope_leaves_its_owners_hold_to_the_retry(
+    client: Driver, cluster: Cluster, workspace: str
+) -> None:
+    first = Driver(client.language, cluster)
+    first("usage", workspace)
+    with cluster.frozen(*cluster.nodes):
+        answer = first("scope", workspace, **HOLD, owner="job", steps=[], cancel_after_ms=200)
+    assert answer == {"status": "cancelled", "ran": False}
+    eventually(lambda: cluster.figures(workspace) == (0, 10))
+    first.signal(signal.SIGTERM)
+    first.stop()
+    assert client("scope", workspace, **HOLD, owner="job", steps=["use"])["status"] == "returned"
+    assert cluster.figures(workspace) == (1, 0)
+
+
+def test_work_whose_hold_was_released_is_recorded(
+    client: Driver, cluster: Cluster, workspace: str, gate: Gate
+) -> None:
+    gate.start(client, workspace, ["use", "wait", "use"])
+    cluster.post("/v1/release", workspace=workspace, key="clé")
+    gate.open()
+    assert client.receive()["status"] == "returned"
+    found = cluster.post("/v1/lookup", workspace=workspace, key=RECORD_KEY)
+    assert (found["committed"], cluster.figures(workspace)) == ({"tokens": 2}, (2, 0))
+
+
+@pytest.mark.parametrize("steps", [["use"], ["use", "request"]], ids=" ".join)
+def test_late_work_is_recorded_on_the_meters_that_still_have_a_limit(
+    client: Driver, cluster: Cluster, workspace: str, gate: Gate, steps: list[str]
+) -> None:
+    gate.start(client, workspace, [*steps, "wait"], amounts=TEN | {"requests": 1})
+    cluster.post("/v1/release", workspace=workspace, key="clé")
+    deleted = cluster.http.delete(f"/v1/workspaces/{workspace}/limits/requests")
+    gate.open()
+    assert (client.receive()["status"], deleted.is_success) == ("returned", True)
+    assert cluster.figures(workspace) == (1, 0)
+
+
+def test_a_scope_cannot_take_a_record_key(client: Driver, workspace: str) -> None:
+    answer = client("scope", workspace, **HOLD | {"key": RECORD_KEY}, steps=[])
+    assert answer["status"] == "invalid"
+
+
+def test_a_change_that_was_given_up_cannot_undo_a_later_one(
+    client: Driver, cluster: Cluster, workspace: str
+) -> None:
+    node = cluster.nodes[2]
+    stuck = Driver(
+        client.language, cluster, node["binary" if client.language == "java" else "http"]
+    )
+    stuck("usage", workspace, timeout_ms=2_000)
+    change = {"name": "tokens", "period": "lifetime"}
+    with cluster.frozen(node):
+        given_up = stuck("put_limit", workspace, **change, limit=7, timeout_ms=2_000)
+        later = client("put_limit", workspace, **change, limit=5_000)
+    stuck("usage", workspace)
+    stuck.stop()
+    assert later["status"] == "ok", given_up
+    assert cluster.usage(workspace)["tokens"]["limit"] == 5_000

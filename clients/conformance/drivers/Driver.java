@@ -117,6 +117,8 @@ final class Driver {
     for (JsonNode step : fields.path("steps")) {
       switch (step.asText()) {
         case "use" -> hold.use("tokens", 1);
+        case "request" -> hold.use("requests", 1);
+        case "drain" -> Runtime.getRuntime().addShutdownHook(new Thread(() -> drain(hold)));
         case "extend" -> hold.extend(Duration.ofSeconds(90));
         case "wait" -> waitAt(Path.of(fields.path("gate").asText()));
         case "close" -> client.close();
@@ -126,6 +128,12 @@ final class Driver {
       }
     }
     return hold;
+  }
+
+  /** Counts after the client's own hook has settled, and does not close the client. */
+  private static void drain(Reservation hold) {
+    new CompletableFuture<>().completeOnTimeout(null, 3, TimeUnit.SECONDS).join();
+    hold.use("tokens", 1);
   }
 
   private static JsonNode cancel(TallyhallClient client, JsonNode fields) {

@@ -5,6 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Client, RefusedError } from "tallyhall";
 
 const FAILURE = new Error("the work failed");
+let drain = async () => {};
 
 async function wait(gate) {
   mkdirSync(`${gate}/reached`);
@@ -26,6 +27,10 @@ async function scope(client, fields) {
       result.ran = true;
       const actions = {
         use: () => hold.use("tokens", 1),
+        request: () => hold.use("requests", 1),
+        drain: () => {
+          drain = () => sleep(3_000).then(actions.use);
+        },
         extend: () => hold.extend(90_000),
         wait: () => wait(fields.gate),
         close: () => client.close(),
@@ -60,7 +65,11 @@ async function burst(client, charges) {
 }
 
 let client;
-process.once("SIGTERM", () => client.close().then(() => process.exit()));
+process.once("SIGTERM", async () => {
+  await drain();
+  await client.close();
+  process.exit();
+});
 
 for await (const line of createInterface({ input: process.stdin })) {
   const fields = JSON.parse(line);

@@ -9,6 +9,7 @@ import os
 import signal
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack
 from pathlib import Path
@@ -47,6 +48,12 @@ def cancel_after(seconds: float) -> None:
         signal.setitimer(signal.ITIMER_REAL, seconds)
 
 
+def drain(hold: Any) -> None:
+    time.sleep(3)
+    hold.use("tokens", 1)
+    sys.exit()
+
+
 def remaining(hold: Any) -> int | None:
     return next((each.remaining for each in hold.usage or [] if each.name == "tokens"), None)
 
@@ -73,6 +80,10 @@ async def scope(
                 match step:
                     case "use":
                         hold.use("tokens", 1)
+                    case "request":
+                        hold.use("requests", 1)
+                    case "drain":
+                        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, drain, hold)
                     case "extend":
                         await finish(hold.extend(90))
                     case "wait":
@@ -126,6 +137,7 @@ async def run(call: str, token: str, timeout_ms: int, **fields: Any) -> object:
 async def main() -> None:
     """The loop runs between calls too, as it would in a server."""
     loop = asyncio.get_running_loop()
+    loop.add_signal_handler(signal.SIGTERM, sys.exit)
     lines: asyncio.Queue[str] = asyncio.Queue()
 
     def read() -> None:
@@ -139,5 +151,4 @@ async def main() -> None:
         print(json.dumps(answer, default=str), flush=True)
 
 
-signal.signal(signal.SIGTERM, lambda *_: sys.exit())
 asyncio.run(main())
