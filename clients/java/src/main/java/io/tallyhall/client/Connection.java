@@ -22,6 +22,7 @@ import io.tallyhall.wire.Frames;
 import io.tallyhall.wire.Hello;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -35,6 +36,14 @@ import org.jspecify.annotations.Nullable;
 final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
   /** The router pings a node that owes answers, so one this quiet is unused or gone. */
   private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  /** After this many looks, a second apart, at a node that owes answers and says nothing. */
+  private static final int LOOKS_BEFORE_PROBE = 3;
+
+  /**
+   * A node that has just woken answers on its old connections within this of greeting a new one.
+   */
+  private static final long WAKING_MS = 500;
 
   private static final int MAX_READ_BYTES = 64 << 10;
 
@@ -62,6 +71,15 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
   private @Nullable ClusterName cluster;
   private long heardNanos;
 
+  /** Makes a second connection to the same node. */
+  private Consumer<Connection> dial = connection -> {};
+
+  /** If this one only finds out whether the node greets: the silent one that it does so for. */
+  private @Nullable Connection probesFor;
+
+  private @Nullable Connection probe;
+  private boolean isOwedAnswers;
+  private int silentLooks;
   private boolean greeted;
   private boolean ended;
 
@@ -89,6 +107,7 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
   }
 
   void open(Bootstrap bootstrap, ClientSettings settings) {
+    dial = connection -> connection.open(bootstrap, settings);
     InetSocketAddress remote = parseAddress(address);
     hello = Hello.of(settings.token()).toFrame();
     ChannelFuture connecting =
@@ -110,6 +129,7 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
     if (greeted) {
       pacedFlush.request();
     }
+    isOwedAnswers = true;
     requests.request(id, timeoutMs, request);
   }
 
@@ -134,6 +154,8 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
   @Override
   public void received(byte[] bytes, int offset, int length) {
     heardNanos = loop.ticker().nanoTime();
+    isOwedAnswers = !greeted;
+    silentLooks = 0;
     frames.write(bytes, offset, length);
   }
 
@@ -154,10 +176,13 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
                 .formatted(theirs.version(), Hello.VERSION);
     if (problem != null) {
       end(problem);
+    } else if (probesFor != null) {
+      var unused = loop.schedule(probesFor::endIfStillSilent, WAKING_MS, TimeUnit.MILLISECONDS);
+      end("the node greets");
     } else if (!ended) {
       greeted = true;
       cancelTimeout();
-      endIfIdle();
+      watchForSilence();
       flush();
     }
   }
@@ -194,12 +219,23 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
     }
   }
 
-  private void endIfIdle() {
-    long leftNanos = heardNanos + IDLE_NANOS - loop.ticker().nanoTime();
-    if (leftNanos > 0) {
-      timeout = loop.schedule(this::endIfIdle, leftNanos, TimeUnit.NANOSECONDS);
-    } else {
+  private void watchForSilence() {
+    if (loop.ticker().nanoTime() - heardNanos >= IDLE_NANOS) {
       end("it was idle");
+      return;
+    }
+    timeout = loop.schedule(this::watchForSilence, 1, TimeUnit.SECONDS);
+    if (isOwedAnswers && ++silentLooks == LOOKS_BEFORE_PROBE && (probe == null || probe.ended)) {
+      // A NAT may have forgotten this connection. If the node is only slow, it must stay.
+      probe = new Connection(address, loop, router, objection, () -> {});
+      probe.probesFor = this;
+      dial.accept(probe);
+    }
+  }
+
+  private void endIfStillSilent() {
+    if (silentLooks >= LOOKS_BEFORE_PROBE) {
+      end("it answers only on new connections");
     }
   }
 
@@ -234,9 +270,12 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
     }
     ended = true;
     forget.run();
+    if (probe != null) {
+      probe.close();
+    }
     if (greeted) {
       router.broken(address);
-    } else {
+    } else if (probesFor == null) {
       router.unreachable(address, reason);
     }
     cancelTimeout();

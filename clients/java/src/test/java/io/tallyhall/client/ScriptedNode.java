@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,11 @@ final class ScriptedNode implements Closeable {
   final AtomicInteger frames = new AtomicInteger();
   volatile int version = Hello.VERSION;
   volatile String token = "";
+
+  /** The next connection that is dropped stays open and silent, as if a NAT had lost it. */
+  final AtomicBoolean forgetsConnection = new AtomicBoolean();
+
+  private final Queue<Socket> forgotten = new ConcurrentLinkedQueue<>();
   volatile @Nullable ClusterName cluster;
 
   /** The leader that its routes name; itself if null. */
@@ -53,15 +59,30 @@ final class ScriptedNode implements Closeable {
   @Override
   public void close() throws IOException {
     listener.close();
+    for (Socket socket : forgotten) {
+      socket.close();
+    }
   }
 
   private void listen() {
     while (!listener.isClosed()) {
-      try (Socket socket = listener.accept()) {
-        socket.setTcpNoDelay(true);
-        serve(new DataInputStream(socket.getInputStream()), socket.getOutputStream());
+      try {
+        serve(listener.accept());
       } catch (IOException endOfConnection) {
         // The client may connect again.
+      }
+    }
+  }
+
+  private void serve(Socket socket) throws IOException {
+    try {
+      socket.setTcpNoDelay(true);
+      serve(new DataInputStream(socket.getInputStream()), socket.getOutputStream());
+    } finally {
+      if (forgetsConnection.getAndSet(false)) {
+        forgotten.add(socket);
+      } else {
+        socket.close();
       }
     }
   }

@@ -52,6 +52,16 @@ class TallyhallClientTest {
   }
 
   @Test
+  void aSilentConnectionIsReplacedIfTheNodeGreetsANewOne() throws IOException {
+    AtomicInteger seen = new AtomicInteger();
+    try (var node = new ScriptedNode(r -> seen.incrementAndGet() == 1 ? null : ALLOWED);
+        var client = new TallyhallClient(node.settings().withTimeout(Duration.ofSeconds(12)))) {
+      node.forgetsConnection.set(true);
+      assertThat(client.charge("w", ONE).allowed()).isTrue();
+    }
+  }
+
+  @Test
   void givingUpInDoubtClosesTheKey() throws IOException {
     Answer voided = new Answer.Closed(Status.VOIDED, false);
     try (var node = new ScriptedNode(r -> ((Request.Decide) r).finishOnly() ? voided : null);
