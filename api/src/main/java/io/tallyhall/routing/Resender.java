@@ -155,6 +155,13 @@ public final class Resender {
     return Math.max(MILLISECONDS.toNanos(retry.retryAfterMs()), jittered);
   }
 
+  private Gate newGate(long range, Answer.Retry refusal) {
+    Gate gate = new Gate(range, refusal);
+    gates.put(range, gate);
+    scheduler.after(Router.SWEEP_NANOS, gate::sweep);
+    return gate;
+  }
+
   private long rangeOf(Call call) {
     Route route = router.route(call.position);
     return route == null ? -1 : route.range();
@@ -292,10 +299,8 @@ public final class Resender {
       long range = rangeOf(call);
       Gate gate = gates.get(range);
       if (gate == null) {
-        gate = new Gate(range, retry);
-        gates.put(range, gate);
+        gate = newGate(range, retry);
         gate.probeLater();
-        scheduler.after(Router.SWEEP_NANOS, gate::sweep);
       }
       gate.held.addFirst(call);
     }
@@ -310,6 +315,7 @@ public final class Resender {
     private boolean open;
     private int owed;
     private boolean releasing;
+    private long sortedAt = router.timesLearned();
 
     Gate(long range, Answer.Retry refusal) {
       this.range = range;
@@ -368,12 +374,33 @@ public final class Resender {
       List<Call> leaving = new ArrayList<>();
       held.removeIf(call -> now - call.deadlineNanos >= 0 && leaving.add(call));
       leaving.forEach(this::expire);
+      if (!open && sortedAt != router.timesLearned()) {
+        sortedAt = router.timesLearned();
+        passOnStrays();
+      }
       if (open) {
         // The ramp must not stall behind a slow answer.
         release(1);
       }
       if (!open || !held.isEmpty()) {
         scheduler.after(Router.SWEEP_NANOS, this::sweep);
+      }
+    }
+
+    /**
+     * A split may have left a call in a range that is not moving. It need not wait for this one.
+     */
+    private void passOnStrays() {
+      List<Call> strays = new ArrayList<>();
+      held.removeIf(call -> rangeOf(call) != range && strays.add(call));
+      for (Call call : strays) {
+        Gate owner = gates.get(rangeOf(call));
+        if (owner == null) {
+          Gate probing = newGate(rangeOf(call), refusal);
+          scheduler.after(0, () -> probing.release(1));
+          owner = probing;
+        }
+        owner.held.add(call);
       }
     }
 

@@ -50,6 +50,7 @@ public final class Router {
   private long lastId;
   private int inFlight;
   private int routed;
+  private long timesLearned;
   private boolean lookingUp;
   private boolean sweepScheduled;
 
@@ -114,6 +115,11 @@ public final class Router {
     routes = new RouteMap();
   }
 
+  /** Rises whenever a route may have changed. */
+  long timesLearned() {
+    return timesLearned;
+  }
+
   /** Takes a route from elsewhere; it is kept where it is the newest. */
   public void learn(Route route) {
     learn(List.of(route));
@@ -121,6 +127,7 @@ public final class Router {
 
   /** What waits for a full node leaves at once if its range has gone to another. */
   private void learn(List<Route> heard) {
+    timesLearned++;
     boolean changed = false;
     for (Route route : heard) {
       changed |= routes.put(route);

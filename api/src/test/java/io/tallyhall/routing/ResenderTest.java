@@ -88,6 +88,18 @@ class ResenderTest {
   }
 
   @Test
+  void callsThatASplitLeftInAnotherRangeProbeThatAtOnce() {
+    stage.call("first", 10_000);
+    stage.answerNext(RoutingFixture.moving(6_000, null));
+    stage.call("second", 10_000);
+    stage.router.learn(new Route(8, Bounds.ALL, 2, 1, "a", RoutingFixture.NODES));
+    stage.pass(50);
+    assertThat(stage.sent).hasSize(1);
+    stage.keepAnswering(RoutingFixture.ALLOWED, 1);
+    assertThat(stage.statuses()).containsExactly(Status.ALLOWED, Status.ALLOWED);
+  }
+
+  @Test
   void aRefusedLookupDoesNotSayThatNothingWasCharged() {
     stage.resender.send(Request.Decide.lookup("w", "k"), 100, stage.answers::add);
     stage.keepAnswering(
