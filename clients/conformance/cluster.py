@@ -54,13 +54,16 @@ class Cluster:
         return {each["name"]: each for each in answer["usage"]}
 
     def put(self, workspace: str, name: str, limit: int, period: str, meter: str) -> None:
-        """Resends as a caller must, since a node on a crowded machine may answer too late."""
-        body = {"limit": limit, "period": period, "meter": meter}
-        for _ in range(10):
-            answer = self.http.put(f"/v1/workspaces/{workspace}/limits/{name}", json=body)
-            if answer.status_code != httpx.codes.GATEWAY_TIMEOUT:
+        """Resends as a caller must: a node may answer too late, or the range may be stalled."""
+        path, body = f"/v1/workspaces/{workspace}/limits/{name}", {"period": period, "meter": meter}
+        deadline = time.monotonic() + 60
+        while True:
+            answer = self.http.put(path, json=body | {"limit": limit})
+            if answer.status_code not in (503, 504) or time.monotonic() > deadline:
                 break
-        answer.raise_for_status()
+            print(f"a PUT is resent after {answer.text}")
+            time.sleep(0.1)
+        assert answer.is_success, answer.text
 
     def leader_of(self, workspace: str) -> Any:
         ranges = self.http.get("/v1/admin/ranges", params={"workspace": workspace}).json()["ranges"]

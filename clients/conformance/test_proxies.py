@@ -61,6 +61,13 @@ def test_nginx_resends_no_put_or_delete() -> None:
     assert [path for path in changes if not re.search(pattern, path)] == []
 
 
+def test_nginx_never_takes_every_node_out_of_service() -> None:
+    settings = (ROOT / "deploy" / "nginx.conf").read_text()
+    nodes = set(re.findall(r"server (\S+:7400)", settings))
+    assert len(nodes) == 3
+    assert set(re.findall(r"server (\S+) backup max_fails=0;", settings)) == nodes
+
+
 def test_an_answer_does_not_wait_for_a_stalled_one_in_its_batch(
     urls: dict[str, str], cluster: Cluster, workspace: str
 ) -> None:
