@@ -1,5 +1,6 @@
 package io.tallyhall.cluster;
 
+import io.tallyhall.cluster.admin.AdminReply;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Position;
@@ -60,6 +61,21 @@ class RelayTest {
     cluster.run(50_000);
 
     assertThat(cluster.listedNodes()).filteredOn(node -> !node.state().equals("up")).hasSize(3);
+  }
+
+  @Test
+  void nodesBehindDeadRelaysAreNeitherCalledDownForSureNorRemoved() {
+    List<TestNode> relays = relays();
+    TestNode asked = cluster.directoryLeader();
+    TestNode running = cluster.nodes.get(100);
+    assertThat(relays).doesNotContain(running);
+    relays.forEach(TestNode::unplug);
+    cluster.run(8_000);
+
+    AdminReply.Health health =
+        cluster.admin(asked, new AdminRequest.ReadStatus(), AdminReply.Health.class);
+    assertThat(health.stale()).isTrue();
+    cluster.admin(asked, new AdminRequest.Remove(running.name), AdminReply.Failed.class);
   }
 
   @Test

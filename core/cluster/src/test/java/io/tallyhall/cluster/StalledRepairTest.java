@@ -84,6 +84,27 @@ class StalledRepairTest {
   }
 
   @Test
+  void aLoneNodesDrainEndsThoughItRestartsAmidAMove() {
+    TestCluster cluster = new TestCluster();
+    cluster.placement = new PlacementSettings(4, 200, 2L << 30, 30_000, false);
+    cluster.plan(1).startAll().plan(1).startAll();
+    TestNode old = cluster.node("n1");
+    long id = old.id();
+    cluster.admin(old, new AdminRequest.Drain("n1", false), AdminReply.Done.class);
+    while (cluster.groups().stream().noneMatch(range -> range.voters().size() == 2)) {
+      assertThat(old.cluster.load().replicas()).isPositive();
+      cluster.run(1);
+    }
+    old.kill();
+    old.start();
+
+    cluster.await(
+        "the drain",
+        60_000,
+        () -> cluster.groups().size() == 5 && cluster.groups().stream().noneMatch(range -> range.nodes().contains(id)));
+  }
+
+  @Test
   void ofTwoDrainsAtOnceOneIsRefused() {
     TestCluster cluster = TestCluster.ready(4);
     List<AdminReply> first = cluster.ask(cluster.node("n4"), new AdminRequest.Drain("n1", false));

@@ -31,7 +31,7 @@ public final class DirectoryClient {
   private static final long HOP_MILLIS = 200;
 
   /** A node whose relays are all silent waits one to two times this before each try without. */
-  private static final long BYPASS_GAP_MILLIS = 20_000;
+  static final long BYPASS_GAP_MILLIS = 20_000;
 
   private static final RpcMethod<RangePage, RpcMethod.Nothing> REMIND =
       new RpcMethod<>("directory.remind", RangePage.class, RpcMethod.Nothing.class);

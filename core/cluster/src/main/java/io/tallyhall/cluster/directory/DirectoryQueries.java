@@ -104,7 +104,7 @@ record DirectoryQueries(
   }
 
   private boolean isStale() {
-    return !state.isLeading() || liveness.presumesSomeUp(state.members().size());
+    return !state.isLeading() || liveness.presumesSomeUp(state.members().size()) || liveness.someAreBehindSilentRelays();
   }
 
   private ListedNode describe(Listed listed) {

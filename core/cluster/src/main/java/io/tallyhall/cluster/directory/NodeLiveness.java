@@ -51,6 +51,7 @@ final class NodeLiveness {
   private final RandomGenerator random;
   private final Map<Long, Received> reports = new LinkedHashMap<>();
   private final Map<Long, Named> lastNamed = new HashMap<>();
+  private final Map<Long, List<Member>> relaysGiven = new HashMap<>();
   private final List<Member> absent = new ArrayList<>();
   private List<MemberLoad> lightestFirst = List.of();
   private Relays relays = new Relays(List.of(), _ -> true);
@@ -133,7 +134,27 @@ final class NodeLiveness {
   }
 
   @Nullable List<Member> relaysFor(long node) {
-    return relays.of(node);
+    List<Member> given = relays.of(node);
+    if (given != null) {
+      relaysGiven.put(node, given);
+    }
+    return given;
+  }
+
+  /** Whether its silence may be that of its relays, which it has not had the time to go round. */
+  boolean isBehindSilentRelays(long node) {
+    List<Member> given = relaysGiven.getOrDefault(node, List.of());
+    Received last = reports.get(node);
+    return !given.isEmpty()
+        && given.getFirst().id() != node
+        && last != null
+        && !isUp(node)
+        && clock.monotonicMillis() - last.atMillis() < 2 * (DirectoryClient.BYPASS_GAP_MILLIS + overdueMillis())
+        && given.stream().noneMatch(relay -> isUp(relay.id()));
+  }
+
+  boolean someAreBehindSilentRelays() {
+    return relaysGiven.keySet().stream().anyMatch(this::isBehindSilentRelays);
   }
 
   /** Now and then, one member whose report is overdue. */
@@ -189,6 +210,7 @@ final class NodeLiveness {
   private void survey(DirectoryState state) {
     members = state.members().size();
     reports.keySet().removeIf(node -> state.listed(node) == null);
+    relaysGiven.keySet().retainAll(reports.keySet());
     RangeDescriptor directory = state.ranges().get(Groups.DIRECTORY);
     List<Long> replicas = directory == null ? List.of() : directory.nodes();
     relays =

@@ -74,6 +74,8 @@ public final class Repairer {
         wanting |= view.serving() && repair(view);
         if (mayLeave && !relocations.isBusy(view.group()) && relocations.isHealthy(view)) {
           wanting |= leave(view, departure);
+        } else if (departure == Departure.DRAINING && isSpareIn(view)) {
+          moveRequester.startLeaving(view.group(), view.voters().size() - 1);
         }
       }
     }
@@ -121,6 +123,16 @@ public final class Repairer {
         repair(view);
       }
     }
+  }
+
+  /** A move ended between its two steps, in a cluster of two, where no third voter can be added. */
+  private boolean isSpareIn(ReplicaView view) {
+    int members = site.peerLoads().overview().members();
+    return view.voters().size() == members
+        && members == 2
+        && view.voters().contains(site.book().selfId())
+        && view.voters().stream().allMatch(site.book()::isReachable)
+        && !relocations.isBusy(view.group());
   }
 
   private boolean isAbandoned(long group) {
