@@ -22,17 +22,19 @@ is no worse than an old disk, which the restart rule covers.
 | Rule | Without it |
 |---|---|
 | A known identity's address changes only once the old one refuses connections, or has been silent for 30 s (`AddressClaims`) | Two runs count |
+| Silence counts only beside a majority of voters that are not moving, or with a vouch (`SettledVoters`) | Copies take over from a majority that is cut off |
+| A node that has moved keeps calling its former addresses (`Succession`) | Originals that were all left behind run as a second cluster |
 | The change is on disk before it counts | A restart brings back the old holder, which never heard what the new one promised |
-| A node greets in every frame to a peer that does not answer | Frames name only an identity, so a refused run's would pass for the holder's |
+| Every frame has its sender's address, or a checksum of it | A refused run's frames pass for the holder's |
 | A node at a new address first looks for its original, and marks its folder if it finds one (`CopyCheck`) | The copies wait, and take over one by one in the next rolling restart. Deleting them then leaves a majority of old disks |
 | A copy among its seeds is proof too | The copy of the one node that is restarting just then takes its place |
 | A claimant that knows a later run of the judge, or of a live peer, is refused | Copies that ran as a cluster elsewhere have logs with the same terms and other entries. One of them could win an election |
 | A run that a peer has replaced stops; one that has yet to hear that peer raises its revision and waits (`IdentityGuard`) | A frozen original would vote again without asking what it missed, or could never come back |
 | A move adds 65,536 to the revision | Two upgrades of the live node would outrank the trial cluster's, and hide the fork |
-| A group's only voter asks the nodes that its disk remembers, or else its seeds (`SoleReplicaCheck`) | It decides keys again |
+| A group's only voter hears from all the nodes that its disk remembers, and from the seeds that are new to it (`SoleReplicaCheck`) | It decides keys again |
 | A lone node admits nobody until a seed other than itself has answered | A copy of its disk would have no witness |
 
-Only the last two cost anything in ordinary use. Growing from one node takes a restart with seeds, and one of two nodes cannot restart
+Only the last two, and a majority's move from silent addresses, cost anything in ordinary use. Growing from one node takes a restart with seeds, and one of two nodes cannot restart
 while the other is down without a `vouch`. A move takes 3 s more, 10 s if a seed is silent, and 30 s if the old address is silent too.
 
 ## Options not taken
@@ -42,7 +44,7 @@ None of these was built.
 | Option | Why not |
 |---|---|
 | A moved node talks only to its seeds' cluster | Partial copies still find live addresses in their own directory. A rolling move whose settings name the final seeds would never rejoin |
-| A run number in every frame | It needs a new frame format, and so protects nothing until the last node is upgraded. The address does as well: a run that has the same advertised address but not its traffic hears nothing, and so never finishes recovering |
+| A run number in every frame | The address does as well: a run that has the same advertised address but not its traffic hears nothing, and so never finishes recovering |
 | A new cluster id whenever most nodes have moved | Nodes that were only down during the move could not tell their cluster from a stranger's |
 | An operator confirms each move | Under a scheduler every restart may be a move |
 | A copy exits | Its supervisor would restart it, and the other copies could not learn from it |
@@ -61,7 +63,7 @@ even with a further check that a copy and its original are never both ready. Nea
 
 ## What remains
 
-- Copies that are started while *all* the originals are stopped are a cluster that has moved. If the originals start again there are two clusters,
-  which never mix.
+- Copies that are started while *all* the originals are stopped are a cluster that has moved. If the originals start again where the others cannot
+  reach them, there are two clusters, which never mix.
 - Copies that ran on another network under the *same* addresses leave no trace. Their folders must not be put back.
 - An only replica's old disk is found only if its group has since changed members.

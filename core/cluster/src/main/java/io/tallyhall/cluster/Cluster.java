@@ -144,6 +144,7 @@ public final class Cluster implements ReplicaListener {
     joinService.start(
         joined -> {
           identity.enter(joined.cluster());
+          identity.watch(this::isReady);
           member = new MemberServices(base, host, ranges, file, soleReplicas, settings, joined);
           member.start();
           soleReplicas.start();
@@ -201,7 +202,10 @@ public final class Cluster implements ReplicaListener {
   }
 
   public void admin(AdminRequest request, Consumer<AdminReply> reply) {
-    if (member == null) {
+    AdminReply whileMoving = identity.intercept(request);
+    if (whileMoving != null) {
+      reply.accept(whileMoving);
+    } else if (member == null) {
       reply.accept(new AdminReply.Failed(Status.BUSY, "this node has not joined a cluster yet"));
     } else {
       member.admin(

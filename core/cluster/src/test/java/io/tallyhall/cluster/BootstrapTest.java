@@ -114,6 +114,20 @@ class BootstrapTest {
   }
 
   @Test
+  void aNodeThatIsWipedAgainWaitsForTheReplicasOfBothItsFormerDisks() {
+    TestCluster cluster = TestCluster.ready(3);
+    cluster.admin(cluster.node("n1"), new AdminRequest.Split("w", 64, null, 0), AdminReply.class);
+    TestNode wiped = cluster.node("n3");
+    wiped.wipe();
+    wiped.start();
+    cluster.await("it has a replica", 10_000, () -> !wiped.cluster.replicas().all().isEmpty());
+    wiped.wipe();
+    wiped.start();
+    cluster.await("it is ready", 120_000, wiped::isReady);
+    assertThat(cluster.groups()).allMatch(group -> group.nodes().contains(wiped.id()));
+  }
+
+  @Test
   void aReplacedIdentityMayReturnFromItsOldDisk() {
     TestCluster cluster = TestCluster.ready(3);
     TestNode node = cluster.node("n2");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.identity.DisplacedException;
 import io.tallyhall.cluster.membership.BootstrapSettings;
 import java.util.List;
@@ -16,7 +17,16 @@ class FolderCopiesTest {
   private TestCluster cluster;
 
   @ParameterizedTest
-  @CsvSource({"2,1,true", "2,2,true", "3,1,false", "3,2,true", "3,3,true", "3,3,false", "6,3,true"})
+  @CsvSource({
+    "1,1,true",
+    "2,1,true",
+    "2,2,true",
+    "3,1,false",
+    "3,2,true",
+    "3,3,true",
+    "3,3,false",
+    "6,3,true"
+  })
   void copiesKeepOutEvenWhileTheirOriginalsRestart(int size, int copied, boolean ownSeeds) {
     List<TestNode> copies = copiesOfANewCluster(size, copied, ownSeeds);
     copies.forEach(TestNode::start);
@@ -57,6 +67,8 @@ class FolderCopiesTest {
     List<TestNode> copies = copiesOfANewCluster(3, 3, true);
     cluster.cutOff.addAll(copies);
     copies.forEach(TestNode::start);
+    cluster.run(15_000);
+    copies.forEach(this::vouchFor);
     cluster.await("the copies run", 60_000, () -> copies.stream().allMatch(TestNode::isReady));
     cluster.run(3_000);
     copies.forEach(TestNode::kill);
@@ -134,7 +146,7 @@ class FolderCopiesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,false", "2,false", "3,false", "3,true", "7,false", "7,true"})
+  @CsvSource({"1,false", "1,true", "2,false", "2,true", "3,false", "3,true", "7,false", "7,true"})
   void aWholeClusterMoves(int size, boolean oldAddressesAreSilent) {
     cluster = TestCluster.ready(size);
     for (String port : List.of(":8", ":9")) {
@@ -147,6 +159,12 @@ class FolderCopiesTest {
         node.address = node.name + port;
       }
       useAsSeeds(cluster.nodes, cluster.nodes);
+      if (oldAddressesAreSilent) {
+        cluster.nodes.forEach(TestNode::start);
+        cluster.run(60_000);
+        assertThat(cluster.groups()).isEmpty();
+        cluster.nodes.forEach(this::vouchFor);
+      }
       cluster.startAll().await("it is whole", 10_000, () -> cluster.isWhole(size < 3 ? 1 : 3));
     }
     cluster.run(3_000);
@@ -166,6 +184,135 @@ class FolderCopiesTest {
       cluster.startAll().run(3_000);
     }
     assertOnlyTheOriginalsCount(List.of());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,1", "2,1", "3,2", "3,3", "6,4"})
+  void silenceHandsNoMajorityToCopies(int size, int copied) {
+    List<TestNode> copies = copiesOfANewCluster(size, copied, true);
+    cluster.cutOff.addAll(cluster.nodes.subList(0, copied));
+    copies.forEach(TestNode::start);
+    cluster.run(90_000);
+    assertThat(copies).allMatch(copy -> copy.cluster.replicas().led().isEmpty());
+    assertThat(
+            cluster
+                .admin(copies.getFirst(), new AdminRequest.ReadStatus(), AdminReply.Failed.class)
+                .message())
+        .contains("tallyhall vouch n1");
+    cluster.cutOff.clear();
+    cluster.run(15_000);
+    assertOnlyTheOriginalsCount(copies);
+  }
+
+  @Test
+  void aCopyThatIsOlderThanItsRangesIsJudgedByTheirVoters() {
+    cluster = new TestCluster().plan(3).startAll().plan(2).startAll();
+    cluster.run(2_000);
+    List<TestNode> originals = List.of(cluster.node("n4"), cluster.node("n5"));
+    List<TestNode> copies = originals.stream().map(this::copyOf).toList();
+    for (String name : List.of("n2", "n3")) {
+      cluster.admin(cluster.node("n1"), new AdminRequest.Drain(name, false), AdminReply.class);
+      cluster.await(
+          "it is drained", 60_000, () -> cluster.node(name).cluster.replicas().all().isEmpty());
+    }
+    cluster.run(3_000);
+    cluster.cutOff.addAll(originals);
+    copies.forEach(TestNode::start);
+    cluster.run(90_000);
+    cluster.cutOff.clear();
+    cluster.run(15_000);
+    assertOnlyTheOriginalsCount(copies);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3", "6"})
+  void aClusterThatWasLeftBehindStaysOutForGood(int size) {
+    List<TestNode> moved = copiesOfANewCluster(size, size, true);
+    cluster.nodes.forEach(TestNode::kill);
+    moved.forEach(TestNode::start);
+    cluster.await("it has moved", 60_000, () -> moved.stream().allMatch(TestNode::isReady));
+    cluster.run(3_000);
+    moved.forEach(TestNode::kill);
+    moved.forEach(TestNode::start);
+    cluster.run(5_000);
+    // Within a few milliseconds they would elect before the next call reaches them.
+    cluster.latencyNanos = 50_000_000;
+    cluster.nodes.forEach(TestNode::start);
+    cluster.run(20_000);
+    assertThat(moved).allMatch(TestNode::isReady);
+    assertThat(cluster.nodes).noneMatch(TestNode::isReady);
+    moved.forEach(TestNode::kill);
+    cluster.nodes.forEach(TestNode::kill);
+    cluster.nodes.forEach(TestNode::start);
+    cluster.run(20_000);
+    assertThat(cluster.groups()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "2"})
+  void anOnlyReplicaThatWasLeftBehindStopsAndThenStaysOut(int size) {
+    List<TestNode> moved = copiesOfANewCluster(size, size, true);
+    cluster.nodes.forEach(TestNode::kill);
+    moved.forEach(TestNode::start);
+    cluster.await("it has moved", 60_000, () -> moved.stream().allMatch(TestNode::isReady));
+    cluster.run(3_000);
+    TestNode original = cluster.node("n1");
+    original.start();
+    assertThatThrownBy(() -> cluster.run(1_000)).isInstanceOf(DisplacedException.class);
+    original.kill();
+    moved.forEach(TestNode::kill);
+    original.start();
+    cluster.run(20_000);
+    assertThat(original.cluster.replicas().led()).isEmpty();
+  }
+
+  @Test
+  void aTrialGivesWayOnceItCanReachTheLiveCluster() {
+    List<TestNode> copies = copiesOfANewCluster(3, 3, true);
+    cluster.cutOff.addAll(copies);
+    copies.forEach(TestNode::start);
+    cluster.run(15_000);
+    copies.forEach(this::vouchFor);
+    cluster.await("the copies run", 60_000, () -> copies.stream().allMatch(TestNode::isReady));
+    cluster.run(3_000);
+    cluster.cutOff.clear();
+    cluster.run(5_000);
+    assertOnlyTheOriginalsCount(copies);
+  }
+
+  @Test
+  void aNodeThatWasAcceptedDoesNotGiveWayToItsOriginal() {
+    TestNode copy = copiesOfANewCluster(3, 1, false).getFirst();
+    TestNode original = cluster.node("n1");
+    long id = original.id();
+    original.kill();
+    copy.sendDelayNanos = 400_000_000;
+    copy.start();
+    var judge = cluster.node("n2").cluster.base().book;
+    cluster.await("it is accepted", 30_000, () -> judge.idsAt(copy.address).contains(id));
+    cluster.severed.add(List.of(original.address, "n2:1"));
+    cluster.severed.add(List.of(original.address, "n3:1"));
+    original.start();
+    cluster.run(20_000);
+    assertThat(copy.isReady()).isTrue();
+  }
+
+  @Test
+  void anAddressMayBeSpeltAnotherWay() {
+    cluster = TestCluster.ready(3);
+    for (TestNode node : cluster.nodes) {
+      cluster.run(3_000);
+      node.kill();
+      cluster.aliases.put(node.address, node.name + ".example:1");
+      node.address = node.name + ".example:1";
+      cluster.startAll();
+    }
+    cluster.run(3_000);
+    assertOnlyTheOriginalsCount(List.of());
+  }
+
+  private void vouchFor(TestNode node) {
+    cluster.admin(node, new AdminRequest.Vouch(node.name), AdminReply.Vouched.class);
   }
 
   private List<TestNode> copiesOfANewCluster(int size, int copied, boolean ownSeeds) {

@@ -139,6 +139,67 @@ class OutgrownDiskTest {
     cluster.await("it leads", 5_000, () -> node.cluster.replicas().led().size() >= 4);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true,false", "true,true", "false,true"})
+  void aMemberThatMissedTheGrowthConfirmsNothing(boolean fromWhenAlone, boolean seedsNameAll) {
+    TestNode first = cluster.plan(1).startAll().node("n1");
+    cluster.run(2_000);
+    MemoryDisk old = first.disk.copy();
+    restartWithSeeds(first, "n1:1", "n2:1");
+    cluster.plan(1).startAll().run(2_000);
+    old = fromWhenAlone ? old : first.disk.copy();
+    cluster.node("n2").kill();
+    cluster.plan(2);
+    List<TestNode> later = cluster.nodes.subList(2, 4);
+    later.forEach(TestNode::start);
+    cluster.await("every group has three voters", 120_000, () -> cluster.isWhole(3));
+    first.kill();
+    if (seedsNameAll) {
+      first.bootstrap = new BootstrapSettings(List.of("n1:1", "n2:1", "n3:1", "n4:1"), 0, 3, 4);
+    }
+    first.disk = old;
+    cluster.cutOff.addAll(later);
+    first.start();
+    cluster.node("n2").start();
+    cluster.run(20_000);
+    assertThat(first.cluster.replicas().led()).isEmpty();
+    cluster.cutOff.clear();
+    cluster.await("it has caught up", 60_000, () -> first.isReady() && cluster.isWhole(3));
+  }
+
+  @Test
+  void aLoneNodeWaitsForEverySeedAndAdmitsNobodyMeanwhile() {
+    TestNode first = cluster.plan(1).startAll().node("n1");
+    cluster.run(2_000);
+    restartWithSeeds(first, "n1:1", "n2:1", "n3:1");
+    first.start();
+    cluster.plan(2).node("n2").start();
+    cluster.run(20_000);
+    assertThat(first.isReady()).isFalse();
+    assertThat(cluster.node("n2").cluster.id()).isZero();
+    cluster.startAll().await("every group has three voters", 20_000, () -> cluster.isWhole(3));
+  }
+
+  @Test
+  void noVouchRevivesAFolderThatWasLeftBehind() {
+    TestNode original = cluster.plan(2).startAll().node("n2");
+    cluster.run(2_000);
+    original.kill();
+    TestNode moved = new TestNode(cluster, original.name, original.bootstrap);
+    moved.address = "moved:1";
+    moved.disk = original.disk.copy();
+    moved.start();
+    cluster.await("it has moved", 30_000, moved::isReady);
+    cluster.run(2_000);
+    original.start();
+    for (int tries = 0; tries < 2; tries++) {
+      cluster.run(10_000);
+      cluster.admin(original, new AdminRequest.Vouch("n2"), AdminReply.Failed.class);
+      cluster.cutOff.add(original);
+    }
+    assertThat(original.cluster.replicas().led()).isEmpty();
+  }
+
   private static void restartWithSeeds(TestNode node, String... seeds) {
     node.kill();
     node.bootstrap = new BootstrapSettings(List.of(seeds), 0, 3, 4);

@@ -172,7 +172,7 @@ public final class DirectoryService {
     wasWhole = wasWhole || state.ranges().isWhole();
     return new ReportReply(
         status(state, report.member()),
-        listed == null ? 0 : state.replicasOn(listed.predecessor()),
+        listed == null ? 0 : state.replicasInheritedBy(listed),
         liveness.overview(report.silent().stream().filter(state::isGone).toList()),
         queries(state).page(groups),
         state.ranges().size(),

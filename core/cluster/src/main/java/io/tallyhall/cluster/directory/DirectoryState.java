@@ -26,7 +26,7 @@ public final class DirectoryState implements StateMachine {
   record Listed(Member member, boolean draining, long predecessor) {}
 
   /** Identities that are no longer members. Only a replaced one may come back. */
-  private record Former(long id, boolean removed) {}
+  private record Former(long id, boolean removed, String name) {}
 
   private record Piece(
       int format,
@@ -104,6 +104,18 @@ public final class DirectoryState implements StateMachine {
 
   int replicasOn(long node) {
     return replicaCounts.getOrDefault(node, 0);
+  }
+
+  /** The replicas that are still listed on the identities which had that member's name before. */
+  int replicasInheritedBy(Listed heir) {
+    if (heir.predecessor() == Peers.NOBODY) {
+      return 0;
+    }
+    // An image of 0.4.0 has no former names.
+    return former.values().stream()
+        .filter(old -> old.id() == heir.predecessor() || old.name().equals(heir.member().name()))
+        .mapToInt(old -> replicasOn(old.id()))
+        .sum();
   }
 
   SharedSettings settings() {
@@ -231,7 +243,7 @@ public final class DirectoryState implements StateMachine {
     Listed listed = members.remove(node);
     if (listed != null) {
       byName.remove(listed.member().name());
-      former.put(node, new Former(node, removed));
+      former.put(node, new Former(node, removed, listed.member().name()));
     }
   }
 

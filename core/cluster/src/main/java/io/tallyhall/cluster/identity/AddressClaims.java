@@ -13,13 +13,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether a known identity may have a new address. Until then, nothing from the claimant
- * counts here. It may once the holder of the old address is gone, unless it has run beside another
- * run of this node or of a live peer: its logs may then have a history of their own.
+ * counts here. It may once the holder of the old address is gone, or is silent and outvoted ({@link
+ * SettledVoters}). It may not if it has run beside another run of this node or of a live peer: its
+ * logs may then have a history of their own.
  */
 final class AddressClaims {
   private static final Logger LOG = LoggerFactory.getLogger(AddressClaims.class);
@@ -65,6 +67,7 @@ final class AddressClaims {
   private final RollCall rollCall;
   private final NodeFile file;
   private final CopyCheck own;
+  private final SettledVoters settledVoters;
   private final Supplier<Set<Long>> peers;
   private final long startedMillis;
   private final Map<Place, Claim> claims = new LinkedHashMap<>();
@@ -76,6 +79,7 @@ final class AddressClaims {
       RollCall rollCall,
       NodeFile file,
       CopyCheck own,
+      SettledVoters settledVoters,
       Supplier<Set<Long>> peers) {
     this.timers = timers;
     this.book = book;
@@ -83,6 +87,7 @@ final class AddressClaims {
     this.rollCall = rollCall;
     this.file = file;
     this.own = own;
+    this.settledVoters = settledVoters;
     this.peers = peers;
     this.startedMillis = timers.nowMillis();
   }
@@ -140,6 +145,9 @@ final class AddressClaims {
       claim.holderAnswered();
     }
     claim.askedMillis = now;
+    if (claim.silentRounds > SILENT_ROUNDS) {
+      settledVoters.ask(id);
+    }
     // The probe is for release 0.3.0, and the roll call for a holder that ignores this node.
     rpc.probe(id, ROUND_MILLIS);
     rollCall.ask(
@@ -147,7 +155,11 @@ final class AddressClaims {
         List.of(),
         null,
         answer -> {
-          if (answer.self().id() == id && answer.standing() != Standing.COPY) {
+          // The old address may be another spelling of the claimant's.
+          Member there = answer.self();
+          if (there.id() == id
+              && !there.peer().equals(claim.claimant.peer())
+              && answer.standing() != Standing.COPY) {
             claim.holderAnswered();
             warn(claim, "it still runs at " + claim.holder.peer());
           } else {
@@ -165,7 +177,7 @@ final class AddressClaims {
         live,
         book.member(claim.holder.id()),
         answer -> judge(claim, answer),
-        () -> acceptIfVacant(claim, claim.claimant));
+        () -> acceptIfVacant(claim, claim.claimant, null));
   }
 
   private void judge(Claim claim, Answer answer) {
@@ -180,7 +192,7 @@ final class AddressClaims {
     if (answer.known().stream().anyMatch(this::isRival)) {
       warn(claim, "it has run in a copy of this cluster");
     } else if (claimant.revision() > holder.revision()) {
-      acceptIfVacant(claim, claimant);
+      acceptIfVacant(claim, claimant, answer.move());
     }
   }
 
@@ -190,12 +202,14 @@ final class AddressClaims {
   }
 
   /** The move is durable before it counts, or a restart here could bring the holder back. */
-  private void acceptIfVacant(Claim claim, Member claimant) {
+  private void acceptIfVacant(Claim claim, Member claimant, RollCall.@Nullable Move move) {
     long silence = Math.min(book.silenceMillis(claimant.id()), timers.nowMillis() - startedMillis);
     // The holder may have come back since the last round.
     boolean vacant =
         (claim.refusedRounds >= REFUSED_ROUNDS && silence >= REFUSED_ROUNDS * ROUND_MILLIS)
-            || (claim.silentRounds > SILENT_ROUNDS && silence >= SILENT_MILLIS);
+            || (claim.silentRounds > SILENT_ROUNDS
+                && silence >= SILENT_MILLIS
+                && mayReplaceSilent(claim.holder, move));
     if (vacant && isHolder(claim) && own.standing() == Standing.MEMBER) {
       file.saveContact(
           claimant,
@@ -204,6 +218,10 @@ final class AddressClaims {
             book.relocate(claimant);
           });
     }
+  }
+
+  private boolean mayReplaceSilent(Member holder, RollCall.@Nullable Move move) {
+    return (move != null && move.rulesOut(holder)) || settledVoters.outvote(holder.id());
   }
 
   private boolean isHolder(Claim claim) {

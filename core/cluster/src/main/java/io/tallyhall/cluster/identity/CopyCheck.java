@@ -8,6 +8,8 @@ import io.tallyhall.cluster.membership.NodeFile;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.PeerTransport;
+import io.tallyhall.cluster.net.Retry;
+import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.storage.DiskFailures;
@@ -17,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +27,9 @@ import org.slf4j.LoggerFactory;
  * Tells a folder that has moved from a copy of one. A node at a new address keeps out of its
  * cluster while it looks for its original, and goes on looking until it is ready. A copy marks its
  * folder, so that it cannot slip in later, while the original restarts.
+ *
+ * <p>An original that is only silent may be running. The node then enters only if the original is
+ * outvoted ({@link SettledVoters}), or on an operator's word.
  */
 final class CopyCheck {
   private static final Logger LOG = LoggerFactory.getLogger(CopyCheck.class);
@@ -35,12 +41,17 @@ final class CopyCheck {
   private static final int ROUNDS_WITH_A_SILENT_SEED = 10;
 
   private static final long REMINDER_MILLIS = 30_000;
+  private static final int ROUNDS_PER_REMINDER = (int) (REMINDER_MILLIS / ROUND_MILLIS);
+
+  private static final Retry.Policy SAVE_POLL = Retry.Policy.every(10).within(1_000);
 
   private final Environment environment;
   private final AddressBook book;
   private final PeerTransport transport;
   private final RollCall rollCall;
   private final NodeFile file;
+  private final LocalReplicas replicas;
+  private final SettledVoters settledVoters;
   private final List<String> seeds;
   private final boolean marked;
   private final Set<String> addresses = new TreeSet<>();
@@ -48,6 +59,12 @@ final class CopyCheck {
   private Standing standing = Standing.EMPTY;
   private long cluster;
   private int rounds;
+  private int refusedRounds;
+  private boolean homeRefused;
+  private boolean homeIsVacant;
+  private boolean vouched;
+  private boolean accepted;
+  private int originalSeenInRound;
 
   /** Blocks to look for the mark. */
   CopyCheck(
@@ -56,6 +73,8 @@ final class CopyCheck {
       PeerTransport transport,
       RollCall rollCall,
       NodeFile file,
+      LocalReplicas replicas,
+      SettledVoters settledVoters,
       List<String> seeds)
       throws IOException {
     this.environment = environment;
@@ -63,6 +82,8 @@ final class CopyCheck {
     this.transport = transport;
     this.rollCall = rollCall;
     this.file = file;
+    this.replicas = replicas;
+    this.settledVoters = settledVoters;
     this.seeds = seeds.stream().filter(seed -> !seed.equals(book.self().peer())).toList();
     this.marked = environment.disk().list().contains(MARK);
     if (marked && !file.content().hasMoved()) {
@@ -83,7 +104,7 @@ final class CopyCheck {
   void enter(long admittedTo) {
     cluster = admittedTo;
     List<Member> others = file.content().others();
-    if (!file.content().hasMoved() || (others.isEmpty() && seeds.isEmpty())) {
+    if (!file.content().hasMoved()) {
       becomeMember();
     } else if (marked) {
       standDown("an earlier run found its original running");
@@ -97,13 +118,77 @@ final class CopyCheck {
     }
   }
 
+  RollCall.@Nullable Move move() {
+    return file.content().hasMoved()
+        ? new RollCall.Move(homeIsVacant ? file.content().home() : "", vouched)
+        : null;
+  }
+
+  void connectionLost(String address) {
+    homeRefused |= address.equals(file.content().home());
+  }
+
+  /**
+   * Why the node stays out until an operator says that its original is gone; null if it does not.
+   */
+  @Nullable String doubt() {
+    return standing != Standing.CHECKING || rounds <= roundsNeeded() || vouched
+        ? null
+        : ("%1$s has moved from %2$s, which is silent, so it may still be running there. It waits until that"
+                + " address refuses connections, or each of its ranges has a majority of nodes that have not moved. If the original is"
+                + " gone for good, run `tallyhall vouch %1$s --url %3$s`")
+            .formatted(book.self().name(), file.content().home(), book.self().http());
+  }
+
+  /** An operator states that the original is gone for good. */
+  void vouch() {
+    vouched = file.content().hasMoved();
+  }
+
+  /** Makes this folder a copy of the one that runs as its identity at another address. */
+  void giveWayTo(String address, String proof) {
+    if (standing == Standing.COPY) {
+      return;
+    }
+    // An only replica needs no peer to go on deciding.
+    boolean mayDecide = standing == Standing.MEMBER && replicas.anyHasOneVoter();
+    standDown(proof);
+    Runnable stopDeciding =
+        () -> {
+          if (mayDecide) {
+            throw new DisplacedException(proof);
+          }
+        };
+    Retry.run(
+        environment.timers(),
+        SAVE_POLL,
+        retry -> {
+          if (file.content().hasMoved()) {
+            mark(proof, stopDeciding);
+          } else {
+            file.saveHome(address);
+            retry.again();
+          }
+        },
+        stopDeciding);
+  }
+
+  private int roundsNeeded() {
+    return answered.containsAll(seeds) ? ROUNDS : ROUNDS_WITH_A_SILENT_SEED;
+  }
+
   private void round() {
     if (standing == Standing.COPY || (standing == Standing.MEMBER && !file.content().hasMoved())) {
       return;
     }
-    int needed = answered.containsAll(seeds) ? ROUNDS : ROUNDS_WITH_A_SILENT_SEED;
-    if (standing == Standing.CHECKING && rounds++ >= needed) {
-      becomeMember();
+    refusedRounds = homeRefused ? refusedRounds + 1 : 0;
+    homeRefused = false;
+    homeIsVacant |= refusedRounds >= ROUNDS;
+    if (rounds++ >= roundsNeeded() && standing == Standing.CHECKING) {
+      enterUnlessInDoubt();
+    }
+    if (standing == Standing.CHECKING) {
+      settledVoters.ask(book.selfId());
     }
     for (String address : addresses) {
       rollCall.ask(
@@ -119,16 +204,25 @@ final class CopyCheck {
   private void hear(String address, Answer answer) {
     answered.add(address);
     Member there = answer.self();
-    if (standing == Standing.COPY || answer.cluster() != cluster || !file.content().hasMoved()) {
+    if (standing == Standing.COPY || !file.content().hasMoved()) {
+      return;
+    }
+    boolean isOriginal = there.id() == book.selfId() && !there.peer().equals(book.self().peer());
+    if (!isOriginal || answer.standing() == Standing.COPY) {
+      connectionLost(address);
+    }
+    if (answer.cluster() != cluster) {
       return;
     }
     if (answer.standing() == Standing.COPY) {
-      if (seeds.contains(address)) {
-        mark("its seed %s is a copy too".formatted(address));
+      if (seeds.contains(address) && !address.equals(file.content().home())) {
+        giveWayTo(address, "its seed %s is a copy too".formatted(address));
       }
-    } else if (there.id() == book.selfId() && !there.peer().equals(book.self().peer())) {
-      mark("its original runs at " + there.peer());
+    } else if (isOriginal) {
+      originalAnswered(there);
     } else {
+      settledVoters.learnOwnGroups(answer);
+      accepted |= answer.isFromASettledMember() && answer.known().contains(book.self());
       // The original may have moved since the copy was made.
       answer.known().stream()
           .map(Member::peer)
@@ -137,13 +231,31 @@ final class CopyCheck {
     }
   }
 
+  /**
+   * Once this node has entered, a peer may have accepted it, and the original then gives way. So
+   * the peers get a whole round to say so.
+   */
+  private void originalAnswered(Member original) {
+    originalSeenInRound = originalSeenInRound == 0 ? rounds : originalSeenInRound;
+    if (standing == Standing.CHECKING || (!accepted && rounds > originalSeenInRound + 1)) {
+      giveWayTo(original.peer(), "its original runs at " + original.peer());
+    }
+  }
+
+  private void enterUnlessInDoubt() {
+    if (homeIsVacant || vouched || settledVoters.outvote(book.selfId())) {
+      becomeMember();
+    } else if (rounds % ROUNDS_PER_REMINDER == ROUNDS_WITH_A_SILENT_SEED + 1) {
+      LOG.error("{}", doubt());
+    }
+  }
+
   private void becomeMember() {
     standing = Standing.MEMBER;
     transport.enter(cluster);
   }
 
-  private void mark(String proof) {
-    standDown(proof);
+  private void mark(String proof, Runnable done) {
     environment
         .workers()
         .submit(
@@ -152,10 +264,11 @@ final class CopyCheck {
               PieceFile.write(environment.disk(), MARK, proof.getBytes(UTF_8));
               return proof;
             },
-            _ -> {},
+            _ -> done.run(),
             failure -> {
               DiskFailures.stopUnlessFull(failure);
               LOG.warn("Could not mark this folder as a copy: {}", failure.toString());
+              done.run();
             });
   }
 

@@ -13,4 +13,8 @@ public final class DisplacedException extends RuntimeException {
         "%s has taken the node at %s for %s while this one was silent; stop that one, and start this one again"
             .formatted(witness.name(), successor.peer(), successor.name()));
   }
+
+  DisplacedException(String proof) {
+    super("this data folder is a copy, and must decide nothing more: " + proof);
+  }
 }

@@ -1,5 +1,8 @@
 package io.tallyhall.cluster.identity;
 
+import io.tallyhall.api.Status;
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.identity.RollCall.Answer;
 import io.tallyhall.cluster.identity.RollCall.Question;
 import io.tallyhall.cluster.identity.RollCall.Standing;
@@ -12,16 +15,21 @@ import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.platform.Environment;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps each identity at one address: this node's own ({@link CopyCheck}) and the others' ({@link
- * AddressClaims}). Every move that is accepted has a higher revision than the one before.
+ * Keeps each identity at one address: this node's own ({@link CopyCheck}, {@link Succession}) and
+ * the others' ({@link AddressClaims}). Every move that is accepted has a higher revision than the
+ * one before.
  */
 public final class IdentityGuard {
   private final AddressBook book;
   private final NodeFile file;
   private final CopyCheck copyCheck;
   private final AddressClaims claims;
+  private final Succession succession;
+  private final SettledVoters settledVoters;
 
   /** Blocks to read the folder. */
   public IdentityGuard(
@@ -36,10 +44,21 @@ public final class IdentityGuard {
     this.book = book;
     this.file = file;
     RollCall rollCall = new RollCall(environment.timers(), book, rpc);
-    copyCheck = new CopyCheck(environment, book, transport, rollCall, file, seeds);
+    settledVoters = new SettledVoters(environment.timers(), book, rollCall, replicas, file);
+    copyCheck =
+        new CopyCheck(environment, book, transport, rollCall, file, replicas, settledVoters, seeds);
+    succession = new Succession(environment.timers(), book, rpc, replicas, file, copyCheck);
     claims =
         new AddressClaims(
-            environment.timers(), book, rpc, rollCall, file, copyCheck, replicas::peers);
+            environment.timers(),
+            book,
+            rpc,
+            rollCall,
+            file,
+            copyCheck,
+            settledVoters,
+            replicas::peers);
+    book.greetAlwaysWhile(() -> file.content().hasMoved());
     book.listenToMoves(claims::claimed, claims::reported);
     rollCall.serve(this::answer);
   }
@@ -49,12 +68,37 @@ public final class IdentityGuard {
     copyCheck.enter(cluster);
   }
 
+  /** Starts looking for folders that a move has left behind. */
+  public void watch(BooleanSupplier isReady) {
+    succession.start(isReady);
+  }
+
   public boolean isMember() {
     return copyCheck.standing() == Standing.MEMBER;
   }
 
   public void connectionLost(String address) {
     claims.connectionLost(address);
+    copyCheck.connectionLost(address);
+  }
+
+  /**
+   * Notes a vouch for this node, and answers for a node that stays out until it gets one.
+   *
+   * @return null if the request is to be served as usual
+   */
+  public @Nullable AdminReply intercept(AdminRequest request) {
+    String doubt = copyCheck.doubt();
+    String name = book.self().name();
+    if (!(request instanceof AdminRequest.Vouch vouch && name.equals(vouch.node()))) {
+      return doubt == null ? null : new AdminReply.Failed(Status.BUSY, doubt);
+    }
+    copyCheck.vouch();
+    String done =
+        "%s no longer waits for its original at %s".formatted(name, file.content().home());
+    return copyCheck.standing() == Standing.CHECKING
+        ? new AdminReply.Vouched(done, List.of(), List.of())
+        : null;
   }
 
   private Answer answer(Question question) {
@@ -64,8 +108,14 @@ public final class IdentityGuard {
     if (holder != null && isRival(holder) && isMember() && fromAMember) {
       faceRival(question.asker(), holder);
     }
+    boolean asksAboutItself = question.ids().equals(List.of(question.asker().id()));
     return new Answer(
-        copyCheck.cluster(), book.self(), copyCheck.standing(), book.members(question.ids()));
+        copyCheck.cluster(),
+        book.self(),
+        copyCheck.standing(),
+        book.members(question.ids()),
+        copyCheck.move(),
+        asksAboutItself ? settledVoters.groupsOf(question.asker().id()) : List.of());
   }
 
   private boolean isRival(Member other) {

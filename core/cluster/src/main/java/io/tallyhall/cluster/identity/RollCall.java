@@ -24,8 +24,33 @@ final class RollCall {
   /**
    * @param cluster 0 from an empty node
    * @param known those of the ids asked for that it has an address of
+   * @param move null once it has been ready at its present address
+   * @param askersGroups if the asker asked about itself, the voters of each group here in which it
+   *     votes
    */
-  record Answer(long cluster, Member self, Standing standing, List<Member> known) {}
+  record Answer(
+      long cluster,
+      Member self,
+      Standing standing,
+      List<Member> known,
+      @Nullable Move move,
+      List<List<Long>> askersGroups) {
+    boolean isFromASettledMember() {
+      return standing == Standing.MEMBER && move == null;
+    }
+  }
+
+  /**
+   * What a node that has moved knows of its original.
+   *
+   * @param vacated its old address, if it has found that the original is not there; else empty
+   * @param vouched an operator has said that the original is gone for good
+   */
+  record Move(String vacated, boolean vouched) {
+    boolean rulesOut(Member holder) {
+      return vouched || vacated.equals(holder.peer());
+    }
+  }
 
   enum Standing {
     /** It has not joined a cluster. */

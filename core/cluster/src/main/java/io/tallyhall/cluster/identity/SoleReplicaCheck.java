@@ -28,17 +28,24 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The restart rule for a group's only voter, which has no member to ask whether its disk is old. It
- * asks witnesses whether the group has gained voters since: the nodes that the disk remembers or,
- * if there are none, the seeds. A node without either is sure only because it admits nobody.
+ * asks witnesses whether the group has gained voters since: the nodes that the disk remembers, and
+ * the seeds that are new to it. Any one of them may have been down at the time, so all must answer.
+ * A node without witnesses is sure only because it admits nobody.
  */
 public final class SoleReplicaCheck {
   private record Question(Member asker) {}
 
   /**
    * @param held the groups that it has a replica of, and the directory; null from an empty node
-   * @param hasAskerElsewhere another run counts for the asker there
+   * @param hasAskerElsewhere another run counts for the asker there, or the witness is not in the
+   *     cluster now
+   * @param askerRunsAt that run's address; null from a node of 0.4.0
    */
-  private record Testimony(long witness, @Nullable RangePage held, boolean hasAskerElsewhere) {}
+  private record Testimony(
+      long witness,
+      @Nullable RangePage held,
+      boolean hasAskerElsewhere,
+      @Nullable String askerRunsAt) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(SoleReplicaCheck.class);
   private static final RpcMethod<Question, Testimony> TESTIFY =
@@ -59,9 +66,13 @@ public final class SoleReplicaCheck {
   private final Set<String> seeds;
 
   private final Set<String> answered = new HashSet<>();
-  private final Set<Long> membersHeard = new HashSet<>();
+
+  /** Witnesses that run, but whose answer does not count yet. */
+  private final Set<String> objecting = new HashSet<>();
+
   private final Set<Long> confirmed = new HashSet<>();
-  private final Set<Long> outgrown = new HashSet<>();
+  private @Nullable String replacedAt;
+  private boolean outgrown;
   private int rounds;
 
   public SoleReplicaCheck(
@@ -93,14 +104,12 @@ public final class SoleReplicaCheck {
 
   /** Whether this node's replica may end its recovery as the group's only voter. */
   public boolean confirms(long group) {
-    return !hasWitnesses() || confirmed.contains(group);
+    return isMember.getAsBoolean() && (!hasWitnesses() || confirmed.contains(group));
   }
 
   /** Whether a copy of this folder as it is now could find out that the cluster has grown. */
   public boolean mayAdmitNodes() {
-    return !file.content().others().isEmpty()
-        || soleReplicas().findAny().isEmpty()
-        || seeds.stream().anyMatch(answered::contains);
+    return !isAlone() || (hasHeardASeed() && seeds.equals(knownSeeds()));
   }
 
   public boolean waitsFor(ReplicaView view) {
@@ -109,8 +118,10 @@ public final class SoleReplicaCheck {
 
   /** An operator states that the silent witnesses are lost for good. */
   public VouchOutcome vouch(long group) {
-    if (outgrown.contains(group) || !isMember.getAsBoolean()) {
+    if (outgrown || !isMember.getAsBoolean()) {
       return VouchOutcome.NEWER_MEMBERS;
+    } else if (replacedAt != null || unheard().stream().anyMatch(objecting::contains)) {
+      return VouchOutcome.PEER_ANSWERS;
     }
     confirmed.add(group);
     return VouchOutcome.ACCEPTED;
@@ -120,37 +131,69 @@ public final class SoleReplicaCheck {
     return !seeds.isEmpty() || !file.content().others().isEmpty();
   }
 
+  private boolean isAlone() {
+    return file.content().others().isEmpty() && soleReplicas().findAny().isPresent();
+  }
+
+  private boolean hasHeardASeed() {
+    return seeds.stream().anyMatch(answered::contains);
+  }
+
+  private @Nullable Set<String> knownSeeds() {
+    List<String> known = file.content().knownSeeds();
+    return known == null ? null : Set.copyOf(known);
+  }
+
   private void round() {
     List<ReplicaView> waiting = soleReplicas().filter(this::waitsFor).toList();
     if (isMember.getAsBoolean() && (!waiting.isEmpty() || !mayAdmitNodes())) {
       unheard().forEach(this::ask);
-      if (hasHeardEnough() && outgrown.isEmpty()) {
+      if (unheard().isEmpty() && !outgrown) {
         waiting.forEach(this::askDirectory);
       }
     }
-    if (!waiting.isEmpty() && ++rounds % ROUNDS_PER_WARNING == 0) {
-      LOG.warn(
-          "This node has the only replica of {} ranges, and {}",
-          waiting.size(),
-          outgrown.isEmpty()
-              ? "waits to hear from %s that its disk is not an old copy".formatted(unheard())
-              : "its disk is from before the cluster grew");
+    if (!waiting.isEmpty() && ++rounds % ROUNDS_PER_WARNING == 0 && isMember.getAsBoolean()) {
+      LOG.warn("This node has the only replica of {} ranges, and {}", waiting.size(), whyItWaits());
     }
-    if (hasWitnesses() && soleReplicas().findAny().isPresent()) {
+    // An empty list says that the disk has always been alone, so it never replaces another.
+    boolean hasNewSeeds =
+        seeds.isEmpty() ? !hasWitnesses() && knownSeeds() == null : !seeds.equals(knownSeeds());
+    if (hasNewSeeds
+        && waiting.isEmpty()
+        && !outgrown
+        && (!isAlone() || seeds.isEmpty() || hasHeardASeed())) {
+      file.saveKnownSeeds(List.copyOf(seeds));
+    }
+    if (hasNewSeeds || (hasWitnesses() && soleReplicas().findAny().isPresent())) {
       timers.after(ROUND_MILLIS, this::round);
     }
   }
 
-  private List<String> unheard() {
-    List<Long> ids = file.content().others().stream().map(Member::id).toList();
-    Stream<String> witnesses =
-        ids.isEmpty() ? seeds.stream() : book.members(ids).stream().map(Member::peer);
-    return witnesses.filter(address -> !answered.contains(address)).distinct().toList();
+  private String whyItWaits() {
+    if (outgrown) {
+      return "its disk is from before the cluster grew";
+    }
+    return replacedAt != null
+        ? "has been replaced by the node at " + replacedAt
+        : "waits to hear from %s that its disk is not an old copy".formatted(unheard());
   }
 
-  /** One member would know of any growth. A seed that is still empty would not. */
-  private boolean hasHeardEnough() {
-    return !membersHeard.isEmpty() || unheard().isEmpty();
+  /**
+   * Settings are kept apart from data, so a seed may have been added after this disk was copied.
+   */
+  private List<String> unheard() {
+    List<Long> ids = file.content().others().stream().map(Member::id).toList();
+    Set<String> known = new HashSet<>();
+    if (!ids.isEmpty()) {
+      known.addAll(Objects.requireNonNullElse(knownSeeds(), seeds));
+      known.addAll(file.content().formerAddresses());
+    }
+    return Stream.concat(
+            book.members(ids).stream().map(Member::peer),
+            seeds.stream().filter(seed -> !known.contains(seed)))
+        .filter(address -> !answered.contains(address))
+        .distinct()
+        .toList();
   }
 
   private void ask(String address) {
@@ -166,6 +209,8 @@ public final class SoleReplicaCheck {
           } else if (timers.nowMillis() < deadline) {
             // Release 0.3.0 declines.
             answered.add(address);
+          } else {
+            objecting.remove(address);
           }
         });
   }
@@ -174,11 +219,18 @@ public final class SoleReplicaCheck {
     RangePage held = testimony.held();
     if (testimony.witness() == book.selfId()) {
       seeds.remove(address);
-    } else if (!testimony.hasAskerElsewhere()) {
+    } else if (testimony.hasAskerElsewhere()) {
+      objecting.add(address);
+      // The witness has yet to accept a node that is moving.
+      if (testimony.askerRunsAt() != null && !file.content().hasMoved()) {
+        replacedAt = testimony.askerRunsAt();
+      }
+    } else {
       answered.add(address);
       if (held != null) {
+        // A lone node notes its seeds before it admits anybody, so a later run admitted this one.
+        outgrown |= isAlone() && Set.of().equals(knownSeeds());
         compareWith(held);
-        membersHeard.add(testimony.witness());
       }
     }
   }
@@ -195,7 +247,7 @@ public final class SoleReplicaCheck {
         page -> {
           if (page != null) {
             compareWith(page);
-            if (outgrown.isEmpty()) {
+            if (!outgrown) {
               confirmed.add(view.group());
             }
           }
@@ -203,10 +255,10 @@ public final class SoleReplicaCheck {
   }
 
   private void compareWith(RangePage page) {
-    soleReplicas()
-        .filter(view -> page.ranges().stream().anyMatch(range -> outgrows(range, view)))
-        .filter(view -> view.waitsFor() == ReplicaView.Wait.PEERS)
-        .forEach(view -> outgrown.add(view.group()));
+    outgrown |=
+        soleReplicas()
+            .filter(view -> view.waitsFor() == ReplicaView.Wait.PEERS)
+            .anyMatch(view -> page.ranges().stream().anyMatch(range -> outgrows(range, view)));
     routes.learn(page);
   }
 
@@ -222,9 +274,10 @@ public final class SoleReplicaCheck {
 
   private Testimony testify(Member asker) {
     if (file.content().admission() == null) {
-      return new Testimony(book.selfId(), null, false);
+      return new Testimony(book.selfId(), null, false, null);
     }
     Member known = book.member(asker.id());
+    String elsewhere = known == null || known.peer().equals(asker.peer()) ? null : known.peer();
     List<RangeDescriptor> held =
         Stream.concat(
                 Stream.of(routes.get(Groups.DIRECTORY)),
@@ -232,9 +285,7 @@ public final class SoleReplicaCheck {
             .filter(Objects::nonNull)
             .toList();
     return new Testimony(
-        book.selfId(),
-        routes.page(held),
-        !isMember.getAsBoolean() || (known != null && !known.peer().equals(asker.peer())));
+        book.selfId(), routes.page(held), !isMember.getAsBoolean() || elsewhere != null, elsewhere);
   }
 
   private Stream<ReplicaView> soleReplicas() {

@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeFile {
   private static final Logger LOG = LoggerFactory.getLogger(NodeFile.class);
   private static final int FORMAT = 1;
+  private static final int MAX_FORMER_ADDRESSES = 4;
   private static final List<String> COPIES = List.of("node-1", "node-2");
 
   /**
@@ -35,6 +36,9 @@ public final class NodeFile {
    * @param settled whether the node has ever been ready
    * @param alone whether it has the only replica of some group
    * @param home the peer address at which it was last ready, if it has another now; else empty
+   * @param formerAddresses the last few peer addresses that it has left, oldest first
+   * @param knownSeeds the other seeds that it has served with; empty only if it has always been
+   *     alone, and null until that is noted
    */
   public record Content(
       int format,
@@ -43,7 +47,9 @@ public final class NodeFile {
       boolean settled,
       boolean alone,
       SharedSettings settings,
-      String home) {
+      String home,
+      List<String> formerAddresses,
+      @Nullable List<String> knownSeeds) {
     public boolean hasMoved() {
       return !home.isEmpty();
     }
@@ -60,7 +66,31 @@ public final class NodeFile {
     }
 
     private Content with(Member newSelf, @Nullable JoinResponse newAdmission, String newHome) {
-      return new Content(format, newSelf, newAdmission, settled, alone, settings, newHome);
+      return new Content(
+          format,
+          newSelf,
+          newAdmission,
+          settled,
+          alone,
+          settings,
+          newHome,
+          formerAddresses,
+          knownSeeds);
+    }
+
+    private Content withAddresses(List<String> former, @Nullable List<String> seeds) {
+      return new Content(format, self, admission, settled, alone, settings, home, former, seeds);
+    }
+
+    private Content comingFrom(String address) {
+      if (admission == null || address.equals(self.peer())) {
+        return this;
+      }
+      List<String> former = new ArrayList<>(formerAddresses);
+      former.removeAll(List.of(address, self.peer()));
+      former.add(address);
+      int dropped = Math.max(0, former.size() - MAX_FORMER_ADDRESSES);
+      return withAddresses(List.copyOf(former.subList(dropped, former.size())), knownSeeds);
     }
 
     public PastRuns pastRuns() {
@@ -92,7 +122,8 @@ public final class NodeFile {
     if (found == null
         || (found.admission() == null && !found.self().name().equals(profile.name()))) {
       Member self = profile.as(environment.random().nextLong(1, Long.MAX_VALUE), 1);
-      Content fresh = new Content(FORMAT, self, null, false, false, SharedSettings.EMPTY, "");
+      Content fresh =
+          new Content(FORMAT, self, null, false, false, SharedSettings.EMPTY, "", List.of(), null);
       write(environment.disk(), fresh);
       return new NodeFile(environment, fresh, true);
     }
@@ -110,7 +141,7 @@ public final class NodeFile {
     Member self = same ? before : profile.as(before.id(), before.revision() + step);
     String home = found.hasMoved() ? found.home() : before.peer();
     boolean moved = found.admission() != null && !home.equals(self.peer());
-    Content now = found.with(self, found.admission(), moved ? home : "");
+    Content now = found.with(self, found.admission(), moved ? home : "").comingFrom(before.peer());
     if (Collections.frequency(copies, now) < COPIES.size()) {
       write(environment.disk(), now);
     }
@@ -135,17 +166,37 @@ public final class NodeFile {
       SharedSettings settings,
       Runnable done) {
     Content next =
-        new Content(FORMAT, content.self(), admission, settled, alone, settings, content.home());
+        new Content(
+            FORMAT,
+            content.self(),
+            admission,
+            settled,
+            alone,
+            settings,
+            content.home(),
+            content.formerAddresses(),
+            content.knownSeeds());
     if (!next.equals(content) || vanished) {
       save(next, done);
     }
   }
 
-  /** Notes that the node is ready at its present address. Call it again, as with the next two. */
+  /** Notes that the node is ready at its present address. Call it again, as with those below. */
   public void saveAsHome() {
     if (content.hasMoved()) {
       save(content.with(content.self(), content.admission(), ""), () -> {});
     }
+  }
+
+  /**
+   * Notes that its identity was last ready at another address, as if this folder came from there.
+   */
+  public void saveHome(String address) {
+    save(content.with(content.self(), content.admission(), address), () -> {});
+  }
+
+  public void saveKnownSeeds(List<String> seeds) {
+    save(content.withAddresses(content.formerAddresses(), seeds), () -> {});
   }
 
   public void saveRevision(long revision, Runnable done) {

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ public final class AddressBook {
   private Member self;
   private BiConsumer<Member, Member> claimed = (_, _) -> {};
   private BiConsumer<Member, Member> reported = (_, _) -> {};
+  private BooleanSupplier greetsAlways = () -> false;
   private long changes;
 
   public AddressBook(Clock clock, Member self) {
@@ -63,6 +65,11 @@ public final class AddressBook {
       BiConsumer<Member, Member> onClaim, BiConsumer<Member, Member> onReport) {
     claimed = onClaim;
     reported = onReport;
+  }
+
+  /** A node that is moving may hear its peers, through its old address, and yet not be accepted. */
+  public void greetAlwaysWhile(BooleanSupplier isMoving) {
+    greetsAlways = isMoving;
   }
 
   public void relocate(Member member) {
@@ -167,7 +174,8 @@ public final class AddressBook {
     long now = clock.monotonicMillis();
     if (contact == null
         || (now - contact.greetedMillis < intervalMillis
-            && now - contact.heardMillis < IN_TOUCH_MILLIS)) {
+            && now - contact.heardMillis < IN_TOUCH_MILLIS
+            && !greetsAlways.getAsBoolean())) {
       return false;
     }
     contact.greetedMillis = now;

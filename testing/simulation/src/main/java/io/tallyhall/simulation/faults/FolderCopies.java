@@ -2,6 +2,8 @@ package io.tallyhall.simulation.faults;
 
 import static io.tallyhall.simulation.world.World.SECOND;
 
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.SeededRandom;
@@ -13,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,9 @@ final class FolderCopies {
 
   /** A returning node learns within this that a peer was just then accepting its copy. */
   private static final long RETURN_RACE = 3 * SECOND;
+
+  /** By then a holder that is only silent would have been replaced. */
+  private static final long SILENT_TAKEOVER = 45 * SECOND;
 
   private static final double CHANCE = 0.25;
 
@@ -61,7 +67,11 @@ final class FolderCopies {
         && running.size() >= cluster.replicas()
         && running.contains(victim)
         && random.chance(CHANCE)) {
-      startCopies(victim);
+      if (running.size() > 2 && random.chance(CHANCE)) {
+        startCopiesBehindAPartition(victim);
+      } else {
+        startCopies(victim);
+      }
     } else if (faults.contains(Fault.NEW_ADDRESSES) && random.chance(CHANCE)) {
       moveMachines();
     } else {
@@ -114,9 +124,52 @@ final class FolderCopies {
     world.reached(moving.size() == running.size() ? "every node moved" : "some nodes moved");
     runUnderLoad(random.between(0, 2 * SECOND));
     moving.forEach(Machine::kill);
-    cluster.move(moving, random.chance(0.7));
+    boolean refusing = random.chance(0.7);
+    cluster.move(moving, refusing);
     moving.forEach(machine -> world.after(random.between(0, SECOND), machine::start));
     runUnderLoad(TAKEOVER);
+    if (!refusing) {
+      moving.forEach(this::vouchForMove);
+    }
+  }
+
+  /** Only a node that asks for it, since a vouch also ends other waits. */
+  private void vouchForMove(Machine machine) {
+    operator.ask(
+        machine,
+        new AdminRequest.ReadStatus(),
+        reply -> {
+          if (reply instanceof AdminReply.Failed failed
+              && failed.message().contains("tallyhall vouch")) {
+            world.reached("a move needed a vouch");
+            operator.ask(machine, new AdminRequest.Vouch(machine.name()), _ -> {});
+          }
+        });
+  }
+
+  /** Copies of a majority start on the far side of a partition, where their originals seem dead. */
+  private void startCopiesBehindAPartition(Machine victim) {
+    world.reached("copies started beside cut-off originals");
+    List<Machine> originals = running.stream().filter(machine -> !machine.equals(victim)).toList();
+    List<Machine> copies = originals.stream().map(cluster::copyOf).toList();
+    List<Runnable> heal = new ArrayList<>();
+    for (Machine original : originals) {
+      for (Machine far : Stream.concat(copies.stream(), Stream.of(victim)).toList()) {
+        heal.add(cluster.network().cut(original, far));
+        heal.add(cluster.network().cut(far, original));
+      }
+    }
+    copies.forEach(Machine::start);
+    world.runFor(SILENT_TAKEOVER);
+    runUnderLoad(2 * SECOND);
+    for (Machine copy : copies) {
+      if (copy.isReady()) {
+        throw new Violation("identity", copy.name() + " has displaced its cut-off original");
+      }
+      copy.kill();
+      copy.dismiss();
+    }
+    heal.forEach(Runnable::run);
   }
 
   /** The founder comes back with its disk from when it was alone, while nobody can correct it. */

@@ -1,0 +1,15 @@
+# Copies took over from a majority that was only cut off
+
+**Found by** a model, the tester "identity", at 0.4.0.
+
+**How it showed.** Two nodes of three were cut off and went on deciding. Their snapshots were started beside the third, which took both moves after 30 s. Both sides decided, and all that the originals had acknowledged was lost.
+
+**Cause.** `AddressClaims` judged each identity alone, on silence.
+
+**Fix.** A silent node is replaced only if the directory and each of its groups have a majority of voters that answer and are not moving (`SettledVoters`), or on an operator's word. The node that moves checks that, since only it knows of its only replicas. Each peer checks too, since the copy's list of groups may be old.
+
+**A fix that failed.** At first the copy went by its own list alone. Nodes that had since lost all their replicas took its move, and made the originals exit. Those that it asks now tell it of its newer groups.
+
+**Cost.** A majority that moves away from silent addresses needs a `vouch` for each node. That includes a trial of snapshots, and a lone node whose old host name no longer resolves.
+
+**Test.** `FolderCopiesTest.silenceHandsNoMajorityToCopies` and `aCopyThatIsOlderThanItsRangesIsJudgedByTheirVoters`. The simulation starts copies behind a partition.
