@@ -129,6 +129,32 @@ class SecurityTest {
   }
 
   @Test
+  void aCallIsJudgedWhenItRuns() throws Exception {
+    String token = token("late", "'scopes':['admin']");
+    String body = "{\"name\":\"backdoor\",\"scopes\":[\"admin\"]}";
+    String charge = "{\"workspace\":\"a\",\"key\":\"late\",\"amounts\":{\"tokens\":0}}";
+    Address node = Address.parse(cluster.url(0).replace("https://", ""));
+    try (Socket socket =
+        ((JdkSslContext) trust)
+            .context()
+            .getSocketFactory()
+            .createSocket(node.host(), node.port())) {
+      socket.setSoTimeout(30_000);
+      String headers = "Authorization: Bearer " + token + "\r\n";
+      String requests =
+          HttpProtocolTest.request("DELETE /v1/admin/tokens/late", headers, "")
+              + HttpProtocolTest.request("POST /v1/charge", headers, charge)
+              + HttpProtocolTest.request(
+                  "POST /v1/admin/tokens", headers + "Connection: close\r\n", body);
+      socket.getOutputStream().write(requests.getBytes(StandardCharsets.US_ASCII));
+      assertThat(socket.getInputStream().readAllBytes())
+          .asString()
+          .contains("revoked late", "unauthorized")
+          .doesNotContain("allowed", "backdoor");
+    }
+  }
+
+  @Test
   void aTokenIsNeverStoredOrListed() throws Exception {
     String token = token("secret", "'scopes':['read']");
     assertThat(admin.get("/v1/admin/tokens").body()).contains("secret").doesNotContain(token);
@@ -209,7 +235,7 @@ class SecurityTest {
         "every node knows the token",
         () ->
             IntStream.range(0, 3)
-                .allMatch(node -> caller(node, token).get("/v1/admin/nodes").code() != 401));
+                .allMatch(node -> caller(node, token).get("/v1/admin/nodes").code() < 500));
     return token;
   }
 

@@ -110,7 +110,7 @@ public final class Server {
                 InstantSource.system(),
                 (level, message) -> log.atLevel(level).log(message));
     checkExposure(settings);
-    tokens = new Tokens(credentials);
+    tokens = new Tokens(credentials, clock::monotonicMillis);
     paths = settings.node().testing() ? new FaultyPaths(clock, tokens) : TrafficPaths.DIRECT;
     disk = new FolderDisk(settings.data());
     disk.guardLock();

@@ -15,7 +15,6 @@ import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.node.Tuning;
 import io.tallyhall.server.security.StoredToken;
-import io.tallyhall.server.security.Tokens;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -60,10 +59,7 @@ class KilledReleaseTest {
   void whatWasAcknowledgedReplaysAtEveryStart() throws IOException {
     for (int hours = 1; hours <= 2; hours++) {
       try (LoneNode node = open(hours)) {
-        Tokens tokens = new Tokens(null);
-        tokens.update(node.settings());
-        assertThat(tokens.list())
-            .extracting(StoredToken::name)
+        assertThat(StoredToken.valuesByName(node.settings()).keySet())
             .containsExactlyInAnyOrderElementsOf(WORKSPACES);
         for (String workspace : WORKSPACES) {
           checkReplays(node, workspace);

@@ -2,6 +2,7 @@ package io.tallyhall.cluster;
 
 import io.tallyhall.cluster.clock.MajorityClock;
 import io.tallyhall.cluster.directory.DirectoryClient;
+import io.tallyhall.cluster.directory.SettingsTrust;
 import io.tallyhall.cluster.directory.SharedSettings;
 import io.tallyhall.cluster.directory.SharedSettingsCache;
 import io.tallyhall.cluster.load.ResourceMeter;
@@ -35,6 +36,7 @@ final class BaseServices {
   final DirectoryClient directory;
   final RouteFinder finder;
   final SharedSettingsCache settings;
+  final SettingsTrust trust;
   final RangeMessageRouter messenger;
 
   BaseServices(Environment environment, Member self, SharedSettings saved) {
@@ -51,6 +53,7 @@ final class BaseServices {
     directory = new DirectoryClient(rpc, book, routes, replicas, environment);
     finder = new RouteFinder(environment, rpc, book, routes, replicas, directory);
     settings = new SharedSettingsCache(rpc, saved);
+    trust = new SettingsTrust(timers, rpc, book, replicas, directory, settings);
     messenger = new RangeMessageRouter(environment, transport, rpc, book, routes, finder);
     transport.format().raiseTo(saved.format());
     settings.watch(changed -> transport.format().raiseTo(changed.format()));

@@ -6,6 +6,7 @@ import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.clock.JumpLimit;
 import io.tallyhall.cluster.clock.MajorityClock;
+import io.tallyhall.cluster.directory.KnownSettings;
 import io.tallyhall.cluster.directory.RestoreMark;
 import io.tallyhall.cluster.directory.SharedSettings;
 import io.tallyhall.cluster.identity.IdentityGuard;
@@ -231,6 +232,11 @@ public final class Cluster implements ReplicaListener {
             retry.again();
           }
         });
+  }
+
+  /** Gives the settings with the reasons to think them current, several times a second. */
+  public void watchKnownSettings(Consumer<KnownSettings> listener) {
+    base.trust.watch(listener);
   }
 
   /** Gives the routes that this node's callers should hear of unasked. */

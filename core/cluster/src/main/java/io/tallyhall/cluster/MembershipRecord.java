@@ -58,6 +58,8 @@ final class MembershipRecord {
     this.reporter = reporter;
     this.readiness = readiness;
     this.joined = joined;
+    // So that a revocation outlasts a kill of every node.
+    sharedSettings.watch(_ -> save());
   }
 
   /** The response for a later node; null until the founding is complete. */

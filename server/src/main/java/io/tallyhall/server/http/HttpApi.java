@@ -4,7 +4,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.tallyhall.server.metrics.Metrics;
-import io.tallyhall.server.net.BoundedCounter;
 import io.tallyhall.server.net.CallerMemory;
 import io.tallyhall.server.runtime.RunningNode;
 import io.tallyhall.server.security.Tokens;
@@ -12,11 +11,8 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** A node's HTTP port: its endpoints, and what all its connections share. */
 public final class HttpApi {
-  /** For the large bodies of all requests that are running. */
-  static final long MAX_BUFFERED_BYTES = 32 << 20;
-
   final Routes routes = new Routes();
-  final BoundedCounter bufferedBytes = new BoundedCounter(MAX_BUFFERED_BYTES);
+  final BodyRoom bodies = new BodyRoom();
   final LongAdder underWay = new LongAdder();
   final RunningNode node;
   final Tokens tokens;
@@ -26,13 +22,13 @@ public final class HttpApi {
     this.node = node;
     this.tokens = tokens;
     this.metrics = metrics;
-    metrics.gauge("http_body_bytes", "Large bodies of running requests", bufferedBytes::taken);
+    metrics.gauge("http_body_bytes", "Large bodies of running requests", bodies::taken);
     DecisionEndpoints.addTo(routes);
     WorkspaceEndpoints.addTo(routes, node);
     AdminEndpoints.addTo(routes, node);
     BackupEndpoints.addTo(routes, node);
     TokenEndpoints.addTo(routes, node, tokens);
-    ProbeEndpoints.addTo(routes, node, metrics);
+    ProbeEndpoints.addTo(routes, node, tokens, metrics);
     ConsoleEndpoints.addTo(routes);
   }
 

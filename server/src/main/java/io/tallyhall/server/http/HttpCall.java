@@ -10,6 +10,7 @@ import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.server.security.Access;
+import io.tallyhall.server.security.Tokens;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -21,6 +22,7 @@ record HttpCall(
     HttpHeaders headers,
     Map<String, String> parameters,
     byte[] content,
+    Tokens.@Nullable Shown token,
     Access access,
     ForwardedCalls forwarded,
     EventLoop thread,

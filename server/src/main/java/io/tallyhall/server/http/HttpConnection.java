@@ -21,8 +21,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.tallyhall.api.Status;
 import io.tallyhall.server.net.CallerMemory;
 import io.tallyhall.server.net.Sockets;
-import io.tallyhall.server.security.Access;
-import io.tallyhall.server.security.StoredToken;
+import io.tallyhall.server.security.Tokens;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
@@ -66,7 +65,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean headBegun;
   private int waitedSeconds;
   private @Nullable String authorization;
-  private @Nullable String tokenHash;
+  private Tokens.@Nullable Shown token;
 
   HttpConnection(
       HttpApi api,
@@ -167,7 +166,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (!admitted) {
       endRequests(Responses.busy("this node has too many connections"));
     } else if (head.decoderResult().isSuccess()) {
-      exchange.admit(access(head));
+      exchange.admit(token(head));
       if (exchange.awaitsContinue()) {
         advance();
       }
@@ -175,17 +174,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   /** A connection nearly always repeats its token, so the hash is kept. */
-  private Access access(HttpRequest head) {
+  private Tokens.@Nullable Shown token(HttpRequest head) {
     String header = head.headers().get(HttpHeaderNames.AUTHORIZATION);
     if (!Objects.equals(header, authorization)) {
       String scheme = "Bearer ";
       authorization = header;
-      tokenHash =
+      token =
           header != null && header.regionMatches(true, 0, scheme, 0, scheme.length())
-              ? StoredToken.hash(header.substring(scheme.length()).strip())
+              ? api.tokens.shown(header.substring(scheme.length()).strip())
               : null;
     }
-    return api.tokens.accessOf(tokenHash);
+    return token;
   }
 
   /** Runs and answers requests for as long as the oldest one can go on. */

@@ -25,6 +25,7 @@ import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.server.net.CallerMemory;
 import io.tallyhall.server.security.Access;
+import io.tallyhall.server.security.Tokens;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +33,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One request on its way to a response. It is judged by its headers before any of its body is kept.
- * After a refusal the body is read and dropped, since many clients read only once they have sent.
+ * One request on its way to a response. It is judged by its headers before any of its body is kept,
+ * and its token again when it runs. After a refusal the body is read and dropped, since many
+ * clients read only once they have sent.
  */
 final class HttpExchange implements Responder {
   private static final Logger log = LoggerFactory.getLogger(HttpExchange.class);
@@ -42,6 +44,8 @@ final class HttpExchange implements Responder {
   /** Bodies up to this size are never refused because of large ones. */
   private static final int SMALL_BODY_BYTES = 4_096;
 
+  private static final long TOKEN_POLL_MS = 50;
+
   private static final String RESENT_HEADER = "tallyhall-resent";
 
   private final HttpApi api;
@@ -49,19 +53,26 @@ final class HttpExchange implements Responder {
   private final Channel channel;
   private final CallerMemory.Share memory;
   private final ForwardedCalls forwarded;
-  private final Runnable answered;
+  private final Runnable canGoOn;
 
   /** Null once the request runs or has ended. */
   private @Nullable ByteWriter body = new ByteWriter(0);
 
   private Routes.@Nullable Found route;
-  private @Nullable Access access;
+  private Tokens.@Nullable Shown token;
+
+  /** Only a small body is kept for a caller whose token may be wrong. */
+  private boolean isUnconfirmed;
+
+  private boolean droppedBody;
+  private boolean awaitsToken;
   private @Nullable FullHttpResponse response;
   private boolean awaitsContinue;
   private boolean sentAPart;
   private boolean ended;
   private long heldBytes;
   private int quotaTaken;
+  private @Nullable String quotaOf;
 
   HttpExchange(
       HttpApi api,
@@ -69,7 +80,7 @@ final class HttpExchange implements Responder {
       Channel channel,
       CallerMemory.Share memory,
       FairForwarder forwarder,
-      Runnable answered) {
+      Runnable canGoOn) {
     this.api = api;
     this.head = head;
     this.channel = channel;
@@ -77,13 +88,14 @@ final class HttpExchange implements Responder {
     this.forwarded =
         new ForwardedCalls(
             forwarder, memory, this::afterMs, System::nanoTime, this::fail, this::callerWaits);
-    this.answered = answered;
+    this.canGoOn = canGoOn;
     hold(RequestHead.bytes(head));
   }
 
   /** Answers at once unless the body is wanted. */
-  void admit(Access caller) {
-    access = caller;
+  void admit(Tokens.@Nullable Shown shown) {
+    token = shown;
+    Access caller = api.tokens.accessOf(shown);
     FullHttpResponse refusal = RequestHead.refuse(head);
     if (refusal != null) {
       refuseAndClose(refusal);
@@ -99,8 +111,7 @@ final class HttpExchange implements Responder {
       awaitsContinue = HttpUtil.is100ContinueExpected(head);
       // Refused before it arrives, a body is neither copied nor parsed.
       long length = HttpUtil.getContentLength(head, 0L);
-      if (length > SMALL_BODY_BYTES
-          && api.bufferedBytes.taken() + length > HttpApi.MAX_BUFFERED_BYTES) {
+      if (length > SMALL_BODY_BYTES && !api.bodies.fits(workspaceOf(caller), length)) {
         refuseLargeBody();
       }
     } else if (HttpUtil.is100ContinueExpected(head)) {
@@ -128,13 +139,30 @@ final class HttpExchange implements Responder {
       respond(tooLarge());
       return;
     }
+    if (isUnconfirmed && (droppedBody || length > SMALL_BODY_BYTES - body.size())) {
+      droppedBody = true;
+      return;
+    }
     body.raw(ByteBufUtil.getBytes(piece), 0, length);
     hold(length);
   }
 
   /** Starts the request, once it has arrived whole. Later calls do nothing. */
   void run() {
-    if (body == null || route == null || access == null) {
+    if (body == null || route == null || awaitsToken) {
+      return;
+    }
+    Access access = api.tokens.accessOf(token);
+    Answer refusal = route.endpoint().guard().refuse(access);
+    if (refusal != null && access.equals(Tokens.UNCONFIRMED)) {
+      awaitToken();
+      return;
+    }
+    if (refusal != null || droppedBody) {
+      respond(
+          refusal == null
+              ? Responses.busy("this node had not heard of the token yet")
+              : Responses.of(refusal));
       return;
     }
     byte[] content = body.toArray();
@@ -142,7 +170,8 @@ final class HttpExchange implements Responder {
     if (content.length > SMALL_BODY_BYTES) {
       heldBytes -= content.length;
       memory.giveBack(content.length);
-      if (!api.bufferedBytes.tryTake(content.length)) {
+      quotaOf = workspaceOf(access);
+      if (!api.bodies.tryTake(quotaOf, content.length)) {
         refuseLargeBody();
         return;
       }
@@ -154,6 +183,7 @@ final class HttpExchange implements Responder {
               head.headers(),
               route.parameters(),
               content,
+              token,
               access,
               forwarded,
               channel.eventLoop(),
@@ -164,6 +194,16 @@ final class HttpExchange implements Responder {
     } catch (RuntimeException | OutOfMemoryError e) {
       fail(e);
     }
+  }
+
+  private void awaitToken() {
+    awaitsToken = true;
+    afterMs(
+        TOKEN_POLL_MS,
+        () -> {
+          awaitsToken = false;
+          canGoOn.run();
+        });
   }
 
   void refuseAndClose(FullHttpResponse refusal) {
@@ -218,7 +258,8 @@ final class HttpExchange implements Responder {
       case Routes.Found found -> {
         route = found;
         refusal = found.endpoint().guard().refuse(caller);
-        if (refusal != null) {
+        isUnconfirmed = refusal != null && caller.equals(Tokens.UNCONFIRMED);
+        if (refusal != null && !isUnconfirmed) {
           yield Responses.of(refusal);
         }
         yield HttpUtil.getContentLength(head, 0L) > MAX_BODY_BYTES ? tooLarge() : null;
@@ -300,7 +341,7 @@ final class HttpExchange implements Responder {
     } else {
       response = first;
     }
-    answered.run();
+    canGoOn.run();
   }
 
   /** HTTP/1.0, which nginx speaks by default, has none. */
@@ -318,7 +359,9 @@ final class HttpExchange implements Responder {
       ended = true;
       body = null;
       forwarded.end();
-      api.bufferedBytes.giveBack(quotaTaken);
+      if (quotaTaken > 0) {
+        api.bodies.giveBack(quotaOf, quotaTaken);
+      }
     }
   }
 
@@ -335,6 +378,10 @@ final class HttpExchange implements Responder {
     } else {
       respond(Responses.refusal(Status.UNKNOWN, "the node failed to serve this call; see its log"));
     }
+  }
+
+  private static @Nullable String workspaceOf(Access caller) {
+    return caller instanceof Access.Granted granted ? granted.workspace() : null;
   }
 
   private static FullHttpResponse noRoute(List<String> allowed) {

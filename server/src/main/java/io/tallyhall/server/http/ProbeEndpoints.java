@@ -7,6 +7,7 @@ import io.tallyhall.cluster.directory.RestoreMark;
 import io.tallyhall.server.metrics.Metrics;
 import io.tallyhall.server.runtime.RunningNode;
 import io.tallyhall.server.security.Scope;
+import io.tallyhall.server.security.Tokens;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -15,7 +16,7 @@ import java.util.function.Consumer;
 final class ProbeEndpoints {
   private ProbeEndpoints() {}
 
-  static void addTo(Routes routes, RunningNode node, Metrics metrics) {
+  static void addTo(Routes routes, RunningNode node, Tokens tokens, Metrics metrics) {
     // Both go through the decision thread, so a node that is stuck fails them.
     Consumer<HttpCall> live =
         call -> node.readState(call.thread(), _ -> call.reply(Responses.ok(Map.of())));
@@ -25,9 +26,10 @@ final class ProbeEndpoints {
                 call.thread(),
                 state ->
                     call.reply(
-                        state.ready()
+                        state.ready() && tokens.areCurrent()
                             ? Responses.ok(Map.of())
-                            : Responses.busy(whyNotReady(node))));
+                            : Responses.busy(
+                                state.ready() ? Tokens.NOT_CURRENT : whyNotReady(node))));
     // Unless told otherwise, HAProxy checks with OPTIONS, and asks for the root.
     for (String method : List.of("GET", "OPTIONS")) {
       routes.add(method + " /health/live", Routes.Guard.PUBLIC, live);

@@ -3,9 +3,10 @@ package io.tallyhall.server.http;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Rules;
-import io.tallyhall.api.Status;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.directory.SharedSettings;
+import io.tallyhall.cluster.directory.TokenTerms;
 import io.tallyhall.server.runtime.RunningNode;
 import io.tallyhall.server.security.Access;
 import io.tallyhall.server.security.Scope;
@@ -55,17 +56,9 @@ final class TokenEndpoints {
     String name = body.text("name");
     Rules.checkName("name", name);
     Access.Granted access = access(body);
-    if (exists(name)) {
-      call.reply(
-          Responses.refusal(Status.CONFLICT, "a token named " + name + " exists; revoke it first"));
-    } else if (tokens.list().size() >= MAX_TOKENS) {
-      call.reply(
-          Responses.refusal(Status.CONFLICT, "a cluster has at most " + MAX_TOKENS + " tokens"));
-    } else {
-      String secret = StoredToken.newSecret();
-      String value = new StoredToken(name, StoredToken.hash(secret), access).settingValue();
-      store(call, name, value, new Made(name, secret));
-    }
+    String secret = StoredToken.newSecret();
+    String value = new StoredToken(name, StoredToken.hash(secret), access).settingValue();
+    store(call, name, value, MAX_TOKENS, new Made(name, secret));
   }
 
   /** Keeps a token of that name, which may be the one that the restore itself is using. */
@@ -77,7 +70,13 @@ final class TokenEndpoints {
     if (exists(name)) {
       call.reply(Responses.ok(Map.of("message", "kept the token named " + name)));
     } else {
-      store(call, name, body.text("stored"), Map.of("message", "restored " + name));
+      // Earlier releases let a cluster, and so its backup, pass the bound.
+      store(
+          call,
+          name,
+          body.text("stored"),
+          SharedSettings.MAX_ENTRIES,
+          Map.of("message", "restored " + name));
     }
   }
 
@@ -93,6 +92,7 @@ final class TokenEndpoints {
         call,
         name,
         null,
+        MAX_TOKENS,
         Map.of("message", exists(name) ? "revoked " + name : "no token was named " + name));
   }
 
@@ -100,9 +100,11 @@ final class TokenEndpoints {
     return tokens.list().stream().anyMatch(token -> token.name().equals(name));
   }
 
-  private void store(HttpCall call, String name, @Nullable String value, Object success) {
+  private void store(
+      HttpCall call, String name, @Nullable String value, int mostTokens, Object success) {
+    var terms = new TokenTerms(tokens.authorOf(call.token()), mostTokens);
     node.admin(
-        new AdminRequest.PutSetting(StoredToken.settingKey(name), value),
+        new AdminRequest.PutSetting(StoredToken.settingKey(name), value, terms),
         call.thread(),
         reply ->
             call.reply(

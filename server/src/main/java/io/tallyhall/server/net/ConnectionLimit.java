@@ -1,7 +1,11 @@
 package io.tallyhall.server.net;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 
 /**
  * Bounds the connections to one port, by a setting and by the {@link ConnectionRoom}. A few more
@@ -12,7 +16,14 @@ public final class ConnectionLimit {
 
   private static final AttributeKey<Boolean> REFUSED = AttributeKey.valueOf("refused");
 
+  /** Asked once, of a connection that is being refused: whether it may stay as a node's. */
+  private static final AttributeKey<BooleanSupplier> APPEAL = AttributeKey.valueOf("appeal");
+
+  /** Four I/O threads on each of a thousand nodes. */
+  private static final int MAX_NODES_BEYOND = 4_096;
+
   private final BoundedCounter admitted;
+  private final BoundedCounter nodesBeyond = new BoundedCounter(MAX_NODES_BEYOND);
   private final BoundedCounter beingRefused = new BoundedCounter(MAX_BEING_REFUSED);
   private final SharedRoom.Part files;
   private final SharedRoom.Part heap;
@@ -26,6 +37,12 @@ public final class ConnectionLimit {
   /** False for a connection that is open only to be refused. */
   public static boolean isAdmitted(Channel channel) {
     return !channel.hasAttr(REFUSED);
+  }
+
+  /** Whether a refused connection, which has shown itself another node's, may stay after all. */
+  public static boolean admitANode(Channel channel) {
+    BooleanSupplier appeal = channel.attr(APPEAL).getAndSet(null);
+    return appeal != null && appeal.getAsBoolean();
   }
 
   public long open() {
@@ -55,14 +72,27 @@ public final class ConnectionLimit {
       files.giveBack();
       return false;
     }
+    AtomicReference<BoundedCounter> held = new AtomicReference<>(quota);
+    if (!leaveSome) {
+      channel.attr(APPEAL).set(() -> channel.isOpen() && moveToNodes(held));
+    }
     channel
         .closeFuture()
         .addListener(
             _ -> {
-              quota.giveBack(1);
+              requireNonNull(held.get()).giveBack(1);
               files.giveBack();
               heap.giveBack();
             });
+    return true;
+  }
+
+  /** It keeps its file and its heap, and frees its place for the next that may be a node's. */
+  private boolean moveToNodes(AtomicReference<BoundedCounter> held) {
+    if (!nodesBeyond.tryTake(1)) {
+      return false;
+    }
+    requireNonNull(held.getAndSet(nodesBeyond)).giveBack(1);
     return true;
   }
 }

@@ -3,6 +3,7 @@ package io.tallyhall.server.runtime;
 import io.tallyhall.api.Route;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.directory.KnownSettings;
 import io.tallyhall.cluster.directory.RestoreMark;
 import io.tallyhall.cluster.load.Traffic;
 import io.tallyhall.node.Node;
@@ -11,7 +12,6 @@ import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupRequest;
 import io.tallyhall.wire.ClusterName;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -57,14 +57,12 @@ public final class RunningNode {
   }
 
   /** {@code settingsListener} runs on the decision thread. */
-  public void start(Consumer<Map<String, String>> settingsListener) {
+  public void start(Consumer<KnownSettings> settingsListener) {
     thread.execute(
-        () ->
-            node.watchSettings(
-                settings -> {
-                  restoring = RestoreMark.isUnfinished(settings);
-                  settingsListener.accept(settings);
-                }));
+        () -> {
+          node.watchSettings(settings -> restoring = RestoreMark.isUnfinished(settings));
+          node.watchKnownSettings(settingsListener);
+        });
     thread.start(new Turns(node));
   }
 

@@ -1,6 +1,7 @@
 package io.tallyhall.server.security;
 
 import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.cluster.directory.TokenTerms;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -20,7 +21,7 @@ import java.util.stream.Stream;
  * hash protects them as well as a slow one would.
  */
 public record StoredToken(String name, String hash, Access.Granted access) {
-  private static final String KEY_PREFIX = "token/";
+  private static final String KEY_PREFIX = TokenTerms.KEY_PREFIX;
   private static final String FORMAT = "1";
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -47,8 +48,11 @@ public record StoredToken(String name, String hash, Access.Granted access) {
   /** One field a line: a workspace cannot hold a line break, and is never empty. */
   public String settingValue() {
     String scopes = access.scopes().stream().map(Scope::name).collect(Collectors.joining(","));
-    return String.join(
-        "\n", FORMAT, hash, scopes, Objects.requireNonNullElse(access.workspace(), ""));
+    return valuePrefix(hash) + scopes + "\n" + Objects.requireNonNullElse(access.workspace(), "");
+  }
+
+  static String valuePrefix(String hash) {
+    return FORMAT + "\n" + hash + "\n";
   }
 
   /** Throws {@link InvalidRequestException} unless every node can read this setting's value. */

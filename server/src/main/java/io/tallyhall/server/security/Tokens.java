@@ -2,14 +2,20 @@ package io.tallyhall.server.security;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Status;
+import io.tallyhall.cluster.directory.KnownSettings;
 import io.tallyhall.cluster.directory.RestoreMark;
+import io.tallyhall.cluster.directory.TokenTerms;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Recognises bearer tokens. Safe on any thread; a revocation binds the very next look-up. */
+/**
+ * Recognises bearer tokens, by a copy that the node has reason to think current. In doubt the
+ * answer is {@code busy}. Safe on any thread; a revocation binds the very next look-up.
+ */
 public final class Tokens {
   /** What a node without credentials forwards with. It tells nodes from clients, and no more. */
   private static final String OPEN_FORWARDING_TOKEN = "node";
@@ -18,32 +24,40 @@ public final class Tokens {
       new Access.Granted(List.of(Scope.DECIDE, Scope.READ, Scope.BILLING), null);
   private static final Access MISSING = unauthorized("a bearer token is required");
   private static final Access WRONG = unauthorized("the bearer token is wrong or revoked");
-  private static final Access NOT_KNOWN_YET =
-      new Access.None(
-          new Answer.Retry(
-              Status.BUSY,
-              Answer.Retry.nothingCharged("busy: this node is still joining"),
-              200,
-              null));
+
+  /** Why such a node is not ready. */
+  public static final String NOT_CURRENT =
+      "this node is starting or cut off, so its copy of the tokens may be out of date";
+
+  private static final Access IN_DOUBT = busy(NOT_CURRENT + "; admin.token works", 200);
+
+  /** Ask again shortly: the node is about to know whether the token is new or wrong. */
+  public static final Access UNCONFIRMED = busy("this node is checking the bearer token", 100);
 
   /** A final refusal would end the resends of a caller whose token is still to be restored. */
-  private static final Access NOT_RESTORED_YET =
-      new Access.None(
-          new Answer.Retry(
-              Status.BUSY,
-              Answer.Retry.nothingCharged("busy: " + RestoreMark.UNFINISHED),
-              1_000,
-              null));
+  private static final Access NOT_RESTORED_YET = busy(RestoreMark.UNFINISHED, 1_000);
 
-  private record Known(Map<String, StoredToken> byHash, Access others) {}
+  /** For word of a new token to get from the directory to this node's peers. */
+  private static final long SPREAD_MILLIS = 250;
+
+  /** Confirmations come twice a second while they come at all. */
+  private static final long OVERDUE_MILLIS = 3_000;
+
+  /** A caller's token, and since when the caller has had it at least. */
+  public record Shown(String hash, long sinceMillis) {}
+
+  private record Known(
+      KnownSettings settings, Map<String, StoredToken> byHash, boolean restoring) {}
 
   private final @Nullable String adminHash;
   private final String forwardingToken;
   private final String forwardingHash;
+  private final LongSupplier monotonicMillis;
   private volatile @Nullable Known known;
 
   /** Without credentials everyone has full access. */
-  public Tokens(@Nullable Credentials credentials) {
+  public Tokens(@Nullable Credentials credentials, LongSupplier monotonicMillis) {
+    this.monotonicMillis = monotonicMillis;
     adminHash = credentials == null ? null : credentials.adminTokenHash();
     forwardingToken = credentials == null ? OPEN_FORWARDING_TOKEN : credentials.forwardingToken();
     forwardingHash = StoredToken.hash(forwardingToken);
@@ -57,10 +71,24 @@ public final class Tokens {
     return forwardingToken;
   }
 
-  public void update(Map<String, String> settings) {
-    Map<String, StoredToken> tokens = new LinkedHashMap<>();
-    StoredToken.allIn(settings).forEach(token -> tokens.put(token.hash(), token));
-    known = new Known(tokens, RestoreMark.isUnfinished(settings) ? NOT_RESTORED_YET : WRONG);
+  /** From one thread. */
+  @SuppressWarnings("ReferenceEquality") // Each version has one map.
+  public void update(KnownSettings settings) {
+    Known before = known;
+    if (before != null && before.settings.values() == settings.values()) {
+      known = new Known(settings, before.byHash, before.restoring);
+    } else {
+      Map<String, StoredToken> tokens = new LinkedHashMap<>();
+      StoredToken.allIn(settings.values()).forEach(token -> tokens.put(token.hash(), token));
+      known = new Known(settings, tokens, RestoreMark.isUnfinished(settings.values()));
+    }
+  }
+
+  /** False while it answers every stored token {@code busy}. */
+  public boolean areCurrent() {
+    Known tokens = known;
+    return !areRequired()
+        || (tokens != null && tokens.settings.isTrusted(monotonicMillis.getAsLong()));
   }
 
   /** In order of name. */
@@ -69,23 +97,60 @@ public final class Tokens {
     return tokens == null ? List.of() : tokens.byHash.values();
   }
 
+  public Shown shown(String secret) {
+    return new Shown(StoredToken.hash(secret), monotonicMillis.getAsLong());
+  }
+
+  public boolean isOfANode(@Nullable Shown token) {
+    return token != null && forwardingHash.equals(token.hash());
+  }
+
+  /** For {@link TokenTerms#author}. */
+  public @Nullable String authorOf(@Nullable Shown token) {
+    return adminHash == null || token == null || adminHash.equals(token.hash())
+        ? null
+        : StoredToken.valuePrefix(token.hash());
+  }
+
   /** Only hashes are compared, so the time taken tells nothing about any token. */
-  public Access accessOf(@Nullable String tokenHash) {
-    if (adminHash == null || adminHash.equals(tokenHash)) {
+  public Access accessOf(@Nullable Shown shown) {
+    if (adminHash == null) {
       return Access.FULL;
     }
-    if (tokenHash == null) {
+    if (shown == null) {
       return MISSING;
     }
-    if (forwardingHash.equals(tokenHash)) {
-      return FORWARDING;
+    if (adminHash.equals(shown.hash())) {
+      return Access.FULL;
     }
+    return isOfANode(shown) ? FORWARDING : accessOfStored(shown);
+  }
+
+  private Access accessOfStored(Shown shown) {
     Known tokens = known;
-    if (tokens == null) {
-      return NOT_KNOWN_YET;
+    long nowMillis = monotonicMillis.getAsLong();
+    if (tokens == null || !tokens.settings.isTrusted(nowMillis)) {
+      return IN_DOUBT;
     }
-    StoredToken token = tokens.byHash.get(tokenHash);
-    return token == null ? tokens.others : token.access();
+    StoredToken token = tokens.byHash.get(shown.hash());
+    if (token != null) {
+      return token.access();
+    }
+    if (tokens.restoring) {
+      return NOT_RESTORED_YET;
+    }
+    // A refusal is final, so it needs a copy that was current after the caller had the token.
+    long confirmedAtMillis = tokens.settings.confirmedAtMillis();
+    if (confirmedAtMillis >= shown.sinceMillis() + SPREAD_MILLIS) {
+      return WRONG;
+    }
+    return nowMillis - confirmedAtMillis <= OVERDUE_MILLIS ? UNCONFIRMED : IN_DOUBT;
+  }
+
+  private static Access busy(String why, long retryAfterMs) {
+    return new Access.None(
+        new Answer.Retry(
+            Status.BUSY, Answer.Retry.nothingCharged("busy: " + why), retryAfterMs, null));
   }
 
   private static Access unauthorized(String message) {

@@ -17,6 +17,7 @@ import io.tallyhall.server.security.Tokens;
 import io.tallyhall.wire.ClusterName;
 import io.tallyhall.wire.FrameWriter;
 import io.tallyhall.wire.Hello;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -38,7 +39,7 @@ class BinaryConnectionTest {
             memory.open(channel),
             bridge,
             () -> ClusterName.NONE,
-            new Tokens(null),
+            new Tokens(null, () -> 0),
             false);
     receive(Unpooled.wrappedBuffer(Hello.of("").toFrame()));
   }
@@ -59,6 +60,19 @@ class BinaryConnectionTest {
     assertThat(channel.isOpen()).isTrue();
     receive(Unpooled.buffer().writeZero(50_000));
     assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void aCallerWithoutAccessIsRefusedUnreadAndThenRests() {
+    channel.freezeTime();
+    // Each is an id, a timeout and an empty request, which decoding would find invalid.
+    receive(Unpooled.buffer().writeInt(3 * 2_000).writeZero(3 * 2_000));
+    assertThat(channel.isOpen()).isTrue();
+    assertThat(channel.config().isAutoRead()).isFalse();
+
+    channel.advanceTimeBy(100, TimeUnit.MILLISECONDS);
+    channel.runPendingTasks();
+    assertThat(channel.config().isAutoRead()).isTrue();
   }
 
   /** As a socket would: into the buffers that the channel offers. */

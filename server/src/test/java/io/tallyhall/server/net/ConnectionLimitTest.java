@@ -28,6 +28,18 @@ class ConnectionLimitTest {
   }
 
   @Test
+  void aNodeStaysBeyondTheLimitAndFreesItsPlaceAmongTheRefused() throws IOException {
+    ConnectionLimit port = files(65_536).newPort(2, null);
+    fill(port);
+    Channel node = accepted.getLast();
+
+    assertThat(ConnectionLimit.admitANode(node)).isTrue();
+    assertThat(port.enter(new EmbeddedChannel())).isTrue();
+    var _ = node.close();
+    assertThat(port.enter(new EmbeddedChannel())).isFalse();
+  }
+
+  @Test
   void aCrowdAtOnePortLeavesFilesForTheOthersAndForTheDisk() throws IOException {
     ConnectionRoom files = files(4_096);
     List<ConnectionLimit> ports = List.of(port(files), port(files), port(files));

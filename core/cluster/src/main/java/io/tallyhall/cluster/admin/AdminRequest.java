@@ -2,6 +2,7 @@ package io.tallyhall.cluster.admin;
 
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Rules;
+import io.tallyhall.cluster.directory.TokenTerms;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,7 +109,12 @@ public sealed interface AdminRequest {
   }
 
   /** Sets, or with a null {@code value} deletes, a setting that every node keeps a copy of. */
-  record PutSetting(String key, @Nullable String value) implements AdminRequest {
+  record PutSetting(String key, @Nullable String value, @Nullable TokenTerms terms)
+      implements AdminRequest {
+    public PutSetting(String key, @Nullable String value) {
+      this(key, value, null);
+    }
+
     public PutSetting {
       Rules.checkText("key", given("key", key));
       checkRange("the length of value", value == null ? 0 : value.length(), 0, MAX_SETTING_LENGTH);

@@ -140,14 +140,23 @@ public final class DirectoryProtocol {
   public record RangeChanges(RangePage page, Cursor next, boolean more) {}
 
   /** {@code members} are those that it names, for a relay that may not know them. */
-  public record Proposal(DirectoryCommand change, List<Member> members) {
+  public record Proposal(
+      DirectoryCommand change, List<Member> members, @Nullable TokenTerms terms) {
+    public Proposal(DirectoryCommand change, List<Member> members) {
+      this(change, members, null);
+    }
+
     public Proposal(DirectoryCommand change) {
       this(change, List.of());
     }
   }
 
   /** {@code refusal} says why nothing was changed, or is null once the change is committed. */
-  public record Outcome(@Nullable String refusal, long settingsVersion) {}
+  public record Outcome(@Nullable String refusal, long settingsVersion, boolean unauthorized) {
+    Outcome(@Nullable String refusal, long settingsVersion) {
+      this(refusal, settingsVersion, false);
+    }
+  }
 
   public record Group(long group) {}
 

@@ -63,11 +63,7 @@ public final class DirectoryService {
     this.liveness = new NodeLiveness(environment.clock(), random);
     Relay relay = new Relay(environment.timers(), random, book, rpc, routes, client);
     client.serve(DirectoryProtocol.REPORT, From.LEADER, this::receive);
-    client.serve(
-        DirectoryProtocol.CHANGE,
-        From.LEADER,
-        (asked, reply) -> change(asked.change(), reply),
-        relay::change);
+    client.serve(DirectoryProtocol.CHANGE, From.LEADER, this::change, relay::change);
     client.serve(
         DirectoryProtocol.FIND_RANGES,
         From.ANY_REPLICA,
@@ -94,6 +90,11 @@ public final class DirectoryService {
   }
 
   public void changed(ReplicaView view) {
+    DirectoryState state = view.group() == Groups.DIRECTORY && view.serving() ? state() : null;
+    if (state != null) {
+      // A leader's copy counts as current.
+      settings.adopt(state.settings());
+    }
     if (view.group() == Groups.DIRECTORY && view.leader() != leader) {
       leader = view.leader();
       liveness.restart();
@@ -193,10 +194,19 @@ public final class DirectoryService {
     return isNameTaken(state, member) ? MemberStatus.NAME_TAKEN : MemberStatus.UNLISTED;
   }
 
-  private void change(DirectoryCommand change, Consumer<@Nullable Outcome> reply) {
+  private void change(DirectoryProtocol.Proposal asked, Consumer<@Nullable Outcome> reply) {
     DirectoryState state = state();
     if (state == null || !state.isLeading()) {
       reply.accept(null);
+      return;
+    }
+    DirectoryCommand change = asked.change();
+    Outcome unmet =
+        asked.terms() != null && change instanceof DirectoryCommand.SetSetting set
+            ? asked.terms().refuse(set, state.proposedSettings())
+            : null;
+    if (unmet != null) {
+      reply.accept(unmet);
       return;
     }
     String refusal = refusal(state, change);
@@ -232,8 +242,8 @@ public final class DirectoryService {
               : null;
       case DirectoryCommand.SetSetting set ->
           set.value() != null
-                  && state.settings().values().size() >= SharedSettings.MAX_ENTRIES
-                  && !state.settings().values().containsKey(set.key())
+                  && state.proposedSettings().values().size() >= SharedSettings.MAX_ENTRIES
+                  && !state.proposedSettings().values().containsKey(set.key())
               ? "the cluster already has "
                   + SharedSettings.MAX_ENTRIES
                   + " tokens, pins and settings"

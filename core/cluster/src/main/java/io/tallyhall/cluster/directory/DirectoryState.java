@@ -49,6 +49,9 @@ public final class DirectoryState implements StateMachine {
   private SharedSettings settings = SharedSettings.EMPTY;
   private @Nullable Replica leading;
 
+  /** While it leads: the settings' values once all that it has proposed is applied. */
+  private SharedSettings proposedSettings = SharedSettings.EMPTY;
+
   public static Factory factory() {
     RecordJson.prepare(DirectoryCommand.class, Piece.class);
     RecordJson.prepare(DirectoryCommand.class.getPermittedSubclasses());
@@ -122,6 +125,11 @@ public final class DirectoryState implements StateMachine {
     return settings;
   }
 
+  /** What a change that is proposed now will meet, if it is applied at all. */
+  SharedSettings proposedSettings() {
+    return proposedSettings;
+  }
+
   boolean isLeading() {
     return leading != null;
   }
@@ -130,6 +138,9 @@ public final class DirectoryState implements StateMachine {
   boolean propose(DirectoryCommand change, Runnable applied) {
     if (leading == null || !leading.canPropose()) {
       return false;
+    }
+    if (change instanceof DirectoryCommand.SetSetting set) {
+      proposedSettings = proposedSettings.with(set.key(), set.value());
     }
     leading.propose(RecordJson.write(change), new OnApplied(applied));
     return true;
@@ -187,6 +198,7 @@ public final class DirectoryState implements StateMachine {
   @Override
   public void lead(Replica replica) {
     leading = replica;
+    proposedSettings = settings;
   }
 
   @Override

@@ -81,11 +81,7 @@ public final class AdminService {
                       new DirectoryCommand.Remove(member.id()),
                       reply,
                       () -> reply.accept(new Done("removed " + member.name()))));
-      case AdminRequest.PutSetting put ->
-          changes.change(
-              new DirectoryCommand.SetSetting(put.key(), put.value()),
-              reply,
-              () -> reply.accept(new Done("saved")));
+      case AdminRequest.PutSetting put -> changes.put(put, reply);
     }
   }
 

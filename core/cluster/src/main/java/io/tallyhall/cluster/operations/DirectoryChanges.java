@@ -9,13 +9,16 @@ import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.directory.DirectoryClient;
 import io.tallyhall.cluster.directory.DirectoryCommand;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
+import io.tallyhall.cluster.directory.SharedSettings;
 import io.tallyhall.cluster.directory.SharedSettingsCache;
 import io.tallyhall.cluster.gossip.NodeReporter;
+import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.Retry;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.platform.Timers;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -68,9 +71,29 @@ public final class DirectoryChanges {
     }
   }
 
-  /** A try that goes unanswered may have made the change, whatever a later one is told. */
+  void put(AdminRequest.PutSetting put, Consumer<AdminReply> reply) {
+    var change = new DirectoryCommand.SetSetting(put.key(), put.value());
+    Runnable saved = () -> reply.accept(new Done("saved"));
+    SharedSettings copy = sharedSettings.current();
+    // A leader of an earlier release ignores the terms, so then this node's copy must do.
+    DirectoryProtocol.Outcome refused =
+        put.terms() != null && copy.format() < ClusterFormat.RELEASE_0_5
+            ? put.terms().refuse(change, copy)
+            : null;
+    if (refused != null) {
+      conclude(refused, false, reply, saved);
+    } else {
+      propose(new DirectoryProtocol.Proposal(change, List.of(), put.terms()), reply, saved);
+    }
+  }
+
   void change(DirectoryCommand change, Consumer<AdminReply> reply, Runnable then) {
-    var proposal = new DirectoryProtocol.Proposal(change);
+    propose(new DirectoryProtocol.Proposal(change), reply, then);
+  }
+
+  /** A try that goes unanswered may have made the change, whatever a later one is told. */
+  private void propose(
+      DirectoryProtocol.Proposal proposal, Consumer<AdminReply> reply, Runnable then) {
     directory.call(
         DirectoryProtocol.CHANGE,
         proposal,
@@ -103,7 +126,8 @@ public final class DirectoryChanges {
               "an earlier try may have taken effect, though a later one was refused: "
                   + outcome.refusal()));
     } else {
-      reply.accept(new Failed(Status.CONFLICT, outcome.refusal()));
+      Status status = outcome.unauthorized() ? Status.UNAUTHORIZED : Status.CONFLICT;
+      reply.accept(new Failed(status, outcome.refusal()));
     }
   }
 
