@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * peers itself, so silent ones are mostly looked up just after a start, when both may have.
  */
 public final class AddressDiscovery {
-  private static final RpcMethod<Ids, RangePage> WHO_IS =
+  public static final RpcMethod<Ids, RangePage> WHO_IS =
       new RpcMethod<>("who-is", Ids.class, RangePage.class);
   private static final long TIMEOUT_MILLIS = 500;
   private static final long EAGER_MILLIS = 20_000;

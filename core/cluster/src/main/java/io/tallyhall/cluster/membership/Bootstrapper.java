@@ -26,7 +26,6 @@ final class Bootstrapper {
   private static final Logger LOG = LoggerFactory.getLogger(Bootstrapper.class);
   private static final String FILE = "charter";
   private static final long APPLICATION_LIFE_MILLIS = 10_000;
-  private static final long CLUSTER_MEMORY_MILLIS = 60_000;
 
   /** A lone seed has no other to ask, so it first listens for an old cluster's heartbeats. */
   private static final long LONE_SEED_WAIT_MILLIS = 1_500;
@@ -37,14 +36,16 @@ final class Bootstrapper {
   private final BootstrapSettings bootstrap;
   private final LinkedHashMap<String, Applicant> applicants = new LinkedHashMap<>();
   private final Set<String> emptySeeds = new HashSet<>();
-  private long notBeforeMillis;
+  private final Sightings sightings;
+  private final long notBeforeMillis;
   private boolean writing;
   private @Nullable BootstrapPlan bootstrapPlan;
 
-  Bootstrapper(Environment environment, BootstrapSettings bootstrap, NodeFile.Content own)
+  Bootstrapper(Environment environment, BootstrapSettings bootstrap, NodeFile.Content own, Sightings sightings)
       throws IOException {
     this.environment = environment;
     this.bootstrap = bootstrap;
+    this.sightings = sightings;
     this.notBeforeMillis = now() + (bootstrap.seeds().size() == 1 ? LONE_SEED_WAIT_MILLIS : 0);
     try {
       for (byte[] piece : PieceFile.read(environment.disk(), FILE).orElse(List.of())) {
@@ -83,9 +84,6 @@ final class Bootstrapper {
     }
   }
 
-  void clusterSeen() {
-    notBeforeMillis = now() + CLUSTER_MEMORY_MILLIS;
-  }
 
   void apply(Member applicant, Member self) {
     long now = now();
@@ -101,7 +99,7 @@ final class Bootstrapper {
         && own != null
         && own.member().equals(self)
         && emptySeeds.containsAll(bootstrap.seeds())
-        && now >= notBeforeMillis) {
+        && now >= notBeforeMillis && !sightings.forbidFounding()) {
       found();
     }
   }

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * How a node gets into a cluster, and later lets others in. An empty node applies to one seed, and
- * to any cluster member that writes to its address, until one admits it. Seeds apply to every seed,
+ * to any cluster member that looks for its name at its address, until one admits it. Seeds apply to every seed,
  * and pass applications on to the first seed, which bootstraps.
  *
  * <p>Members admit nobody until every founding range has elected a leader. Before that, the
@@ -61,6 +61,7 @@ public final class JoinService {
   private final NodeFile file;
   private final Bootstrapper bootstrapper;
   private final Member self;
+  private final Sightings sightings;
   private final List<String> seeds;
   private final SeedSelector seedSelector;
 
@@ -69,7 +70,6 @@ public final class JoinService {
   private Consumer<JoinResponse> admitted = _ -> {};
   private Supplier<@Nullable JoinResponse> joinResponse = () -> null;
   private BooleanSupplier mayAdmit = () -> true;
-  private @Nullable String sighted;
   private @Nullable String needsSeeds;
   private boolean isSeed;
 
@@ -85,8 +85,9 @@ public final class JoinService {
     this.bootstrap = bootstrap;
     this.rpc = rpc;
     this.file = file;
-    this.bootstrapper = new Bootstrapper(environment, bootstrap, file.content());
     this.self = file.content().self();
+    this.sightings = new Sightings(environment.clock(), rpc, self);
+    this.bootstrapper = new Bootstrapper(environment, bootstrap, file.content(), sightings);
     long startedMillis = environment.clock().monotonicMillis();
     this.seeds = bootstrap.seeds().isEmpty() ? List.of(self.peer()) : bootstrap.seeds();
     this.isSeed = seeds.contains(self.peer());
@@ -94,9 +95,10 @@ public final class JoinService {
         new SeedSelector(seeds, bootstrap.founders(), environment.random(), startedMillis);
     rpc.serveGuests(APPLY, (_, application, reply) -> receive(application, reply));
     transport.listenToSightings(
-        member -> {
-          sighted = member.peer();
-          bootstrapper.clusterSeen();
+        (sender, to) -> {
+          if (!isMember()) {
+            sightings.heard(sender, to);
+          }
         });
   }
 
@@ -142,6 +144,7 @@ public final class JoinService {
     } else if (chosen != null) {
       applyTo(chosen, roleOf(chosen, Role.PROXY));
     }
+    String sighted = sightings.ownCluster();
     if (sighted != null) {
       applyTo(sighted, Role.OTHER);
     }

@@ -1,6 +1,7 @@
 package io.tallyhall.cluster.net;
 
 import io.tallyhall.platform.Clock;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +24,7 @@ public final class AddressBook {
 
   private static final class Contact {
     Member member;
+    byte[] addressMark;
     long heardMillis = NEVER;
     long greetedMillis = NEVER;
     long ownRevisionWhenFirstHeard;
@@ -30,6 +32,7 @@ public final class AddressBook {
 
     Contact(Member member) {
       this.member = member;
+      this.addressMark = PeerFrame.markOf(member.peer());
     }
   }
 
@@ -199,10 +202,17 @@ public final class AddressBook {
     return true;
   }
 
+  /** The same for a frame that has only a mark of the sender's address, or nothing. */
+  boolean admits(long sender, byte[] addressMark) {
+    Contact contact = addressMark.length == 0 ? null : contacts.get(sender);
+    return contact == null || Arrays.equals(contact.addressMark, addressMark);
+  }
+
   private void put(Member member) {
     Contact contact = contacts.computeIfAbsent(member.id(), _ -> new Contact(member));
     if (!contact.member.equals(member)) {
       contact.member = member;
+      contact.addressMark = PeerFrame.markOf(member.peer());
       contact.suspect = false;
       changes++;
     }

@@ -4,6 +4,8 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.platform.Peers;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.zip.CRC32C;
 
 /**
  * The head of all that one node sends another on one lane in one turn. The messages follow it.
@@ -16,7 +18,8 @@ import java.nio.ByteBuffer;
  *     greeting
  * @param cluster 0 from a node that has not been admitted
  * @param to {@link Peers#NOBODY} for whoever has the address
- * @param greeting the sender's {@link Member}, or empty
+ * @param greeting the sender's {@link Member}, or else the {@link #markOf mark} of its address;
+ *     before format 5, empty in place of that
  */
 record PeerFrame(int version, long cluster, long from, long to, byte[] greeting) {
   static final int PART_HEADER_BYTES = 1 + Integer.BYTES;
@@ -28,6 +31,17 @@ record PeerFrame(int version, long cluster, long from, long to, byte[] greeting)
   /** Takes a message where it lies in the frame. */
   interface PartReader {
     void read(Peers.Topic topic, int offset, int length);
+  }
+
+  /** Tells two runs of one identity apart. No member's JSON is this short. */
+  static byte[] markOf(String peerAddress) {
+    var checksum = new CRC32C();
+    checksum.update(peerAddress.getBytes(StandardCharsets.UTF_8));
+    return ByteBuffer.allocate(Integer.BYTES).putInt((int) checksum.getValue()).array();
+  }
+
+  boolean introducesSender() {
+    return greeting.length > Integer.BYTES;
   }
 
   static void addPart(ByteWriter parts, Peers.Topic topic, byte[] message, int length) {

@@ -1,5 +1,6 @@
 package io.tallyhall.cluster.net;
 
+import java.util.function.ObjLongConsumer;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.platform.Network;
@@ -17,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /**
  * {@link Peers} over a {@link Network}. A frame names its cluster and its addressee, so a new
  * identity at an old address, or a node of another cluster, never acts on it. About once a second a
- * frame also introduces its sender, which is how addresses spread. A sender at another address than
+ * frame also introduces its sender, which is how addresses spread; the others carry a mark of its address. A sender at another address than
  * the known one is only a guest.
  */
 public final class PeerTransport implements Peers {
@@ -36,6 +37,7 @@ public final class PeerTransport implements Peers {
   private final Network network;
   private final AddressBook book;
   private final ClusterFormat format;
+  private final byte[] addressMark;
   private final Map<Topic, Listener> listeners = new EnumMap<>(Topic.class);
   private final Outboxes urgent =
       new Outboxes((node, parts) -> transmit(node, Network.Lane.URGENT, parts));
@@ -43,7 +45,7 @@ public final class PeerTransport implements Peers {
       new Outboxes((node, parts) -> transmit(node, Network.Lane.BULK, parts));
   private final Queue<Runnable> toSelf = new ArrayDeque<>();
   private GuestListener guests = (_, _) -> {};
-  private Consumer<Member> sightings = _ -> {};
+  private ObjLongConsumer<Member> sightings = (_, _) -> {};
   private Member introduced;
   private byte[] greeting;
   private LongPredicate onlyVoters = _ -> true;
@@ -53,6 +55,7 @@ public final class PeerTransport implements Peers {
   public PeerTransport(Network network, AddressBook book) {
     this.network = network;
     this.book = book;
+    this.addressMark = PeerFrame.markOf(book.self().peer());
     this.introduced = book.self();
     this.greeting = RecordJson.write(book.self());
     this.format = new ClusterFormat(book.self().format());
@@ -100,8 +103,8 @@ public final class PeerTransport implements Peers {
     guests = listener;
   }
 
-  /** Until this node is admitted, the listener hears of every cluster member that writes here. */
-  public void listenToSightings(Consumer<Member> listener) {
+  /** Until this node is admitted, the listener hears of every cluster member that writes here, and to whom. */
+  public void listenToSightings(ObjLongConsumer<Member> listener) {
     sightings = listener;
   }
 
@@ -162,7 +165,7 @@ public final class PeerTransport implements Peers {
 
   private void accept(PeerFrame frame, byte[] bytes) {
     Member sender =
-        frame.greeting().length == 0 ? null : RecordJson.read(frame.greeting(), Member.class);
+        frame.introducesSender() ? RecordJson.read(frame.greeting(), Member.class) : null;
     boolean ours = cluster != NO_CLUSTER && frame.cluster() == cluster;
     if (!ours && cluster != NO_CLUSTER && frame.cluster() != NO_CLUSTER) {
       drop("it comes from another cluster");
@@ -173,13 +176,13 @@ public final class PeerTransport implements Peers {
         : !format.admits(sender, frame.version())) {
       return;
     }
-    boolean fromAMember = ours && (sender == null || book.admits(sender));
+    boolean fromAMember = ours && (sender == null ? book.admits(frame.from(), frame.greeting()) : book.admits(sender));
     if (fromAMember) {
       // The frame may carry entries of that version, which this node may have to pass on.
       format.raiseTo(frame.version());
     }
     if (sender != null && !ours && frame.cluster() != NO_CLUSTER) {
-      sightings.accept(sender);
+      sightings.accept(sender, frame.to());
     }
     if (fromAMember && frame.to() == self()) {
       book.heard(frame.from());
@@ -201,6 +204,10 @@ public final class PeerTransport implements Peers {
     return greeting;
   }
 
+  private byte[] shortGreeting() {
+    return format.inUse() >= ClusterFormat.RELEASE_0_5 ? addressMark : PeerFrame.NO_GREETING;
+  }
+
   private void deliver(long from, Topic topic, byte[] frame, int offset, int length) {
     Listener listener = listeners.get(topic);
     if (listener != null) {
@@ -212,7 +219,7 @@ public final class PeerTransport implements Peers {
     Member to = book.member(node);
     if (to != null && cluster != NO_CLUSTER) {
       byte[] hello =
-          book.takeGreetingTurn(node, GREETING_MILLIS) ? greeting() : PeerFrame.NO_GREETING;
+          book.takeGreetingTurn(node, GREETING_MILLIS) ? greeting() : shortGreeting();
       network.send(
           to.peer(),
           lane,

@@ -17,6 +17,7 @@ class PeerTransportTest {
   private final List<byte[]> frames = new ArrayList<>();
   private final List<Network.Lane> lanes = new ArrayList<>();
   private final List<Integer> received = new ArrayList<>();
+  private AddressBook lastBook;
   private final PeerTransport sender = links(1, CLUSTER);
 
   @Test
@@ -84,6 +85,25 @@ class PeerTransportTest {
   }
 
   @Test
+  void aRefusedRunsFramesDoNotCountBetweenItsGreetings() {
+    sender.format().raiseTo(ClusterFormat.RELEASE_0_5);
+    PeerTransport receiver = links(2, CLUSTER);
+    receiver.send(1, Peers.Topic.CLUSTER, new byte[] {0});
+    receiver.flush();
+    sender.receive(frames.getLast());
+    frame();
+    byte[] ungreeted = frame();
+    assertThat(PeerFrame.decode(ungreeted).introducesSender()).isFalse();
+    receiver.receive(ungreeted);
+    assertThat(received).hasSize(1);
+    lastBook.relocate(
+        new Member(
+            1, 2, "n1", "http", "binary", "elsewhere", "zone", "host", ClusterFormat.NEWEST, 0));
+    receiver.receive(ungreeted);
+    assertThat(received).hasSize(1);
+  }
+
+  @Test
   void noFlippedBitMakesTheReceiverThrow() {
     byte[] frame = frame();
     PeerTransport receiver = links(2, CLUSTER);
@@ -117,6 +137,7 @@ class PeerTransportTest {
   private PeerTransport links(long id, long cluster) {
     AddressBook book = new AddressBook(clock, member(id));
     book.learn(List.of(member(1), member(2)));
+    lastBook = book;
     PeerTransport links =
         new PeerTransport(
             (_, lane, frame) -> {
