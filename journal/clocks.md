@@ -19,18 +19,35 @@ The voters are the node and its *peers*, the nodes that it shares a range with. 
 nodes that it needs anyway, so a range with a majority nearly always has a time, and the cost does
 not grow with the cluster. The question also carries load figures, so it is not an extra message.
 
-Each rule in `MajorityClock` answers one execution:
+## The rule
 
-| Execution | Rule |
+A node acts on its time only while a majority has confirmed it in the last 3 s. Until 0.5.0 it kept its time until it had been outvoted for 5 s, and
+nine bugs came of that and of the exceptions around it.
+
+Each node shows two clocks: its time of day, and the agreed time as its monotonic clock has carried it on. It supports a time if either shows it.
+A time *stands* if a majority supports it, some node has kept it, and some time of day shows it. A node takes a time that stands at once, its own if it can.
+
+| Execution | What answers it |
 |---|---|
-| A thawed node reads replies that waited ten seconds in its socket. | A sample is a reply to its own question, within 500 ms. |
-| A is wrong and dies; then B goes wrong the same way. C holds A's last sample and B's new one: two of three. | A sample lives 3 s, and a change of over 500 ms must be supported for 5 s. |
-| A node restarts alone, on a wrong clock. | Silent voters count against every time, so it has none. |
+| One node's clocks leap ahead. | The confirmation is old by that same clock, before any timer runs. |
+| One node is down, and a second's clock is set. | Its carried time still agrees. |
+| One node is down, and a second runs fast. | Neither of its clocks agrees, so neither node has a time. |
+| Most of the cluster is down, but one range has its majority. | Silent voters are left out, if one peer agrees and none objects. |
+| A thawed node reads replies that waited in its socket, or a peer is far away. | A reply is an interval. Only one within 500 ms can give a time. |
+| A node restarts alone, on a wrong clock. | Nobody has kept a time, and a new one needs a majority of all the voters' times of day. |
 | A node with no replicas has no peers, and would be its own majority. | It borrows voters from the directory's sample, or the directory's own. |
-| One node is down and a second is wrong. | Without a majority the offset stays, and the monotonic clock carries it. |
-| Peers pass on what they were told, and an error feeds itself. | A sample is a peer's own clock, never its agreed time. |
+| Peers pass on what they were told, and an error feeds itself. | A time of day must show it, and each count moves it to the median of those. |
 
-With fewer than three nodes nobody can be outvoted, and a node believes its own clock.
+A node that is a group's only voter, and has fewer than two peers, goes by its own two clocks.
+
+## Steps of most clocks
+
+When most times of day leave the kept time, either they were set or all those machines slept. If one time of day has stayed, the kept time stands, and
+deciding goes on by it. If none has, nobody can tell, and nodes refuse. Either way the step is followed once it has lasted as long as it is large, ten minutes at most, and if it is
+within [the limit](retention.md#jumps). A step back then never takes the time behind a stamp, unless it is over ten minutes. While the kept time stands the wait is at least 5 s, longer
+than a vote lives, so that two nodes that go wrong in turn are no majority.
+
+If most machines leap or stand still with both clocks, nothing tells that from the third node's doing the opposite, and it follows them.
 
 ## The wrong guess
 
@@ -41,8 +58,7 @@ node woke believing the old time, and the 5 s delay made it defend that against 
 an ended period, and made holds that were born expired.
 
 From the inside a sleep and a clock that was set look the same: the two clocks move apart. So now
-that makes the time unknown, until one peer confirms the old offset or a fresh majority gives a new
-one. The node asks at once, so a step costs one round trip. The price is that a node that is cut off
+that makes the time unknown, until fresh votes have been counted. The node asks at once, so a step costs one round trip. The price is that a node that is cut off
 when its clock jumps has no time, but it has no majority either.
 
 A leader with no time refuses everything, so after 3 s it hands its ranges to followers that have
@@ -69,13 +85,13 @@ On a beat the acknowledgement now mostly [stands for the extra message](turns.md
 | Execution | Rule |
 |---|---|
 | An offer waits in a socket, or everything freezes. | An offer carries the leader's time at sending, not the stamp, so the next heartbeat offers it again. |
-| The clock is put right while a stale entry waits. | A leap forward ends the term, and unstored entries are dropped. |
+| The clock is put right while a stale entry waits. | A leap either way ends the term, and unstored entries are dropped. |
 | A needed follower is 3 s away, so every offer looks old. | Calls wait until a question sent after them is answered with a time that the leader has reached. A term begins this way, and offers only after a quick answer. |
 | That wait makes every resend late too. | A key that has a record is replayed at once. Without this, one seed in 600 made no progress. |
 | One follower's clock is days ahead. | A refusal changes nothing. That follower gets entries once they are stored. |
 | A replica with an old disk asks what the leader has. | The report waits until offered entries are synced, since the asker may have acknowledged them. |
 
-Nodes of 0.2.0 read none of these messages, so they begin with cluster format 3. A follower that has no agreed time judges by its own clock, which errs towards refusing.
+Nodes of 0.2.0 read none of these messages, so they begin with cluster format 3. The check works both ways, and a follower that has no agreed time is no witness.
 
 ## Several machines suspended together
 
@@ -95,8 +111,5 @@ These were compared by reasoning, and the last was built. Every other voter gets
 Any quorum has a member outside any minority, so the rule needs no case for learners or joint consensus. `TimeWitnessTest` tries every minority
 that includes the leader, for three to seven voters with a learner or a swap.
 
-Two sleepers also confirm each other's old offset, since one peer suffices for that. They then defend it against the majority for the 5 s that any jump
-takes. That is left so: it delays only a range that elects one of them meanwhile, and demanding more peers would cost a node its time whenever its clock is set during an outage.
-
-That first lasted for good in one seed. Each peer's message from the future renewed the doubt every 3 s, which emptied the samples and so restarted the 5 s, and the fellow sleeper always
-answered first. A node that is waiting to follow a jump now takes no new doubt from its peers.
+Two sleepers can still confirm each other's old time while they hear nobody else. So a [repair](bugs/repair-makes-sleepers-a-quorum.md) must not lower the number of witnesses,
+and a [move](bugs/move-makes-sleepers-a-quorum.md) makes the newcomer ask its peers.

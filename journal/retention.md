@@ -38,9 +38,8 @@ decided nothing accepts any time, so its clocks can be set after it is installed
 larger jumps, because laptops sleep and tests step through months. For those, and for a wrong clock at boot, the store
 forgets nothing until a new time has lasted ten minutes.
 
-What remains: a false jump within the limit is followed, and the ranges' periods and holds then stand still until the
-true time catches up. A jump back is refused only beyond 180 days and only by a running node, since it may be the way
-back from a false time. After a smaller one, a range that had been idle for long dates its keys too early, and forgets them early.
+The limit holds both ways, and a step within it [must last](clocks.md#steps-of-most-clocks). What remains: a false step that lasts over ten minutes is followed,
+and the ranges' periods and holds then stand still until the true time catches up. And a cluster that starts as a whole with most clocks wrong can judge them only by its latest stamp.
 
 ## Grants
 

@@ -66,6 +66,7 @@ final class MemberServices {
   private final PlacementServices placing;
   private final Stalls stalls;
   private final AdminService admin;
+  private boolean heartbeatsDue;
 
   MemberServices(
       BaseServices base,
@@ -210,7 +211,7 @@ final class MemberServices {
     host.views().forEach(base.replicas::changed);
     meter.openWhile(readiness::takesLoad);
     base.settings.watch(_ -> heartbeats.sendAll());
-    base.agreedClock.onDoubt(() -> base.timers.after(1, heartbeats::sendAll));
+    base.agreedClock.onDoubt(this::sendHeartbeatsSoon);
     base.timers.every(TICK_MILLIS, this::tick);
     base.timers.every(HEARTBEAT_MILLIS, this::heartbeat);
     base.timers.after(0, () -> Retry.run(base.timers, STARTING_TICKS, this::startingTick));
@@ -223,6 +224,10 @@ final class MemberServices {
     addressDiscovery.changed(view);
     publisher.changed(view);
     placing.placement.changed();
+    if (view.learners().contains(base.book.selfId())) {
+      // A machine that has just woken must learn that before it becomes a witness.
+      base.agreedClock.recheck();
+    }
   }
 
   void dropped(long group) {
@@ -261,6 +266,18 @@ final class MemberServices {
 
   @Nullable JoinResponse joinResponse() {
     return membership.joinResponse();
+  }
+
+  private void sendHeartbeatsSoon() {
+    if (!heartbeatsDue) {
+      heartbeatsDue = true;
+      base.timers.after(
+          1,
+          () -> {
+            heartbeatsDue = false;
+            heartbeats.sendAll();
+          });
+    }
   }
 
   private void startingTick(Retry retry) {

@@ -37,15 +37,96 @@ class AgreedTimeTest {
   }
 
   @Test
-  void aNodeThatIsCutOffHoldsTheTimeUntilItsClockJumps() {
+  void aNodeThatIsCutOffHasNoTimeUntilItHearsAPeer() {
     TestNode node = cluster.node("n1");
     cluster.cutOff.add(node);
     assertTrueTimeFor(20_000);
-    assertThat(node.agreedClock().isKnown()).isTrue();
+    assertThat(node.agreedClock().isKnown()).isFalse();
 
     node.skewMillis = TWO_DAYS;
     assertTrueTimeFor(20_000);
     assertThat(node.agreedClock().isKnown()).isFalse();
+    cluster.cutOff.clear();
+    cluster.await("it knows the time again", 1_000, node.agreedClock()::isKnown);
+    assertTrueTimeFor(1_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {4_000, TWO_DAYS})
+  void aLeapOfBothClocksOfOneNodeIsNotBelievedForAnInstant(long millis) {
+    decideSomething();
+    TestNode node = cluster.node("n1");
+    leap(node, millis);
+    assertThat(node.agreedClock().isKnown()).isFalse();
+
+    assertTrueTimeFor(1_000);
+    assertEveryNodeKnowsTheTime();
+  }
+
+  @Test
+  void aFastClockBesideADeadNodeIsATieThatLastsUntilTheThirdReturns() {
+    decideSomething();
+    cluster.node("n3").kill();
+    runFast(cluster.node("n2"), 30_000);
+    assertThat(cluster.running()).noneMatch(node -> node.agreedClock().isKnown());
+
+    cluster.node("n3").start();
+    runFast(cluster.node("n2"), 30_000);
+    assertEveryNodeKnowsTheTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2_000, -2_000, TWO_DAYS})
+  void aWrongClockRestartsBesideADeadNodeWhetherOrNotItIsSetMeanwhile(long skew) {
+    decideSomething();
+    TestNode node = cluster.node("n1");
+    node.skewMillis = skew;
+    cluster.run(2_000);
+    cluster.node("n3").kill();
+    for (long afterwards : new long[] {skew, 0}) {
+      node.kill();
+      cluster.run(10_000);
+      node.skewMillis = afterwards;
+      node.start();
+      assertTrueTimeFor(3_000);
+      assertEveryNodeKnowsTheTime();
+    }
+  }
+
+  @Test
+  void aFarNodeLearnsTheTimeAfterARestart() {
+    TestNode node = cluster.node("n1");
+    node.kill();
+    node.sendDelayNanos = 2_500_000_000L;
+    node.start();
+
+    cluster.await("it knows the time", 30_000, () -> node.agreedClock().isKnown());
+    assertThat(error(node)).isBetween(-10L, 10L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3_000_000, -3_000_000, TWO_DAYS, -TWO_DAYS})
+  void aBriefStepOfMostClocksChangesNothingEvenForANodeThatRestarts(long skew) {
+    decideSomething();
+    cluster.node("n1").skewMillis = skew;
+    cluster.node("n2").skewMillis = skew;
+    assertTrueTimeFor(30_000);
+    assertEveryNodeKnowsTheTime();
+
+    cluster.node("n1").kill();
+    cluster.node("n1").start();
+    assertTrueTimeFor(30_000);
+    assertEveryNodeKnowsTheTime();
+  }
+
+  @Test
+  void aStartWithClocksFarBehindTheLastDecisionWaitsUntilTheyAreSet() {
+    decideSomething();
+    assertThat(knowTheTimeAfterARestart(-TWO_DAYS)).isFalse();
+
+    cluster.nodes.forEach(node -> node.skewMillis = 0);
+    assertTrueTimeFor(1_000);
+    assertEveryNodeKnowsTheTime();
   }
 
   @Test
@@ -148,11 +229,35 @@ class AgreedTimeTest {
   }
 
   @Test
-  void aSmallJumpOfEveryClockIsFollowedAndSoIsTheWayBackFromThePast() {
+  void aStepOfEveryClockIsFollowedOnceItHasLastedAsLongAsItIsLarge() {
+    decideSomething();
+    cluster.nodes.forEach(node -> node.skewMillis = 30_000);
+    assertTrueTimeFor(29_000);
+    cluster.run(3_000);
+
+    assertEveryNodeKnowsTheTime();
+    assertThat(cluster.nodes).allMatch(node -> Math.abs(error(node) - 30_000) < 10);
+  }
+
+  @Test
+  void stepsBackAreFollowedOnlyUntilTheyAddUpToTheLimit() {
+    decideSomething();
+    for (int step = 0; step < 2; step++) {
+      cluster.nodes.forEach(node -> node.skewMillis -= 2_400_000);
+      cluster.run(610_000);
+      assertThat(cluster.nodes).allMatch(node -> Math.abs(error(node) + 2_400_000) < 10);
+    }
+    assertThat(cluster.nodes).noneMatch(node -> node.agreedClock().isKnown());
+  }
+
+  @Test
+  void withARaisedLimitAStepIsFollowedAtOnceAndSoIsTheWayBackFromThePast() {
+    cluster.nodes.forEach(node -> node.maxClockJumpMs = TWO_DAYS);
+    knowTheTimeAfterARestart(0);
     decideSomething();
     for (long skew : new long[] {1_800_000, -YEAR / 3, 1_800_000}) {
       cluster.nodes.forEach(node -> node.skewMillis = skew);
-      cluster.run(9_000);
+      cluster.run(2_000);
       assertThat(cluster.nodes).allMatch(node -> Math.abs(error(node) - skew) < 10);
     }
   }
@@ -210,6 +315,26 @@ class AgreedTimeTest {
     cluster.nodes.forEach(TestNode::start);
     cluster.run(5_000);
     return cluster.nodes.stream().anyMatch(node -> node.agreedClock().isKnown());
+  }
+
+  private static void leap(TestNode node, long millis) {
+    node.skewMillis += millis;
+    node.bootNanos += millis * 1_000_000;
+    node.input(() -> {});
+  }
+
+  /** By a fifth. */
+  private void runFast(TestNode fast, long millis) {
+    for (long passed = 0; passed < millis; passed += 50) {
+      leap(fast, 10);
+      cluster.run(50);
+      assertThat(cluster.running())
+          .allMatch(node -> !node.agreedClock().isKnown() || Math.abs(error(node)) < 1_200);
+    }
+  }
+
+  private void assertEveryNodeKnowsTheTime() {
+    assertThat(cluster.running()).allMatch(node -> node.agreedClock().isKnown());
   }
 
   private void decideSomething() {

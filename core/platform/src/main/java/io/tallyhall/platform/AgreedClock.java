@@ -7,4 +7,9 @@ public interface AgreedClock {
 
   /** Milliseconds since 1970; meaningful only while {@link #isKnown}. */
   long millis();
+
+  /** False if the time rests on this machine's clocks alone, as in a cluster of one. */
+  default boolean isWitnessed() {
+    return true;
+  }
 }

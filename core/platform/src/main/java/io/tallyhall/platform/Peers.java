@@ -48,6 +48,11 @@ public interface Peers {
     return true;
   }
 
+  /** Whether every node reads a membership that has its group's full size. */
+  default boolean allReadFullSizes() {
+    return true;
+  }
+
   void send(long node, Topic topic, byte[] message);
 
   /** Sends the first {@code length} bytes, which the caller may then use again. */

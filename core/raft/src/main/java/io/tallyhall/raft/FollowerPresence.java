@@ -43,7 +43,8 @@ final class FollowerPresence {
   }
 
   void answered() {
-    phase = Phase.AWAKE;
+    // Over a slow link it may answer a heartbeat from before the sleep, and then a gap follows.
+    phase = phase == Phase.WAKING && nodes.isSlow(node) ? Phase.WAKING : Phase.AWAKE;
     ticksSinceAnswer = 0;
   }
 

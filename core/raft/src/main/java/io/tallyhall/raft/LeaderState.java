@@ -305,12 +305,13 @@ final class LeaderState {
 
   private boolean isWitnessed(long index) {
     return log.membership()
-        .isQuorum(voter -> voter == self || requireNonNull(find(voter)).witnessedIndex() >= index);
+        .areWitnesses(
+            voter -> voter == self || requireNonNull(find(voter)).witnessedIndex() >= index);
   }
 
   /** Any other follower may have slept with this leader, in a minority that shares its error. */
   private boolean isSoleWitness(Progress follower) {
-    return log.membership().isQuorum(voter -> voter == self || voter == follower.node());
+    return log.membership().areWitnesses(voter -> voter == self || voter == follower.node());
   }
 
   private boolean takesEntries(long voter) {
@@ -330,7 +331,7 @@ final class LeaderState {
     if (!isSettled() || log.isChangingMembership() || !hasAvailableQuorum(next)) {
       return false;
     }
-    durability.append(Entry.of(next));
+    durability.append(Entry.of(host.readFullSizes() ? next.following(log.membership()) : next));
     trackMembers();
     return true;
   }

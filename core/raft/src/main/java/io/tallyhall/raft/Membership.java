@@ -12,8 +12,10 @@ import java.util.stream.Stream;
  *
  * @param swapping none, or the voter that is leaving and the one that replaces it. That is joint
  *     consensus: a quorum is a majority with either one of the two left out.
+ * @param fullSize 0, or the five or more voters that the group had before a repair removed some
  */
-public record Membership(LogId since, List<Long> voters, List<Long> learners, List<Long> swapping) {
+public record Membership(
+    LogId since, List<Long> voters, List<Long> learners, List<Long> swapping, int fullSize) {
   /** What an empty replica knows. */
   public static final Membership NONE = new Membership(LogId.NONE, List.of(), List.of());
 
@@ -28,6 +30,10 @@ public record Membership(LogId since, List<Long> voters, List<Long> learners, Li
     voters = ascending(voters);
     learners = ascending(learners);
     swapping = ascending(swapping);
+  }
+
+  public Membership(LogId since, List<Long> voters, List<Long> learners, List<Long> swapping) {
+    this(since, voters, learners, swapping, 0);
   }
 
   public Membership(LogId since, List<Long> voters, List<Long> learners) {
@@ -54,7 +60,7 @@ public record Membership(LogId since, List<Long> voters, List<Long> learners, Li
 
   /** The members that a child of a split starts with. A learner stays with the parent alone. */
   public Membership ofChild() {
-    return new Membership(LogId.FIRST, voters, List.of(), swapping);
+    return new Membership(LogId.FIRST, voters, List.of(), swapping, fullSize);
   }
 
   boolean isQuorum(LongPredicate nodes) {
@@ -67,6 +73,22 @@ public record Membership(LogId since, List<Long> voters, List<Long> learners, Li
       }
     }
     return 2 * all > voters.size() || (!swapping.isEmpty() && 2 * staying >= voters.size());
+  }
+
+  /** Whether these can vouch for a time. A minority of the full group never can. */
+  boolean areWitnesses(LongPredicate nodes) {
+    return isQuorum(nodes)
+        && (fullSize == 0
+            || voters.stream().filter(nodes::test).count()
+                >= Math.min(voters.size(), fullSize / 2 + 1));
+  }
+
+  /** This membership as the successor of that one, whose size it remembers while it is smaller. */
+  Membership following(Membership last) {
+    // An even number has a voter that is only passing through. Of three, any quorum is two.
+    int full = Math.max(last.fullSize, (last.voters.size() - 1) | 1);
+    return new Membership(
+        since, voters, learners, swapping, full > Math.max(3, voters.size()) ? full : 0);
   }
 
   /** Promotes {@code learner} to take the place of {@code voter}, among an odd number of voters. */
@@ -99,20 +121,26 @@ public record Membership(LogId since, List<Long> voters, List<Long> learners, Li
     return List.copyOf(sorted.equals(nodes) ? nodes : sorted);
   }
 
-  /** Identities are positive, so a negative one marks a voter that is being swapped. */
+  /**
+   * Identities are positive, so a negative one marks a voter that is being swapped, and among the
+   * learners stands for the full size.
+   */
   public void write(ByteWriter out) {
     since.write(out);
     out.list(voters, (node, to) -> to.fixed64(swapping.contains(node) ? -node : node));
-    out.list(learners, (node, to) -> to.fixed64(node));
+    Stream<Long> size = fullSize == 0 ? Stream.empty() : Stream.of((long) -fullSize);
+    out.list(Stream.concat(learners.stream(), size).toList(), (node, to) -> to.fixed64(node));
   }
 
   public static Membership read(ByteReader in) {
     LogId since = LogId.read(in);
     List<Long> marked = in.list(ByteReader::fixed64);
+    List<Long> rest = in.list(ByteReader::fixed64);
     return new Membership(
         since,
         marked.stream().map(Math::abs).toList(),
-        in.list(ByteReader::fixed64),
-        marked.stream().filter(node -> node < 0).map(Math::abs).toList());
+        rest.stream().filter(node -> node >= 0).toList(),
+        marked.stream().filter(node -> node < 0).map(Math::abs).toList(),
+        rest.stream().filter(size -> size < 0).mapToInt(size -> (int) -size).max().orElse(0));
   }
 }

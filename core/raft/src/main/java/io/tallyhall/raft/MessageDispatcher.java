@@ -27,7 +27,6 @@ final class MessageDispatcher {
   private static final long NO_ROUND = -1;
 
   private final ReplicaId self;
-  private final RaftHost host;
   private final RaftLog log;
   private final Durability durability;
   private final RestartRecovery recovery;
@@ -41,7 +40,6 @@ final class MessageDispatcher {
 
   MessageDispatcher(
       ReplicaId self,
-      RaftHost host,
       RaftLog log,
       Durability durability,
       RestartRecovery recovery,
@@ -53,7 +51,6 @@ final class MessageDispatcher {
       TimeWitnesses witnesses,
       Role role) {
     this.self = self;
-    this.host = host;
     this.log = log;
     this.durability = durability;
     this.recovery = recovery;
@@ -90,8 +87,7 @@ final class MessageDispatcher {
           role.leadership().witnessed(from, reply);
         }
       }
-      case TimeQuestion question ->
-          durability.sendNow(from, new TimeAnswer(question, host.clock().witnessMillis()));
+      case TimeQuestion question -> witnesses.answer(from, question);
       case TimeAnswer answer -> {
         if (role.leadership() != null) {
           witnesses.hear(from, answer);

@@ -263,7 +263,7 @@ final class Progress {
         node,
         log.stored() == log.lastIndex()
             ? append
-            : new Offer(append, log.stored(), log.lastIndex(), host.clock().leaderMillis()));
+            : new Offer(append, log.stored(), log.lastIndex(), host.clock().millis()));
     sent += entries.size();
     heartbeatDue = false;
   }

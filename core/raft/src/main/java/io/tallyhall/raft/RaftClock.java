@@ -11,13 +11,13 @@ public interface RaftClock {
         }
 
         @Override
-        public long leaderMillis() {
+        public long millis() {
           return 0;
         }
 
         @Override
-        public long witnessMillis() {
-          return 0;
+        public boolean isKnown() {
+          return true;
         }
 
         @Override
@@ -30,11 +30,11 @@ public interface RaftClock {
   boolean isWitnessed();
 
   /** The clock that this node stamps entries with, even while that is in doubt. */
-  long leaderMillis();
+  long millis();
 
-  /** This node's best guess of the true time. */
-  long witnessMillis();
+  /** False while the time is in doubt. This node is then no witness. */
+  boolean isKnown();
 
-  /** How often {@link #leaderMillis} has been found behind, and put forward. */
+  /** How often {@link #millis} has been found wrong, and put forward or back. */
   long leaps();
 }

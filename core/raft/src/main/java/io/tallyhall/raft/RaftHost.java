@@ -16,6 +16,11 @@ public interface RaftHost {
 
   PeerNodes peerNodes();
 
+  /** Whether every node reads {@link Membership#fullSize}. Once true, it stays so. */
+  default boolean readFullSizes() {
+    return true;
+  }
+
   /**
    * Whether a restarted replica that finds itself the only voter may believe that. It has no member
    * to ask whether the group has grown since its disk was written.

@@ -50,7 +50,6 @@ final class RaftReplica implements Raft {
     dispatcher =
         new MessageDispatcher(
             self,
-            host,
             log,
             durability,
             recovery,

@@ -6,11 +6,13 @@ import io.tallyhall.raft.Message.TimeQuestion;
 import io.tallyhall.raft.Message.Witnessed;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a leader whose clock has stood still, as on a suspended machine, from deciding by it. The
- * leader cannot notice that itself, so a quorum has to witness its time, in one of two ways.
+ * Keeps a leader whose clock has stood still or leapt, as on a virtual machine, from deciding by
+ * it. The leader cannot notice that itself, so a quorum has to witness its time, in one of two
+ * ways.
  *
  * <p><b>Offering</b> sends the leader's time for each stamped entry. No replica stores the entry
  * until a quorum has found that time recent, because whatever any disk holds may be committed in a
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Over slow links nothing looks recent. So an elected leader begins by <b>asking first</b>: the
  * host starts a request only after a quorum has shown that the leader's time is no earlier than the
- * request.
+ * request, and no later than the answer.
  */
 final class TimeWitnesses {
   /** More than nodes that agree on the time differ by, and less than a stamp may be off. */
@@ -34,6 +36,9 @@ final class TimeWitnesses {
 
   /** By voter, the newest question whose answer confirmed this leader's time. */
   private final Map<Long, Long> confirmations = new HashMap<>();
+
+  /** By tick, the time of its first question; for {@link Timeouts#LONGEST} ticks at most. */
+  private final TreeMap<Long, Long> askedAt = new TreeMap<>();
 
   /** Waits for the turn's end, by when an acknowledgement may have said as much. */
   private @Nullable Witnessed owed;
@@ -60,13 +65,16 @@ final class TimeWitnesses {
     this.host = host;
   }
 
-  static boolean isRecent(long leaderMillis, long witnessMillis) {
-    return witnessMillis - leaderMillis <= MAX_LAG_MILLIS;
+  /** The witness read its clock between two readings of the leader's. */
+  private static boolean isRecent(long fromMillis, long untilMillis, long witnessMillis) {
+    return witnessMillis - untilMillis <= MAX_LAG_MILLIS
+        && fromMillis - witnessMillis <= MAX_LAG_MILLIS;
   }
 
   /** {@code quickLinks}: the last leader has just shown that an offer would be found recent. */
   void beginTerm(boolean quickLinks) {
     confirmations.clear();
+    askedAt.clear();
     offering = false;
     if (quickLinks) {
       offerUnlessLatelySlow();
@@ -104,14 +112,24 @@ final class TimeWitnesses {
   void flush() {
     if (questionDue && asksFirst()) {
       var question = new TimeQuestion(durability.term(), ++asked, ticks);
+      askedAt.headMap(ticks - Timeouts.LONGEST).clear();
+      askedAt.putIfAbsent(ticks, host.clock().millis());
       durability.sendToOthers(self, log.membership().voters(), question);
     }
     questionDue = false;
   }
 
+  void answer(long from, TimeQuestion question) {
+    if (host.clock().isKnown()) {
+      durability.sendNow(from, new TimeAnswer(question, host.clock().millis()));
+    }
+  }
+
   /** On a follower: returns whether the offer's time is recent. */
   boolean witness(long from, Offer offer) {
-    boolean recent = isRecent(offer.leaderMillis(), host.clock().witnessMillis());
+    boolean recent =
+        host.clock().isKnown()
+            && isRecent(offer.leaderMillis(), offer.leaderMillis(), host.clock().millis());
     answerOffer(null);
     owed = new Witnessed(offer.append().term(), offer.last(), recent);
     owedTo = from;
@@ -134,18 +152,21 @@ final class TimeWitnesses {
   void hear(long from, TimeAnswer answer) {
     TimeQuestion question = answer.question();
     long number = question.number();
+    Long askedMillis = askedAt.get(question.tick());
     if (offering
         || question.term() != durability.term()
         || number <= confirmed
-        || !isRecent(host.clock().leaderMillis(), answer.millis())) {
+        || askedMillis == null
+        || !isRecent(askedMillis, host.clock().millis(), answer.millis())) {
       return;
     }
     confirmations.merge(from, number, Math::max);
     if (!log.membership()
-        .isQuorum(node -> node == self || confirmations.getOrDefault(node, 0L) >= number)) {
+        .areWitnesses(node -> node == self || confirmations.getOrDefault(node, 0L) >= number)) {
       return;
     }
     confirmed = number;
+    askedAt.headMap(question.tick()).clear();
     stuckTicks = 0;
     if (ticks - question.tick() > Timeouts.QUICK_WITNESS) {
       noteSlowness();
@@ -157,6 +178,7 @@ final class TimeWitnesses {
   private void offerUnlessLatelySlow() {
     if (ticks >= slowUntilTick) {
       offering = true;
+      askedAt.clear();
       leapsBeforeOffering = host.clock().leaps();
     }
   }

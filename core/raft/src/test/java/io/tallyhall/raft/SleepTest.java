@@ -43,6 +43,25 @@ class SleepTest {
     assertThat(isAsleep(group)).isTrue();
   }
 
+  /** Answers to heartbeats from before the sleep go on arriving for a round trip. */
+  @Test
+  void workThatComesAtAnyTimeAfterFallingAsleepCostsNoElectionBesideAFarVoter() {
+    TestGroup group = new TestGroup(3);
+    group.node(3).crash();
+    group.delayMillis = 1_000;
+    group.run(30_000);
+    TestNode leader = group.awaitLeader();
+    long term = leader.raft().term();
+
+    for (int pause = 3_000; pause < 8_000; pause += 200) {
+      for (int call = 0; call < 3; call++) {
+        leader.propose(pause + "-" + call);
+        group.run(pause);
+        assertThat(leader.raft().servingTerm()).as("after %d ms", pause).isEqualTo(term);
+      }
+    }
+  }
+
   @Test
   void nobodySleepsBesideAnEarlierRelease() {
     var group = new TestGroup(3);

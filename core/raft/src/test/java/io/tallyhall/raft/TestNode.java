@@ -22,6 +22,7 @@ final class TestNode implements RaftHost, RaftClock, Pulses.Host<Raft> {
   int snapshotsShipped;
   long clockErrorMillis;
   long leaps;
+  boolean knowsTime = true;
 
   private final TestGroup group;
   private @Nullable Raft raft;
@@ -215,13 +216,13 @@ final class TestNode implements RaftHost, RaftClock, Pulses.Host<Raft> {
   }
 
   @Override
-  public long leaderMillis() {
+  public long millis() {
     return group.millis() + clockErrorMillis;
   }
 
   @Override
-  public long witnessMillis() {
-    return leaderMillis();
+  public boolean isKnown() {
+    return knowsTime;
   }
 
   @Override

@@ -46,6 +46,97 @@ class TimeWitnessTest {
     assertThat(tried).isPositive();
   }
 
+  /** As in seeds 65002149, 900000100, 900000419, 900000486, 900000804 and 900001099. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void twoSleepersOfFiveAreNoWitnessesOnceARepairHasRemovedTwoOthers(
+      boolean restarted, boolean askingFirst) {
+    TestGroup group = withANewcomer(5, null);
+    group.node(4).crash();
+    group.node(5).crash();
+    group.change(1, Membership.Change.REMOVE, 5);
+    group.change(1, Membership.Change.REMOVE, 4);
+    group.run(1_000);
+    if (restarted) {
+      for (long node = 1; node <= 3; node++) {
+        group.node(node).crash();
+        group.node(node).restart();
+      }
+    }
+    group.delayMillis = askingFirst ? 500 : 1;
+    if (askingFirst) {
+      group.node(1).propose("too late for an offer");
+    }
+    group.run(15_000);
+    TestNode leader = group.awaitLeader();
+    assertThat(leader.raft().mustConfirmTime()).isEqualTo(askingFirst);
+    long before = leader.raft().lastIndex();
+
+    leader.clockErrorMillis = -4_000;
+    group.node(leader.id % 3 + 1).clockErrorMillis = -4_000;
+
+    if (askingFirst) {
+      long question = leader.raft().askTime();
+      group.run(3_000);
+      assertThat(leader.raft().isTimeConfirmed(question)).isFalse();
+    } else {
+      leader.propose("stale");
+      group.run(500);
+      assertThat(List.of(1, 2, 3)).allMatch(node -> group.raft(node).stored() == before);
+    }
+  }
+
+  @Test
+  void theFullSizeIsStoredAndInheritedUntilTheGroupIsWholeAgain() {
+    Membership five = Membership.first(List.of(1L, 2L, 3L, 4L, 5L));
+    Membership four = Membership.first(List.of(1L, 2L, 3L, 4L));
+    Membership three = new Membership(LogId.FIRST, List.of(1L, 2L, 3L), List.of(6L));
+    Membership shrunk = three.following(four.following(five));
+
+    assertThat(Entry.of(shrunk).membership()).isEqualTo(shrunk);
+    assertThat(shrunk.ofChild().areWitnesses(node -> node < 3)).isFalse();
+    assertThat(five.following(four.following(shrunk))).isEqualTo(five);
+    assertThat(three.following(four.following(three))).isEqualTo(three);
+  }
+
+  @Test
+  void whatALeaderThatIsAheadStampsIsNeverStored() {
+    TestGroup group = witnessed(3);
+    long before = group.raft(1).lastIndex();
+    group.node(1).clockErrorMillis = 1_000;
+    group.node(1).propose("early");
+    group.run(500);
+
+    assertThat(List.of(1, 2, 3)).allMatch(node -> group.raft(node).stored() == before);
+  }
+
+  @Test
+  void aLeaderThatIsAheadIsNotConfirmedOverSlowLinks() {
+    TestGroup group = witnessed(3);
+    group.delayMillis = 1_000;
+    group.run(3_000);
+    TestNode leader = group.awaitLeader();
+    leader.clockErrorMillis = 3_000;
+    group.run(100);
+    long question = leader.raft().askTime();
+    group.run(4_000);
+
+    assertThat(leader.raft().isTimeConfirmed(question)).isFalse();
+  }
+
+  @Test
+  void aFollowerThatDoubtsItsTimeIsNoWitness() {
+    TestGroup group = witnessed(3);
+    group.isolate(3);
+    group.node(2).knowsTime = false;
+    group.node(1).propose("a");
+    group.run(500);
+    assertThat(group.node(1).applied).isEmpty();
+
+    group.node(2).knowsTime = true;
+    group.await(() -> group.node(1).applied.contains("a"));
+  }
+
   @Test
   void aLeaderOfFiveDecidesBesideTwoFollowersWhoseClocksAreWrong() {
     TestGroup group = witnessed(5);

@@ -15,10 +15,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UrgentSnapshotTest {
   private static final long CHILD_KEYS = 1_000;
 
-  private record NewestFormat(
-      boolean isWitnessed, long leaderMillis, long witnessMillis, long leaps) implements RaftClock {
+  private record NewestFormat(boolean isWitnessed, long millis, boolean isKnown, long leaps)
+      implements RaftClock {
     NewestFormat() {
-      this(true, 0, 0, 0);
+      this(true, 0, true, 0);
     }
   }
 

@@ -47,13 +47,7 @@ record Scenario(int nodes, int replicas, long latencyNanos, int rounds, List<Fau
     int nodes = random.chance(0.04) ? 1 : replicas + random.pickInt(0, 1, 1, 2);
     if (nodes == 1) {
       // A single node has no peers to correct its clock or rebuild its disk.
-      faults.removeIf(
-          fault ->
-              fault.losesData()
-                  || fault == Fault.CLOCK_JUMP
-                  || fault == Fault.SLEEP
-                  || fault == Fault.SUSPENSION
-                  || fault == Fault.MINORITY_SUSPENSION);
+      faults.removeIf(fault -> fault.losesData() || fault.spoilsOneClock());
     }
     return new Scenario(
         nodes,

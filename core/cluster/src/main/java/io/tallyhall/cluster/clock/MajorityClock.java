@@ -1,66 +1,84 @@
 package io.tallyhall.cluster.clock;
 
+import static io.tallyhall.cluster.clock.Vote.AGREEMENT_MILLIS;
+import static io.tallyhall.cluster.clock.Vote.agree;
+
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Clock;
 import java.time.Instant;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.LongStream;
+import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The time that most of a node's witnesses, itself included, agree on. It is kept as an offset from
- * the monotonic clock, so it runs on while there is no majority, and this machine's own time of day
- * is only one vote. A large change must be supported for longer than any sample lives, so that two
- * nodes that were wrong one after the other never add up to a majority.
+ * The time that a node and its witnesses agree on. It is known only while the last {@link Ballot}
+ * has confirmed it, and that was lately: a node never defends its time, and a tie has none.
  *
- * <p>When the machine's two clocks move apart, either its time of day was set or it slept while its
- * monotonic clock stood still. It cannot tell which, so the time is unknown until a peer is asked.
+ * <p>The time is kept as an offset from the monotonic clock, and nodes tell each other that time as
+ * well as their time of day. So they can tell a clock that was set from time that has passed. A
+ * node that alone has slept, leapt or drifted follows the others at once. A step of most clocks
+ * must last, and lie within the {@link JumpLimit}.
  *
  * <p>A pause that stops both clocks shows only when a peer's message seems to come from the future.
  * Until then the followers of this node's ranges refuse what it stamps.
- *
- * <p>Even a majority is not believed about a jump beyond the {@link JumpLimit}.
  */
 public final class MajorityClock implements AgreedClock {
-  static final long AGREEMENT_MILLIS = 500;
-  static final long SAMPLE_LIFE_MILLIS = 3_000;
-  static final long JUMP_DELAY_MILLIS = 5_000;
-  private static final long MAX_ROUND_TRIP_MILLIS = 500;
+  /** A slower reply says too little. */
+  private static final long MAX_ROUND_TRIP_MILLIS = 5_000;
+
+  /** How long a vote, a ballot or an objection counts. */
+  static final long LATELY_MILLIS = 3_000;
+
+  /** Longer than a vote lives, so two nodes that are wrong in turn never add up to a majority. */
+  static final long LEAST_WAIT_MILLIS = 5_000;
 
   /** How far the machine's two clocks may move apart before the time is in doubt. */
   private static final long SLIP_MILLIS = 100;
 
-  /** This near the median, the machine's own clock is better than a noisy sample. */
-  private static final long OWN_CLOCK_MILLIS = 50;
-
+  private static final long NEVER = Long.MIN_VALUE / 2;
   private static final Logger LOG = LoggerFactory.getLogger(MajorityClock.class);
 
-  /** {@code trusted}: that node's own clock shows the time that it has agreed on. */
-  private record Sample(long offset, long takenMillis, boolean trusted) {}
+  /** Most times of day have shown {@code offset} since then. */
+  private record Step(long offset, long sinceMillis) {}
 
   private final Clock clock;
-  private final Map<Long, Sample> samples = new HashMap<>();
-  private boolean known;
-  private long offset;
-  private long ownOffset;
-  private long leaps;
-  private long highestOffset = JumpLimit.NEVER_KNOWN;
+  private final Map<Long, Vote> votes = new HashMap<>();
+
+  /** By witness, how far its time of day is ahead, which it forgets when it restarts. */
+  private final Map<Long, Long> errors = new HashMap<>();
+
   private JumpLimit jumpLimit = JumpLimit.NONE;
-  private long peersStampMillis;
-  private boolean refusingJump;
-  private boolean unchecked;
-  private boolean canBeOutvoted;
-  private long nextPeerDoubtMillis = Long.MIN_VALUE;
-  private long doubtedAtMillis = Long.MIN_VALUE;
   private Runnable doubted = () -> {};
+  private boolean kept;
+  private long offset;
+  private long formerOffset = NEVER;
+  private long ownOffset;
+  private @Nullable Long errorBeforeRestart;
+  private long leaps;
+
+  /** How far steps have left the time behind its highest, so that small ones add up. */
+  private long steppedBackMillis;
+
+  private long peersStampMillis;
+
+  /** The time was agreed while no range had a stamp to check it by. */
+  private boolean unchecked;
+
+  private boolean alone;
+  private long confirmedAtMillis = NEVER;
+  private long doubtedAtMillis = NEVER;
+  private long disputedAtMillis = NEVER;
+  private long doubtedByPeerAtMillis = NEVER;
+  private @Nullable Step step;
+  private boolean refusingJump;
   private boolean ownClockWrong;
-  private @Nullable Sample proposedJump;
 
   public MajorityClock(Clock clock) {
     this.clock = clock;
@@ -69,9 +87,14 @@ public final class MajorityClock implements AgreedClock {
 
   @Override
   public boolean isKnown() {
-    noticeSleep();
-    checkAgainstFirstStamp();
-    return known;
+    long now = checkOwnClocks();
+    // A leap of the monotonic clock makes the last ballot old, whatever the time of day does.
+    return alone ? confirmedAtMillis != NEVER : isLately(confirmedAtMillis, now);
+  }
+
+  @Override
+  public boolean isWitnessed() {
+    return !alone;
   }
 
   @Override
@@ -79,14 +102,19 @@ public final class MajorityClock implements AgreedClock {
     return offset + clock.monotonicMillis();
   }
 
-  /** How often the time has been put forward by more than agreeing clocks differ. */
+  /** How often the time has been put forward or back by more than agreeing clocks differ. */
   public long leaps() {
     return leaps;
   }
 
-  /** The listener runs when a known time is put in doubt, and should arrange fresh samples. */
+  /** The listener should arrange fresh votes. */
   public void onDoubt(Runnable listener) {
     doubted = listener;
+  }
+
+  /** Asks for fresh votes, since the time is about to matter to more ranges. */
+  public void recheck() {
+    doubted.run();
   }
 
   public void limitJumps(JumpLimit limit) {
@@ -103,157 +131,194 @@ public final class MajorityClock implements AgreedClock {
     peersStampMillis = Math.max(peersStampMillis, stampMillis);
   }
 
-  /** Notes the time of day at which a peer that trusts its own clock sent a message. */
-  public void hearTrustedTime(long wallMillis) {
-    long now = clock.monotonicMillis();
-    boolean fromTheFuture = isKnown() && wallMillis - millis() > AGREEMENT_MILLIS;
-    // A doubt would restart a jump's delay, for good if a fellow sleeper always answers first.
-    if (fromTheFuture && canBeOutvoted && proposedJump == null && now >= nextPeerDoubtMillis) {
-      // A peer that stays wrong must not keep the time in doubt.
-      nextPeerDoubtMillis = now + SAMPLE_LIFE_MILLIS;
-      doubt(now);
-    }
-  }
-
   /** Whether this machine's own clock shows the agreed time. */
   public boolean trustsOwnClock() {
     return isKnown() && !unchecked && Math.abs(errorMillis()) <= AGREEMENT_MILLIS;
   }
 
-  /** How far this machine's clock is ahead. */
+  /** How far this machine's clock is ahead of the time that was last agreed. */
   public long errorMillis() {
-    return known ? clock.wallMillis() - millis() : 0;
+    return kept ? clock.wallMillis() - millis() : 0;
   }
 
-  /** Notes a node's own time of day, from the reply to a question sent at {@code askedMillis}. */
-  public void sample(long node, long wallMillis, boolean trusted, long askedMillis) {
-    long now = clock.monotonicMillis();
-    noticeSleep();
-    if (now - askedMillis <= MAX_ROUND_TRIP_MILLIS && askedMillis > doubtedAtMillis) {
-      Sample sample = new Sample(wallMillis - (askedMillis + now) / 2, now, trusted);
-      samples.put(node, sample);
-      // One peer suffices to show that the monotonic clock kept running.
-      known |= Math.abs(sample.offset() - offset) <= AGREEMENT_MILLIS;
+  public ClockReport reportTo(long node) {
+    checkOwnClocks();
+    return new ClockReport(
+        clock.wallMillis(), carriedMillis(), kept && !unchecked, errors.get(node));
+  }
+
+  /** Takes any report, of any age. Only this node's having slept makes one come from the future. */
+  public void hear(long node, ClockReport report) {
+    long now = checkOwnClocks();
+    if (report.yourErrorMillis() != null) {
+      errorBeforeRestart = report.yourErrorMillis();
+    }
+    Long theirs = report.carriedMillis();
+    if (kept && !alone && theirs != null && theirs - millis() > AGREEMENT_MILLIS) {
+      boolean news = !votes.containsKey(node) || votes.get(node).carries(offset);
+      disputedAtMillis = report.wallMillis() - millis() > AGREEMENT_MILLIS ? now : disputedAtMillis;
+      // A peer that stays wrong must not keep the time in doubt.
+      if (news && !isLately(doubtedByPeerAtMillis, now)) {
+        doubtedByPeerAtMillis = now;
+        doubt(now);
+      }
     }
   }
 
   /**
-   * Counts the votes. Witnesses that are silent count against every time. With fewer than two there
-   * is nobody to outvote this node, and it believes itself.
+   * Takes the reply to a question sent at {@code askedMillis} as that node's vote.
+   *
+   * @return whether a {@link #tally} now might have another result than the last
    */
-  public void tally(Collection<Long> witnesses) {
-    long now = clock.monotonicMillis();
-    noticeSleep();
-    checkAgainstFirstStamp();
-    samples.values().removeIf(sample -> now - sample.takenMillis() > SAMPLE_LIFE_MILLIS);
-    long own = clock.wallMillis() - now;
-    canBeOutvoted = witnesses.size() >= 2;
-    Collection<Long> others = canBeOutvoted ? witnesses : List.of();
-    long[] votes =
-        LongStream.concat(
-                LongStream.of(own),
-                others.stream()
-                    .map(samples::get)
-                    .filter(Objects::nonNull)
-                    .mapToLong(Sample::offset))
-            .sorted()
-            .toArray();
-    int majority = (others.size() + 1) / 2 + 1;
-    for (int first = 0; first + majority <= votes.length; first++) {
-      int end = first;
-      while (end < votes.length && votes[end] - votes[first] <= AGREEMENT_MILLIS) {
-        end++;
-      }
-      if (end - first >= majority) {
-        long median = votes[(first + end - 1) / 2];
-        long agreed = Math.abs(own - median) <= OWN_CLOCK_MILLIS ? own : median;
-        if (!isBelievable(agreed, now, others)) {
-          break;
-        }
-        follow(agreed, now);
-        return;
-      }
+  public boolean vote(long node, ClockReport report, long askedMillis) {
+    long now = checkOwnClocks();
+    Vote last = votes.get(node);
+    if (now - askedMillis > MAX_ROUND_TRIP_MILLIS
+        || askedMillis <= doubtedAtMillis
+        || (last != null && last.askedMillis() > askedMillis)) {
+      return false;
     }
-    proposedJump = null;
+    Vote vote = Vote.of(report, askedMillis, now);
+    votes.put(node, vote);
+    if (report.carriedMillis() != null) {
+      errors.put(node, report.wallMillis() - report.carriedMillis());
+    }
+    return !isKnown() || !vote.carries(offset) || !vote.wallShows(offset);
   }
 
-  /** A node that alone has slept believes the peers that kept the time meanwhile. */
-  private boolean isBelievable(long agreed, long now, Collection<Long> witnesses) {
-    if (known && Math.abs(agreed - offset) <= AGREEMENT_MILLIS) {
-      refusingJump = false;
-      return true;
+  /**
+   * Counts the votes.
+   *
+   * @param standsAlone this node is a cluster by itself, and has only its own clocks to go by
+   */
+  public void tally(Set<Long> witnesses, boolean standsAlone) {
+    long now = checkOwnClocks();
+    alone = standsAlone;
+    votes.values().removeIf(vote -> !isLately(vote.heardMillis(), now));
+    errors.keySet().retainAll(witnesses);
+    Set<Long> others = alone ? Set.of() : witnesses;
+    List<Vote> cast = new ArrayList<>();
+    cast.add(ownVote(now));
+    others.stream().map(votes::get).filter(Objects::nonNull).forEach(cast::add);
+    // A node that knows of no other yet is no majority.
+    int voters = alone ? 1 : Math.max(2, others.size() + 1);
+    OptionalLong time = decide(new Ballot(cast, voters, isLately(disputedAtMillis, now)), now);
+    confirmedAtMillis = time.isPresent() ? now : NEVER;
+    time.ifPresent(agreed -> follow(agreed, now));
+  }
+
+  private OptionalLong decide(Ballot ballot, long now) {
+    OptionalLong standing = ballot.keptTime();
+    OptionalLong shown = ballot.timeOfDay();
+    if (shown.isEmpty()) {
+      OptionalLong own = ballot.ownTimeOfDay();
+      boolean contradicts =
+          own.isPresent() && standing.isPresent() && !agree(own.getAsLong(), standing.getAsLong());
+      shown = contradicts ? shown : own;
     }
-    List<Sample> supporters =
-        witnesses.stream()
-            .map(samples::get)
-            .filter(
-                sample -> sample != null && Math.abs(sample.offset() - agreed) <= AGREEMENT_MILLIS)
-            .toList();
-    long expected = highestOffset == JumpLimit.NEVER_KNOWN ? highestOffset : highestOffset + now;
-    boolean believable =
-        2 * supporters.stream().filter(Sample::trusted).count() > supporters.size()
-            || jumpLimit.allows(agreed + now, expected, latestStampMillis());
+    Step before = step;
+    step = null;
+    if (shown.isEmpty()) {
+      return standing;
+    }
+    long time = shown.getAsLong();
+    long size = standing.isPresent() ? time - standing.getAsLong() : ballot.stepTo(time);
+    if (agree(size, 0)) {
+      return believe(
+          time, standing.isPresent() || jumpLimit.allowsStart(time + now, latestStampMillis()));
+    }
+    step =
+        new Step(time, before != null && agree(before.offset(), time) ? before.sinceMillis() : now);
+    // Nothing can be harmed yet; or the clocks return to a time that only this node saw them leave.
+    boolean harmless = latestStampMillis() == 0 || agree(time, formerOffset);
+    long wait =
+        Math.max(
+            standing.isPresent() ? LEAST_WAIT_MILLIS : 0,
+            harmless ? 0 : jumpLimit.waitMillis(size));
+    if (now - step.sinceMillis() >= wait) {
+      return believe(time, harmless || jumpLimit.allowsStep(size - steppedBackMillis));
+    }
+    if (step.sinceMillis() == now) {
+      LOG.warn("Most clocks have moved by {} ms; that must last {} s to count", size, wait / 1_000);
+    }
+    return standing;
+  }
+
+  private OptionalLong believe(long time, boolean believable) {
     if (!believable && !refusingJump) {
       LOG.error(
           "Most clocks say {}, which is too far off to be believed. Set them right or, if they"
-              + " are right, restart the nodes; after 180 days, with --max-clock-jump-hours",
-          Instant.ofEpochMilli(agreed + now));
+              + " are right, restart the nodes; if that is not enough, with --max-clock-jump-hours",
+          Instant.ofEpochMilli(time + clock.monotonicMillis()));
     }
     refusingJump = !believable;
-    unchecked = latestStampMillis() == 0;
-    return believable;
-  }
-
-  /** After a power cut the time may be agreed before any log has been applied. */
-  private void checkAgainstFirstStamp() {
-    if (unchecked && latestStampMillis() != 0) {
-      unchecked = false;
-      if (!jumpLimit.allows(millis(), JumpLimit.NEVER_KNOWN, latestStampMillis())) {
-        known = false;
-        offset = 0;
-        highestOffset = JumpLimit.NEVER_KNOWN;
-        doubted.run();
-      }
-    }
-  }
-
-  private void noticeSleep() {
-    long now = clock.monotonicMillis();
-    long own = clock.wallMillis() - now;
-    if (Math.abs(own - ownOffset) > SLIP_MILLIS) {
-      ownOffset = own;
-      doubt(now);
-    }
-  }
-
-  private void doubt(long now) {
-    doubtedAtMillis = now;
-    known = false;
-    samples.clear();
-    doubted.run();
+    return believable ? OptionalLong.of(time) : OptionalLong.empty();
   }
 
   private void follow(long agreed, long now) {
-    if (known && Math.abs(agreed - offset) > AGREEMENT_MILLIS) {
-      if (proposedJump == null || Math.abs(agreed - proposedJump.offset()) > AGREEMENT_MILLIS) {
-        proposedJump = new Sample(agreed, now, false);
-      }
-      if (now - proposedJump.takenMillis() < JUMP_DELAY_MILLIS) {
-        return;
-      }
-      LOG.warn("Most peers' clocks have moved by {} ms; following them", agreed - offset);
-    }
-    proposedJump = null;
-    known = true;
-    leaps += agreed - offset > AGREEMENT_MILLIS ? 1 : 0;
-    offset = agreed;
-    // A time that no stamp has confirmed must not make a later jump to it believable.
-    highestOffset = unchecked ? agreed : Math.max(highestOffset, agreed);
     ownOffset = clock.wallMillis() - now;
-    boolean wrong = Math.abs(errorMillis()) > AGREEMENT_MILLIS;
+    if (!agree(agreed, offset)) {
+      leaps++;
+      if (kept) {
+        LOG.warn("The time has moved by {} ms, as most clocks show", agreed - offset);
+        // A time that no stamp has confirmed must not make a later step to it believable.
+        formerOffset = unchecked ? NEVER : offset;
+        boolean stepped = !unchecked && agree(agreed, ownOffset);
+        steppedBackMillis = Math.max(0, steppedBackMillis - (stepped ? agreed - offset : 0));
+      }
+    }
+    kept = true;
+    offset = agreed;
+    unchecked = latestStampMillis() == 0;
+    boolean wrong = !agree(ownOffset, offset);
     if (wrong && !ownClockWrong) {
       LOG.warn("This machine's clock is off by {} ms; using its peers' time", errorMillis());
     }
     ownClockWrong = wrong;
+  }
+
+  private Vote ownVote(long now) {
+    long wall = clock.wallMillis() - now;
+    long carried = kept ? offset : wall - Objects.requireNonNullElse(errorBeforeRestart, 0L);
+    return new Vote(wall, carried, kept, now, now);
+  }
+
+  private @Nullable Long carriedMillis() {
+    if (kept) {
+      return millis();
+    }
+    return errorBeforeRestart == null ? null : clock.wallMillis() - errorBeforeRestart;
+  }
+
+  /** Returns the monotonic time. */
+  private long checkOwnClocks() {
+    long now = clock.monotonicMillis();
+    long own = clock.wallMillis() - now;
+    if (Math.abs(own - ownOffset) > SLIP_MILLIS) {
+      // The time of day was set, or the machine slept. Only its peers can tell which.
+      ownOffset = own;
+      doubt(now);
+    }
+    // After a power cut the time may be agreed before any log has been applied.
+    if (unchecked && latestStampMillis() != 0) {
+      unchecked = false;
+      if (!jumpLimit.allowsStart(millis(), latestStampMillis())) {
+        kept = false;
+        offset = 0;
+        doubt(now);
+      }
+    }
+    return now;
+  }
+
+  private void doubt(long now) {
+    doubtedAtMillis = now;
+    confirmedAtMillis = NEVER;
+    votes.clear();
+    doubted.run();
+  }
+
+  private static boolean isLately(long thenMillis, long now) {
+    return now - thenMillis <= LATELY_MILLIS;
   }
 }

@@ -1,5 +1,6 @@
 package io.tallyhall.cluster.gossip;
 
+import io.tallyhall.cluster.clock.ClockReport;
 import io.tallyhall.cluster.clock.MajorityClock;
 import io.tallyhall.cluster.directory.DirectoryClient;
 import io.tallyhall.cluster.directory.SharedSettingsCache;
@@ -33,10 +34,14 @@ import org.jspecify.annotations.Nullable;
  * settings' version. This is all that the clock and leader balancing need, directory or not.
  */
 public final class Heartbeats {
-  /** {@code led} lists the sender's active ranges that the receiver has a replica of. */
+  /**
+   * {@code led} lists the sender's active ranges that the receiver has a replica of. Release 0.4.0
+   * sends no {@code clocks}, and reads the two fields before it.
+   */
   private record Heartbeat(
       long wallMillis,
       boolean clockTrusted,
+      @Nullable ClockReport clocks,
       long latestStampMillis,
       Load load,
       StateMemory.Use memory,
@@ -44,7 +49,13 @@ public final class Heartbeats {
       @Nullable Shortage shortage,
       @Nullable Boolean rations,
       List<RangeLoad> led,
-      long settingsVersion) {}
+      long settingsVersion) {
+    ClockReport report() {
+      return clocks != null
+          ? clocks
+          : new ClockReport(wallMillis, clockTrusted ? wallMillis : null, clockTrusted, null);
+    }
+  }
 
   private static final RpcMethod<Heartbeat, Heartbeat> HEARTBEAT =
       new RpcMethod<>("heartbeat", Heartbeat.class, Heartbeat.class);
@@ -101,7 +112,7 @@ public final class Heartbeats {
 
   public void sendAll() {
     Set<Long> witnesses = witnesses();
-    agreedClock.tally(witnesses);
+    tally(witnesses);
     if (replicas.peers().size() < 2
         && peerLoads.overview().members() == 0
         && !directory.relays().isEmpty()) {
@@ -119,13 +130,22 @@ public final class Heartbeats {
           heartbeat -> {
             if (heartbeat != null) {
               hear(witness, heartbeat);
-              agreedClock.sample(witness, heartbeat.wallMillis(), heartbeat.clockTrusted(), asked);
-              if (!agreedClock.isKnown()) {
-                agreedClock.tally(witnesses());
+              if (agreedClock.vote(witness, heartbeat.report(), asked)) {
+                tally(witnesses());
               }
             }
           });
     }
+  }
+
+  private void tally(Set<Long> witnesses) {
+    agreedClock.tally(witnesses, witnesses.size() < 2 && isAnOnlyVoter());
+  }
+
+  private boolean isAnOnlyVoter() {
+    List<Long> self = List.of(book.selfId());
+    return replicas.anyHasOneVoter()
+        && replicas.all().stream().anyMatch(view -> view.voters().equals(self));
   }
 
   /** The peers, or for a node with too few to outvote it, any others that it knows of. */
@@ -174,6 +194,7 @@ public final class Heartbeats {
     return new Heartbeat(
         clock.wallMillis(),
         agreedClock.trustsOwnClock(),
+        agreedClock.reportTo(receiver),
         agreedClock.latestStampMillis(),
         meter.expected(),
         memory.use(),
@@ -190,9 +211,7 @@ public final class Heartbeats {
     room.hear(from, heartbeat.shortage(), Boolean.TRUE.equals(heartbeat.rations()));
     meter.hear(heartbeat.led());
     agreedClock.hearStamp(heartbeat.latestStampMillis());
-    if (heartbeat.clockTrusted()) {
-      agreedClock.hearTrustedTime(heartbeat.wallMillis());
-    }
+    agreedClock.hear(from, heartbeat.report());
     sharedSettings.hear(heartbeat.settingsVersion(), from);
   }
 }

@@ -86,6 +86,11 @@ public final class PeerTransport implements Peers {
   }
 
   @Override
+  public boolean allReadFullSizes() {
+    return format.inUse() >= ClusterFormat.RELEASE_0_5;
+  }
+
+  @Override
   public void listen(Topic topic, Listener listener) {
     listeners.put(topic, listener);
   }

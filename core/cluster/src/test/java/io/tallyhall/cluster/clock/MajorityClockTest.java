@@ -3,13 +3,14 @@ package io.tallyhall.cluster.clock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.platform.Clock;
-import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MajorityClockTest {
   private static final long FELLOW_SLEEPER = 1;
-  private static final List<Long> WITNESSES = List.of(FELLOW_SLEEPER, 2L, 3L, 4L);
+  private static final Set<Long> WITNESSES = Set.of(FELLOW_SLEEPER, 2L, 3L, 4L);
 
   private long monotonicMillis;
   private final Clock own =
@@ -29,25 +30,57 @@ class MajorityClockTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aSuspendedNodeCatchesUpThoughAFellowSleeperAlwaysAnswersFirst(boolean fellowTrustsItself) {
-    exchangeHeartbeats(0, true);
-    assertThat(agreed.isKnown()).isTrue();
+    hearAll();
 
-    for (int second = 0; second < 8; second++) {
-      agreed.hearTrustedTime(own.wallMillis() + 9_000);
-      exchangeHeartbeats(9_000, fellowTrustsItself);
+    agreed.hear(2, report(9_000, true));
+    monotonicMillis++;
+    vote(FELLOW_SLEEPER, report(0, fellowTrustsItself));
+    assertThat(agreed.isKnown()).as("on the other sleeper's word").isFalse();
+    for (long awake = 2; awake <= 4; awake++) {
+      vote(awake, report(9_000, true));
     }
 
+    assertThat(agreed.isKnown()).isTrue();
     assertThat(agreed.errorMillis()).isEqualTo(-9_000);
   }
 
-  private void exchangeHeartbeats(long sleptMillis, boolean fellowTrustsItself) {
-    agreed.tally(WITNESSES);
-    monotonicMillis += 1_000;
-    for (long witness : WITNESSES) {
-      boolean slept = witness == FELLOW_SLEEPER;
-      long wallMillis = own.wallMillis() + (slept ? 0 : sleptMillis);
-      agreed.sample(witness, wallMillis, !slept || fellowTrustsItself, monotonicMillis);
-    }
-    agreed.tally(WITNESSES);
+  @Test
+  void twoOfFiveKeepTheirTimeOnlyWhileNoOtherObjects() {
+    hearAll();
+    monotonicMillis += 10_000;
+    vote(FELLOW_SLEEPER, report(0, true));
+    assertThat(agreed.isKnown()).isTrue();
+
+    vote(2, report(-9_000, true));
+    assertThat(agreed.isKnown()).isFalse();
+  }
+
+  @Test
+  void aJoinerThatKnowsOfOneNodeOrNoneDoesNotBelieveItself() {
+    agreed.tally(Set.of(), false);
+    assertThat(agreed.isKnown()).isFalse();
+    agreed.vote(2, report(-7_200_000, true), monotonicMillis);
+    agreed.tally(Set.of(2L), false);
+    assertThat(agreed.isKnown()).isFalse();
+
+    agreed.vote(3, report(-7_200_000, true), monotonicMillis);
+    agreed.tally(Set.of(2L, 3L), false);
+    assertThat(agreed.isKnown()).isTrue();
+    assertThat(agreed.errorMillis()).isEqualTo(7_200_000);
+  }
+
+  private void hearAll() {
+    WITNESSES.forEach(witness -> vote(witness, report(0, true)));
+    assertThat(agreed.isKnown()).isTrue();
+  }
+
+  private void vote(long witness, ClockReport report) {
+    agreed.vote(witness, report, monotonicMillis);
+    agreed.tally(WITNESSES, false);
+  }
+
+  private ClockReport report(long aheadMillis, boolean kept) {
+    long millis = own.wallMillis() + aheadMillis;
+    return new ClockReport(millis, kept ? millis : null, kept, null);
   }
 }

@@ -216,6 +216,11 @@ public final class LocalReplica implements Replica, RaftHost {
   }
 
   @Override
+  public boolean readFullSizes() {
+    return host.peers().allReadFullSizes();
+  }
+
+  @Override
   public boolean confirmsOnlyVoter() {
     return host.peers().confirmOnlyVoter(group);
   }

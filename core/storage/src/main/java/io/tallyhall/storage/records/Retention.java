@@ -1,37 +1,55 @@
 package io.tallyhall.storage.records;
 
+import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Clock;
+import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
-/** Decides when records may be forgotten, and which keys are certain not to have been. */
+/**
+ * Decides when records may be forgotten, and which keys are certain not to have been. Forgetting
+ * cannot be undone, so it goes by the earliest time that any reading of the last ten minutes leads
+ * to. No step of the clock counts sooner, however small, and nor does a new start.
+ */
 final class Retention {
-  /** Forgetting cannot be undone, so a new time must first last this long, as must a new start. */
   static final long PROBATION_MS = TimeUnit.MINUTES.toMillis(10);
+
+  /** Twice the pace of the calls. A longer gap may be a leap of the monotonic clock. */
+  private static final long LONGEST_GAP_MS = 20_000;
+
+  /**
+   * The agreed time was {@code offsetMs} ahead of {@link #passedMs}, when that was {@code atMs}.
+   */
+  private record Reading(long offsetMs, long atMs) {}
 
   private final Catalog catalog;
   private final Clock clock;
   private final LongSupplier lengthMs;
-  private long offsetMs;
-  private long probationEndMs;
+
+  /** Those of the probation, and the last one before it: about 60. */
+  private final ArrayDeque<Reading> readings = new ArrayDeque<>();
+
+  private long passedMs;
+  private long lastCallMs;
 
   Retention(Catalog catalog, Clock clock, LongSupplier lengthMs) {
     this.catalog = catalog;
     this.clock = clock;
     this.lengthMs = lengthMs;
-    offsetMs = clock.wallMillis() - monotonicMs();
-    probationEndMs = monotonicMs() + PROBATION_MS;
+    lastCallMs = clock.monotonicMillis();
+    readings.add(new Reading(clock.wallMillis(), 0));
   }
 
-  void expire(long nowMs) {
-    long monotonicMs = monotonicMs();
-    if (nowMs - monotonicMs - RecordStore.MARGIN_MS / 2 > offsetMs) {
-      probationEndMs = monotonicMs + PROBATION_MS;
-    }
-    offsetMs = nowMs - monotonicMs;
+  /** Only while the time is known. */
+  void expire(AgreedClock agreed) {
+    long nowMs = agreed.millis();
+    long gapMs = clock.monotonicMillis() - lastCallMs;
+    lastCallMs += gapMs;
+    passedMs += agreed.isWitnessed() ? gapMs : Math.min(gapMs, LONGEST_GAP_MS);
+    readings.add(new Reading(nowMs - passedMs, passedMs));
     catalog.date(nowMs);
-    if (monotonicMs >= probationEndMs) {
-      catalog.expire(nowMs - lengthMs.getAsLong() - RecordStore.MARGIN_MS);
+    if (passedMs >= PROBATION_MS) {
+      catalog.expire(lastingMs() - lengthMs.getAsLong() - RecordStore.MARGIN_MS);
     }
   }
 
@@ -41,7 +59,12 @@ final class Retention {
         nowMs - lengthMs.getAsLong(), catalog.forgottenThroughMs(nowMs) + RecordStore.MARGIN_MS);
   }
 
-  private long monotonicMs() {
-    return TimeUnit.NANOSECONDS.toMillis(clock.nanos());
+  private long lastingMs() {
+    Reading before = readings.remove();
+    while (!readings.isEmpty() && readings.element().atMs() <= passedMs - PROBATION_MS) {
+      before = readings.remove();
+    }
+    readings.addFirst(before);
+    return passedMs + readings.stream().mapToLong(Reading::offsetMs).min().orElseThrow();
   }
 }

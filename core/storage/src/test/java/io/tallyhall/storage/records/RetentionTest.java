@@ -49,6 +49,41 @@ class RetentionTest {
     assertThat(node.store.remembersSinceMs(node.now())).isEqualTo(node.now() - 24 * HOUR_MS);
   }
 
+  @Test
+  void smallStepsOfTheClockDoNotAddUpToForgetting() {
+    Map<Position, String> records = node.putMany(500);
+    node.flush();
+    node.machine.advanceMillis(23 * HOUR_MS);
+    for (int step = 0; step < 20; step++) {
+      node.skewMs += 25 * 60_000;
+      node.machine.advanceMillis(13_000);
+    }
+    node.assertHolds(records);
+
+    node.machine.advanceMillis(Retention.PROBATION_MS);
+    assertThat(node.store.stats().records()).isZero();
+  }
+
+  @Test
+  void aLeapOfBothClocksThatNobodyWitnessesMustLastToo() {
+    node.clockWitnessed = false;
+    Map<Position, String> records = node.putMany(500);
+    node.flush();
+    pass(HOUR_MS);
+    node.machine.advanceMillis(48 * HOUR_MS);
+    pass(Retention.PROBATION_MS / 2);
+    node.assertHolds(records);
+
+    pass(Retention.PROBATION_MS);
+    assertThat(node.store.stats().records()).isZero();
+  }
+
+  private void pass(long millis) {
+    for (long passed = 0; passed < millis; passed += 10_000) {
+      node.machine.advanceMillis(10_000);
+    }
+  }
+
   private long putAndForget() {
     long putAt = node.now();
     node.putMany(500);

@@ -31,6 +31,7 @@ final class TestStore {
   final SplittableRandom random;
   RecordStore store;
   boolean clockKnown = true;
+  boolean clockWitnessed = true;
   long retentionMs = RETENTION_MS;
   long skewMs;
 
@@ -54,6 +55,11 @@ final class TestStore {
           @Override
           public boolean isKnown() {
             return clockKnown;
+          }
+
+          @Override
+          public boolean isWitnessed() {
+            return clockWitnessed;
           }
 
           @Override

@@ -59,6 +59,10 @@ public enum Fault {
   /** A spell on a JDK that lacks some zones. */
   MISSING_ZONE,
   CLOCK_JUMP,
+  /** Both clocks of one machine leap ahead together. */
+  CLOCK_LEAP,
+  /** Both clocks of one machine run fast. */
+  FAST_CLOCK,
   /** Every clock is a year ahead, which no node may believe. */
   EVERY_CLOCK_AHEAD,
   /** A node restarts with another retention. */
@@ -71,6 +75,14 @@ public enum Fault {
   MINORITY_SUSPENSION,
   /** Everything freezes for up to a few minutes, so periods end and holds expire. */
   FREEZE_EVERYWHERE;
+
+  /** Whether it makes some machines' clocks wrong, and leaves the others' right. */
+  public boolean spoilsOneClock() {
+    return switch (this) {
+      case CLOCK_JUMP, CLOCK_LEAP, FAST_CLOCK, SLEEP, SUSPENSION, MINORITY_SUSPENSION -> true;
+      default -> false;
+    };
+  }
 
   /** Whether it takes from a node something that the node had acknowledged. */
   public boolean losesData() {

@@ -82,7 +82,11 @@ public final class LastingFault {
       case GRACEFUL_RESTART -> Optional.of(cleanRestartsBesideDead());
       case MOVE -> bothEndsOfAMoveLost();
       case SPLIT -> splitMissedBesideDead();
-      case MINORITY_SUSPENSION -> Optional.of(minorityWakesUnderLoad());
+      case MINORITY_SUSPENSION ->
+          Optional.of(
+              cluster.replicas() == 5 && running.size() > 5 && random.chance(0.5)
+                  ? minorityWakesDuringARepair()
+                  : minorityWakesUnderLoad());
       default -> throw new IllegalArgumentException(fault + " does not last");
     };
   }
@@ -202,6 +206,22 @@ public final class LastingFault {
       reconnect.run();
     }
     return new Demand("a suspended minority", groups(), true, setClocks);
+  }
+
+  /** Two of five are dead, and two others wake behind the time as those are given up. */
+  private Demand minorityWakesDuringARepair() {
+    world.reached("a minority suspended during a repair");
+    Runnable setClocks = () -> cluster.machines().forEach(machine -> machine.setClockJump(0));
+    setClocks.run();
+    load(SECOND);
+    cutAMinority();
+    world.runFor(random.between(0, cluster.deadAfterMillis() * MILLI));
+    List<Runnable> wakes = List.of(takeOne().suspend(), takeOne().suspend());
+    world.runFor(random.between(2 * SECOND, 10 * SECOND));
+    wakes.forEach(Runnable::run);
+    load(random.between(3 * SECOND, 8 * SECOND));
+    // Four of five have failed, so only the answers must be right.
+    return new Demand("a suspension during a repair", Set.of(), false, setClocks);
   }
 
   private void cutAMinority() {

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Injects faults at random times and at {@link FaultPoint}s, and undoes them all on heal. */
 public final class Nemesis {
-  private static final long TWO_DAYS_MS = 48 * 3_600_000L;
   private static final long YEAR_MS = Duration.ofDays(365).toMillis();
 
   /** Keeps a round within the 40 periods of a per-minute limit that can still be read. */
@@ -57,6 +56,7 @@ public final class Nemesis {
   private final FolderCopies folderCopies;
   private final Slowness slowness;
   private final Machine wrongClock;
+  private final WrongClocks wrongClocks;
   private final Suspension suspension;
   private final Set<Runnable> undos = new LinkedHashSet<>();
   private final List<OldDiskAtSplit> ambushes = new ArrayList<>();
@@ -81,7 +81,10 @@ public final class Nemesis {
     this.folderCopies = new FolderCopies(world, cluster, operator);
     this.slowness = new Slowness(world, cluster);
     this.wrongClock = random.pick(cluster.machines());
-    this.suspension = new Suspension(world, cluster, wrongClock);
+    this.suspension =
+        new Suspension(
+            world, cluster, wrongClock, faults.contains(Fault.MOVE) ? operator::move : () -> {});
+    this.wrongClocks = new WrongClocks(world, cluster, wrongClock, faults);
     cluster.onFaultPoint(this::strikeAt);
   }
 
@@ -240,7 +243,7 @@ public final class Nemesis {
     return switch (fault) {
       case SPLIT -> once(operator::split);
       case MOVE -> once(operator::move);
-      case JOIN -> once(operator::join);
+      case JOIN -> wrongClocks.whileGrowing(operator::join);
       case DRAIN -> until(() -> operator.drain(target, false), () -> operator.drain(target, true));
       case RETIREMENT -> once(() -> retireIfSpare(target));
       case INSPECTION -> once(operator::inspect);
@@ -285,7 +288,9 @@ public final class Nemesis {
       case MACHINE_LOST -> once(() -> diskLoss.lose(victim));
       case ZONE_UPDATE -> once(() -> target.changeJdk(true));
       case MISSING_ZONE -> until(() -> target.changeJdk(false), () -> target.changeJdk(true));
-      case CLOCK_JUMP -> jumpClock();
+      case CLOCK_JUMP -> wrongClocks.jump();
+      case CLOCK_LEAP -> wrongClocks.leap();
+      case FAST_CLOCK -> wrongClocks.runFast();
       case EVERY_CLOCK_AHEAD ->
           until(() -> world.setEveryClockAhead(YEAR_MS), () -> world.setEveryClockAhead(0));
       case NEW_RETENTION -> until(() -> changeRetention(target), target::start);
@@ -410,13 +415,6 @@ public final class Nemesis {
   private void restore(Machine victim) {
     diskLoss.restore(victim);
     world.after(random.scaleBetween(MILLI, SECOND), victim::start);
-  }
-
-  /** One clock only, since a majority of wrong clocks is the time. It may stay wrong for good. */
-  private Runnable jumpClock() {
-    long jumpMs = random.chance(0.5) ? TWO_DAYS_MS : random.scaleBetween(100, TWO_DAYS_MS);
-    wrongClock.setClockJump(random.chance(0.7) ? jumpMs : -jumpMs);
-    return random.chance(0.3) ? () -> {} : () -> wrongClock.setClockJump(0);
   }
 
   private void changeRetention(Machine target) {

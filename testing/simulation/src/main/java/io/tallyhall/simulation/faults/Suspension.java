@@ -21,11 +21,13 @@ final class Suspension {
   private final World world;
   private final SimulatedCluster cluster;
   private final SeededRandom random;
+  private final Runnable move;
 
   /** Chosen once, so that suspensions that overlap never add up to a majority. */
   private final List<Machine> minority = new ArrayList<>();
 
-  Suspension(World world, SimulatedCluster cluster, Machine wrongClock) {
+  Suspension(World world, SimulatedCluster cluster, Machine wrongClock, Runnable move) {
+    this.move = move;
     this.world = world;
     this.cluster = cluster;
     this.random = world.newRandom();
@@ -80,6 +82,8 @@ final class Suspension {
       world.after(random.chance(0.7) ? 0 : random.scaleBetween(MILLI, SECOND), endLoss);
       world.after(random.between(0, SECOND), reconnect);
       sleepers.forEach(this::recover);
+      // A move may put a replica on a machine that has just woken.
+      world.after(random.scaleBetween(MILLI, SECOND), move);
     };
   }
 

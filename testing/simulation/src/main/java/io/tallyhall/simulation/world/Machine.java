@@ -227,6 +227,14 @@ public final class Machine {
     clockJumpMs = millis;
   }
 
+  /** Puts both clocks ahead. The time of day stays so until it is set. */
+  public void leap(long millis) {
+    clockJumpMs += millis;
+    if (process != null) {
+      process.leap(millis * MILLI);
+    }
+  }
+
   /** Takes effect at the next start. */
   public void setRetention(Duration retention) {
     settings =
@@ -255,7 +263,8 @@ public final class Machine {
         settings.founders(),
         settings.replicas(),
         retentionMs,
-        settings.testing());
+        settings.testing(),
+        settings.maxClockJumpMs());
   }
 
   public void setDiskSlowdown(long factor) {

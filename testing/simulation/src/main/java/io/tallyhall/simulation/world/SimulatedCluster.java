@@ -66,7 +66,8 @@ public final class SimulatedCluster {
             index < founders ? founders : 0,
             replicas,
             NodeSettings.MIN_RETENTION_MS,
-            true);
+            true,
+            NodeSettings.defaultClockJumpMs(false));
     Machine machine = new Machine(this, world, name, settings);
     if (index > 0) {
       machine.setSeeds(machines.getFirst().settings().seeds());

@@ -209,6 +209,11 @@ public final class SimulatedProcess implements Workers, Clock {
     asleepSince = world.nanos();
   }
 
+  void leap(long nanos) {
+    nanosOrigin += nanos;
+    input(_ -> {});
+  }
+
   void resume() {
     if (asleepSince != NEVER) {
       long slept = world.nanos() - asleepSince;

@@ -1,0 +1,88 @@
+package io.tallyhall.cluster.clock;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+
+/**
+ * One count of the clocks. Every time here is an offset from this node's monotonic clock.
+ *
+ * @param votes this node's, and then those of the witnesses that have answered lately
+ * @param voters how many there would be if all had answered
+ * @param disputed a peer has lately named a later time, whether or not it has answered since
+ */
+record Ballot(List<Vote> votes, int voters, boolean disputed) {
+  /** This near the median, the machine's own clock is better than a noisy sample. */
+  private static final long OWN_CLOCK_MILLIS = 50;
+
+  /** A time that was agreed earlier and still stands, this node's if possible. */
+  OptionalLong keptTime() {
+    Vote own = votes.getFirst();
+    LongStream others =
+        votes.stream().filter(vote -> vote.kept() && vote.isPrecise()).mapToLong(Vote::carried);
+    return LongStream.concat(LongStream.of(own.carried(), own.wall()), others)
+        .filter(this::stands)
+        .findFirst();
+  }
+
+  /**
+   * Silent voters are left out only while nobody objects, so a range that has a majority goes on in
+   * a cluster that has none. If no time of day shows a kept time, all its keepers may have slept.
+   */
+  private boolean stands(long time) {
+    int support = count(vote -> vote.supports(time));
+    boolean unopposed = support == votes.size() && support > 1 && !disputed;
+    return (isMajority(support) || unopposed)
+        && count(vote -> vote.kept() && vote.carries(time)) > 0
+        && count(vote -> vote.wallShows(time)) > 0;
+  }
+
+  /** The time of day of a majority, as far as precise votes show one. */
+  OptionalLong timeOfDay() {
+    long[] walls = votes.stream().filter(Vote::isPrecise).mapToLong(Vote::wall).sorted().toArray();
+    int span = voters / 2;
+    for (int first = 0; first + span < walls.length; first++) {
+      if (Vote.agree(walls[first], walls[first + span])) {
+        // The middle of all the votes lies within any majority of them.
+        long median = (walls[(walls.length - 1) / 2] + walls[walls.length / 2]) / 2;
+        long own = votes.getFirst().wall();
+        return OptionalLong.of(Math.abs(own - median) <= OWN_CLOCK_MILLIS ? own : median);
+      }
+    }
+    return OptionalLong.empty();
+  }
+
+  /** This machine's time of day, if a majority's may be the same for all that slow links show. */
+  OptionalLong ownTimeOfDay() {
+    long own = votes.getFirst().wall();
+    return isMajority(count(vote -> vote.wallShows(own)))
+        ? OptionalLong.of(own)
+        : OptionalLong.empty();
+  }
+
+  /** How far the clocks that show this time of day have stepped; 0 unless half of them have. */
+  long stepTo(long time) {
+    List<Long> steps =
+        votes.stream()
+            .filter(vote -> vote.wallShows(time) && vote.kept() && !vote.carries(time))
+            .map(vote -> time - vote.carried())
+            .toList();
+    return 2 * steps.size() < count(vote -> vote.wallShows(time))
+        ? 0
+        : steps.stream().max(Comparator.comparingLong(Math::abs)).orElse(0L);
+  }
+
+  private boolean isMajority(int count) {
+    return 2 * count > voters;
+  }
+
+  private int count(Predicate<Vote> test) {
+    int count = 0;
+    for (Vote vote : votes) {
+      count += test.test(vote) ? 1 : 0;
+    }
+    return count;
+  }
+}

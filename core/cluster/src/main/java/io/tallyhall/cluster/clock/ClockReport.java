@@ -1,0 +1,19 @@
+package io.tallyhall.cluster.clock;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node tells a peer of its clocks.
+ *
+ * @param wallMillis its time of day
+ * @param carriedMillis the time that it last agreed on, carried on by its monotonic clock; or,
+ *     after a restart, its time of day less the error that this had before
+ * @param kept the carried time was agreed in this run, and checked against the ranges' stamps
+ * @param yourErrorMillis how far the receiver's time of day was ahead when it last said so
+ */
+public record ClockReport(
+    long wallMillis, @Nullable Long carriedMillis, boolean kept, @Nullable Long yourErrorMillis) {
+  long carriedOrWallMillis() {
+    return carriedMillis == null ? wallMillis : carriedMillis;
+  }
+}

@@ -1,0 +1,19 @@
+# After a step back, keys were dated too early and forgotten
+
+**Found by** a model, the tester "time".
+
+**How it showed.** Two clocks of three went back two days for 15 s in an idle cluster. Keys charged meanwhile were charged again twelve minutes later.
+
+**Cause.** A step back of up to 180 days was followed after 5 s, and a starting node took any.
+
+**Fix.** Steps back may add up to an hour, which is the margin by which records outlive the retention, and each [must
+last](../clocks.md#steps-of-most-clocks). A starting node refuses a time over an hour before the latest stamp.
+
+**Not taken.** Refusing only a time before the latest stamp: in an idle cluster that stamp is older still. That gap remains for a cluster that is idle
+for hours and then starts, as a whole, with most clocks behind by less than that. No node has anything to tell it by.
+
+**Cost.** A cluster that ran over an hour ahead needs a restart once its clocks are set, and a raised `max-clock-jump-hours` if it decided anything
+then.
+
+**Test.** `AgreedTimeTest`: `aBriefStepOfMostClocksChangesNothingEvenForANodeThatRestarts`, `stepsBackAreFollowedOnlyUntilTheyAddUpToTheLimit` and
+`aStartWithClocksFarBehindTheLastDecisionWaitsUntilTheyAreSet`.
