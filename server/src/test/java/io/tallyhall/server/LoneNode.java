@@ -62,7 +62,7 @@ final class LoneNode implements Clock, Workers, AutoCloseable {
                     this,
                     new Timers(this),
                     new Random(start.toEpochMilli()),
-                    (_, _, _) -> {},
+                    (address, _, _) -> jobs.add(() -> refuseConnection(address)),
                     disk,
                     this)
                 .withZones(new JdkZones()),
@@ -119,6 +119,11 @@ final class LoneNode implements Clock, Workers, AutoCloseable {
   public void close() throws IOException {
     node.close();
     disk.close();
+  }
+
+  /** Nothing listens where a released folder's node once ran. */
+  private void refuseConnection(String address) {
+    node.connectionLost(address);
   }
 
   private <T> T await(Consumer<Consumer<T>> call) {

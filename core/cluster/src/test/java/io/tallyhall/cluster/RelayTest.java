@@ -1,9 +1,9 @@
 package io.tallyhall.cluster;
 
-import io.tallyhall.cluster.admin.AdminReply;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Position;
+import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import java.util.List;

@@ -101,7 +101,9 @@ class StalledRepairTest {
     cluster.await(
         "the drain",
         60_000,
-        () -> cluster.groups().size() == 5 && cluster.groups().stream().noneMatch(range -> range.nodes().contains(id)));
+        () ->
+            cluster.groups().size() == 5
+                && cluster.groups().stream().noneMatch(range -> range.nodes().contains(id)));
   }
 
   @Test

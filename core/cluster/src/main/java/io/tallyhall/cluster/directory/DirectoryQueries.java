@@ -104,7 +104,9 @@ record DirectoryQueries(
   }
 
   private boolean isStale() {
-    return !state.isLeading() || liveness.presumesSomeUp(state.members().size()) || liveness.someAreBehindSilentRelays();
+    return !state.isLeading()
+        || liveness.presumesSomeUp(state.members().size())
+        || liveness.someAreBehindSilentRelays();
   }
 
   private ListedNode describe(Listed listed) {

@@ -236,6 +236,8 @@ public final class DirectoryService {
       case DirectoryCommand.Register _, DirectoryCommand.Publish _ -> null;
       case DirectoryCommand.SetDraining(long node, boolean draining) ->
           draining ? refusalToDrain(state, node) : null;
+      case DirectoryCommand.Remove(long node) when liveness.isBehindSilentRelays(node) ->
+          "the node may be running, since its relays are silent too; try again in a minute";
       case DirectoryCommand.Remove(long node) ->
           liveness.isUp(node) && state.listed(node) != null && !queries(state).isDrained(node)
               ? "the node is running and not drained; drain or stop it first"

@@ -149,7 +149,8 @@ final class NodeLiveness {
         && given.getFirst().id() != node
         && last != null
         && !isUp(node)
-        && clock.monotonicMillis() - last.atMillis() < 2 * (DirectoryClient.BYPASS_GAP_MILLIS + overdueMillis())
+        && clock.monotonicMillis() - last.atMillis()
+            < 2 * (DirectoryClient.BYPASS_GAP_MILLIS + overdueMillis())
         && given.stream().noneMatch(relay -> isUp(relay.id()));
   }
 

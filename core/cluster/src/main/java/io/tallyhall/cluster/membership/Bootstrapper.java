@@ -41,7 +41,11 @@ final class Bootstrapper {
   private boolean writing;
   private @Nullable BootstrapPlan bootstrapPlan;
 
-  Bootstrapper(Environment environment, BootstrapSettings bootstrap, NodeFile.Content own, Sightings sightings)
+  Bootstrapper(
+      Environment environment,
+      BootstrapSettings bootstrap,
+      NodeFile.Content own,
+      Sightings sightings)
       throws IOException {
     this.environment = environment;
     this.bootstrap = bootstrap;
@@ -84,7 +88,6 @@ final class Bootstrapper {
     }
   }
 
-
   void apply(Member applicant, Member self) {
     long now = now();
     applicants.remove(applicant.name());
@@ -99,7 +102,8 @@ final class Bootstrapper {
         && own != null
         && own.member().equals(self)
         && emptySeeds.containsAll(bootstrap.seeds())
-        && now >= notBeforeMillis && !sightings.forbidFounding()) {
+        && now >= notBeforeMillis
+        && !sightings.forbidFounding()) {
       found();
     }
   }

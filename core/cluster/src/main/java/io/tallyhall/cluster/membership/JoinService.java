@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * How a node gets into a cluster, and later lets others in. An empty node applies to one seed, and
- * to any cluster member that looks for its name at its address, until one admits it. Seeds apply to every seed,
- * and pass applications on to the first seed, which bootstraps.
+ * to any cluster member that looks for its name at its address, until one admits it. Seeds apply to
+ * every seed, and pass applications on to the first seed, which bootstraps.
  *
  * <p>Members admit nobody until every founding range has elected a leader. Before that, the
  * applicant may be a founder that a range cannot start without, and only the bootstrap plan says

@@ -1,6 +1,5 @@
 package io.tallyhall.cluster.net;
 
-import java.util.function.ObjLongConsumer;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.platform.Network;
@@ -10,16 +9,16 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Queue;
-import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.ObjLongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * {@link Peers} over a {@link Network}. A frame names its cluster and its addressee, so a new
  * identity at an old address, or a node of another cluster, never acts on it. About once a second a
- * frame also introduces its sender, which is how addresses spread; the others carry a mark of its address. A sender at another address than
- * the known one is only a guest.
+ * frame also introduces its sender, which is how addresses spread; the others carry a mark of its
+ * address. A sender at another address than the known one is only a guest.
  */
 public final class PeerTransport implements Peers {
   private static final long NO_CLUSTER = 0;
@@ -108,7 +107,10 @@ public final class PeerTransport implements Peers {
     guests = listener;
   }
 
-  /** Until this node is admitted, the listener hears of every cluster member that writes here, and to whom. */
+  /**
+   * Until this node is admitted, the listener hears of every cluster member that writes here, and
+   * to whom.
+   */
   public void listenToSightings(ObjLongConsumer<Member> listener) {
     sightings = listener;
   }
@@ -181,7 +183,9 @@ public final class PeerTransport implements Peers {
         : !format.admits(sender, frame.version())) {
       return;
     }
-    boolean fromAMember = ours && (sender == null ? book.admits(frame.from(), frame.greeting()) : book.admits(sender));
+    boolean fromAMember =
+        ours
+            && (sender == null ? book.admits(frame.from(), frame.greeting()) : book.admits(sender));
     if (fromAMember) {
       // The frame may carry entries of that version, which this node may have to pass on.
       format.raiseTo(frame.version());
@@ -223,8 +227,7 @@ public final class PeerTransport implements Peers {
   private void transmit(long node, Network.Lane lane, ByteWriter parts) {
     Member to = book.member(node);
     if (to != null && cluster != NO_CLUSTER) {
-      byte[] hello =
-          book.takeGreetingTurn(node, GREETING_MILLIS) ? greeting() : shortGreeting();
+      byte[] hello = book.takeGreetingTurn(node, GREETING_MILLIS) ? greeting() : shortGreeting();
       network.send(
           to.peer(),
           lane,

@@ -94,7 +94,11 @@ public final class MoveRequester {
 
   /** Takes this node's vote out of a group, with no replacement. */
   void startLeaving(long group, int votersToKeep) {
-    run(new Move(random.nextLong(), group, book.selfId(), Peers.NOBODY, false), false, votersToKeep, _ -> {});
+    run(
+        new Move(random.nextLong(), group, book.selfId(), Peers.NOBODY, false),
+        false,
+        votersToKeep,
+        _ -> {});
   }
 
   /** A move that waits its turn does not count: it may be waiting for a repair. */
