@@ -29,6 +29,8 @@ public enum Fault {
   POWER_CUT_EVERYWHERE,
   DEATH_IN_A_DISK_CALL,
   SLOW_DISK,
+  /** Each disk call takes up to 6 s, so that the node gives its disk up for a while. */
+  HUNG_DISK,
   /** For a spell; or between rounds, see {@link FullUntilExpiry}. */
   FULL_DISK,
   /** A node restarts with little index memory, or with less than its records take. */
@@ -36,6 +38,8 @@ public enum Fault {
   /** A node is at or over its memory limit for accounts, holds and replicas. */
   FULL_HEAP,
   FAILED_SYNC,
+  /** For a spell, some or all reads and listings fail, on one machine or on every one. */
+  FAILED_READS,
   BIT_ROT,
   OLD_DISK,
   /** See {@link OldDiskAtSplit}. */

@@ -269,6 +269,8 @@ public final class Nemesis {
           until(
               () -> target.setDiskSlowdown(random.scaleBetween(5, 1_000)),
               () -> target.setDiskSlowdown(1));
+      case HUNG_DISK ->
+          until(() -> target.setDiskSlowdown(10_000), () -> target.setDiskSlowdown(1));
       case FULL_DISK -> fillDisk(target.disk());
       case FULL_INDEX ->
           until(
@@ -276,6 +278,7 @@ public final class Nemesis {
               () -> target.restartWithIndexMemory(Long.MAX_VALUE));
       case FULL_HEAP -> fillHeap(target.process());
       case FAILED_SYNC -> once(target.disk()::failNextSync);
+      case FAILED_READS -> failReads(random.chance(0.5) ? List.of(target) : cluster.machines());
       case BIT_ROT -> until(() -> diskLoss.rot(victim), () -> restartSometimes(victim));
       case OLD_DISK -> until(() -> diskLoss.takeBackup(victim), () -> restore(victim));
       case OLD_DISK_AT_A_SPLIT -> oldDiskAtSplit(victim);
@@ -361,6 +364,14 @@ public final class Nemesis {
   private Runnable fillDisk(MemoryDisk disk) {
     disk.setCapacity(disk.usedBytes() + random.scaleBetween(1, 100_000) - 1);
     return () -> disk.setCapacity(Long.MAX_VALUE);
+  }
+
+  /** A share in between could pass for a bad sector, which is {@link Fault#BIT_ROT}. */
+  private Runnable failReads(List<Machine> machines) {
+    double share = random.chance(0.5) ? 1 : 0.1;
+    List<Machine> struck = List.copyOf(machines);
+    struck.forEach(machine -> machine.setFailingReads(share));
+    return () -> struck.forEach(machine -> machine.setFailingReads(0));
   }
 
   private Runnable fillHeap(@Nullable SimulatedProcess process) {

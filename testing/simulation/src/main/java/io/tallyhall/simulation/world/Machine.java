@@ -8,6 +8,7 @@ import io.tallyhall.node.Node;
 import io.tallyhall.node.NodeSettings;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Peers;
+import io.tallyhall.platform.fake.FailingReads;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.storage.DamagedException;
@@ -46,6 +47,7 @@ public final class Machine {
   private boolean hasStrayFiles;
   private long clockJumpMs;
   private long diskSlowdown = 1;
+  private double failingReads;
   private long indexMemoryBytes = Long.MAX_VALUE;
 
   Machine(SimulatedCluster cluster, World world, String name, NodeSettings settings) {
@@ -271,6 +273,14 @@ public final class Machine {
     diskSlowdown = factor;
   }
 
+  public void setFailingReads(double share) {
+    failingReads = share;
+  }
+
+  Disk diskForProcess() {
+    return new FailingReads(disk, (_, _, _) -> failingReads > 0 && random.chance(failingReads));
+  }
+
   public void reached(FaultPoint point) {
     cluster.reached(point, this);
   }
@@ -348,13 +358,18 @@ public final class Machine {
       restartAfter(cause);
       return;
     }
-    boolean planted =
-        cause instanceof MemoryDisk.Crash || cause.getCause() instanceof MemoryDisk.SyncFailure;
+    boolean planted = cause instanceof MemoryDisk.Crash || isPlantedDiskError(cause.getCause());
     if (!planted) {
       throw new Violation("crash", name() + " stopped with " + cause, cause);
     }
     world.reached(cause.getCause() == null ? "died in a disk call" : "stopped by a disk error");
     restartAfter(cause);
+  }
+
+  private static boolean isPlantedDiskError(@Nullable Throwable cause) {
+    return cause instanceof MemoryDisk.SyncFailure
+        || cause instanceof FailingReads.Failure
+        || (cause != null && isPlantedDiskError(cause.getCause()));
   }
 
   /** Whether a copy of its folder may rightly take its place, which stops this run. */

@@ -71,7 +71,7 @@ public final class SimulatedProcess implements Workers, Clock {
                       new Timers(this),
                       random.random().split(),
                       network,
-                      machine.disk(),
+                      machine.diskForProcess(),
                       this)
                   .withZones(machine.zones());
           try {
