@@ -1,5 +1,6 @@
 package io.tallyhall.cluster;
 
+import io.tallyhall.cluster.membership.BootstrapSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Position;
@@ -87,8 +88,10 @@ class StalledRepairTest {
   void aLoneNodesDrainEndsThoughItRestartsAmidAMove() {
     TestCluster cluster = new TestCluster();
     cluster.placement = new PlacementSettings(4, 200, 2L << 30, 30_000, false);
-    cluster.plan(1).startAll().plan(1).startAll();
-    TestNode old = cluster.node("n1");
+    TestNode old = cluster.plan(1).startAll().node("n1");
+    old.kill();
+    old.bootstrap = new BootstrapSettings(List.of("n1:1", "n2:1"), 0, 3, 4);
+    cluster.plan(1).startAll();
     long id = old.id();
     cluster.admin(old, new AdminRequest.Drain("n1", false), AdminReply.Done.class);
     while (cluster.groups().stream().noneMatch(range -> range.voters().size() == 2)) {

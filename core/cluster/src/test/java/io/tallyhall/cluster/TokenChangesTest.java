@@ -7,7 +7,7 @@ import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminReply.Done;
 import io.tallyhall.cluster.admin.AdminReply.Failed;
 import io.tallyhall.cluster.admin.AdminRequest;
-import io.tallyhall.cluster.directory.TokenTerms;
+import io.tallyhall.cluster.admin.TokenTerms;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;

@@ -1,5 +1,6 @@
 package io.tallyhall.raft;
 
+import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import java.util.ArrayList;
@@ -141,6 +142,14 @@ public record Membership(
         marked.stream().map(Math::abs).toList(),
         rest.stream().filter(node -> node >= 0).toList(),
         marked.stream().filter(node -> node < 0).map(Math::abs).toList(),
-        rest.stream().filter(size -> size < 0).mapToInt(size -> (int) -size).max().orElse(0));
+        fullSizeAmong(rest));
+  }
+
+  private static int fullSizeAmong(List<Long> learners) {
+    long marked = learners.stream().reduce(0L, Math::min);
+    if (marked < -Integer.MAX_VALUE) {
+      throw new MalformedException("a membership has the full size " + -marked);
+    }
+    return (int) -marked;
   }
 }

@@ -6,7 +6,7 @@ import io.tallyhall.api.Rules;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.directory.SharedSettings;
-import io.tallyhall.cluster.directory.TokenTerms;
+import io.tallyhall.cluster.admin.TokenTerms;
 import io.tallyhall.server.runtime.RunningNode;
 import io.tallyhall.server.security.Access;
 import io.tallyhall.server.security.Scope;

@@ -1,7 +1,7 @@
 package io.tallyhall.server.security;
 
 import io.tallyhall.api.InvalidRequestException;
-import io.tallyhall.cluster.directory.TokenTerms;
+import io.tallyhall.cluster.admin.TokenTerms;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;

@@ -4,7 +4,7 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Status;
 import io.tallyhall.cluster.directory.KnownSettings;
 import io.tallyhall.cluster.directory.RestoreMark;
-import io.tallyhall.cluster.directory.TokenTerms;
+import io.tallyhall.cluster.admin.TokenTerms;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.tallyhall.cluster.admin;
 
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Rules;
-import io.tallyhall.cluster.directory.TokenTerms;
+import io.tallyhall.cluster.admin.TokenTerms;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,5 +1,6 @@
 package io.tallyhall.cluster.directory;
 
+import io.tallyhall.cluster.admin.TokenTerms;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.load.Load;

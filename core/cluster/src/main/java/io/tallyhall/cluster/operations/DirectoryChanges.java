@@ -1,5 +1,6 @@
 package io.tallyhall.cluster.operations;
 
+import io.tallyhall.cluster.directory.TokenCheck;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Status;
 import io.tallyhall.cluster.admin.AdminReply;
@@ -73,17 +74,16 @@ public final class DirectoryChanges {
 
   void put(AdminRequest.PutSetting put, Consumer<AdminReply> reply) {
     var change = new DirectoryCommand.SetSetting(put.key(), put.value());
+    var proposal = new DirectoryProtocol.Proposal(change, List.of(), put.terms());
     Runnable saved = () -> reply.accept(new Done("saved"));
     SharedSettings copy = sharedSettings.current();
     // A leader of an earlier release ignores the terms, so then this node's copy must do.
     DirectoryProtocol.Outcome refused =
-        put.terms() != null && copy.format() < ClusterFormat.RELEASE_0_5
-            ? put.terms().refuse(change, copy)
-            : null;
+        copy.format() < ClusterFormat.RELEASE_0_5 ? TokenCheck.refuse(proposal, copy) : null;
     if (refused != null) {
       conclude(refused, false, reply, saved);
     } else {
-      propose(new DirectoryProtocol.Proposal(change, List.of(), put.terms()), reply, saved);
+      propose(proposal, reply, saved);
     }
   }
 

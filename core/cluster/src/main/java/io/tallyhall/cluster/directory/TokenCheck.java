@@ -1,19 +1,23 @@
 package io.tallyhall.cluster.directory;
 
+import static io.tallyhall.cluster.admin.TokenTerms.KEY_PREFIX;
+import io.tallyhall.cluster.admin.TokenTerms;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Outcome;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What must hold for a token to be made or revoked. A token never replaces another of its name.
- *
- * @param author how the value of the asking token begins; null for one that cannot be revoked
- */
-public record TokenTerms(@Nullable String author, int mostTokens) {
-  public static final String KEY_PREFIX = "token/";
+/** Holds a change of a token to its {@link TokenTerms}. */
+public final class TokenCheck {
+  private TokenCheck() {}
 
   /** Null if the change may be made. A repeat of one that has been made may be. */
-  public @Nullable Outcome refuse(DirectoryCommand.SetSetting change, SharedSettings settings) {
+  public static @Nullable Outcome refuse(DirectoryProtocol.Proposal proposal, SharedSettings settings) {
+    TokenTerms terms = proposal.terms();
+    if (terms == null || !(proposal.change() instanceof DirectoryCommand.SetSetting change)) {
+      return null;
+    }
+    String author = terms.author();
+    int mostTokens = terms.mostTokens();
     Collection<String> tokens =
         settings.values().subMap(KEY_PREFIX, KEY_PREFIX + Character.MAX_VALUE).values();
     if (author != null && tokens.stream().noneMatch(token -> token.startsWith(author))) {
