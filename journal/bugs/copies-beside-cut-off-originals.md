@@ -13,3 +13,6 @@
 **Cost.** A majority that moves away from silent addresses needs a `vouch` for each node. That includes a trial of snapshots, and a lone node whose old host name no longer resolves.
 
 **Test.** `FolderCopiesTest.silenceHandsNoMajorityToCopies` and `aCopyThatIsOlderThanItsRangesIsJudgedByTheirVoters`. The simulation starts copies behind a partition.
+
+**A fault of the first fix.** The operator's `vouch` for a move was kept only in memory, so a power cut before the node had saved its new home
+asked for another. The simulation found it in 6 of 600 seeds. The node file now has it, for that address only.

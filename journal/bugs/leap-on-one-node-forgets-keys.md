@@ -17,3 +17,6 @@ full disk would wait ten minutes more after a long freeze.
 
 **Test.** `AgreedTimeTest.aLeapOfBothClocksOfOneNodeIsNotBelievedForAnInstant`, `RetentionTest.aLeapOfBothClocksThatNobodyWitnessesMustLastToo`, and
 the simulation's `CLOCK_LEAP`.
+
+**A changed check.** The simulation's `FullUntilExpiry` skips 26 hours, which a node without witnesses cannot tell from a leap. There it now
+lets the ten minutes pass before it demands the freed disk.

@@ -1,11 +1,11 @@
 package io.tallyhall.cluster;
 
-import io.tallyhall.cluster.membership.BootstrapSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.membership.BootstrapSettings;
 import io.tallyhall.cluster.placement.PlacementSettings;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

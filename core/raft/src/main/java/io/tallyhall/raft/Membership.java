@@ -1,8 +1,8 @@
 package io.tallyhall.raft;
 
-import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.api.bytes.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;

@@ -2,9 +2,9 @@ package io.tallyhall.server.security;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Status;
+import io.tallyhall.cluster.admin.TokenTerms;
 import io.tallyhall.cluster.directory.KnownSettings;
 import io.tallyhall.cluster.directory.RestoreMark;
-import io.tallyhall.cluster.admin.TokenTerms;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;

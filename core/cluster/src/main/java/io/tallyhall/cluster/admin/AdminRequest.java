@@ -2,7 +2,6 @@ package io.tallyhall.cluster.admin;
 
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Rules;
-import io.tallyhall.cluster.admin.TokenTerms;
 import org.jspecify.annotations.Nullable;
 
 /**

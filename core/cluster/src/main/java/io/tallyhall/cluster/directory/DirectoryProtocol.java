@@ -1,8 +1,8 @@
 package io.tallyhall.cluster.directory;
 
-import io.tallyhall.cluster.admin.TokenTerms;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.TokenTerms;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.load.RangeLoad;

@@ -201,10 +201,7 @@ public final class DirectoryService {
       return;
     }
     DirectoryCommand change = asked.change();
-    Outcome unmet =
-        asked.terms() != null && change instanceof DirectoryCommand.SetSetting set
-            ? asked.terms().refuse(set, state.proposedSettings())
-            : null;
+    Outcome unmet = TokenCheck.refuse(asked, state.proposedSettings());
     if (unmet != null) {
       reply.accept(unmet);
       return;

@@ -1,6 +1,7 @@
 package io.tallyhall.cluster.directory;
 
 import static io.tallyhall.cluster.admin.TokenTerms.KEY_PREFIX;
+
 import io.tallyhall.cluster.admin.TokenTerms;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Outcome;
 import java.util.Collection;
@@ -11,7 +12,8 @@ public final class TokenCheck {
   private TokenCheck() {}
 
   /** Null if the change may be made. A repeat of one that has been made may be. */
-  public static @Nullable Outcome refuse(DirectoryProtocol.Proposal proposal, SharedSettings settings) {
+  public static @Nullable Outcome refuse(
+      DirectoryProtocol.Proposal proposal, SharedSettings settings) {
     TokenTerms terms = proposal.terms();
     if (terms == null || !(proposal.change() instanceof DirectoryCommand.SetSetting change)) {
       return null;

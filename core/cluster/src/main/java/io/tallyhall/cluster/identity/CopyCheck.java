@@ -82,6 +82,7 @@ final class CopyCheck {
     this.transport = transport;
     this.rollCall = rollCall;
     this.file = file;
+    this.vouched = file.content().vouched();
     this.replicas = replicas;
     this.settledVoters = settledVoters;
     this.seeds = seeds.stream().filter(seed -> !seed.equals(book.self().peer())).toList();
@@ -143,6 +144,7 @@ final class CopyCheck {
   /** An operator states that the original is gone for good. */
   void vouch() {
     vouched = file.content().hasMoved();
+    file.saveVouch();
   }
 
   /** Makes this folder a copy of the one that runs as its identity at another address. */
@@ -180,6 +182,9 @@ final class CopyCheck {
   private void round() {
     if (standing == Standing.COPY || (standing == Standing.MEMBER && !file.content().hasMoved())) {
       return;
+    }
+    if (vouched) {
+      file.saveVouch();
     }
     refusedRounds = homeRefused ? refusedRounds + 1 : 0;
     homeRefused = false;

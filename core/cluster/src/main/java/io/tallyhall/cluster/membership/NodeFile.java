@@ -39,6 +39,7 @@ public final class NodeFile {
    * @param formerAddresses the last few peer addresses that it has left, oldest first
    * @param knownSeeds the other seeds that it has served with; empty only if it has always been
    *     alone, and null until that is noted
+   * @param vouched an operator has said, of this move, that the original is gone
    */
   public record Content(
       int format,
@@ -49,7 +50,8 @@ public final class NodeFile {
       SharedSettings settings,
       String home,
       List<String> formerAddresses,
-      @Nullable List<String> knownSeeds) {
+      @Nullable List<String> knownSeeds,
+      boolean vouched) {
     public boolean hasMoved() {
       return !home.isEmpty();
     }
@@ -75,11 +77,27 @@ public final class NodeFile {
           settings,
           newHome,
           formerAddresses,
-          knownSeeds);
+          knownSeeds,
+          vouched && newHome.equals(home) && newSelf.peer().equals(self.peer()));
+    }
+
+    private Content withVouch() {
+      return new Content(
+          format,
+          self,
+          admission,
+          settled,
+          alone,
+          settings,
+          home,
+          formerAddresses,
+          knownSeeds,
+          true);
     }
 
     private Content withAddresses(List<String> former, @Nullable List<String> seeds) {
-      return new Content(format, self, admission, settled, alone, settings, home, former, seeds);
+      return new Content(
+          format, self, admission, settled, alone, settings, home, former, seeds, vouched);
     }
 
     private Content comingFrom(String address) {
@@ -123,7 +141,8 @@ public final class NodeFile {
         || (found.admission() == null && !found.self().name().equals(profile.name()))) {
       Member self = profile.as(environment.random().nextLong(1, Long.MAX_VALUE), 1);
       Content fresh =
-          new Content(FORMAT, self, null, false, false, SharedSettings.EMPTY, "", List.of(), null);
+          new Content(
+              FORMAT, self, null, false, false, SharedSettings.EMPTY, "", List.of(), null, false);
       write(environment.disk(), fresh);
       return new NodeFile(environment, fresh, true);
     }
@@ -175,7 +194,8 @@ public final class NodeFile {
             settings,
             content.home(),
             content.formerAddresses(),
-            content.knownSeeds());
+            content.knownSeeds(),
+            content.vouched());
     if (!next.equals(content) || vanished) {
       save(next, done);
     }
@@ -193,6 +213,12 @@ public final class NodeFile {
    */
   public void saveHome(String address) {
     save(content.with(content.self(), content.admission(), address), () -> {});
+  }
+
+  public void saveVouch() {
+    if (content.hasMoved() && !content.vouched()) {
+      save(content.withVouch(), () -> {});
+    }
   }
 
   public void saveKnownSeeds(List<String> seeds) {

@@ -1,6 +1,5 @@
 package io.tallyhall.cluster.operations;
 
-import io.tallyhall.cluster.directory.TokenCheck;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Status;
 import io.tallyhall.cluster.admin.AdminReply;
@@ -12,6 +11,7 @@ import io.tallyhall.cluster.directory.DirectoryCommand;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
 import io.tallyhall.cluster.directory.SharedSettings;
 import io.tallyhall.cluster.directory.SharedSettingsCache;
+import io.tallyhall.cluster.directory.TokenCheck;
 import io.tallyhall.cluster.gossip.NodeReporter;
 import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.cluster.net.Member;

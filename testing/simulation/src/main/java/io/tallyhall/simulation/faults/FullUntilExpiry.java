@@ -24,6 +24,8 @@ public final class FullUntilExpiry {
    */
   private static final long UNTIL_THE_TIME_IS_NOTED = 20 * SECOND;
 
+  private static final long PROBATION = 600 * SECOND;
+
   private final World world;
   private final SimulatedCluster cluster;
   private final Machine victim;
@@ -63,6 +65,10 @@ public final class FullUntilExpiry {
     world.runFor(UNTIL_THE_TIME_IS_NOTED);
     List<String> records = disk.list().stream().filter(n -> n.startsWith("records-")).toList();
     cluster.skipTime(PAST_THE_RETENTION);
+    if (cluster.machinesInService().size() < 3) {
+      // With no witnesses, a skip is a leap of its clocks, which must last before it drops keys.
+      world.runFor(PROBATION);
+    }
     demand.accept(
         "freeing a full disk",
         () -> Collections.disjoint(records, disk.list()) || victim.isRetired());
