@@ -95,6 +95,24 @@ class RestoreChangesTest {
   }
 
   @Test
+  void workJustAfterALoggedDeleteIsNotBilledToALaterLimit() throws IOException {
+    change(put(PeriodKind.LIFETIME, 1_000));
+    rig.backUp(false);
+    spend(Op.CHARGE, 1_000);
+    // The log's clock is behind, so the DELETE seems to come before the charge.
+    source.ask(DELETE);
+    changes.add(
+        new ChangeLine(
+            "delete", (Request.OnWorkspace) DELETE, work.getLast().timeMs() - 20, 0, null));
+    source.pause(5_000);
+    change(put(PeriodKind.YEAR, 1_000));
+
+    MemoryAccess copy = restore(billing(work).withChanges(changes));
+
+    assertThat(bills(copy, rig.nowMs())).isEqualTo(bills(source, rig.nowMs()));
+  }
+
+  @Test
   void aChargeInTheRoomThatAHoldKeptFromACutIsNoOverage() throws IOException {
     change(put(PeriodKind.DAY, 1_000));
     rig.backUp(false);

@@ -186,7 +186,8 @@ final class RestartRecovery {
     if (memberships().noneMatch(membership -> hasQuorumWithout(gone, membership))) {
       return VouchOutcome.NO_MAJORITY;
     }
-    givenUp.addAll(gone);
+    // One that has answered may only have been too slow for the operator's call.
+    gone.stream().filter(awaited::contains).forEach(givenUp::add);
     // A lost node may have used a forgotten promise after the others answered.
     startOver();
     return VouchOutcome.ACCEPTED;

@@ -29,6 +29,22 @@ class LostVoterTest {
   }
 
   @Test
+  void aVoterThatHasAnsweredIsNotGivenUpOnWithOneThatIsGone() {
+    TestGroup five = new TestGroup(5);
+    five.node(5).crash();
+    five.node(2).restartFrom(five.node(2).disk.copy());
+    five.run(3_000);
+    five.assertWaits(2, Reason.UNHEARD_VOTERS, 5L);
+    five.isolate(4);
+
+    five.node(2)
+        .act(raft -> assertThat(raft.giveUpOn(List.of(4L, 5L))).isEqualTo(VouchOutcome.ACCEPTED));
+
+    five.run(3_000);
+    five.assertWaits(2, Reason.UNHEARD_VOTERS, 4L);
+  }
+
+  @Test
   void whenTheBestLogIsLostItNamesTheDeadVoterWhoseAnswerItNeeds() {
     TestGroup five = new TestGroup(5);
     TestDisk oldCopyOf1 = five.node(1).disk.copy();

@@ -179,6 +179,22 @@ class SplitTest {
   }
 
   @Test
+  void aNodeThatMissedASplitHasNotCaughtUpWhileTheChildIsEmpty() {
+    c.kill();
+    long child = cluster.split(RANGE, 100);
+    pushTheParentsLogPast(1_000);
+    c.start();
+
+    cluster.await(
+        "it has the child",
+        () -> {
+          boolean isEmpty = c.host().view(child) != null && c.host().machine(child) == null;
+          assertThat(isEmpty && c.host().isCaughtUp()).isFalse();
+          return c.host().machine(child) != null;
+        });
+  }
+
+  @Test
   void aVoterThatHadRecoveredButNotAppliedItsLogStandsInToo() {
     cluster.add(0, 10);
     c.kill();

@@ -28,28 +28,31 @@ final class Calendar {
     return switch (spec.period()) {
       case MINUTE -> onTheClock(origin, 60_000, timeMs);
       case HOUR -> onTheClock(origin, 3_600_000, timeMs);
-      case DAY -> onTheCalendar(origin, ChronoUnit.DAYS, timeMs);
-      case WEEK -> onTheCalendar(origin, ChronoUnit.WEEKS, timeMs);
-      case MONTH -> onTheCalendar(origin, ChronoUnit.MONTHS, timeMs);
-      case YEAR -> onTheCalendar(origin, ChronoUnit.YEARS, timeMs);
+      case DAY -> onTheCalendar(origin, anchorMs != null, ChronoUnit.DAYS, timeMs);
+      case WEEK -> onTheCalendar(origin, anchorMs != null, ChronoUnit.WEEKS, timeMs);
+      case MONTH -> onTheCalendar(origin, anchorMs != null, ChronoUnit.MONTHS, timeMs);
+      case YEAR -> onTheCalendar(origin, anchorMs != null, ChronoUnit.YEARS, timeMs);
       case LIFETIME -> Period.ALL_TIME;
     };
   }
 
-  private static Period onTheCalendar(ZonedDateTime origin, ChronoUnit unit, long timeMs) {
+  private static Period onTheCalendar(
+      ZonedDateTime origin, boolean anchored, ChronoUnit unit, long timeMs) {
+    // Counted from the origin each time, so that the 31st comes back after a short month.
+    LongUnaryOperator boundary =
+        periods -> {
+          ZonedDateTime start = origin.plus(periods, unit);
+          // Where midnight comes twice, the day begins at the first.
+          return (anchored ? start : start.withEarlierOffsetAtOverlap()).toInstant().toEpochMilli();
+        };
     long count = unit.between(origin, Instant.ofEpochMilli(timeMs).atZone(origin.getZone()));
-    while (boundary(origin, unit, count) > timeMs) {
+    while (boundary.applyAsLong(count) > timeMs) {
       count--;
     }
-    while (boundary(origin, unit, count + 1) <= timeMs) {
+    while (boundary.applyAsLong(count + 1) <= timeMs) {
       count++;
     }
-    return new Period(boundary(origin, unit, count), boundary(origin, unit, count + 1));
-  }
-
-  /** Counted from the origin each time, so that the 31st comes back after a short month. */
-  private static long boundary(ZonedDateTime origin, ChronoUnit unit, long count) {
-    return origin.plus(count, unit).toInstant().toEpochMilli();
+    return new Period(boundary.applyAsLong(count), boundary.applyAsLong(count + 1));
   }
 
   /** A boundary is any instant at which the local clock shows the origin's phase. */

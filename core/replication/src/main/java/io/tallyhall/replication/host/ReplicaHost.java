@@ -418,11 +418,9 @@ public final class ReplicaHost {
     log.close();
   }
 
-  /** After damage, an empty replica may be a voter that does not know it yet. */
+  /** After damage or a missed split, an empty replica may be a voter that does not know it yet. */
   private boolean isRebuilding(LocalReplica replica) {
-    return replicas.damage().affects(replica.group())
-        && replica.state() == null
-        && replica.raft().leader() != Raft.NOBODY;
+    return replica.state() == null && replica.raft().leader() != Raft.NOBODY;
   }
 
   private boolean ifServing(long group, Predicate<LocalReplica> action) {
