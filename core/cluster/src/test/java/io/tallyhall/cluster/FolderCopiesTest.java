@@ -311,6 +311,26 @@ class FolderCopiesTest {
     assertOnlyTheOriginalsCount(List.of());
   }
 
+  @Test
+  void aVouchForAMoveOutlivesARestart() {
+    cluster = TestCluster.ready(3);
+    cluster.run(3_000);
+    for (TestNode node : cluster.nodes) {
+      node.kill();
+      cluster.silent.add(node.address);
+      node.address = node.name + "-moved:1";
+    }
+    useAsSeeds(cluster.nodes, cluster.nodes);
+    cluster.nodes.forEach(TestNode::start);
+    cluster.run(20_000);
+    cluster.nodes.forEach(this::vouchFor);
+    cluster.run(2_000);
+    assertThat(cluster.nodes).noneMatch(TestNode::isReady);
+
+    cluster.nodes.forEach(TestNode::kill);
+    cluster.startAll();
+  }
+
   private void vouchFor(TestNode node) {
     cluster.admin(node, new AdminRequest.Vouch(node.name), AdminReply.Vouched.class);
   }

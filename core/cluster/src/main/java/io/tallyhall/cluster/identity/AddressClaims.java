@@ -4,6 +4,7 @@ import io.tallyhall.cluster.identity.RollCall.Answer;
 import io.tallyhall.cluster.identity.RollCall.Standing;
 import io.tallyhall.cluster.membership.NodeFile;
 import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.platform.Timers;
@@ -13,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -177,7 +177,7 @@ final class AddressClaims {
         live,
         book.member(claim.holder.id()),
         answer -> judge(claim, answer),
-        () -> acceptIfVacant(claim, claim.claimant, null));
+        () -> acceptIfVacant(claim, claim.claimant, false));
   }
 
   private void judge(Claim claim, Answer answer) {
@@ -192,7 +192,7 @@ final class AddressClaims {
     if (answer.known().stream().anyMatch(this::isRival)) {
       warn(claim, "it has run in a copy of this cluster");
     } else if (claimant.revision() > holder.revision()) {
-      acceptIfVacant(claim, claimant, answer.move());
+      acceptIfVacant(claim, claimant, rulesOutHolder(answer, holder));
     }
   }
 
@@ -202,14 +202,14 @@ final class AddressClaims {
   }
 
   /** The move is durable before it counts, or a restart here could bring the holder back. */
-  private void acceptIfVacant(Claim claim, Member claimant, RollCall.@Nullable Move move) {
+  private void acceptIfVacant(Claim claim, Member claimant, boolean holderRuledOut) {
     long silence = Math.min(book.silenceMillis(claimant.id()), timers.nowMillis() - startedMillis);
     // The holder may have come back since the last round.
     boolean vacant =
         (claim.refusedRounds >= REFUSED_ROUNDS && silence >= REFUSED_ROUNDS * ROUND_MILLIS)
             || (claim.silentRounds > SILENT_ROUNDS
                 && silence >= SILENT_MILLIS
-                && mayReplaceSilent(claim.holder, move));
+                && (holderRuledOut || settledVoters.outvote(claim.holder.id())));
     if (vacant && isHolder(claim) && own.standing() == Standing.MEMBER) {
       file.saveContact(
           claimant,
@@ -220,8 +220,12 @@ final class AddressClaims {
     }
   }
 
-  private boolean mayReplaceSilent(Member holder, RollCall.@Nullable Move move) {
-    return (move != null && move.rulesOut(holder)) || settledVoters.outvote(holder.id());
+  /** A claimant that has been ready at its new address has met the rule already, with others. */
+  private static boolean rulesOutHolder(Answer answer, Member holder) {
+    RollCall.Move move = answer.move();
+    return move == null
+        ? answer.self().format() >= ClusterFormat.RELEASE_0_5
+        : move.rulesOut(holder);
   }
 
   private boolean isHolder(Claim claim) {
