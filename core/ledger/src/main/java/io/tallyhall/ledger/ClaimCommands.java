@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.ClaimJudge;
 import io.tallyhall.ledger.claims.DenialGrounds;
@@ -25,7 +26,10 @@ record ClaimCommands(
     KeyRules rules,
     long timeMs,
     boolean overageIsDebt,
+    boolean allowsForOutages,
     Blame blame) {
+  /** The store keeps a record an hour longer than it must, which covers an earlier copy. */
+  private static final long LATE_MS = 10_000;
 
   /** Whether ending the hold would free budget that only home may have. */
   static boolean freesGathered(Account account, HoldTerms hold, @Nullable Cost charged) {
@@ -81,6 +85,11 @@ record ClaimCommands(
 
   /** Adding to a debt also repays it with whatever the claim has freed. */
   private Verdict judge(Account home, Claim claim, DenialGrounds grounds) {
+    if (allowsForOutages
+        && claim.kind() == Claim.Kind.SETTLEMENT
+        && claim.lines().stream().anyMatch(line -> isForgotten(home, claim, line))) {
+      return judgeRemembered(home, claim, grounds);
+    }
     Verdict verdict = ClaimJudge.judge(home, claim, grounds, timeMs, blame);
     if (overageIsDebt && verdict.kind() == Verdict.Kind.GRANTED) {
       for (int i = 0; i < claim.lines().size(); i++) {
@@ -88,6 +97,26 @@ record ClaimCommands(
       }
     }
     return verdict;
+  }
+
+  /** Nothing can be admitted in such a period or read of it, so it has no pool to pay or refill. */
+  private boolean isForgotten(Account home, Claim claim, Claim.Line line) {
+    return Periods.isSettled(line.period(), timeMs)
+        && !home.hasPeriod(line.limit(), claim.timeMs());
+  }
+
+  private Verdict judgeRemembered(Account home, Claim claim, DenialGrounds grounds) {
+    List<Claim.Line> kept =
+        claim.lines().stream().filter(line -> !isForgotten(home, claim, line)).toList();
+    Verdict verdict = judge(home, new Claim(claim.kind(), claim.timeMs(), 0, kept), grounds);
+    return verdict.overages().isEmpty()
+        ? verdict
+        : new Verdict(
+            verdict.kind(),
+            0,
+            claim.lines().stream()
+                .map(line -> kept.contains(line) ? verdict.overage(kept.indexOf(line)) : 0L)
+                .toList());
   }
 
   void copy(Account account, Command.Copy copy) {
@@ -115,6 +144,8 @@ record ClaimCommands(
         holds.remove(pending.position());
         rules.store(pending.position(), timeMs, record);
       }
+      case KeyRecord record when allowsForOutages && timeMs - claim.timeMs() > LATE_MS ->
+          rules.store(pending.position(), timeMs, record);
       // These records take their decided_at from the time under which they are stored.
       case KeyRecord record -> rules.store(pending.position(), claim.timeMs(), record);
     }

@@ -64,7 +64,7 @@ public sealed interface Command {
   }
 
   /**
-   * @param keptOpen marks a retry: the commit came in time, then waited for its excess
+   * @param keptOpen whether the commit came before its hold expired, however long it then waited
    * @param version1 whether every limit takes only what fits the tightest, and has no overage
    */
   record Commit(Position position, Cost asked, boolean keptOpen, Proof proof, boolean version1)

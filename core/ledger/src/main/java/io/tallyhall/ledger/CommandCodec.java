@@ -97,9 +97,10 @@ public final class CommandCodec {
     proof.write(out);
   }
 
-  /** A {@link Command.Commit} that is no retry. */
-  public static void writeCommit(Position position, Cost asked, Proof proof, ByteWriter out) {
-    writeCommit(Tag.COMMIT, position, asked, false, proof, out);
+  /** A {@link Command.Commit}. */
+  public static void writeCommit(
+      Position position, Cost asked, boolean keptOpen, Proof proof, ByteWriter out) {
+    writeCommit(Tag.COMMIT, position, asked, keptOpen, proof, out);
   }
 
   private static void writeCommit(

@@ -106,7 +106,12 @@ public sealed interface KeyRecord extends KeyState {
     RESERVE_DENIED,
     RECORDED,
     /** Followed by a limit's id and a commit's or record's own kind. From cluster format 3. */
-    PASSED_LIMIT
+    PASSED_LIMIT,
+    /**
+     * Followed by its age when stored, and a record as if stored that much earlier. From cluster
+     * format 5.
+     */
+    LATE
   }
 
   /** This record itself, unless it has something that nodes of cluster format 2 cannot read. */
@@ -118,6 +123,12 @@ public sealed interface KeyRecord extends KeyState {
 
   /** The store keeps {@code endedAtMs} itself, so times are written relative to it. */
   default void write(long endedAtMs, ByteWriter out) {
+    if (endedAtMs > decidedAtMs()
+        && (this instanceof Charged || this instanceof Denied || this instanceof Recorded)) {
+      // These take their decided_at from the store.
+      write(decidedAtMs(), out.u8(Kind.LATE.ordinal()).varint(endedAtMs - decidedAtMs()));
+      return;
+    }
     if (this instanceof Reported reported && reported.fit().namesLimit()) {
       out.u8(Kind.PASSED_LIMIT.ordinal()).varint(reported.fit().passedLimit());
     }
@@ -154,8 +165,13 @@ public sealed interface KeyRecord extends KeyState {
     }
   }
 
-  static KeyRecord read(long endedAtMs, ByteReader in) {
+  static KeyRecord read(long storedAtMs, ByteReader in) {
     Kind kind = in.oneOf(Kind.values());
+    long endedAtMs = storedAtMs;
+    if (kind == Kind.LATE) {
+      endedAtMs -= in.varint();
+      kind = in.oneOf(Kind.values());
+    }
     if (kind != Kind.PASSED_LIMIT) {
       return read(kind, endedAtMs, in);
     }
@@ -198,6 +214,7 @@ public sealed interface KeyRecord extends KeyState {
       case RECORDED -> new Recorded(endedAtMs, Cost.read(in), Fit.of(Cost.read(in)));
       case LIMIT_CHANGE -> new LimitChange(endedAtMs, PastChange.read(in), in.varint());
       case PASSED_LIMIT -> throw new MalformedException("a record names one passed limit");
+      case LATE -> throw new MalformedException("a record's age comes first, and once");
     };
   }
 

@@ -39,6 +39,7 @@ public final class Ledger {
   private long timeMs;
   private RestoreState restoreState = RestoreState.NONE;
   private boolean upgraded;
+  private boolean allowsForOutages;
   private Blame blame = Blame.FIRST;
 
   public Ledger(Bounds bounds, RecordSink records) {
@@ -112,6 +113,14 @@ public final class Ledger {
   /** Each entry says this anew, so no image has it. */
   public void blameBy(Blame rule) {
     blame = rule;
+  }
+
+  /**
+   * Whether a late verdict's key is remembered from its copy on, and a hold may end in a period
+   * that home has forgotten. Each entry says this anew too.
+   */
+  public void allowForOutages(boolean allow) {
+    allowsForOutages = allow;
   }
 
   Blame blame() {
@@ -298,7 +307,8 @@ public final class Ledger {
   }
 
   private ClaimCommands claimCommands() {
-    return new ClaimCommands(accounts, holds, claims, keyRules, timeMs, upgraded, blame);
+    return new ClaimCommands(
+        accounts, holds, claims, keyRules, timeMs, upgraded, allowsForOutages, blame);
   }
 
   private Outcome transfer(Account account, Budget budget, Consumer<Allotment> action) {

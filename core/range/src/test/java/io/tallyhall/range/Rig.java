@@ -1,5 +1,6 @@
 package io.tallyhall.range;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Amounts;
@@ -300,6 +301,10 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
     List<byte[]> pieces = new ArrayList<>();
     machine.freeze().encode(pieces::add);
     return pieces;
+  }
+
+  long storedAtMs(String key) {
+    return requireNonNull(stored.get(Position.of(SHOP, key))).endedAtMs();
   }
 
   long usedBytes() {

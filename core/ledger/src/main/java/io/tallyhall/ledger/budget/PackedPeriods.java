@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Allotments encoded in one array, in order of time: about 40 bytes each, where objects take 300.
@@ -46,33 +47,58 @@ final class PackedPeriods {
   }
 
   private final byte[] bytes;
-  private final int size;
+
+  /** Where each entry begins, and last where they all end. */
+  private final int[] offsets;
 
   private PackedPeriods(List<Entry> inOrder) {
     ByteWriter out = new ByteWriter();
-    inOrder.forEach(entry -> entry.write(out.varint(entry.length)));
+    offsets = new int[inOrder.size() + 1];
+    for (int i = 0; i < inOrder.size(); i++) {
+      inOrder.get(i).write(out);
+      offsets[i + 1] = out.size();
+    }
     bytes = out.toArray();
-    size = inOrder.size();
   }
 
   int size() {
-    return size;
+    return offsets.length - 1;
   }
 
   int heapBytes() {
-    return bytes.length;
+    return bytes.length + size() * Integer.BYTES;
   }
 
   List<Entry> entries() {
-    List<Entry> entries = new ArrayList<>(size);
-    for (int at = 0; at < bytes.length; ) {
-      ByteReader in = new ByteReader(bytes, at, bytes.length - at);
-      int length = in.count();
-      int offset = bytes.length - in.remaining();
-      entries.add(new Entry(bytes, offset, length));
-      at = offset + length;
+    List<Entry> entries = new ArrayList<>(size());
+    for (int i = 0; i < size(); i++) {
+      entries.add(entry(i));
     }
     return entries;
+  }
+
+  /** How many of the periods start by that instant. */
+  int startedBy(long timeMs) {
+    int low = 0;
+    int high = size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (entry(middle).period.startMs() <= timeMs) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Null beyond either end. */
+  @Nullable Entry at(int index) {
+    return index >= 0 && index < size() ? entry(index) : null;
+  }
+
+  private Entry entry(int index) {
+    return new Entry(bytes, offsets[index], offsets[index + 1] - offsets[index]);
   }
 
   PackedPeriods with(List<Entry> more) {

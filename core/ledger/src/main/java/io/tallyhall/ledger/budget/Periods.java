@@ -50,6 +50,11 @@ public final class Periods {
     return account == null || same == null ? new Periods() : account.periods(same.id());
   }
 
+  /** Whether every hold of that period has long expired, so that it may be forgotten. */
+  public static boolean isSettled(Period period, long nowMs) {
+    return period.endMs() < nowMs - SETTLING_MS;
+  }
+
   /** Every period that has not ended, has grants or is being cut, and perhaps others. */
   public Collection<Allotment> unpacked() {
     return byStart.values();
@@ -79,26 +84,37 @@ public final class Periods {
     if (nearest != null && nearest.getValue().period().contains(timeMs)) {
       return nearest.getValue();
     }
-    for (PackedPeriods.Entry entry : packed.entries()) {
-      if (entry.period.contains(timeMs)) {
-        return entry.unpack();
-      }
+    PackedPeriods.Entry entry = packed.at(packed.startedBy(timeMs) - 1);
+    return entry != null && entry.period.contains(timeMs) ? entry.unpack() : null;
+  }
+
+  private @Nullable Period lastStartedBy(long timeMs) {
+    Map.Entry<Long, Allotment> loose = byStart.floorEntry(timeMs);
+    PackedPeriods.Entry entry = packed.at(packed.startedBy(timeMs) - 1);
+    if (entry != null && (loose == null || loose.getKey() < entry.period.startMs())) {
+      return entry.period;
     }
-    return null;
+    return loose == null ? null : loose.getValue().period();
+  }
+
+  private @Nullable Period firstStartedAfter(long timeMs) {
+    Map.Entry<Long, Allotment> loose = byStart.higherEntry(timeMs);
+    PackedPeriods.Entry entry = packed.at(packed.startedBy(timeMs));
+    if (entry != null && (loose == null || loose.getKey() > entry.period.startMs())) {
+      return entry.period;
+    }
+    return loose == null ? null : loose.getValue().period();
   }
 
   /**
    * From the stored end before the instant to the stored start after it; open where there is none.
    */
   public Period gapAround(long timeMs) {
-    long startMs = Period.ALL_TIME.startMs();
-    for (Period period : periods()) {
-      if (period.startMs() > timeMs) {
-        return new Period(startMs, period.startMs());
-      }
-      startMs = period.endMs();
-    }
-    return new Period(startMs, Period.ALL_TIME.endMs());
+    Period before = lastStartedBy(timeMs);
+    Period after = firstStartedAfter(timeMs);
+    return new Period(
+        before == null ? Period.ALL_TIME.startMs() : before.endMs(),
+        after == null ? Period.ALL_TIME.endMs() : after.startMs());
   }
 
   @Nullable Allotment startingAt(long startMs) {
@@ -108,10 +124,8 @@ public final class Periods {
 
   /** At home. Every change opens its own period, so a gap has the size of the period before it. */
   long sizeAt(Limit limit, long timeMs) {
-    Period nearest = null;
-    for (Period period : periods()) {
-      nearest = nearest == null || period.startMs() <= timeMs ? period : nearest;
-    }
+    Period before = lastStartedBy(timeMs);
+    Period nearest = before == null ? firstStartedAfter(timeMs) : before;
     return nearest == null ? limit.size() : get(nearest).pool().size();
   }
 
@@ -156,7 +170,7 @@ public final class Periods {
     Iterator<PackedPeriods.Entry> entries = packed.entries().iterator();
     // One more is kept for the period that is funded ahead.
     for (Period old : periods.subList(0, Math.max(0, periods.size() - READABLE - 1))) {
-      boolean settled = old.endMs() < nowMs - SETTLING_MS;
+      boolean settled = isSettled(old, nowMs);
       Allotment loose = byStart.get(old.startMs());
       if (soleHolder ? isDone(loose == null ? entries.next().unpack() : loose, settled) : settled) {
         forgotten.add(old);
@@ -243,7 +257,7 @@ public final class Periods {
   }
 
   /** In order of time. */
-  private List<Period> periods() {
+  public List<Period> periods() {
     List<Period> periods = new ArrayList<>(byStart.size() + packed.size());
     packed.entries().forEach(entry -> periods.add(entry.period));
     unpacked().forEach(allotment -> periods.add(allotment.period()));

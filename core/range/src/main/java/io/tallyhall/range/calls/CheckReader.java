@@ -12,6 +12,8 @@ import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.range.escrow.Census;
 import io.tallyhall.range.escrow.CensusWaiter;
+import io.tallyhall.range.escrow.Escrow;
+import io.tallyhall.range.escrow.Home;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.RangeAttempt;
 import java.util.ArrayList;
@@ -21,10 +23,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers whether amounts would fit now, from a census. */
 final class CheckReader extends CensusWaiter {
+  private final Escrow escrow;
   private final Amounts amounts;
 
-  CheckReader(LeaderTerm term, RangeAttempt attempt, Amounts amounts) {
+  CheckReader(LeaderTerm term, Escrow escrow, RangeAttempt attempt, Amounts amounts) {
     super(term, attempt);
+    this.escrow = escrow;
     this.amounts = amounts;
   }
 
@@ -56,14 +60,43 @@ final class CheckReader extends CensusWaiter {
   }
 
   @Override
-  protected Answer answer(Account account, Census census, long timeMs) {
+  protected @Nullable Answer answer(Account account, Census census, long timeMs) {
     String uncapped = account.limitSet().uncappedMeter(amounts);
     if (uncapped != null) {
       return Replies.noLimit(uncapped);
     }
     Answer denial =
         denial(account, timeMs, budget -> requireNonNull(census.total(budget)).remaining());
-    return denial != null ? denial : new Answer.Allowed(timeMs, null, false);
+    if (denial == null || (account.isShared() && fitsInPool(account))) {
+      return new Answer.Allowed(timeMs, null, false);
+    }
+    return account.isShared() ? denialAtOneInstant(account, census, timeMs) : denial;
+  }
+
+  /**
+   * Holders are read at different times, so their sum may have a released hold beside its
+   * successor. Only usage, which never falls, or a gathered pool can deny. Null if neither does
+   * yet.
+   */
+  private @Nullable Answer denialAtOneInstant(Account account, Census census, long timeMs) {
+    Home home = escrow.home(account);
+    Answer denial =
+        denial(
+            account,
+            timeMs,
+            budget -> {
+              Census.Total total = requireNonNull(census.total(budget));
+              return Math.clamp(total.cap() - total.work(), 0, home.roomNow(account, budget));
+            });
+    if (denial == null) {
+      for (Budget budget : budgets(account, timeMs)) {
+        long amount = amounts.get(account.limitSet().limit(budget.limit()).spec().meter());
+        if (requireNonNull(census.total(budget)).remaining() < amount) {
+          home.makeExact(budget);
+        }
+      }
+    }
+    return denial;
   }
 
   private @Nullable Answer denial(Account account, long timeMs, ToLongFunction<Budget> room) {

@@ -5,7 +5,6 @@ import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.UsageWindow;
 import io.tallyhall.ledger.budget.Account;
-import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
@@ -105,7 +104,7 @@ final class EndedPeriods {
   }
 
   private List<Period> storedPeriods(Limit limit) {
-    return account.periods(limit.id()).all().stream().map(Allotment::period).toList();
+    return account.periods(limit.id()).periods();
   }
 
   private void addStored(Limit limit, List<Period> stored) {

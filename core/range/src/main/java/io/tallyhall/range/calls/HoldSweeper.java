@@ -68,9 +68,7 @@ public final class HoldSweeper {
 
   /** False once the log has as many as it may. */
   private boolean expire(Position position) {
-    if (!isCommitting.test(position)
-        && !ledger.claims().isPending(position)
-        && expiring.add(position)) {
+    if (!isCommitting.test(position) && !escrow.isUndecided(position) && expiring.add(position)) {
       HoldTerms hold = requireNonNull(ledger.holds().terms(position));
       Account gathered = ledger.accountIfEndIsClaimed(hold, null);
       if (gathered == null) {

@@ -35,7 +35,7 @@ public final class HomeCalls {
   }
 
   public void check(RangeAttempt attempt, Request.Decide request) {
-    CheckReader reader = new CheckReader(term, attempt, request.amounts());
+    CheckReader reader = new CheckReader(term, escrow, attempt, request.amounts());
     Account known = account(attempt, request);
     if (known != null && !reader.openPeriods(known)) {
       return;

@@ -9,6 +9,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.CommandCodec;
+import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.HoldTerms;
 import io.tallyhall.ledger.Holds;
 import io.tallyhall.ledger.Ledger;
@@ -24,6 +25,7 @@ import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.LogStep;
 import io.tallyhall.range.leader.ProposalPipeline;
 import io.tallyhall.range.leader.RangeAttempt;
+import io.tallyhall.range.leader.ReadStep;
 import io.tallyhall.storage.KeyRecords;
 import org.jspecify.annotations.Nullable;
 
@@ -70,12 +72,18 @@ public final class KeyCalls implements CallRows {
   }
 
   public void start(RangeAttempt attempt, Request.Decide request, boolean mayBeHeld) {
+    Position position = attempt.position();
+    HoldTerms hold = mayBeHeld ? ledger.holds().terms(position) : null;
+    if (hold != null
+        && !request.settles()
+        && isOpen(position, hold.expiresAtMs(), pipeline.nowMs())) {
+      ReadStep.submit(term, attempt, () -> lookAtHold(attempt, request));
+      return;
+    }
     if (!keys.enter(attempt, request.op() == Op.COMMIT)) {
       return;
     }
-    Position position = attempt.position();
-    HoldTerms hold = mayBeHeld ? ledger.holds().terms(position) : null;
-    if (ledger.claims().isPending(position)) {
+    if (escrow.isUndecided(position)) {
       new KeyAttempt(this, attempt).awaitCopy();
     } else if (hold != null) {
       onHold(attempt, request, hold);
@@ -84,6 +92,21 @@ public final class KeyCalls implements CallRows {
     } else {
       records.find(position, attempt.filesRuledOut(), new KeyAttempt(this, attempt));
     }
+  }
+
+  private boolean isOpen(Position position, long expiresAtMs, long nowMs) {
+    return nowMs < expiresAtMs && !escrow.isUndecided(position);
+  }
+
+  /** It changes nothing, so any number may look at once, and none is in the way of the commit. */
+  private @Nullable Answer lookAtHold(RangeAttempt attempt, Request.Decide request) {
+    Hold hold = ledger.holds().get(attempt.position());
+    if (hold == null || !isOpen(hold.position(), hold.expiresAtMs(), ledger.timeMs())) {
+      term.node().redispatch(attempt);
+      return null;
+    }
+    Account account = ledger.accounts().find(attempt.position(), request.workspace());
+    return Replies.to(request, hold, requireNonNull(account).limitSet(), false);
   }
 
   public boolean isCommitting(Position position) {
@@ -205,7 +228,7 @@ public final class KeyCalls implements CallRows {
       CommandCodec.writeRelease(position, pipeline.nextRow());
       pipeline.submitRow(attempt, Replies.RELEASED, 0);
     } else {
-      CommandCodec.writeCommit(position, asked, known.proof, pipeline.nextRow());
+      CommandCodec.writeCommit(position, asked, !due, known.proof, pipeline.nextRow());
       pipeline.submitRow(attempt, Replies.committedWhole(request, asked, limitSet), 0);
     }
   }

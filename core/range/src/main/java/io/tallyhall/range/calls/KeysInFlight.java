@@ -24,8 +24,10 @@ final class KeysInFlight {
   /** Commits are flagged. */
   private final KeyMarks inFlight;
 
-  private final Long2ObjectOpenHashMap<List<RangeAttempt>> duplicates =
-      new Long2ObjectOpenHashMap<>();
+  /** Commits wait apart, since they go first and have a bound of their own. */
+  private record Duplicates(List<RangeAttempt> commits, List<RangeAttempt> others) {}
+
+  private final Long2ObjectOpenHashMap<Duplicates> duplicates = new Long2ObjectOpenHashMap<>();
 
   KeysInFlight(LeaderTerm term) {
     node = term.node();
@@ -38,7 +40,7 @@ final class KeysInFlight {
     long mark = KeyMarks.markOf(attempt.position().keyLow());
     boolean entered = inFlight.add(mark, commits);
     if (!entered) {
-      keepWaiting(mark, attempt);
+      keepWaiting(mark, attempt, commits);
     }
     return entered;
   }
@@ -70,9 +72,10 @@ final class KeysInFlight {
   void release(long keyLow) {
     long mark = KeyMarks.markOf(keyLow);
     inFlight.remove(mark);
-    List<RangeAttempt> waiting = duplicates.isEmpty() ? null : duplicates.remove(mark);
+    Duplicates waiting = duplicates.isEmpty() ? null : duplicates.remove(mark);
     if (waiting != null) {
-      waiting.forEach(node::redispatch);
+      waiting.commits().forEach(node::redispatch);
+      waiting.others().forEach(node::redispatch);
     }
   }
 
@@ -80,8 +83,10 @@ final class KeysInFlight {
     return inFlight.isFlagged(KeyMarks.markOf(position.keyLow()));
   }
 
-  private void keepWaiting(long mark, RangeAttempt duplicate) {
-    List<RangeAttempt> waiting = duplicates.computeIfAbsent(mark, _ -> new ArrayList<>(2));
+  private void keepWaiting(long mark, RangeAttempt duplicate, boolean commits) {
+    Duplicates all =
+        duplicates.computeIfAbsent(mark, _ -> new Duplicates(new ArrayList<>(), new ArrayList<>()));
+    List<RangeAttempt> waiting = commits ? all.commits() : all.others();
     if (waiting.size() < MAX_DUPLICATES) {
       waiting.add(duplicate);
     } else {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
+import io.tallyhall.ledger.Holds;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
@@ -22,6 +23,7 @@ final class CensusRound {
   final long id;
   final long limitSetVersion;
   final long startedAtNanos;
+  final long startedAtMs;
   final List<Budget> budgets;
 
   /** Whether home was upgraded when it began, and so is every holder that answers. */
@@ -32,10 +34,17 @@ final class CensusRound {
   private final Set<Position> asked = new TreeSet<>();
   private @Nullable Position uncovered;
 
-  CensusRound(long id, Account account, long nowNanos, List<Budget> budgets, boolean countsDebts) {
+  CensusRound(
+      long id,
+      Account account,
+      long nowNanos,
+      long nowMs,
+      List<Budget> budgets,
+      boolean countsDebts) {
     this.id = id;
     this.limitSetVersion = account.limitSet().version();
     this.startedAtNanos = nowNanos;
+    this.startedAtMs = nowMs;
     this.budgets = budgets;
     this.countsDebts = countsDebts;
     this.uncovered = account.holder();
@@ -99,6 +108,15 @@ final class CensusRound {
     return tiling.stream().mapToLong(EscrowMessage.Report::noExpiryBeforeMs).min().orElseThrow();
   }
 
+  /** Whether it counts a hold that was already overdue at that time. */
+  boolean countsOverdueAt(long timeMs) {
+    return tiling.stream()
+        .anyMatch(
+            answer ->
+                answer.expiries().soonestMs()
+                    <= Math.min(timeMs, answer.timeMs()) - Holds.GRACE_MS);
+  }
+
   /**
    * Whether it shows that every holder obeys a new limit set, and has returned what its cuts want.
    */
@@ -140,7 +158,7 @@ final class CensusRound {
   }
 
   /** Whether every holder has returned what it had, and home has credited that. */
-  private boolean isWhollyAtHome(Account account, Budget budget) {
+  boolean isWhollyAtHome(Account account, Budget budget) {
     Allotment pool = account.peek(budget);
     for (EscrowMessage.Report answer : tiling) {
       for (EscrowMessage.BudgetStatus status : answer.statuses()) {

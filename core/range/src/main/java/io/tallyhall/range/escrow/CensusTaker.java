@@ -28,6 +28,9 @@ final class CensusTaker {
   /** Where a round trip takes 3 s, a round takes five: two confirm the time, and two write logs. */
   private static final long LONGEST_ROUND_NANOS = 32 * GIVE_UP_NANOS;
 
+  /** Another census at once would only find the same overdue holds. */
+  private static final long REST_AFTER_OVERDUE_NANOS = 40_000_000;
+
   private static final long LONGEST_QUESTION_GAP_NANOS = 320_000_000;
   private static final int MAX_READERS = 50_000;
 
@@ -53,6 +56,12 @@ final class CensusTaker {
   private long nextCensusId;
   private long askedAtNanos;
   private long readsPaidUntilNanos;
+  private long restUntilNanos = Long.MIN_VALUE;
+
+  /** The newest limit set that a census has asked about, and when the first such began. */
+  private long askedVersion;
+
+  private long askedVersionSinceMs;
 
   /** Holders may have overage of format 2, or free budget beside a debt, until a census says no. */
   private boolean debtsInDoubt = true;
@@ -90,7 +99,7 @@ final class CensusTaker {
 
   /** Whether a round is under way, or one will be needed. */
   boolean isBusy() {
-    return round != null || !waiting.isEmpty() || gathering.willWantCensus();
+    return round != null || !waiting.isEmpty() || gathering.willWantCensus() || isResting();
   }
 
   /** The round under way, if all its answers are in. */
@@ -98,8 +107,19 @@ final class CensusTaker {
     return round != null && round.isComplete() ? round : null;
   }
 
+  /** A cut must not stop above a hold that was overdue before the cut was made. */
+  boolean settles(Account account, CensusRound complete) {
+    return complete.settles(account)
+        && (account.budgetsBeingCut().isEmpty() || !complete.countsOverdueAt(askedVersionSinceMs));
+  }
+
+  private boolean isResting() {
+    return node.nanos() < restUntilNanos;
+  }
+
   boolean shouldBegin(Account account) {
     return round == null
+        && !isResting()
         && ((!waiting.isEmpty() && readsPaidUntilNanos - node.nanos() < READ_BURST_NANOS)
             || gathering.wantsCensus()
             || (debtsInDoubt && ledger.isUpgraded())
@@ -159,7 +179,15 @@ final class CensusTaker {
       exactness.censusEnded(account, complete, sum);
       gathering.censusEnded(account, exactness);
       long timeMs = Math.max(sum.latestMs(), ledger.timeMs());
-      beingCounted.removeIf(reader -> reader.tryAnswer(account, sum, timeMs));
+      boolean overdue = complete.countsOverdueAt(Long.MAX_VALUE);
+      if (overdue) {
+        restUntilNanos = complete.startedAtNanos + REST_AFTER_OVERDUE_NANOS;
+        pipeline.keepTicking();
+      }
+      beingCounted.removeIf(
+          reader ->
+              !(overdue && complete.countsOverdueAt(reader.sinceMs))
+                  && reader.tryAnswer(account, sum, timeMs));
       endRound();
     }
   }
@@ -190,6 +218,10 @@ final class CensusTaker {
           Math.clamp(readsPaidUntilNanos, askedAtNanos, askedAtNanos + READ_BURST_NANOS)
               + READ_EVERY_NANOS;
     }
+    if (askedVersion != account.limitSet().version()) {
+      askedVersion = account.limitSet().version();
+      askedVersionSinceMs = nowMs;
+    }
     Set<Budget> budgets = new LinkedHashSet<>();
     gathering.claimed().forEach(budget -> budgets.addAll(storedAs(account, budget)));
     budgets.addAll(liveBudgets(account, nowMs));
@@ -202,7 +234,12 @@ final class CensusTaker {
     exactness.censusBegan();
     CensusRound begun =
         new CensusRound(
-            nextCensusId++, account, askedAtNanos, List.copyOf(budgets), ledger.isUpgraded());
+            nextCensusId++,
+            account,
+            askedAtNanos,
+            nowMs,
+            List.copyOf(budgets),
+            ledger.isUpgraded());
     round = begun;
     for (Position holder : holders.positions()) {
       begun.ask(holder);

@@ -18,11 +18,13 @@ public abstract class CensusWaiter {
   protected final LeaderTerm term;
   protected final RangeAttempt attempt;
   final long sinceNanos;
+  final long sinceMs;
 
   protected CensusWaiter(LeaderTerm term, RangeAttempt attempt) {
     this.term = term;
     this.attempt = attempt;
     this.sinceNanos = term.node().nanos();
+    this.sinceMs = term.pipeline().nowMs();
   }
 
   /** What must be counted, if the call is answered at {@code timeMs}. */

@@ -10,6 +10,8 @@ import java.util.List;
  * From a holder to home: its claims from number {@code first} on.
  *
  * @param copied home may forget the verdicts before this number
+ * @param waitingSinceMs for each claim, when its commit or record began to wait, or else 0; empty
+ *     before cluster format 5, or if all are 0
  */
 record ClaimBatch(
     String workspace,
@@ -17,17 +19,22 @@ record ClaimBatch(
     long limitSetVersion,
     long copied,
     long first,
-    List<Claim> claims)
+    List<Claim> claims,
+    List<Long> waitingSinceMs)
     implements EscrowMessage {
   @Override
   public byte[] encode() {
     ByteWriter out = EscrowMessage.start(Type.CLAIMS, workspace);
     holder.write(out);
-    return out.varint(limitSetVersion)
-        .varint(copied)
-        .varint(first)
-        .list(claims, Claim::write)
-        .toArray();
+    out.varint(limitSetVersion).varint(copied).varint(first).list(claims, Claim::write);
+    if (!waitingSinceMs.isEmpty()) {
+      out.list(waitingSinceMs, (sinceMs, to) -> to.varint(sinceMs));
+    }
+    return out.toArray();
+  }
+
+  long waitingSinceMs(int index) {
+    return index < waitingSinceMs.size() ? waitingSinceMs.get(index) : 0;
   }
 
   static ClaimBatch readBody(ByteReader in) {
@@ -37,6 +44,7 @@ record ClaimBatch(
         in.varint(),
         in.varint(),
         in.varint(),
-        in.list(Claim::read));
+        in.list(Claim::read),
+        in.remaining() == 0 ? List.of() : in.list(ByteReader::varint));
   }
 }

@@ -15,11 +15,17 @@ import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.LogStep;
 import io.tallyhall.range.leader.ProposalPipeline;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The requests that a holder cannot decide alone. Each is proposed as a command that may become a
  * claim, or waits for its verdict, or is parked with nothing in the log.
+ *
+ * <p>A commit that came in time, and a record that has been a claim, report work that is done. They
+ * are <i>pursued</i>: when the wait is over the caller hears {@code unknown}, and the request goes
+ * on until it is decided or the term ends. Its key stays closed meanwhile, and its hold open.
  */
 final class ClaimRequests {
   private static final long PARK_NANOS = 250_000_000;
@@ -29,6 +35,7 @@ final class ClaimRequests {
   private static final int MAX_PARKED_ON_NODE = 3_072;
 
   private static final int MIN_PARKED = 128;
+  private static final int MAX_PARKED_WITH_WORK = 4_096;
 
   private final ProposalPipeline pipeline;
   private final Ledger ledger;
@@ -42,6 +49,9 @@ final class ClaimRequests {
 
   /** Commands that may become claims, submitted and not yet applied. */
   private int proposed;
+
+  /** The same, with those that home judges at once. */
+  private int inLog;
 
   ClaimRequests(LeaderTerm term, Holder holder, ClaimSender sender) {
     pipeline = term.pipeline();
@@ -62,6 +72,25 @@ final class ClaimRequests {
 
   boolean mayAddClaims() {
     return proposed > 0;
+  }
+
+  boolean isIdle() {
+    return inLog == 0 && parked.isEmpty() && awaitingVerdict.isEmpty();
+  }
+
+  /** As {@link ClaimBatch} has it. */
+  List<Long> waitingSinceMs(long firstClaim, int claims) {
+    long[] sinceMs = null;
+    for (Waiting request : awaitingVerdict) {
+      long index = request.number - firstClaim;
+      if (index >= claims) {
+        break;
+      } else if (index >= 0 && request.workSinceMs != 0) {
+        sinceMs = sinceMs == null ? new long[claims] : sinceMs;
+        sinceMs[(int) index] = request.workSinceMs;
+      }
+    }
+    return sinceMs == null ? List.of() : Arrays.stream(sinceMs).boxed().toList();
   }
 
   /** Whether a parked request needs a notice: for a period, or to learn that a budget is exact. */
@@ -92,8 +121,13 @@ final class ClaimRequests {
   /** True while requests wait. */
   boolean tick() {
     retryParked(false);
-    while (!awaitingVerdict.isEmpty() && awaitingVerdict.getFirst().hasWaited(VERDICT_NANOS)) {
-      awaitingVerdict.remove().claimant.giveUpInDoubt();
+    for (int left = awaitingVerdict.size(); left > 0; left--) {
+      Waiting request = awaitingVerdict.remove();
+      if (!request.hasWaited(VERDICT_NANOS) || request.goOnAlone()) {
+        awaitingVerdict.add(request);
+      } else {
+        request.claimant.giveUpInDoubt();
+      }
     }
     return !parked.isEmpty() || !awaitingVerdict.isEmpty();
   }
@@ -111,15 +145,16 @@ final class ClaimRequests {
     Command.OnKey command = request.command;
     if (account == null
         || !pipeline.owns(request.key)
-        || (command == null && !ledger.claims().isPending(request.key))) {
+        || (command == null && !holder.escrow.isUndecided(request.key))) {
       request.claimant.applied(Outcome.Plain.MOVED);
-    } else if (request.hasWaited(PARK_NANOS)) {
+    } else if (request.hasWaited(PARK_NANOS) && !request.goOnAlone()) {
       request.refuse();
     } else if (command != null && request.mayBeProposed(account, command)) {
       proposed += account.isHome() ? 0 : 1;
       request.counted = !account.isHome();
-      pipeline.submit(holder.mayClaim(account, command), request);
-    } else if (parked.size() >= Math.max(MIN_PARKED, MAX_PARKED_ON_NODE / node.ledRanges())) {
+      inLog++;
+      pipeline.submit(holder.mayClaim(account, command, request.workSinceMs), request);
+    } else if (!request.alone && parked.size() >= request.mostParked()) {
       request.refuse();
     } else {
       parked.add(request);
@@ -129,14 +164,32 @@ final class ClaimRequests {
     }
   }
 
+  /** A commit came before its own hold's expiry, so it never waits for that hold to end. */
+  private long workSinceMs(Command.@Nullable OnKey command) {
+    if (command instanceof Command.Commit commit && commit.keptOpen()) {
+      return Math.min(
+          pipeline.nowMs(), requireNonNull(ledger.holds().terms(commit.position())).expiresAtMs());
+    }
+    return command instanceof Command.RecordWork ? pipeline.nowMs() : 0;
+  }
+
   private final class Waiting implements LogStep {
     final Position key;
 
     /** Null if it waits only for another request's claim on the key. */
     final Command.@Nullable OnKey command;
 
-    final Claimant claimant;
     final long sinceNanos = node.nanos();
+
+    /** Since when a commit that came in time, or a record, has waited. Otherwise 0. */
+    final long workSinceMs;
+
+    Claimant claimant;
+
+    /** Its caller has had an answer. */
+    boolean alone;
+
+    boolean wasClaim;
     long number;
     boolean counted;
     boolean gotAgain;
@@ -145,9 +198,34 @@ final class ClaimRequests {
       this.key = key;
       this.command = command;
       this.claimant = claimant;
+      workSinceMs = node.usesFormat5() ? workSinceMs(command) : 0;
+    }
+
+    boolean isPursued() {
+      return workSinceMs != 0 && (wasClaim || command instanceof Command.Commit);
+    }
+
+    int mostParked() {
+      return isPursued()
+          ? MAX_PARKED_WITH_WORK
+          : Math.max(MIN_PARKED, MAX_PARKED_ON_NODE / node.ledRanges());
+    }
+
+    /** Answers the caller, if the request can go on without one. */
+    boolean goOnAlone() {
+      if (!alone && isPursued() && holder.escrow.pursued.hasRoom()) {
+        alone = true;
+        Claimant caller = claimant;
+        claimant = holder.escrow.pursued.add(key);
+        caller.giveUpInDoubt();
+      }
+      return alone;
     }
 
     boolean mayBeProposed(Account account, Command.OnKey next) {
+      if (!account.isShared()) {
+        return !ledger.holds().hasOverdue(key, workSinceMs);
+      }
       boolean waitsForExactness =
           gotAgain
               && !(next instanceof Command.OnNewKey onNewKey
@@ -155,7 +233,9 @@ final class ClaimRequests {
       return !waitsForExactness
           && !lacksPeriod(account)
           && (account.isHome()
-              || (sender.hasRoomFor(next, proposed) && !holder.escrow.isDrainingForSplit()));
+              || (sender.hasRoomFor(next, proposed)
+                  && (!holder.escrow.isDrainingForSplit()
+                      || holder.escrow.pursued.mustPrecedeSplit(key))));
     }
 
     /** Home opens its own periods, and any other holder is told of them. */
@@ -182,6 +262,7 @@ final class ClaimRequests {
       KeyState state = claim.stateAfter(verdict, account.limitSet());
       if (state == null) {
         gotAgain = true;
+        wasClaim = true;
         advance(this);
       } else {
         claimant.applied(state);
@@ -193,6 +274,7 @@ final class ClaimRequests {
       leaveLog();
       switch (outcome) {
         case PendingClaim _ -> {
+          wasClaim = true;
           number = sender.pending().next() - 1;
           awaitingVerdict.add(this);
           sender.sendSoon();
@@ -211,7 +293,11 @@ final class ClaimRequests {
     @Override
     public void shed() {
       leaveLog();
-      claimant.shed();
+      if (goOnAlone()) {
+        parked.add(this);
+      } else {
+        claimant.shed();
+      }
     }
 
     @Override
@@ -221,6 +307,7 @@ final class ClaimRequests {
 
     private void leaveLog() {
       proposed -= counted ? 1 : 0;
+      inLog--;
     }
   }
 }

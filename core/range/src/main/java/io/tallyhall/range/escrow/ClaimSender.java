@@ -159,7 +159,8 @@ final class ClaimSender {
               account.limitSet().version(),
               pending.first(),
               answered,
-              claims);
+              claims,
+              holder.waitingSinceMs(answered, claims.size()));
       node.messenger().send(holder.home, batch.encode());
     }
   }

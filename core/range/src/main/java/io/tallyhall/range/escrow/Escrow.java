@@ -18,6 +18,8 @@ public final class Escrow {
 
   private static final long PUT_OFF_NANOS = 400_000_000;
 
+  final PursuedKeys pursued;
+
   private final LeaderTerm term;
   private final ProposalPipeline pipeline;
   private final Ledger ledger;
@@ -33,6 +35,7 @@ public final class Escrow {
     pipeline = term.pipeline();
     ledger = term.ledger();
     node = term.node();
+    pursued = new PursuedKeys(term);
     upgradeIfUsed();
     startHomes();
     for (Account account : ledger.accounts().sharingHash(ledger.bounds().first())) {
@@ -54,6 +57,11 @@ public final class Escrow {
       homes.put(account.name(), home);
     }
     return home;
+  }
+
+  /** Whether an earlier attempt on that key may yet take effect, although it has been answered. */
+  public boolean isUndecided(Position key) {
+    return ledger.claims().isPending(key) || pursued.contains(key);
   }
 
   public void receive(Position to, byte[] bytes) {
@@ -84,7 +92,9 @@ public final class Escrow {
    */
   public boolean mayLogSplit() {
     long now = node.nanos();
-    if (ledger.claims().anyPending() || holders.values().stream().anyMatch(Holder::mayAddClaims)) {
+    if (ledger.claims().anyPending()
+        || pursued.anyMustPrecedeSplit()
+        || holders.values().stream().anyMatch(Holder::mayAddClaims)) {
       drainUntilNanos = now - PUT_OFF_NANOS > drainUntilNanos ? now + DRAIN_NANOS : drainUntilNanos;
       return false;
     }
@@ -112,6 +122,7 @@ public final class Escrow {
     for (Holder holder : List.copyOf(holders.values())) {
       active |= holder.tick();
     }
+    holders.values().removeIf(Holder::isNeedless);
     for (Home home : List.copyOf(homes.values())) {
       active |= home.tick();
     }

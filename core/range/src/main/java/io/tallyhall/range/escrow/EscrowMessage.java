@@ -132,6 +132,7 @@ sealed interface EscrowMessage
    * @param bounds from the holder's name to the end of its range
    * @param census the census that this report answers
    * @param noExpiryBeforeMs of its holds and claims, if it answers for a gathered budget
+   * @param expiries in the answer to a census, from cluster format 5
    */
   record Report(
       String workspace,
@@ -140,7 +141,8 @@ sealed interface EscrowMessage
       long timeMs,
       long census,
       List<BudgetStatus> statuses,
-      long noExpiryBeforeMs)
+      long noExpiryBeforeMs,
+      ExpiryOutlook expiries)
       implements EscrowMessage {
     Position holder() {
       return bounds.first();
@@ -161,7 +163,11 @@ sealed interface EscrowMessage
                 status.link().write(to);
                 to.varint(status.round()).varint(status.want());
               });
-      return out.varint(noExpiryBeforeMs).toArray();
+      out.varint(noExpiryBeforeMs);
+      if (!expiries.equals(ExpiryOutlook.UNTOLD)) {
+        expiries.write(out);
+      }
+      return out.toArray();
     }
 
     private static Report read(ByteReader in) {
@@ -179,7 +185,8 @@ sealed interface EscrowMessage
                       TransferTotals.read(from),
                       from.varint(),
                       from.varint())),
-          in.varint());
+          in.varint(),
+          in.remaining() == 0 ? ExpiryOutlook.UNTOLD : ExpiryOutlook.read(in));
     }
   }
 }

@@ -64,6 +64,10 @@ final class GatherPolicy {
     for (int i = 0; i < claim.lines().size(); i++) {
       Claim.Line line = claim.lines().get(i);
       Budget budget = line.budget();
+      if (verdict.kind() == Verdict.Kind.GRANTED && !account.has(budget)) {
+        // A census would bring back a period that has been forgotten.
+        continue;
+      }
       Allotment pool = account.peek(budget);
       BudgetActivity activity = activityOf(budget);
       activity.claimedAtNanos = now;
@@ -84,11 +88,20 @@ final class GatherPolicy {
     }
   }
 
-  /** The budgets that claims have lately named, which a census must count. */
+  void makeExact(Budget budget) {
+    BudgetActivity activity = activityOf(budget);
+    activity.claimedAtNanos = node.nanos();
+    activity.shortAtNanos = node.nanos();
+    activity.mustBecomeExact = true;
+  }
+
+  /** The budgets that claims have lately named or still wait for, which a census must count. */
   List<Budget> claimed() {
     long since = node.nanos() - FORGET_NANOS;
     return active.keySet().stream()
-        .filter(budget -> activityOf(budget).claimedAtNanos > since)
+        .filter(
+            budget ->
+                activityOf(budget).claimedAtNanos > since || activityOf(budget).mustBecomeExact)
         .toList();
   }
 
@@ -119,7 +132,7 @@ final class GatherPolicy {
     active.forEach(
         (budget, activity) ->
             activity.mustBecomeExact &=
-                account.has(budget) && !exactness.isExact(account, budget, pipeline.nowMs()));
+                account.has(budget) && !exactness.isGathered(account, budget));
   }
 
   /**

@@ -31,9 +31,6 @@ public final class Holder {
   private static final long ASK_AGAIN_NANOS = 40_000_000;
   private static final long TOP_UP_NANOS = 200_000_000;
 
-  /** The holds' table says only whether one expires by a given time, so these are tried in turn. */
-  private static final long[] EXPIRY_PROBES_MS = {60_000, 1_000, 0, -100, -250};
-
   final Escrow escrow;
   final Position home;
 
@@ -75,7 +72,7 @@ public final class Holder {
     } else if (!decidesAlone(account, command)) {
       return null;
     }
-    noteReservation(account, ttlOf(command));
+    noteReservation(account, command.cost(), ttlOf(command));
     return command.with(usageProof);
   }
 
@@ -85,7 +82,7 @@ public final class Holder {
       return false;
     }
     demand.note(account.limitSet(), cost);
-    noteReservation(account, ttlMs);
+    noteReservation(account, cost, ttlMs);
     if (!expectingNotice && isLow(account)) {
       askUnlessExpecting();
     }
@@ -108,12 +105,18 @@ public final class Holder {
     return ledger.decidesAlone(account, command, usageProof, pipeline.nowMs());
   }
 
-  Command.MayClaim mayClaim(Account account, Command.OnKey command) {
-    noteReservation(account, ttlOf(command));
+  /** For {@code waitingSinceMs}, see {@link ClaimBatch}. */
+  Command.MayClaim mayClaim(Account account, Command.OnKey command, long waitingSinceMs) {
+    if (!account.isShared()) {
+      return new Command.MayClaim(command, DenialGrounds.NONE);
+    } else if (command instanceof Command.Admit admit) {
+      noteReservation(account, admit.cost(), admit.ttlMs());
+    }
     Command.OnKey proven =
         command instanceof Command.Spending spending ? spending.with(usageProof) : command;
     return new Command.MayClaim(
-        proven, account.isHome() ? escrow.home(account).grounds() : DenialGrounds.NONE);
+        proven,
+        account.isHome() ? escrow.home(account).grounds(waitingSinceMs) : DenialGrounds.NONE);
   }
 
   /** Only what is granted counts as demand, so a request that cannot fit makes nothing scarce. */
@@ -131,6 +134,16 @@ public final class Holder {
         }
       }
     }
+  }
+
+  List<Long> waitingSinceMs(long firstClaim, int claims) {
+    return requests.waitingSinceMs(firstClaim, claims);
+  }
+
+  /** A workspace inside one range has a holder only while a commit waits for expired holds. */
+  boolean isNeedless() {
+    Account account = account();
+    return account != null && !account.isShared() && requests.isIdle();
   }
 
   boolean mayAddClaims() {
@@ -229,9 +242,9 @@ public final class Holder {
     }
   }
 
-  private void noteReservation(Account account, long ttlMs) {
+  private void noteReservation(Account account, Cost cost, long ttlMs) {
     if (account.isHome() && ttlMs != 0) {
-      escrow.home(account).noteReservation(pipeline.nowMs() + ttlMs);
+      escrow.home(account).noteReservation(account, cost, pipeline.nowMs() + ttlMs);
     }
   }
 
@@ -264,14 +277,18 @@ public final class Holder {
                 .toList();
     requests.retryParked(false);
     expectingNotice = false;
-    // A census must not count overdue holds, copied or not, or miss a verdict that a caller was
-    // told. Home asks again.
+    // A census must not miss a verdict that a caller was told, or count overdue holds unawares.
+    // Home asks again.
     if (notice.census() != EscrowMessage.NO_CENSUS
-        && !pipeline.hasOverdueHolds(home)
-        && sender.soonestExpiryMs() > ledger.timeMs() - Holds.GRACE_MS
+        && (node.usesFormat5() || !hasOverdueHoldsOrClaims())
         && !sender.hasInherited()) {
       report(notice.census(), budgets);
     }
+  }
+
+  private boolean hasOverdueHoldsOrClaims() {
+    return pipeline.hasOverdueHolds(home)
+        || sender.soonestExpiryMs() <= ledger.timeMs() - Holds.GRACE_MS;
   }
 
   private boolean isLow(Account account) {
@@ -301,9 +318,12 @@ public final class Holder {
     Map<Budget, Long> wants = demand.wants(account, pipeline.nowMs());
     asked.forEach(budget -> wants.putIfAbsent(budget, 0L));
     Map<Budget, Long> claims = new HashMap<>();
-    boolean gathered = asked.stream().anyMatch(budget -> account.peek(budget).isGathered());
-    long noExpiryBeforeMs =
-        gathered ? Math.min(noHoldExpiresBeforeMs(), sender.soonestExpiryMs()) : 0;
+    List<Budget> gathered =
+        asked.stream().filter(budget -> account.peek(budget).isGathered()).toList();
+    ExpiryOutlook expiries =
+        census == EscrowMessage.NO_CENSUS
+            ? ExpiryOutlook.UNTOLD
+            : ExpiryOutlook.of(ledger, account, gathered, sender.soonestExpiryMs());
     for (PendingClaim pending : sender.pending().from(0)) {
       pending.claim().lines().forEach(line -> claims.merge(line.budget(), 1L, Long::sum));
     }
@@ -328,18 +348,10 @@ public final class Holder {
             ledger.timeMs(),
             census,
             statuses,
-            noExpiryBeforeMs);
+            gathered.isEmpty() ? 0 : expiries.soonestMs(),
+            node.usesFormat5() ? expiries : ExpiryOutlook.UNTOLD);
     node.messenger().send(home, report.encode());
     expectingNotice = census == EscrowMessage.NO_CENSUS;
     reportedAtNanos = node.nanos();
-  }
-
-  private long noHoldExpiresBeforeMs() {
-    for (long aheadMs : EXPIRY_PROBES_MS) {
-      if (!ledger.holds().hasOverdue(home, ledger.timeMs() + aheadMs + Holds.GRACE_MS)) {
-        return ledger.timeMs() + aheadMs;
-      }
-    }
-    return ledger.timeMs() - Holds.GRACE_MS;
   }
 }

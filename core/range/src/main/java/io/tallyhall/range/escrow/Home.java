@@ -10,6 +10,7 @@ import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.DenialGrounds;
 import io.tallyhall.ledger.claims.NumberedQueue;
 import io.tallyhall.ledger.claims.Verdict;
+import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.range.leader.LeaderContext;
 import io.tallyhall.range.leader.LeaderTerm;
@@ -87,13 +88,47 @@ public final class Home {
 
   /** Good for a command or read that is submitted now. */
   public DenialGrounds grounds() {
+    return grounds(0);
+  }
+
+  /** For {@code waitingSinceMs}, see {@link ClaimBatch}. */
+  DenialGrounds grounds(long waitingSinceMs) {
     Account account = account();
-    return account == null ? DenialGrounds.NONE : exactness.grounds(account);
+    return account == null
+        ? DenialGrounds.NONE
+        : exactness.grounds(account, pipeline.nowMs(), waitingSinceMs);
+  }
+
+  /** The most that fits at this instant, or {@link Long#MAX_VALUE} if that is unknown. */
+  public long roomNow(Account account, Budget budget) {
+    return exactness.roomNow(account, budget, pipeline.nowMs());
+  }
+
+  /** Gathers the budget, so that {@link #roomNow} is known after a later census. */
+  public void makeExact(Budget budget) {
+    gathering.makeExact(budget);
+    stepSoon();
   }
 
   /** For every reservation that this range may grant, before it is submitted. */
-  void noteReservation(long expiresAtMs) {
+  void noteReservation(Account account, Cost cost, long expiresAtMs) {
     exactness.noteReservation(expiresAtMs);
+    if (isBrief(expiresAtMs)) {
+      for (int limit : account.limitSet().limitsOn(cost)) {
+        exactness.noteBrief(limit, account.limitSet().amountOn(limit, cost));
+      }
+    }
+  }
+
+  private void noteReservation(Claim claim) {
+    exactness.noteReservation(claim.expiresAtMs());
+    if (isBrief(claim.expiresAtMs())) {
+      claim.lines().forEach(line -> exactness.noteBrief(line.limit(), line.asked()));
+    }
+  }
+
+  private boolean isBrief(long expiresAtMs) {
+    return expiresAtMs < pipeline.nowMs() + Exactness.BRIEF_MS;
   }
 
   void receive(ClaimBatch batch) {
@@ -109,19 +144,34 @@ public final class Home {
       for (Claim claim : batch.claims()) {
         claim.lines().forEach(line -> exactness.include(line.budget()));
         if (claim.isReservation()) {
-          noteReservation(claim.expiresAtMs());
+          noteReservation(claim);
         }
       }
-      pipeline.submit(
-          new Command.Judge(
-              home,
-              workspace,
-              batch.holder(),
-              batch.copied(),
-              batch.first(),
-              batch.claims(),
-              exactness.grounds(account)));
+      judge(batch);
       pipeline.afterLog(() -> judged(batch));
+    }
+  }
+
+  /** One command for each run of claims that have the same grounds, which is usually all. */
+  private void judge(ClaimBatch batch) {
+    List<Claim> claims = batch.claims();
+    boolean alike = exactness.outlastsTheLog(pipeline.nowMs());
+    for (int from = 0, to = 1; to <= claims.size(); to++) {
+      long sinceMs = batch.waitingSinceMs(from);
+      if (to == claims.size()
+          || (!alike
+              && exactness.isExactFor(sinceMs) != exactness.isExactFor(batch.waitingSinceMs(to)))) {
+        pipeline.submit(
+            new Command.Judge(
+                home,
+                workspace,
+                batch.holder(),
+                batch.copied(),
+                batch.first() + from,
+                claims.subList(from, to),
+                grounds(sinceMs)));
+        from = to;
+      }
     }
   }
 
@@ -226,7 +276,7 @@ public final class Home {
           .filter(credit -> !commands.contains(credit))
           .forEach(commands::add);
     }
-    boolean settling = complete != null && complete.settles(account);
+    boolean settling = complete != null && census.settles(account, complete);
     if (complete != null && settling) {
       commands.add(new Command.Settle(home, workspace, complete.limitSetVersion));
     }

@@ -21,6 +21,11 @@ public interface LeaderContext {
    */
   int clusterFormat();
 
+  /** Whether what release 0.5.0 added may be logged and sent. */
+  default boolean usesFormat5() {
+    return clusterFormat() >= StepBatch.FORMAT_5;
+  }
+
   /** At least one, since the caller is one. */
   int ledRanges();
 

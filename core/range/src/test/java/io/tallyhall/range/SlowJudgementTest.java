@@ -1,0 +1,151 @@
+package io.tallyhall.range;
+
+import static io.tallyhall.range.Rig.SHOP;
+import static io.tallyhall.range.Rig.tokens;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Request.Decide;
+import io.tallyhall.api.Status;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A split workspace whose budget is mostly held, while some of its ranges are slow to answer. */
+class SlowJudgementTest {
+  private final Rig rig = Rig.withLimit(1_000, 4, 5);
+
+  @AfterEach
+  void replicasAgreeAndBudgetIsConserved() {
+    rig.assertSound();
+  }
+
+  @Test
+  void anOverdueHoldHoldsUpOnlyTheDenialsThatItCouldChange() {
+    rig.reserve(rig.keyIn(1), 900, 600_000);
+    rig.reserve(rig.keyIn(3), 1, 500);
+    assertThat(rig.charge(rig.keyIn(2), 500).status()).isEqualTo(Status.DENIED);
+    rig.ranges.get(3).frozen = true;
+    rig.skipTo(rig.millis() + 1_500);
+
+    assertThat(rig.charge(rig.keyIn(2), 101).status()).isEqualTo(Status.DENIED);
+    assertThat(rig.charge(rig.keyIn(2), 100).status()).isEqualTo(Status.BUSY);
+  }
+
+  @Test
+  void aCommitThatCameInTimeIsBilledHoweverLateItIsJudged() {
+    rig.reserve(rig.keyIn(1), 900, 600_000);
+    Decide commit = Decide.commit(SHOP, rig.keyIn(2), tokens(500));
+    rig.reserve(commit.key(), 1, 1_000);
+    rig.ranges.get(3).changeLeader(true);
+    rig.ranges.getFirst().changeLeader(true);
+    rig.ranges.get(3).frozen = true;
+    assertThat(rig.ask(commit).status()).isEqualTo(Status.UNKNOWN);
+    rig.pass(5_000);
+    rig.ranges.get(3).frozen = false;
+    rig.pass(1_000);
+
+    assertThat(rig.ask(commit)).isEqualTo(new Answer.Committed(tokens(100), tokens(400), true));
+  }
+
+  @Test
+  void callsThatLookAtAHoldDoNotHoldUpItsCommit() {
+    String key = rig.keyIn(2);
+    rig.reserve(key, 10, 1_000);
+    for (int i = 0; i < 50; i++) {
+      rig.send(Decide.lookup(SHOP, key));
+    }
+    List<Answer> commit = rig.send(Decide.commit(SHOP, key, tokens(10)));
+    rig.skipTo(rig.millis() + 2_000);
+
+    assertThat(rig.await(commit).status()).isEqualTo(Status.COMMITTED);
+  }
+
+  @Test
+  void aCallThatWaitsForItsKeyIsCountedOnce() {
+    String key = rig.keyIn(2);
+    for (int i = 0; i < 50; i++) {
+      rig.send(Decide.lookup(SHOP, key));
+    }
+    rig.settle();
+
+    assertThat(rig.service.led(rig.ranges.get(2).id))
+        .extracting(led -> led.takeRequests())
+        .isEqualTo(50L);
+  }
+
+  @Test
+  void aCheckDoesNotAddHoldsThatWereNeverOpenTogether() {
+    String first = rig.keyIn(1);
+    rig.reserve(first, 100, 60_000);
+    rig.pass(5_000);
+    Position last = rig.ranges.get(3).bounds.first();
+    rig.delivers = message -> !message.to().equals(last);
+    List<Answer> check = rig.send(Decide.check(SHOP, tokens(900)));
+    rig.settle();
+    rig.ask(Decide.release(SHOP, first));
+    assertThat(rig.reserve(rig.keyIn(3), 100, 60_000).status()).isEqualTo(Status.ALLOWED);
+    rig.delivers = _ -> true;
+
+    assertThat(rig.await(check).status()).isEqualTo(Status.ALLOWED);
+    assertThat(rig.ask(Decide.check(SHOP, tokens(901))).status()).isEqualTo(Status.DENIED);
+  }
+
+  @Test
+  void aLateVerdictIsRememberedFromItsCopyAndKeepsItsTime() {
+    String key = rig.keyIn(2);
+    long claimedAtMs = rig.millis();
+    rig.charge(rig.keyIn(1), 900);
+    rig.delivers = _ -> false;
+    assertThat(rig.charge(key, 50).status()).isEqualTo(Status.UNKNOWN);
+    rig.skipTo(rig.millis() + 26 * 3_600_000L);
+    long healedAtMs = rig.millis();
+    rig.delivers = _ -> true;
+    rig.pass(200);
+
+    assertThat(rig.charge(key, 50)).isEqualTo(new Answer.Allowed(claimedAtMs, null, true));
+    assertThat(rig.storedAtMs(key)).isGreaterThanOrEqualTo(healedAtMs);
+  }
+
+  @Test
+  void censusesEndAfterAnAwaitedLimitIsDeleted() {
+    rig.put("other", 10);
+    rig.reserve(rig.keyIn(1), 1_000, 600_000);
+    rig.ranges.getFirst().changeLeader(true);
+    rig.ranges.get(3).frozen = true;
+    assertThat(rig.charge(rig.keyIn(2), 1).status()).isEqualTo(Status.BUSY);
+    rig.send(new Request.DeleteLimit(SHOP, "tokens", null, 0, ""));
+    rig.pass(5_000);
+    rig.ranges.get(3).frozen = false;
+    rig.pass(5_000);
+    int logged = rig.entriesLogged;
+    rig.pass(1_000);
+
+    assertThat(rig.entriesLogged).isEqualTo(logged);
+  }
+
+  @Test
+  void aHoldEndsInAPeriodThatHomeHasForgotten() {
+    Rig aged = new Rig(5);
+    aged.ask(
+        new Request.PutLimit(
+            SHOP, "tokens", LimitSpec.of("tokens", PeriodKind.MINUTE), 1_000, null, 0));
+    aged.split(2);
+    aged.settle();
+    aged.reserve(aged.keyIn(1), 900, 86_000_000);
+    assertThat(aged.charge(aged.keyIn(1), 500).status()).isEqualTo(Status.DENIED);
+    aged.delivers = _ -> false;
+    for (int minute = 0; minute < 50; minute++) {
+      aged.skipTo(aged.millis() + (minute < 49 ? 60_000 : 26 * 3_600_000));
+      aged.charge(aged.keyIn(0), 1);
+    }
+    aged.delivers = message -> message.message()[1] >= 2; // Claims and verdicts, but no census.
+    aged.pass(5_000);
+
+    assertThat(((RangeMachine) aged.ranges.get(1).machine).openHolds()).isZero();
+  }
+}

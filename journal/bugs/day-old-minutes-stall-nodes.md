@@ -1,0 +1,8 @@
+# Reads of a day-old workspace stalled its node
+
+- **Found by** a model, the tester `ledger`.
+- **How it showed:** With 25 hours of minutes stored, one usage read held the decision thread for half a second.
+- **Cause:** Each look-up of a past period decoded all 1,500.
+- **Fix:** Packed periods have an index and are found by binary search.
+- **Cost:** Three bytes more for each packed period.
+- **Test:** None of the cost, which only a timed test would show. `EndedPeriodsTest` and `AcrossPeriodsTest` check the look-ups.
