@@ -11,6 +11,7 @@ import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Route;
 import io.tallyhall.api.Rules;
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Clock;
@@ -31,7 +32,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Range leaders with a log, a record store and a messenger that a test moves by hand. */
 final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
@@ -106,6 +109,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   final List<Runnable> diskReads = new ArrayList<>();
   final RangeService service;
   Predicate<SentMessage> delivers = _ -> true;
+  Function<Position, @Nullable Route> routes = _ -> null;
   Zones zones = Zones.UTC_ONLY;
   int clusterFormat;
   int entriesLogged;
@@ -133,7 +137,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
             this,
             this,
             (to, message) -> mail.add(new SentMessage(to, message)),
-            _ -> null,
+            position -> routes.apply(position),
             () -> clusterFormat);
     service.start(this, _ -> false, EXPIRING_AT_ONCE);
     new Range(

@@ -10,6 +10,7 @@ import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
+import io.tallyhall.api.Route;
 import io.tallyhall.api.Status;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -109,6 +110,38 @@ class SlowJudgementTest {
 
     assertThat(rig.charge(key, 50)).isEqualTo(new Answer.Allowed(claimedAtMs, null, true));
     assertThat(rig.storedAtMs(key)).isGreaterThanOrEqualTo(healedAtMs);
+  }
+
+  @Test
+  void aNewHomeAsksTheHoldersInItsRoutesAtOnce() {
+    Rig wide = Rig.withLimit(1_000_000, 32, 5);
+    wide.routes =
+        position ->
+            wide.ranges.stream()
+                .filter(range -> range.bounds.contains(position))
+                .map(range -> new Route(range.id, range.bounds, 0, 0, null, List.of()))
+                .findAny()
+                .orElseThrow();
+    wide.ranges.getFirst().changeLeader(true);
+    List<Answer> read = wide.send(new Request.ReadUsage(SHOP, null));
+    for (int step = 0; step < 20; step++) {
+      wide.step();
+    }
+
+    assertThat(read).extracting(Answer::status).containsExactly(Status.OK);
+  }
+
+  @Test
+  void aSplitThatWasPutOffKeepsClaimsBackForLongerNextTime() {
+    Rig.Range holder = rig.ranges.get(2);
+    rig.delivers = _ -> false;
+    rig.charge(rig.keyIn(2), 900);
+    assertThat(holder.machine.mayLogSplit()).isFalse();
+    rig.pass(510);
+    assertThat(holder.machine.mayLogSplit()).isFalse();
+    rig.pass(150);
+
+    assertThat(rig.service.led(holder.id)).matches(led -> led.isDrainingForSplit());
   }
 
   @Test

@@ -68,13 +68,12 @@ final class CensusRound {
         return;
       }
       tiling.add(next);
-      uncovered = successor(next);
+      uncovered = successor(next.bounds());
     }
   }
 
-  /** The holder that follows the sender, or null at the end of the workspace. */
-  static @Nullable Position successor(EscrowMessage.Report report) {
-    Bounds bounds = report.bounds();
+  /** The holder that follows the one with those bounds, or null at the end of the workspace. */
+  static @Nullable Position successor(Bounds bounds) {
     return bounds.last().compareTo(bounds.first().lastOfWorkspace()) < 0
         ? bounds.last().next()
         : null;

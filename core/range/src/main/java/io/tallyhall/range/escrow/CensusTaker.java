@@ -1,6 +1,8 @@
 package io.tallyhall.range.escrow;
 
+import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.Route;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.budget.Account;
@@ -141,9 +143,13 @@ final class CensusTaker {
       return false;
     }
     current.accept(report);
-    Position next = CensusRound.successor(report);
-    if (next != null && current.ask(next)) {
+    Position next = CensusRound.successor(report.bounds());
+    while (next != null && current.ask(next)) {
       question(account, current, next);
+      // Answers alone would show unknown holders one after the other. Ranges never merge, so even a
+      // stale route ends where a holder begins.
+      Route route = node.route(next);
+      next = route == null ? null : CensusRound.successor(new Bounds(next, route.bounds().last()));
     }
     return true;
   }

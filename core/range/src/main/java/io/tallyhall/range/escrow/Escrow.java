@@ -13,9 +13,13 @@ import java.util.Map;
 
 /** A leader's homes and holders. Only the workspaces at the two ends of a range can need them. */
 public final class Escrow {
-  /** For so long a split keeps new claims back. If some are still pending then, it is put off. */
-  private static final long DRAIN_NANOS = 100_000_000;
+  /**
+   * For so long a split keeps new claims back. If some are still pending then, it is put off, and
+   * the next try waits twice as long, since over slow links a claim takes longer.
+   */
+  private static final long FIRST_DRAIN_NANOS = 100_000_000;
 
+  private static final long LONGEST_DRAIN_NANOS = 32 * FIRST_DRAIN_NANOS;
   private static final long PUT_OFF_NANOS = 400_000_000;
 
   final PursuedKeys pursued;
@@ -27,6 +31,7 @@ public final class Escrow {
   private final Map<String, Holder> holders = new LinkedHashMap<>();
   private final Map<String, Home> homes = new LinkedHashMap<>();
   private long drainUntilNanos = Long.MIN_VALUE;
+  private long nextDrainNanos = FIRST_DRAIN_NANOS;
   private boolean upgradeSubmitted;
 
   /** Takes up the limit changes and the claims that an earlier leader left half done. */
@@ -95,10 +100,14 @@ public final class Escrow {
     if (ledger.claims().anyPending()
         || pursued.anyMustPrecedeSplit()
         || holders.values().stream().anyMatch(Holder::mayAddClaims)) {
-      drainUntilNanos = now - PUT_OFF_NANOS > drainUntilNanos ? now + DRAIN_NANOS : drainUntilNanos;
+      if (now - PUT_OFF_NANOS > drainUntilNanos) {
+        drainUntilNanos = now + nextDrainNanos;
+        nextDrainNanos = Math.min(2 * nextDrainNanos, LONGEST_DRAIN_NANOS);
+      }
       return false;
     }
     drainUntilNanos = Long.MIN_VALUE;
+    nextDrainNanos = FIRST_DRAIN_NANOS;
     node.soon(() -> List.copyOf(holders.values()).forEach(Holder::retryParked));
     return true;
   }

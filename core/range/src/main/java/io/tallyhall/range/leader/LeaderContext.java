@@ -1,9 +1,12 @@
 package io.tallyhall.range.leader;
 
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Route;
 import io.tallyhall.range.periods.NodeCalendar;
 import io.tallyhall.replication.RangeMessenger;
 import io.tallyhall.storage.KeyRecords;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The node's services for the leaders of its ranges. */
 public interface LeaderContext {
@@ -39,6 +42,9 @@ public interface LeaderContext {
   NodeCalendar calendar();
 
   KeyRecords records();
+
+  /** The range that has that position, as far as this node has heard. */
+  @Nullable Route route(Position position);
 
   RangeMessenger messenger();
 
