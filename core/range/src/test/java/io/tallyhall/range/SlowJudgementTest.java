@@ -177,7 +177,7 @@ class SlowJudgementTest {
       aged.charge(aged.keyIn(0), 1);
     }
     aged.delivers = message -> message.message()[1] >= 2; // Claims and verdicts, but no census.
-    aged.pass(5_000);
+    aged.pass(100);
 
     assertThat(((RangeMachine) aged.ranges.get(1).machine).openHolds()).isZero();
   }
