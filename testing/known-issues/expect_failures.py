@@ -13,7 +13,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 CASES = Path(__file__).resolve().parent / "cases"
-COMMON = {"clocks", "fleet", "harness"}
+COMMON = {"fleet", "harness", "secured"}
 FIRST_PORT, PORTS_EACH, CORES_EACH = 26_000, 60, 4
 LONGEST_SECONDS = 1_200
 
@@ -26,7 +26,6 @@ QUICK = [
 ]
 # These do not show in every run.
 RACES = {
-    "check-adds-holds-never-open-together",
     "freed-filters-stay-resident",
     "status-advises-needless-vouch",
 }

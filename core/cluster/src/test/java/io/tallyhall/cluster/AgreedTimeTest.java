@@ -130,6 +130,23 @@ class AgreedTimeTest {
   }
 
   @Test
+  void theHalfOfAClusterThatIsLeftKeepsTheTimeThroughRestartsInTurn() {
+    TestCluster four = new TestCluster().plan(4);
+    for (int i = 0; i < 4; i++) {
+      four.nodes.get(i).zone = "zone" + Math.min(i, 2);
+    }
+    four.startAll().run(30_000);
+    four.nodes.subList(2, 4).forEach(TestNode::kill);
+    four.run(10_000);
+
+    for (TestNode node : four.nodes.subList(0, 2)) {
+      node.kill();
+      node.start();
+      four.await("it has the time", 20_000, () -> node.agreedClock().isKnown());
+    }
+  }
+
+  @Test
   void aStepOfOneClockCostsOneRoundTripEvenWithAPeerDown() {
     cluster.node("n3").kill();
     TestNode node = cluster.node("n1");

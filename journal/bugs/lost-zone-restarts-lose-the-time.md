@@ -1,0 +1,13 @@
+# After a zone was lost, restarts left no agreed time
+
+**Found by** a model that tested the operator's tools.
+
+**How it showed.** Two of four nodes were lost and removed. After the other two were restarted in turn, every call got `busy`, though all clocks were right.
+
+**Cause.** Silent witnesses counted against every time, and two of four are no majority.
+
+**Fix.** None of its own. By [the rule](../clocks.md#the-rule), silent voters are left out while one peer has kept the time and none objects.
+
+**Left.** If both restart at once, neither has kept a time, and they wait.
+
+**Test.** `AgreedTimeTest.theHalfOfAClusterThatIsLeftKeepsTheTimeThroughRestartsInTurn`.
