@@ -135,7 +135,8 @@ class AgreedTimeTest {
     for (int i = 0; i < 4; i++) {
       four.nodes.get(i).zone = "zone" + Math.min(i, 2);
     }
-    four.startAll().run(30_000);
+    four.startAll().nodes.forEach(node -> node.latestStampMs = four.wallMillis());
+    four.run(30_000);
     four.nodes.subList(2, 4).forEach(TestNode::kill);
     four.run(10_000);
 
