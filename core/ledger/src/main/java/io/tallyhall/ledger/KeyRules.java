@@ -130,7 +130,11 @@ final class KeyRules {
     HoldTerms hold = holds.terms(row.position);
     if (hold == null) {
       return Outcome.Plain.HOLD_GONE;
-    } else if (hold.expiresAtMs() <= timeMs && !(row.isCommit() && row.keptOpen)) {
+    } else if (row.isCommit() && row.keptOpen) {
+      return commitInTime(hold, row, timeMs);
+    } else if (holds.hasWaitingCommit(row.position)) {
+      return Outcome.Plain.CLAIMED;
+    } else if (hold.expiresAtMs() <= timeMs) {
       return giveBack(hold, HoldState.EXPIRED);
     } else if (row.isCommit()) {
       return commit(hold, row, timeMs);
@@ -141,6 +145,14 @@ final class KeyRules {
       case REVIEW -> whole(hold);
       default -> throw new AssertionError(row.tag);
     };
+  }
+
+  private Outcome commitInTime(HoldTerms hold, CommandRow commit, long timeMs) {
+    Outcome outcome = commit(hold, commit, timeMs);
+    if (outcome == Outcome.Plain.SHORT && ledger.allowsForOutages()) {
+      holds.keepForCommit(hold.position(), commit.cost());
+    }
+    return outcome;
   }
 
   private Outcome commit(HoldTerms hold, CommandRow commit, long timeMs) {

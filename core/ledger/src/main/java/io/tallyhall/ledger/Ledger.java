@@ -14,6 +14,7 @@ import io.tallyhall.ledger.limits.Cost;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -116,11 +117,16 @@ public final class Ledger {
   }
 
   /**
-   * Whether a late verdict's key is remembered from its copy on, and a hold may end in a period
-   * that home has forgotten. Each entry says this anew too.
+   * Whether a late verdict's key is remembered from its copy on, a hold may end in a period that
+   * home has forgotten, and a commit that is short stays with its hold. Each entry says this anew
+   * too.
    */
   public void allowForOutages(boolean allow) {
     allowsForOutages = allow;
+  }
+
+  boolean allowsForOutages() {
+    return allowsForOutages;
   }
 
   Blame blame() {
@@ -234,7 +240,13 @@ public final class Ledger {
 
   public LedgerImage freeze() {
     return new LedgerImage(
-        timeMs, upgraded, restoreState, accounts.freeze(), holds.freeze(), claims.freeze());
+        timeMs,
+        upgraded,
+        restoreState,
+        accounts.freeze(),
+        holds.freeze(),
+        new TreeMap<>(holds.waitingCommits()),
+        claims.freeze());
   }
 
   private Outcome upgrade() {

@@ -6,8 +6,10 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.table.FrozenTable;
 import java.util.Iterator;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -25,7 +27,8 @@ public final class LedgerImage {
     ACCOUNT,
     HOLD,
     PENDING_CLAIMS,
-    VERDICTS
+    VERDICTS,
+    WAITING_COMMIT
   }
 
   private final long timeMs;
@@ -33,6 +36,7 @@ public final class LedgerImage {
   private final RestoreState restoreState;
   private final Accounts accounts;
   private final FrozenTable holds;
+  private final SortedMap<Position, Cost> waitingCommits;
   private final Claims claims;
 
   LedgerImage(
@@ -41,12 +45,14 @@ public final class LedgerImage {
       RestoreState restoreState,
       Accounts accounts,
       FrozenTable holds,
+      SortedMap<Position, Cost> waitingCommits,
       Claims claims) {
     this.timeMs = timeMs;
     this.upgraded = upgraded;
     this.restoreState = restoreState;
     this.accounts = accounts;
     this.holds = holds;
+    this.waitingCommits = waitingCommits;
     this.claims = claims;
   }
 
@@ -66,6 +72,11 @@ public final class LedgerImage {
           return true;
         });
     holds.read(hold -> hold.copyRestTo(startItem(Item.HOLD, out, pieces)));
+    waitingCommits.forEach(
+        (position, asked) -> {
+          position.write(startItem(Item.WAITING_COMMIT, out, pieces));
+          asked.write(out);
+        });
     claims.write(
         () -> startItem(Item.PENDING_CLAIMS, out, pieces),
         () -> startItem(Item.VERDICTS, out, pieces));
@@ -102,6 +113,7 @@ public final class LedgerImage {
                         : Account.read(items, ledger.timeMs()));
         case PENDING_CLAIMS -> ledger.claims().readPending(in);
         case VERDICTS -> ledger.claims().readVerdicts(in);
+        case WAITING_COMMIT -> ledger.holds().keepForCommit(Position.read(in), Cost.read(in));
         case HOLD ->
             ledger
                 .holds()

@@ -4,6 +4,7 @@ import static io.tallyhall.range.Rig.SHOP;
 import static io.tallyhall.range.Rig.tokens;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
@@ -15,6 +16,8 @@ import io.tallyhall.api.Status;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A split workspace whose budget is mostly held, while some of its ranges are slow to answer. */
 class SlowJudgementTest {
@@ -50,6 +53,80 @@ class SlowJudgementTest {
     rig.ranges.get(3).frozen = false;
     rig.pass(1_000);
 
+    assertThat(rig.ask(commit)).isEqualTo(new Answer.Committed(tokens(100), tokens(400), true));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aWaitingCommitOutlivesItsLeader(int range) {
+    Decide commit = commitThatCannotBeJudged(range);
+    assertThat(rig.ask(commit).status()).isEqualTo(Status.UNKNOWN);
+    rig.ranges.get(range).changeLeader(true);
+    assertBilledOnceJudged(commit);
+  }
+
+  @Test
+  void aWaitingCommitIsInDoubtOnceItsLeaderIsGone() {
+    Decide commit = commitThatCannotBeJudged(2);
+    List<Answer> first = rig.send(commit);
+    rig.settle();
+    rig.ranges.get(2).changeLeader(true);
+    assertThat(rig.await(first).status()).isEqualTo(Status.UNKNOWN);
+    assertBilledOnceJudged(commit);
+  }
+
+  @Test
+  void aCommitThatASplitKeepsBackOutlivesItsLeader() {
+    rig.reserve(rig.keyIn(1), 900, 600_000);
+    Decide commit = Decide.commit(SHOP, rig.keyIn(2), tokens(5));
+    rig.reserve(commit.key(), 10, 1_000);
+    assertThat(rig.charge(rig.keyIn(2), 500).status()).isEqualTo(Status.DENIED);
+    rig.delivers = _ -> false;
+    rig.charge(rig.keyIn(2), 1);
+    assertThat(rig.ranges.get(2).machine.mayLogSplit()).isFalse();
+    rig.send(commit);
+    rig.settle();
+    rig.ranges.get(2).changeLeader(true);
+    rig.skipTo(rig.millis() + 5_000);
+    rig.delivers = _ -> true;
+    rig.pass(1_000);
+    assertThat(rig.ask(commit)).isEqualTo(new Answer.Committed(tokens(5), Amounts.NONE, true));
+  }
+
+  @Test
+  void aWaitingCommitMovesWithItsHoldInASplit() {
+    Decide commit;
+    do {
+      commit = Decide.commit(SHOP, rig.keyIn(0), tokens(500));
+    } while (commit.position().keyHigh() < rig.ranges.getFirst().bounds.last().keyHigh() / 2);
+    rig.reserve(commit.key(), 1, 3_000);
+    holdMostWhereNoCensusReaches();
+    List<Answer> first = rig.send(commit);
+    rig.settle();
+    assertThat(rig.ranges.getFirst().machine.mayLogSplit()).isTrue();
+    rig.split(2);
+    assertThat(rig.await(first).status()).isEqualTo(Status.UNKNOWN);
+    assertBilledOnceJudged(commit);
+  }
+
+  private Decide commitThatCannotBeJudged(int range) {
+    Decide commit = Decide.commit(SHOP, rig.keyIn(range), tokens(500));
+    rig.reserve(commit.key(), 1, 1_000);
+    holdMostWhereNoCensusReaches();
+    return commit;
+  }
+
+  private void holdMostWhereNoCensusReaches() {
+    rig.reserve(rig.keyIn(1), 900, 600_000);
+    rig.ranges.get(3).changeLeader(true);
+    rig.ranges.getFirst().changeLeader(true);
+    rig.ranges.get(3).frozen = true;
+  }
+
+  private void assertBilledOnceJudged(Decide commit) {
+    rig.pass(5_000);
+    rig.ranges.get(3).frozen = false;
+    rig.pass(1_000);
     assertThat(rig.ask(commit)).isEqualTo(new Answer.Committed(tokens(100), tokens(400), true));
   }
 

@@ -52,13 +52,14 @@ public final class HoldSweeper {
     if (behind || isResting(nowMs) || !pipeline.owns(ledger.bounds().first())) {
       return;
     }
+    escrow.resumeCommits(isCommitting);
     ledger.holds().scanDue(nowMs, this::expire);
     long restMs = Math.min(LONGEST_REST_MS, ledger.holds().size() / HOLDS_PER_MS_OF_REST);
     nextSweepMs = behind ? 0 : nowMs + SWEEP_EVERY_MS + restMs;
   }
 
   public boolean isBusy() {
-    return !expiring.isEmpty();
+    return !expiring.isEmpty() || !ledger.holds().waitingCommits().isEmpty();
   }
 
   /** The time goes back when an unused cluster's clocks are set right, which ends a rest too. */

@@ -17,6 +17,7 @@ import io.tallyhall.range.leader.ProposalPipeline;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A commit that came in time, and a record that has been a claim, report work that is done. They
  * are <i>pursued</i>: when the wait is over the caller hears {@code unknown}, and the request goes
- * on until it is decided or the term ends. Its key stays closed meanwhile, and its hold open.
+ * on until it is decided or the term ends. Its key stays closed meanwhile. The ledger keeps such a
+ * commit with its hold, so the next leader goes on with it, and its attempt is never refused.
  */
 final class ClaimRequests {
   private static final long PARK_NANOS = 250_000_000;
@@ -63,6 +65,14 @@ final class ClaimRequests {
 
   void claim(Command.OnKey command, Claimant claimant) {
     advance(new Waiting(command.position(), command, claimant));
+  }
+
+  /** For a commit that waits in the ledger. There must be room to pursue it. */
+  void resume(Command.Commit commit) {
+    Waiting request =
+        new Waiting(commit.position(), commit, holder.escrow.pursued.add(commit.position()));
+    request.alone = true;
+    advance(request);
   }
 
   /** Starts the claimant over once the claim on that key is copied. */
@@ -146,7 +156,7 @@ final class ClaimRequests {
     if (account == null
         || !pipeline.owns(request.key)
         || (command == null && !holder.escrow.isUndecided(request.key))) {
-      request.claimant.applied(Outcome.Plain.MOVED);
+      request.end(claimant -> claimant.applied(Outcome.Plain.MOVED));
     } else if (request.hasWaited(PARK_NANOS) && !request.goOnAlone()) {
       request.refuse();
     } else if (command != null && request.mayBeProposed(account, command)) {
@@ -154,6 +164,10 @@ final class ClaimRequests {
       request.counted = !account.isHome();
       inLog++;
       pipeline.submit(holder.mayClaim(account, command, request.workSinceMs), request);
+    } else if (command instanceof Command.Commit && request.isPursued() && !request.kept) {
+      // It cannot be a claim yet, but the log must know of it.
+      inLog++;
+      pipeline.submit(command, request);
     } else if (!request.alone && parked.size() >= request.mostParked()) {
       request.refuse();
     } else {
@@ -189,6 +203,9 @@ final class ClaimRequests {
     /** Its caller has had an answer. */
     boolean alone;
 
+    /** The ledger has kept its commit, which will therefore take effect. */
+    boolean kept;
+
     boolean wasClaim;
     long number;
     boolean counted;
@@ -199,6 +216,20 @@ final class ClaimRequests {
       this.command = command;
       this.claimant = claimant;
       workSinceMs = node.usesFormat5() ? workSinceMs(command) : 0;
+      noteIfKept();
+    }
+
+    void noteIfKept() {
+      kept |= command instanceof Command.Commit && ledger.holds().hasWaitingCommit(key);
+    }
+
+    /** Ends it undecided, in that way if it has changed nothing. */
+    void end(Consumer<Claimant> ifUnchanged) {
+      if (kept) {
+        claimant.giveUpInDoubt();
+      } else {
+        ifUnchanged.accept(claimant);
+      }
     }
 
     boolean isPursued() {
@@ -233,9 +264,7 @@ final class ClaimRequests {
       return !waitsForExactness
           && !lacksPeriod(account)
           && (account.isHome()
-              || (sender.hasRoomFor(next, proposed)
-                  && (!holder.escrow.isDrainingForSplit()
-                      || holder.escrow.pursued.mustPrecedeSplit(key))));
+              || (sender.hasRoomFor(next, proposed) && !holder.escrow.isDrainingForSplit()));
     }
 
     /** Home opens its own periods, and any other holder is told of them. */
@@ -250,10 +279,11 @@ final class ClaimRequests {
     }
 
     void refuse() {
-      claimant.refuse(
+      String reason =
           command == null
               ? "busy: another attempt on this key is undecided"
-              : "busy: budget could not be fetched in time");
+              : "busy: budget could not be fetched in time";
+      end(caller -> caller.refuse(reason));
     }
 
     void judged(PendingClaim claim, Verdict verdict) {
@@ -272,6 +302,7 @@ final class ClaimRequests {
     @Override
     public void applied(Outcome outcome) {
       leaveLog();
+      noteIfKept();
       switch (outcome) {
         case PendingClaim _ -> {
           wasClaim = true;
@@ -280,6 +311,8 @@ final class ClaimRequests {
           sender.sendSoon();
         }
         case Outcome.Judged(PendingClaim claim, Verdict verdict) -> judged(claim, verdict);
+        case Outcome.Plain.SHORT -> advance(this);
+        case Outcome.Plain.MOVED -> end(caller -> caller.applied(outcome));
         default -> claimant.applied(outcome);
       }
     }
@@ -287,7 +320,7 @@ final class ClaimRequests {
     @Override
     public void abandoned(boolean wasProposed) {
       leaveLog();
-      claimant.abandoned(wasProposed);
+      end(caller -> caller.abandoned(wasProposed));
     }
 
     @Override
@@ -296,7 +329,7 @@ final class ClaimRequests {
       if (goOnAlone()) {
         parked.add(this);
       } else {
-        claimant.shed();
+        end(Claimant::shed);
       }
     }
 
@@ -307,6 +340,7 @@ final class ClaimRequests {
 
     private void leaveLog() {
       proposed -= counted ? 1 : 0;
+      counted = false;
       inLog--;
     }
   }

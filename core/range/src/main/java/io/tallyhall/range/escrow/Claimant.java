@@ -10,6 +10,6 @@ public interface Claimant extends LogStep {
   /** Nothing was changed for it, and nothing will be. */
   void refuse(String reason);
 
-  /** Its claim is logged, and home may yet grant it. */
+  /** Its claim or commit is logged, and may yet take effect. */
   void giveUpInDoubt();
 }

@@ -1,15 +1,20 @@
 package io.tallyhall.range.escrow;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Proof;
+import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.range.leader.LeaderContext;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.ProposalPipeline;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** A leader's homes and holders. Only the workspaces at the two ends of a range can need them. */
 public final class Escrow {
@@ -22,7 +27,7 @@ public final class Escrow {
   private static final long LONGEST_DRAIN_NANOS = 32 * FIRST_DRAIN_NANOS;
   private static final long PUT_OFF_NANOS = 400_000_000;
 
-  final PursuedKeys pursued;
+  final PursuedKeys pursued = new PursuedKeys();
 
   private final LeaderTerm term;
   private final ProposalPipeline pipeline;
@@ -40,7 +45,6 @@ public final class Escrow {
     pipeline = term.pipeline();
     ledger = term.ledger();
     node = term.node();
-    pursued = new PursuedKeys(term);
     upgradeIfUsed();
     startHomes();
     for (Account account : ledger.accounts().sharingHash(ledger.bounds().first())) {
@@ -66,6 +70,24 @@ public final class Escrow {
 
   /** Whether an earlier attempt on that key may yet take effect, although it has been answered. */
   public boolean isUndecided(Position key) {
+    return isBeingJudged(key) || ledger.holds().hasWaitingCommit(key);
+  }
+
+  /** Takes up each commit that waits in the ledger and that no attempt is working on. */
+  public void resumeCommits(Predicate<Position> isCommitting) {
+    for (Map.Entry<Position, Cost> commit : ledger.holds().waitingCommits().entrySet()) {
+      Position key = commit.getKey();
+      if (!pursued.hasRoom()) {
+        return;
+      } else if (!isBeingJudged(key) && !isCommitting.test(key)) {
+        int rank = requireNonNull(ledger.holds().terms(key)).rank();
+        holder(ledger.accounts().get(key, rank))
+            .resume(new Command.Commit(key, commit.getValue(), true, Proof.NONE));
+      }
+    }
+  }
+
+  private boolean isBeingJudged(Position key) {
     return ledger.claims().isPending(key) || pursued.contains(key);
   }
 
@@ -97,9 +119,7 @@ public final class Escrow {
    */
   public boolean mayLogSplit() {
     long now = node.nanos();
-    if (ledger.claims().anyPending()
-        || pursued.anyMustPrecedeSplit()
-        || holders.values().stream().anyMatch(Holder::mayAddClaims)) {
+    if (ledger.claims().anyPending() || holders.values().stream().anyMatch(Holder::mayAddClaims)) {
       if (now - PUT_OFF_NANOS > drainUntilNanos) {
         drainUntilNanos = now + nextDrainNanos;
         nextDrainNanos = Math.min(2 * nextDrainNanos, LONGEST_DRAIN_NANOS);

@@ -95,6 +95,11 @@ public final class Holder {
     requests.claim(command, claimant);
   }
 
+  void resume(Command.Commit commit) {
+    pipeline.keepTicking();
+    requests.resume(commit);
+  }
+
   /** Tells the claimant {@code MOVED} once the pending claim on that key is copied. */
   public void awaitCopy(Position key, Claimant claimant) {
     pipeline.keepTicking();

@@ -1,9 +1,7 @@
 package io.tallyhall.range.escrow;
 
 import io.tallyhall.api.Position;
-import io.tallyhall.ledger.HoldTerms;
 import io.tallyhall.ledger.Outcome;
-import io.tallyhall.range.leader.LeaderTerm;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -11,15 +9,7 @@ import java.util.Set;
 final class PursuedKeys {
   private static final int MOST = 8_192;
 
-  /** Time for a caller's resend to reach the child of a split. */
-  private static final long RESEND_MS = 2_000;
-
-  private final LeaderTerm term;
   private final Set<Position> keys = new HashSet<>();
-
-  PursuedKeys(LeaderTerm term) {
-    this.term = term;
-  }
 
   boolean hasRoom() {
     return keys.size() < MOST;
@@ -53,15 +43,5 @@ final class PursuedKeys {
         keys.remove(key);
       }
     };
-  }
-
-  /** A child would not know of the commit, and would let its hold expire. */
-  boolean mustPrecedeSplit(Position key) {
-    HoldTerms hold = contains(key) ? term.ledger().holds().terms(key) : null;
-    return hold != null && hold.expiresAtMs() <= term.pipeline().nowMs() + RESEND_MS;
-  }
-
-  boolean anyMustPrecedeSplit() {
-    return keys.stream().anyMatch(this::mustPrecedeSplit);
   }
 }
