@@ -123,7 +123,8 @@ public final class Backup {
             forgottenThroughMs,
             parts,
             Slice.byFile(records),
-            StoredToken.valuesByName(overview.settings()));
+            StoredToken.valuesByName(overview.settings()),
+            map.zoneRules());
     folder.commit(manifest, before, options.keepMs());
     return new Result(BackupSummary.of(manifest), pace.copiedBytes(), map.silentNodes());
   }

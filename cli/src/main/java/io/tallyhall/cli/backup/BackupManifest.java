@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param forgottenThroughMs records that ended at or before this may have expired; 0 if none has
  * @param parts tile the keyspace, in order
  * @param tokens by name, as the cluster stores them
+ * @param zoneRules the editions of the nodes' time zone tables; null before format 4
  */
 record BackupManifest(
     int format,
@@ -33,8 +34,9 @@ record BackupManifest(
     long forgottenThroughMs,
     List<Part> parts,
     List<RecordsFile> records,
-    Map<String, String> tokens) {
-  static final int FORMAT = 3;
+    Map<String, String> tokens,
+    @Nullable List<String> zoneRules) {
+  static final int FORMAT = 4;
 
   /** Where a part came from. */
   enum Source {
@@ -163,7 +165,8 @@ record BackupManifest(
         Math.max(0, beganAtMs - keptMs),
         parts,
         records.stream().map(RecordsFile::fromFormat1).toList(),
-        tokens);
+        tokens,
+        zoneRules);
   }
 
   List<String> files() {

@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /** Where the replicas are, by the nodes' own word, which needs no directory. Thread-safe. */
 final class ReplicaMap {
@@ -70,6 +71,15 @@ final class ReplicaMap {
         .mapToLong(BackupReply.Inventory::retentionMs)
         .max()
         .orElseThrow();
+  }
+
+  /** The editions of the nodes' time zone tables. */
+  synchronized List<String> zoneRules() {
+    return inventories.values().stream()
+        .flatMap(inventory -> Stream.ofNullable(inventory.self()))
+        .map(BackupReply.Self::zoneRules)
+        .distinct()
+        .toList();
   }
 
   synchronized int ranges() {

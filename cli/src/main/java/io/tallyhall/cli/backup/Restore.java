@@ -11,6 +11,7 @@ import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupService;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Zones;
+import io.tallyhall.server.security.StoredToken;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -69,6 +70,8 @@ public final class Restore {
    * @param overage the periods in which the work passes a limit
    * @param skippedFiles the damaged files of keys
    * @param generations all the backups in the folder, oldest first
+   * @param displacedTokens the backup's tokens whose names the new cluster had given to others
+   * @param finishedBefore an earlier run had done it all, so this one changed nothing
    */
   public record Result(
       BackupSummary backup,
@@ -80,7 +83,9 @@ public final class Restore {
       List<BilledOverage> overage,
       List<String> skippedFiles,
       List<UnsureUsage> unsureUsage,
-      List<Generation> generations) {}
+      List<Generation> generations,
+      List<String> displacedTokens,
+      boolean finishedBefore) {}
 
   /** One of a folder's backups, between two instants in RFC 3339. */
   public record Generation(String completeUntil, String nothingAfter) {}
@@ -113,7 +118,7 @@ public final class Restore {
   public static Result check(
       ClusterAccess cluster, Disk disk, Options options, Consumer<String> out) throws IOException {
     return BackupFolder.readBesideBackups(
-        disk, () -> new Restore(cluster, disk, options, out).result());
+        disk, () -> new Restore(cluster, disk, options, out).result(List.of(), false));
   }
 
   public static Result run(ClusterAccess cluster, Disk disk, Consumer<String> out)
@@ -135,9 +140,11 @@ public final class Restore {
     ReplicaMap map = new ReplicaMap(cluster);
     checkRetention(map.overview());
     RestoreTarget target = new RestoreTarget(cluster, map, plan.id(), plan.input().timeMs());
-    if (begin(target, map)) {
+    boolean loads = begin(target, map);
+    boolean finishedBefore = !loads && target.isOpen();
+    if (loads) {
       ImageMerger merger = new ImageMerger(plan.input());
-      backup.merge(merger, "loaded", target::load);
+      backup.merge(merger, "loaded", target::loadMerged);
       for (LostKeys keys : merger.lostKeys()) {
         target.load(keys);
       }
@@ -147,7 +154,16 @@ public final class Restore {
       }
     }
     target.finish();
-    return result();
+    map.refresh();
+    return result(displacedTokens(map.overview()), finishedBefore);
+  }
+
+  private List<String> displacedTokens(BackupReply.Inventory now) {
+    Map<String, String> present = StoredToken.valuesByName(now.settings());
+    return backup.manifest().tokens().entrySet().stream()
+        .filter(old -> !old.getValue().equals(present.getOrDefault(old.getKey(), old.getValue())))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private void checkRetention(BackupReply.Inventory now) throws IOException {
@@ -211,7 +227,7 @@ public final class Restore {
         });
   }
 
-  private Result result() {
+  private Result result(List<String> displacedTokens, boolean finishedBefore) {
     return new Result(
         BackupSummary.of(backup.manifest()),
         retentionHours(),
@@ -222,7 +238,9 @@ public final class Restore {
         plan.report().overages().stream().map(BilledOverage::of).toList(),
         backup.damagedKeyFiles().stream().map(RecordsFile::file).toList(),
         plan.report().unsure().stream().map(UnsureUsage::of).toList(),
-        backup.generations().stream().map(Generations.Generation::describe).toList());
+        backup.generations().stream().map(Generations.Generation::describe).toList(),
+        displacedTokens,
+        finishedBefore);
   }
 
   private long retentionHours() {

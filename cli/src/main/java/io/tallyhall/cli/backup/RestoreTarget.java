@@ -21,12 +21,15 @@ final class RestoreTarget {
   private static final long SPREAD_MS = 5_000;
   private static final long POLL_MS = 50;
 
-  private record Sent(Bounds bounds, int items, boolean finished) {}
+  private record Sent(Bounds bounds, int items, BackupReply.Restored reply) {}
 
   private final ClusterAccess cluster;
   private final ReplicaMap map;
   private final long id;
   private final long timeMs;
+
+  /** Every range's log has reached it. */
+  private long reachedMs;
 
   RestoreTarget(ClusterAccess cluster, ReplicaMap map, long id, long timeMs) {
     this.cluster = cluster;
@@ -56,6 +59,26 @@ final class RestoreTarget {
     }
   }
 
+  /** Whether an earlier run has finished this restore, and opened the cluster. */
+  boolean isOpen() {
+    return RestoreMark.FINISHED.isIn(map.overview().settings(), id);
+  }
+
+  /**
+   * After {@link #begin}. No log says when a hold ended or how far its clock was off, so a key that
+   * the restore ends is remembered from now on, and never for less time than the original.
+   */
+  void loadMerged(List<RestoreItem> items) throws IOException {
+    load(
+        items.stream()
+            .map(
+                item ->
+                    item instanceof RestoreItem.OfRecord made
+                        ? new RestoreItem.OfRecord(made.position(), reachedMs, made.record())
+                        : item)
+            .toList());
+  }
+
   void finish() throws IOException {
     onEveryRange(Step.FINISH);
     mark(RestoreMark.FINISHED);
@@ -80,8 +103,8 @@ final class RestoreTarget {
       List<RestoreItem> rest = sorted.subList(done, sorted.size());
       Sent sent = send(Step.LOAD, rest.getFirst().position(), rest);
       for (RestoreItem item : rest.subList(0, sent.items())) {
-        if (item instanceof RestoreItem.OfAccount account) {
-          shareWithHolders(account, sent.bounds());
+        if (item instanceof RestoreItem.OfEveryHolder shared) {
+          shareWithHolders(shared, sent.bounds());
         }
       }
       done += sent.items();
@@ -127,23 +150,28 @@ final class RestoreTarget {
   /** Takes the step on every range, and returns whether any has finished this restore. */
   private boolean onEveryRange(Step step) throws IOException {
     boolean finished = false;
+    long leastMs = Long.MAX_VALUE;
     Position next = Position.MIN;
     do {
       Sent sent = send(step, next, List.of());
-      finished |= sent.finished();
+      if (sent.reply().timeMs() == 0) {
+        throw new IOException(
+            "nothing was changed; the new cluster must run release 0.5.0 or later");
+      }
+      finished |= sent.reply().finished();
+      leastMs = Math.min(leastMs, sent.reply().timeMs());
       next = sent.bounds().last().next();
     } while (!next.equals(Position.MIN));
+    reachedMs = leastMs;
     return finished;
   }
 
-  /**
-   * A later split shares an account by itself, but ranges that were split before need their own.
-   */
-  private void shareWithHolders(RestoreItem.OfAccount account, Bounds home) throws IOException {
-    Position end = account.position().lastOfWorkspace();
+  /** A later split shares the item by itself, but ranges that were split before need their own. */
+  private void shareWithHolders(RestoreItem.OfEveryHolder item, Bounds home) throws IOException {
+    Position end = item.position().lastOfWorkspace();
     for (Bounds has = home; !has.contains(end); ) {
       Position holder = has.last().next();
-      has = send(Step.LOAD, holder, List.of(account.forHolder(holder))).bounds();
+      has = send(Step.LOAD, holder, List.of(item.forHolder(holder))).bounds();
     }
   }
 
@@ -166,9 +194,7 @@ final class RestoreTarget {
           new Command.Restore(bounds, id, timeMs, step, items.subList(0, count)).write(command);
           var request = new BackupRequest.Restore(command.toArray());
           return new Sent(
-              bounds,
-              count,
-              cluster.call(leader.node(), request, BackupReply.Restored.class).finished());
+              bounds, count, cluster.call(leader.node(), request, BackupReply.Restored.class));
         });
   }
 }

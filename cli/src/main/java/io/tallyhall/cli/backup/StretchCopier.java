@@ -141,7 +141,7 @@ final class StretchCopier {
       return map.retrying(
           attempt -> {
             boolean settled = attempt > 0 && cluster.millis() - run.startedMs() >= ELECTIONS_MS;
-            return run.salvage() && settled && (!hasWorkingLeader(first) || hasLostItsHome(first))
+            return run.salvage() && settled && !canBeWhole(first)
                 ? salvage(first)
                 : copyWhole(first, turn, attempt);
           });
@@ -158,6 +158,12 @@ final class StretchCopier {
                 e.getMessage(),
                 run.salvage() ? "" : "; if a majority is lost for good, add --salvage"),
         e);
+  }
+
+  private boolean canBeWhole(Position first) {
+    return hasWorkingLeader(first)
+        && !hasLostItsHome(first)
+        && !map.replicasAt(first).stream().allMatch(each -> each.info().lostKeys());
   }
 
   /** A leader may never log again, as when too few nodes are left to agree on the time. */
@@ -254,13 +260,8 @@ final class StretchCopier {
   private Part bestLeftAt(Position first) throws IOException {
     Part old = earlier.partAt(first);
     Bounds wanted = earlier.withinOnePart(map.untilNextRange(first));
-    List<Replica> survivors = new ArrayList<>(map.replicasAt(first));
-    survivors.sort(
-        Comparator.<Replica>comparingLong(each -> each.info().lastTerm())
-            .thenComparingLong(each -> each.info().lastIndex())
-            .reversed());
     ClusterAccess.Unavailable failure = null;
-    for (Replica survivor : survivors) {
+    for (Replica survivor : withLongestLog(map.replicasAt(first))) {
       if (old != null && old.isAheadOf(survivor.info())) {
         continue;
       }
@@ -286,6 +287,17 @@ final class StretchCopier {
     return old == null
         ? new Part(wanted, Source.LOST, 0, 0, null, null, false, null)
         : old.asEarlierBackupOf(wanted);
+  }
+
+  /** Those with all their keys first. A shorter log is never a way round a failed call. */
+  private static List<Replica> withLongestLog(List<Replica> replicas) {
+    Comparator<Replica> byLog =
+        Comparator.<Replica>comparingLong(each -> each.info().lastTerm())
+            .thenComparingLong(each -> each.info().lastIndex());
+    return replicas.stream()
+        .filter(each -> byLog.compare(each, Collections.max(replicas, byLog)) == 0)
+        .sorted(Comparator.comparing(each -> each.info().lostKeys()))
+        .toList();
   }
 
   private Part keep(

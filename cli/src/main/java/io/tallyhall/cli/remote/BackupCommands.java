@@ -64,7 +64,11 @@ public final class BackupCommands {
         disk.keepToOwner(Backup.filesIn(disk));
         return ok(
             Backup.take(
-                new HttpClusterAccess(api), disk, options, new SplittableRandom(), err()::println));
+                new HttpClusterAccess(api, salvage),
+                disk,
+                options,
+                new SplittableRandom(),
+                err()::println));
       }
     }
 
@@ -80,6 +84,9 @@ public final class BackupCommands {
         out.println("did not answer: " + TextTable.text(answer.path("silent_nodes")));
       }
       showSalvaged(backup, out);
+      if (!backup.path("salvaged").isEmpty()) {
+        out.println("A node that was removed may have more. It is read only if --url names it.");
+      }
     }
   }
 

@@ -62,10 +62,15 @@ final class HttpClusterAccess implements ClusterAccess {
   private final Endpoints endpoints;
   private final String scheme;
   private final Map<String, String> urls = new ConcurrentHashMap<>();
+  private final boolean withRemovedNodes;
   private long cluster;
 
-  HttpClusterAccess(Api api) {
+  /**
+   * @param withRemovedNodes whether each address of {@code --url} counts as a node, member or not
+   */
+  HttpClusterAccess(Api api, boolean withRemovedNodes) {
     this.api = api;
+    this.withRemovedNodes = withRemovedNodes;
     endpoints = api.endpoints();
     scheme = endpoints.bestFirst().getFirst().split("://", 2)[0];
   }
@@ -96,7 +101,30 @@ final class HttpClusterAccess implements ClusterAccess {
         }
       } while (!unasked.isEmpty());
     }
+    if (withRemovedNodes) {
+      for (String url : endpoints.bestFirst()) {
+        if (!urls.containsValue(url)) {
+          noteUnlisted(url);
+        }
+      }
+    }
     return List.copyOf(urls.keySet());
+  }
+
+  /** The address may be a member's alias or a balancer, so the node says which is its own. */
+  private void noteUnlisted(String url) throws IOException {
+    BackupReply.Self self;
+    try {
+      self = call(url, url, new BackupRequest.Inventory(), BackupReply.Inventory.class).self();
+    } catch (Unavailable _) {
+      // It is reported as silent once it is asked for its replicas.
+      urls.put(url, url);
+      return;
+    }
+    String own = self == null ? url : scheme + "://" + self.http();
+    if (!urls.containsValue(own)) {
+      urls.put(self == null || urls.containsKey(self.name()) ? own : self.name(), own);
+    }
   }
 
   @Override

@@ -78,7 +78,7 @@ public final class RestoreCommand extends RemoteCommand {
   @Override
   JsonNode ask(Api api) throws IOException {
     Restore.Options options = options();
-    ClusterAccess cluster = new HttpClusterAccess(api);
+    ClusterAccess cluster = new HttpClusterAccess(api, false);
     try (FolderDisk disk = FolderDisk.readOnly(requireNonNull(folder))) {
       return BackupCommands.ok(
           check
@@ -108,6 +108,11 @@ public final class RestoreCommand extends RemoteCommand {
 
   @Override
   void show(JsonNode answer, PrintWriter out) {
+    if (answer.path("finished_before").asBoolean()) {
+      out.println(
+          "nothing was changed: this restore had finished before. To go back to the backup, restore into a new cluster");
+      return;
+    }
     JsonNode backup = answer.path("backup");
     String until = backup.path("complete_until").asText();
     JsonNode skipped = answer.path("skipped_files");
@@ -143,6 +148,11 @@ public final class RestoreCommand extends RemoteCommand {
     if (!skipped.isEmpty()) {
       out.println("left out as damaged: " + TextTable.text(skipped));
       out.println("until those keys would have expired, a new key there needs first_sent_at");
+    }
+    if (!answer.path("displaced_tokens").isEmpty()) {
+      out.println(
+          "These tokens were left out, since this cluster has others of their names. Give their holders the new ones: "
+              + TextTable.text(answer.path("displaced_tokens")));
     }
     BackupCommands.showSalvaged(backup, out);
     if (!answer.path("unsure_usage").isEmpty()) {

@@ -18,7 +18,11 @@ record AlteredAccess(MemoryAccess cluster, BiFunction<String, BackupReply, Backu
   @Override
   public <R extends BackupReply> R call(String node, BackupRequest request, Class<R> reply)
       throws IOException {
-    return reply.cast(alter.apply(node, cluster.call(node, request, reply)));
+    BackupReply altered = alter.apply(node, cluster.call(node, request, reply));
+    if (altered instanceof BackupReply.Failed failed) {
+      throw ClusterAccess.failure(node, failed.status(), failed.message());
+    }
+    return reply.cast(altered);
   }
 
   @Override

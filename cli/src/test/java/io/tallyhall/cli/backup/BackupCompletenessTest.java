@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.Status;
 import io.tallyhall.cli.backup.BackupManifest.RecordsFile;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.node.backup.BackupReply;
@@ -61,7 +62,8 @@ class BackupCompletenessTest {
                             node.retentionMs(),
                             node.settingsVersion(),
                             node.settings(),
-                            node.replicas())
+                            node.replicas(),
+                            node.self())
                         : reply));
     assertThat(Instant.parse(result.backup().completeUntil()).toEpochMilli())
         .isBetween(beganMs, source.cluster.clock().wallMillis());
@@ -298,6 +300,55 @@ class BackupCompletenessTest {
     MemoryAccess copy = new MemoryAccess(3, 2, source.millis());
     Restore.run(copy, folder, _ -> {});
     assertThat(CheckedLoad.usage(copy, HOT).used()).isEqualTo(used);
+  }
+
+  @Test
+  void aSalvageCopiesARangeThatHasALeaderAndNoReplicaWithAllItsKeys() throws IOException {
+    long used = CheckedLoad.usage(source, HOT).used();
+    for (String node : source.names) {
+      MemoryDisk disk = source.diskOf(node);
+      disk.list().stream()
+          .filter(name -> name.startsWith("records-"))
+          .forEach(name -> disk.rot(name, disk.size(name) / 3));
+    }
+    var salvaged = Backup.take(source, folder, SALVAGE, source.random, _ -> {}).backup().salvaged();
+    assertThat(salvaged).anyMatch(part -> part.source().equals("damaged_survivor"));
+    MemoryAccess copy = new MemoryAccess(3, 2, source.millis());
+    Restore.run(copy, folder, _ -> {});
+    assertThat(CheckedLoad.usage(copy, HOT).used()).isEqualTo(used);
+  }
+
+  @Test
+  void aFailedCallDoesNotSendASalvageToAShorterLog() throws IOException {
+    List<String> opened = new ArrayList<>();
+    ClusterAccess leaderless =
+        altered(
+            (node, reply) ->
+                switch (reply) {
+                  case BackupReply.Inventory it -> withoutLeaders(it, node.equals("n0") ? 2 : 1);
+                  case BackupReply.Opened _ when opened.add(node) && opened.size() == 1 ->
+                      new BackupReply.Failed(Status.NOT_FOUND, "a read failed");
+                  default -> reply;
+                });
+    Backup.take(leaderless, folder, SALVAGE, source.random, _ -> {});
+    assertThat(opened).containsOnly("n0");
+    assertRestores();
+  }
+
+  private static BackupReply withoutLeaders(BackupReply.Inventory node, long lastIndex) {
+    return new BackupReply.Inventory(
+        node.cluster(),
+        node.timeMs(),
+        node.retentionMs(),
+        node.settingsVersion(),
+        node.settings(),
+        node.replicas().stream()
+            .map(
+                it ->
+                    new BackupReply.ReplicaInfo(
+                        it.range(), it.bounds(), false, 1, lastIndex, false, false))
+            .toList(),
+        node.self());
   }
 
   @Test

@@ -2,27 +2,38 @@ package io.tallyhall.cli.backup;
 
 import static io.tallyhall.cli.backup.CheckedLoad.METER;
 import static io.tallyhall.cli.backup.CheckedLoad.put;
+import static io.tallyhall.cli.backup.CheckedLoad.tokens;
 import static io.tallyhall.cli.backup.RestoreRig.billing;
 import static io.tallyhall.cli.backup.RestoreRig.figures;
 import static io.tallyhall.cli.backup.RestoreRig.line;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
+import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.directory.RestoreMark;
+import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.backup.WorkLine;
 import io.tallyhall.node.Node;
 import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupRequest;
+import io.tallyhall.server.security.Access;
+import io.tallyhall.server.security.Scope;
+import io.tallyhall.server.security.StoredToken;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a cluster must be before a restore, and what it says until the restore ends. */
@@ -103,7 +114,8 @@ class RestoreTargetTest {
                         it.retentionMs(),
                         it.settingsVersion(),
                         it.settings(),
-                        it.replicas())
+                        it.replicas(),
+                        it.self())
                     : reply);
     WorkLine past = line("acme", "past", 3, rig.nowMs());
     WorkLine future = line("acme", "future", 1, rig.nowMs() + Duration.ofDays(1).toMillis());
@@ -112,6 +124,99 @@ class RestoreTargetTest {
         .hasMessageContainingAll("bad rows: 1", "the line of future");
     Restore.run(wrong, rig.folder, billing(List.of(past)), _ -> {});
     assertThat(figures(copy, "acme", past.timeMs())).containsExactly(3L, 0L, 0L);
+  }
+
+  @Test
+  void aRestoreThatHadFinishedSaysThatItChangedNothing() throws IOException {
+    MemoryAccess copy = rig.newCluster(0);
+    assertThat(rig.restore(copy, billing(List.of())).finishedBefore()).isFalse();
+    assertThat(rig.restore(copy, billing(List.of())).finishedBefore()).isTrue();
+  }
+
+  @Test
+  void aTokenWhoseNameTheNewClusterHasGivenAwayIsNamed() throws IOException {
+    makeToken(rig.source, "gateway", "old");
+    makeToken(rig.source, "billing", "same");
+    rig.backUp(false);
+    MemoryAccess copy = rig.newCluster(0);
+    makeToken(copy, "gateway", "new");
+    makeToken(copy, "billing", "same");
+
+    assertThat(rig.restore(copy, billing(List.of())).displacedTokens()).containsExactly("gateway");
+  }
+
+  @Test
+  void releasesThatCannotReadEveryRecordAreKeptFromTheBackup() throws IOException {
+    int newestOfRelease04 = 3;
+    assertThat(new BackupFolder(rig.folder).manifest().orElseThrow().format())
+        .isGreaterThan(newestOfRelease04);
+  }
+
+  @Test
+  void aKeyOfTheWorkIsRememberedFromTheRestoreOn() throws IOException {
+    WorkLine work = line("acme", "job", 3, rig.nowMs());
+    long laterMs = Duration.ofHours(23).toMillis();
+    MemoryAccess copy = rig.newCluster(laterMs);
+    List<Long> storedAt = new ArrayList<>();
+    copy.onCall =
+        (_, request) ->
+            itemsOf(request).stream()
+                .filter(RestoreItem.OfRecord.class::isInstance)
+                .forEach(item -> storedAt.add(((RestoreItem.OfRecord) item).endedAtMs()));
+
+    rig.restore(copy, billing(List.of(work)));
+
+    assertThat(storedAt).isNotEmpty().allMatch(timeMs -> timeMs >= work.timeMs() + laterMs);
+    assertThat(((Answer.Found) copy.ask(Decide.lookup("acme", "job"))).decidedAtMs())
+        .isEqualTo(work.timeMs());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, true"})
+  void aSplitOfTheNewClusterFreesNothingThatTheWorkHasSpent(boolean splitFirst, boolean holds)
+      throws IOException {
+    rig.source.ask(put("acme", METER, PeriodKind.DAY, 1_000));
+    for (int i = 0; holds && i < 50; i++) {
+      rig.source.ask(Decide.reserve("acme", "hold" + i, tokens(20), 5_000));
+    }
+    rig.backUp(false);
+    MemoryAccess copy = rig.newCluster(10_000);
+    Runnable split = () -> copy.admin(new AdminRequest.Split("acme", 8, null, 0));
+    if (splitFirst) {
+      split.run();
+    }
+    List<Status> told = new ArrayList<>();
+    copy.onCall =
+        (_, request) -> {
+          if (request instanceof BackupRequest.Restore(byte[] bytes)
+              && Command.Restore.read(new ByteReader(bytes)).step()
+                  == Command.Restore.Step.FINISH) {
+            copy.onCall = (_, _) -> {};
+            split.run();
+            for (int i = 0; i < 100; i++) {
+              copy.send(Decide.charge("acme", "new" + i, tokens(1)), it -> told.add(it.status()));
+            }
+          }
+        };
+
+    rig.restore(copy, billing(List.of(line("acme", "work", 1_000, rig.nowMs()))));
+
+    copy.await("the answers", () -> told.size() == 100);
+    assertThat(told).containsOnly(Status.DENIED);
+    copy.await(
+        "the holds' end", () -> figures(copy, "acme", rig.nowMs()).equals(List.of(1_000L, 0L, 0L)));
+  }
+
+  private static List<RestoreItem> itemsOf(BackupRequest request) {
+    return request instanceof BackupRequest.Restore(byte[] bytes)
+        ? Command.Restore.read(new ByteReader(bytes)).items()
+        : List.of();
+  }
+
+  private static void makeToken(MemoryAccess cluster, String name, String secret) {
+    var access = new Access.Granted(List.of(Scope.READ), null);
+    String value = new StoredToken(name, StoredToken.hash(secret), access).settingValue();
+    cluster.admin(new AdminRequest.PutSetting(StoredToken.settingKey(name), value));
   }
 
   private static String stateOf(MemoryAccess cluster) {

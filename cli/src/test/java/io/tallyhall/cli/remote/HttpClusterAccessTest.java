@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +32,7 @@ class HttpClusterAccessTest {
   void aListedAddressThatLeadsToAnotherClusterCountsAsSilent() throws IOException {
     List<String> urls = List.of("http://" + node(1, node(2, "")));
     var endpoints = new Endpoints(HttpClient.newBuilder(), urls, "", Duration.ofMinutes(1), true);
-    var access = new HttpClusterAccess(new Api(endpoints));
+    var access = new HttpClusterAccess(new Api(endpoints), false);
     assertThat(access.nodes()).containsExactly("n");
     assertThatThrownBy(
             () -> access.call("n", new BackupRequest.Inventory(), BackupReply.Inventory.class))
@@ -40,12 +41,28 @@ class HttpClusterAccessTest {
     assertThat(clustersMeant).last().isEqualTo("1");
   }
 
+  @Test
+  void aSalvageAsksARemovedNodeThatItIsGivenAndNamesASilentOne() throws IOException {
+    String member = node(1, "");
+    String removed = node(1, member);
+    String foreign = node(2, member);
+    List<String> urls =
+        Stream.of(node(1, member), removed, foreign).map(address -> "http://" + address).toList();
+    var endpoints = new Endpoints(HttpClient.newBuilder(), urls, "", Duration.ofMinutes(1), true);
+
+    assertThat(new HttpClusterAccess(new Api(endpoints), true).nodes())
+        .contains("n", "at " + removed, "http://" + foreign);
+    assertThat(new HttpClusterAccess(new Api(endpoints), false).nodes()).containsExactly("n");
+  }
+
   /** Gives one answer, which serves as a listing and as an inventory. */
   private String node(long cluster, String listed) throws IOException {
     var answer =
         Api.body().put("status", "ok").put("cluster", cluster).put("directory_leader", "n");
     answer.putArray("nodes").addObject().put("name", "n").put("http", listed);
     HttpServer node = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    String address = "127.0.0.1:" + node.getAddress().getPort();
+    answer.putObject("self").put("name", "at " + address).put("http", address);
     node.createContext(
         "/",
         exchange -> {
@@ -57,6 +74,6 @@ class HttpClusterAccessTest {
         });
     node.start();
     servers.add(node);
-    return "127.0.0.1:" + node.getAddress().getPort();
+    return address;
   }
 }

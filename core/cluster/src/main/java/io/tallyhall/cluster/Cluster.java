@@ -22,6 +22,7 @@ import io.tallyhall.cluster.membership.NodeFile;
 import io.tallyhall.cluster.messaging.RangeMessageRouter;
 import io.tallyhall.cluster.messaging.RouteAnnouncer;
 import io.tallyhall.cluster.messaging.RouteFinder;
+import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.PeerTransport;
 import io.tallyhall.cluster.net.Retry;
 import io.tallyhall.cluster.routes.LocalReplicas;
@@ -94,6 +95,10 @@ public final class Cluster implements ReplicaListener {
 
   public long selfId() {
     return base.book.selfId();
+  }
+
+  public Member self() {
+    return base.book.self();
   }
 
   public PeerTransport transport() {

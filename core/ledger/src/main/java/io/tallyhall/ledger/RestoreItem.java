@@ -18,9 +18,15 @@ public sealed interface RestoreItem {
   /** It goes to the range that owns this. */
   Position position();
 
-  /** A workspace's limits, for each range that has some of its positions. */
+  /** For each range that has some of a workspace's positions. */
+  sealed interface OfEveryHolder extends RestoreItem {
+    /** For a range that begins inside the workspace. */
+    OfEveryHolder forHolder(Position holder);
+  }
+
+  /** A workspace's limits. */
   record OfAccount(Position position, String workspace, LimitSet limitSet, List<PastChange> changes)
-      implements RestoreItem {
+      implements OfEveryHolder {
     public OfAccount {
       Rules.checkWorkspace(workspace);
       require(
@@ -32,7 +38,7 @@ public sealed interface RestoreItem {
       }
     }
 
-    /** For a range that begins inside the workspace. */
+    @Override
     public OfAccount forHolder(Position holder) {
       return new OfAccount(holder, workspace, limitSet, List.of());
     }
@@ -51,6 +57,22 @@ public sealed interface RestoreItem {
     @Override
     public Position position() {
       return Position.home(workspace);
+    }
+  }
+
+  /**
+   * A loaded period that has overage and open holds, for each range of its workspace. What those
+   * holds free must go to home and repay the overage. From cluster format 5.
+   */
+  record OfDebt(Position position, String workspace, int limit, Period period)
+      implements OfEveryHolder {
+    public OfDebt {
+      require(period.startMs() < period.endMs());
+    }
+
+    @Override
+    public OfDebt forHolder(Position holder) {
+      return new OfDebt(holder, workspace, limit, period);
     }
   }
 
@@ -82,7 +104,8 @@ public sealed interface RestoreItem {
     PERIOD,
     HOLD,
     RECORD,
-    LOST_KEYS
+    LOST_KEYS,
+    DEBT
   }
 
   default void write(ByteWriter out) {
@@ -96,6 +119,10 @@ public sealed interface RestoreItem {
         item.period.write(out.u8(Kind.PERIOD.ordinal()).string(item.workspace).varint(item.limit));
         item.pool.write(out);
         item.counters.write(out);
+      }
+      case OfDebt item -> {
+        item.position.write(out.u8(Kind.DEBT.ordinal()));
+        item.period.write(out.string(item.workspace).varint(item.limit));
       }
       case OfHold item -> item.hold.write(out.u8(Kind.HOLD.ordinal()).string(item.workspace));
       case OfRecord item -> {
@@ -118,6 +145,9 @@ public sealed interface RestoreItem {
               Period.read(in),
               Pool.read(in),
               BudgetCounters.read(in));
+      case DEBT ->
+          new OfDebt(
+              Position.read(in), in.string(), in.upTo(LimitSet.MAX_LIMITS_EVER), Period.read(in));
       case HOLD -> new OfHold(in.string(), Hold.read(in));
       case RECORD -> readRecord(Position.read(in), in.varint(), in);
       case LOST_KEYS -> new OfLostKeys(LostKeys.read(in));

@@ -3,6 +3,7 @@ package io.tallyhall.ledger;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.LimitSet;
 import java.util.Arrays;
@@ -74,6 +75,7 @@ final class RestoreSteps {
     switch (item) {
       case RestoreItem.OfAccount account -> load(account);
       case RestoreItem.OfPeriod period -> load(period);
+      case RestoreItem.OfDebt debt -> load(debt);
       case RestoreItem.OfHold hold -> load(hold);
       case RestoreItem.OfLostKeys lost ->
           ledger.setRestoreState(ledger.restoreState().with(lost.keys()));
@@ -104,6 +106,24 @@ final class RestoreSteps {
       account.restore(item.limit(), item.period(), item.pool(), item.counters(), ledger.timeMs());
       ledger.accounts().measure(account);
     }
+  }
+
+  private void load(RestoreItem.OfDebt item) {
+    Account found = ledger.accounts().find(item.position(), item.workspace());
+    if (found == null || item.limit() >= found.limitSet().limits().size()) {
+      return;
+    }
+    Account account = ledger.accounts().edit(found);
+    long timeMs = item.period().middleMs();
+    account.open(item.limit(), item.period(), ledger.timeMs());
+    Allotment share = account.touch(item.limit(), timeMs);
+    if (account.isHome()) {
+      Debts.raiseTo(account, item.limit(), timeMs, share.counters().overage());
+    } else {
+      // Home's first round, which its debt has begun.
+      share.enterRound(1);
+    }
+    ledger.accounts().measure(account);
   }
 
   private void load(RestoreItem.OfHold item) {

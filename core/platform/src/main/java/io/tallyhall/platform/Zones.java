@@ -13,4 +13,9 @@ public interface Zones {
 
   /** Null if the table has no zone of that name. */
   @Nullable ZoneId find(String name);
+
+  /** Tables of one edition have the same rules. */
+  default String edition() {
+    return "";
+  }
 }

@@ -3,6 +3,7 @@ package io.tallyhall.server.runtime;
 import io.tallyhall.platform.Zones;
 import java.time.DateTimeException;
 import java.time.ZoneId;
+import java.time.zone.ZoneRulesProvider;
 import org.jspecify.annotations.Nullable;
 
 /** The zone table of the JDK that runs this process. */
@@ -14,5 +15,10 @@ public final class JdkZones implements Zones {
     } catch (DateTimeException unknown) {
       return null;
     }
+  }
+
+  @Override
+  public String edition() {
+    return ZoneRulesProvider.getVersions("UTC").lastKey();
   }
 }

@@ -222,7 +222,8 @@ public final class NodeReporter {
 
   private void act(ReportReply reply) {
     if (reply.status() != status() && reply.status() == MemberStatus.REMOVED) {
-      LOG.error("This node was removed from the cluster; empty its data folder to rejoin");
+      LOG.error(
+          "This node was removed from the cluster; empty its data folder to rejoin, unless `status` shows a range with no majority. A salvage may then need it");
     } else if (reply.status() != status() && reply.status() == MemberStatus.NAME_TAKEN) {
       LOG.warn(
           "Another running node is named {}; waiting for it to stop", book.nameOf(book.selfId()));

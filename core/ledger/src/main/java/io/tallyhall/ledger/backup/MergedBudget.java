@@ -75,7 +75,7 @@ final class MergedBudget {
     return held;
   }
 
-  /** Returns how much fits. All is overage until the ledger repays that, as the restore ends. */
+  /** Returns how much fits. All is overage until {@link #counters} pays for it. */
   long bill(long amount, long cap) {
     long fits = Math.clamp(cap - used - held - overage, 0, amount);
     overage = sum(overage, amount);
@@ -93,7 +93,10 @@ final class MergedBudget {
    */
   BudgetCounters counters(long cap) {
     long owed = unsure ? Math.max(overage, logged - used) : overage;
-    return new BudgetCounters(Math.max(0, cap - used - held), used, held, holds, owed);
+    long room = Math.max(0, cap - used - held);
+    // Nothing may be free beside overage, or a split during the restore would hand it out.
+    long paid = Math.min(room, owed);
+    return new BudgetCounters(room - paid, used + paid, held, holds, owed - paid);
   }
 
   private static long sum(long one, long other) {

@@ -301,6 +301,10 @@ final class MergedBudgets {
               new Pool(pool.size(), cap, 0, 0, grants),
               counters));
     }
+    if (counters.overage() > 0 && counters.held() > 0) {
+      items.add(
+          new RestoreItem.OfDebt(Position.home(workspace), workspace, budget.limit, budget.period));
+    }
   }
 
   private @Nullable MergedBudget find(int limit, long timeMs) {

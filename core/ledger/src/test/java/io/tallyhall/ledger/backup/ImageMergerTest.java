@@ -119,10 +119,8 @@ class ImageMergerTest {
 
     merger.noteCutLog(Bounds.ALL, NOW_MS);
 
-    // The ledger turns what fits of it into usage, as the restore ends.
     assertThat(merger.add(Bounds.ALL, pieces, Bounds.ALL))
-        .anyMatch(
-            item -> item instanceof RestoreItem.OfPeriod day && day.counters().overage() == 60);
+        .anyMatch(item -> item instanceof RestoreItem.OfPeriod day && day.counters().used() == 60);
     assertThat(merger.report().unsure).hasSize(1);
   }
 

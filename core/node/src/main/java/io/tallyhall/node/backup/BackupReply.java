@@ -18,6 +18,7 @@ public sealed interface BackupReply {
    * What one node has.
    *
    * @param settings the node's copy of the cluster's, with their {@code settingsVersion}
+   * @param self null from a node of 0.4.0 or earlier
    */
   record Inventory(
       long cluster,
@@ -25,14 +26,28 @@ public sealed interface BackupReply {
       long retentionMs,
       long settingsVersion,
       Map<String, String> settings,
-      List<ReplicaInfo> replicas)
+      List<ReplicaInfo> replicas,
+      @Nullable Self self)
       implements BackupReply {}
 
   /**
+   * @param http the address that the node advertises
+   * @param zoneRules the edition of its time zone table
+   */
+  record Self(String name, String http, String zoneRules) {}
+
+  /**
    * @param damaged its disk was found damaged, so its log may end before its records do
+   * @param lostKeys some of its records are lost, or cannot be read
    */
   record ReplicaInfo(
-      long range, Bounds bounds, boolean leads, long lastTerm, long lastIndex, boolean damaged) {}
+      long range,
+      Bounds bounds,
+      boolean leads,
+      long lastTerm,
+      long lastIndex,
+      boolean damaged,
+      boolean lostKeys) {}
 
   /** The range's entries up to {@code index} hold all that it acknowledged before the call. */
   record Barrier(long range, long index) implements BackupReply {}
@@ -56,6 +71,9 @@ public sealed interface BackupReply {
       List<byte[]> image, List<byte[]> records, @Nullable List<RecordTally> tallies, boolean last)
       implements BackupReply {}
 
-  /** Whether the range has finished this restore. */
-  record Restored(boolean finished) implements BackupReply {}
+  /**
+   * @param finished whether the range has finished this restore
+   * @param timeMs of the range's log; 0 from a node of 0.4.0 or earlier
+   */
+  record Restored(boolean finished, long timeMs) implements BackupReply {}
 }

@@ -12,6 +12,7 @@ import io.tallyhall.cluster.Cluster;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.directory.RestoreMark;
+import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.Ledger;
@@ -108,7 +109,8 @@ public final class BackupService {
                 view.serving(),
                 log.lastTerm(),
                 log.lastIndex(),
-                view.damaged()));
+                view.damaged(),
+                records.isDamaged(bounds)));
       }
     }
     AgreedClock clock = cluster.agreedClock();
@@ -118,7 +120,9 @@ public final class BackupService {
         cluster.retentionMs(),
         cluster.sharedSettings().version(),
         cluster.sharedSettings().values(),
-        replicas);
+        replicas,
+        new BackupReply.Self(
+            cluster.self().name(), cluster.self().http(), environment.zones().edition()));
   }
 
   /**
@@ -228,6 +232,8 @@ public final class BackupService {
     LeaderTerm leader = ranges.termAt(command.bounds().first());
     if (leader == null) {
       reply.accept(notLeader());
+    } else if (cluster.transport().format().inUse() < ClusterFormat.RELEASE_0_5) {
+      reply.accept(busy("not every node is known to run release 0.5.0 or later"));
     } else if (!leader.pipeline().knowsTime()) {
       reply.accept(busy(NO_TIME));
     } else if (command.timeMs() > leader.pipeline().nowMs() + MAX_CLOCK_LAG_MS) {
@@ -282,7 +288,8 @@ public final class BackupService {
       return new BackupReply.Failed(Status.CONFLICT, conflict.message());
     }
     return outcome == Outcome.Plain.DONE
-        ? new BackupReply.Restored(ledger.restoreState().phase() == RestoreState.Phase.FINISHED)
+        ? new BackupReply.Restored(
+            ledger.restoreState().phase() == RestoreState.Phase.FINISHED, ledger.timeMs())
         : new BackupReply.Failed(Status.MOVING, "the range has been split");
   }
 

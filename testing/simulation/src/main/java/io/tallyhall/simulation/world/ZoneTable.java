@@ -43,4 +43,9 @@ public record ZoneTable(int shiftSeconds, boolean complete) implements Zones {
     }
     return complete ? ZoneOffset.ofTotalSeconds(offsetSeconds(name) + shiftSeconds) : null;
   }
+
+  @Override
+  public String edition() {
+    return Integer.toString(shiftSeconds);
+  }
 }
