@@ -23,8 +23,8 @@ that asks. Every run that counts again has asked, so a run that gets back what i
 The first design had the replica deposit its own value, and the holder drop it at any word from a later run or any
 change of members. That cannot stop the late deposit, and a removed holder sees no change.
 
-The last rule leaves one case: a sealed copy is restored before the holder, which an operator called lost, has
-returned and been asked. That is an old disk beside a lost node, which is already outside P9 for three replicas.
+A sealed copy may also be restored before the holder, which an operator called lost, has returned and been asked. So a holder that
+sees voters fall silent gives no seal back. [The bug](bugs/seal-outlives-vouch.md) says what that leaves.
 
 ## Races with the stop
 

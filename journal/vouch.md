@@ -67,7 +67,13 @@ are now compared too.
 | `damage-is-forgotten` | `BIT_ROT` | 5 |
 | `alone-in-every-range` | `PARTITION` | 8 |
 
+## What running peers can tell
+
+"No node can detect an old copy" was too strong: the survivor has usually seen the disk since. Peers now remember each other's last synced
+commit, and a disk that lacks it counts as damaged ([the bug](bugs/vouch-for-old-disk.md)). A learner's commit index is a bar for the vote too
+([the bug](bugs/vouch-ignores-learners-log.md)).
+
 ## What no node can tell
 
-- A whole old copy, or a log that lost only its last write, beside a lost node of three.
+- An old copy beside a lost node of three, if the survivor has restarted too, or was out of touch from before the copy was made.
 - That both voters of a pair were told to go on alone, on the two sides of a partition.

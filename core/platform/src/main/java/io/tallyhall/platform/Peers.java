@@ -16,7 +16,8 @@ public interface Peers {
     SNAPSHOT,
     RANGE_MESSAGE,
     PULSE,
-    SNAPSHOT_ORDER
+    SNAPSHOT_ORDER,
+    DISK_WORD
   }
 
   /** Runs on the decision thread, never inside a call to {@link #send}. */

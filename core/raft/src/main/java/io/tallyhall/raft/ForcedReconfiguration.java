@@ -12,8 +12,8 @@ import java.util.random.RandomGenerator;
  *
  * <p>Nothing commits in a pair without both, so the survivor has every committed entry, unless the
  * other had promoted a learner. So it first asks all members for a while. It goes on only if every
- * learner answers from a sound disk, none knows a newer membership, and the other voter stays
- * silent.
+ * learner answers from a sound disk, none knows a newer membership or a later commit, and the other
+ * voter stays silent.
  *
  * <p>If the change that made the pair may be uncommitted, the other can have gone on with the voter
  * that it removed. That one must then answer too, from a sound disk and with no better log.
@@ -80,6 +80,8 @@ final class ForcedReconfiguration {
       if (known.since().isBefore(report.latest().since())
           || (log.settledMembership().isVoter(from) && log.last().isBefore(report.last()))) {
         outcome = VouchOutcome.NEWER_MEMBERS;
+      } else if (log.last().isBefore(report.committed())) {
+        outcome = VouchOutcome.LACKS_COMMITS;
       } else if (report.question().equals(question) && !report.damaged()) {
         unheardLearners.remove(from);
         unheardFormerVoters.remove(from);
@@ -87,6 +89,12 @@ final class ForcedReconfiguration {
           unheardFormerVoters.clear();
         }
       }
+    }
+  }
+
+  void diskIsOld() {
+    if (outcome == VouchOutcome.ASKING) {
+      outcome = VouchOutcome.DAMAGED;
     }
   }
 

@@ -66,6 +66,7 @@ public sealed interface Message {
    *
    * @param recoveringRun the sender's incarnation while it is recovering, and otherwise 0
    * @param damaged the sender is recovering from a damaged disk, so may have forgotten any of this
+   * @param committed the last entry known to be committed; none while earlier releases run
    * @param settled the newest membership known to be committed
    */
   record Report(
@@ -74,13 +75,14 @@ public sealed interface Message {
       long recoveringRun,
       boolean damaged,
       LogId last,
+      LogId committed,
       Membership settled,
       Membership latest)
       implements Message {
 
     /** The answer of a node that dropped its replica because of {@code removedBy}. */
     public static Report ofDropped(Question question, Membership removedBy) {
-      return new Report(0, question, 0, false, LogId.NONE, removedBy, removedBy);
+      return new Report(0, question, 0, false, LogId.NONE, LogId.NONE, removedBy, removedBy);
     }
   }
 

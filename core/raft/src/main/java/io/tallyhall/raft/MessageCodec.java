@@ -42,6 +42,7 @@ final class MessageCodec {
   private static final int ASLEEP = 15;
   private static final int NOMINATION = 16;
   private static final int SUCCESSION = 17;
+  private static final int REPORT_WITH_COMMIT = 18;
 
   private MessageCodec() {}
 
@@ -90,8 +91,13 @@ final class MessageCodec {
       case SealGrant m -> out.u8(SEAL_GRANT).fixed64(m.incarnation()).fixed64(m.value());
       case Question m -> writeQuestion(m, out.u8(QUESTION));
       case Report m -> {
-        writeQuestion(m.question(), out.u8(REPORT).varint(m.term()));
+        boolean hasCommit = !m.committed().equals(LogId.NONE);
+        writeQuestion(
+            m.question(), out.u8(hasCommit ? REPORT_WITH_COMMIT : REPORT).varint(m.term()));
         m.last().write(out.fixed64(m.recoveringRun()).bool(m.damaged()));
+        if (hasCommit) {
+          m.committed().write(out);
+        }
         m.settled().write(out);
         m.latest().write(out);
       }
@@ -117,13 +123,14 @@ final class MessageCodec {
       case NOMINATION -> new Nomination(in.varint());
       case SUCCESSION -> new Succession(readHandover(in), in.u8(), in.bool());
       case QUESTION -> readQuestion(in);
-      case REPORT ->
+      case REPORT, REPORT_WITH_COMMIT ->
           new Report(
               in.varint(),
               readQuestion(in),
               in.fixed64(),
               in.bool(),
               LogId.read(in),
+              tag == REPORT ? LogId.NONE : LogId.read(in),
               Membership.read(in),
               Membership.read(in));
       case SEAL_REQUEST -> new SealRequest(in.fixed64());

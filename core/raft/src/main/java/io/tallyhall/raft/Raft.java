@@ -201,6 +201,12 @@ public interface Raft {
   /** Only if no other replica of the group, in any run, can have promised anything on this node. */
   void skipRecovery();
 
+  /** A peer has shown that the disk lacks what it once had. It counts as damaged from now on. */
+  void diskIsOld();
+
+  /** Whether this replica recovers, and a member knows of a commit that no voter heard has. */
+  boolean lacksCommits();
+
   /**
    * An operator states that these nodes are lost for good, so recovery stops waiting for them. It
    * still hears from the rest. So this is safe even on an old disk, while the lost and the old

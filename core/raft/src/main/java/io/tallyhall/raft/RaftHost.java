@@ -21,6 +21,15 @@ public interface RaftHost {
     return true;
   }
 
+  /** The same for {@link Message.Report#committed}, which came with the same release. */
+  default boolean readCommitsInReports() {
+    return readFullSizes();
+  }
+
+  default Contacts contacts() {
+    return Contacts.STEADY;
+  }
+
   /**
    * Whether a restarted replica that finds itself the only voter may believe that. It has no member
    * to ask whether the group has grown since its disk was written.

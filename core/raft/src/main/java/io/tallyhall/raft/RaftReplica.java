@@ -33,8 +33,8 @@ final class RaftReplica implements Raft {
     election = new Election(self, log, durability, recovery, random);
     forcedReconfiguration = new ForcedReconfiguration(self, log, durability, random);
     stop = new CleanStop(self, log, durability);
-    reports = new Reports(self, log, durability, recovery);
-    var heldSeals = new HeldSeals(log, durability, random);
+    reports = new Reports(self, host, log, durability, recovery);
+    var heldSeals = new HeldSeals(node, log, durability, host.contacts(), random);
     witnesses = new TimeWitnesses(node, log, durability, host);
     role =
         new Role(
@@ -260,6 +260,17 @@ final class RaftReplica implements Raft {
   @Override
   public void skipRecovery() {
     recovery.skip();
+  }
+
+  @Override
+  public void diskIsOld() {
+    recovery.diskIsOld();
+    forcedReconfiguration.diskIsOld();
+  }
+
+  @Override
+  public boolean lacksCommits() {
+    return recovery.lacksCommits();
   }
 
   @Override

@@ -47,7 +47,7 @@ final class RestartRecovery {
   /** Members that recovery ended without. One may hold a seal, which only a question spends. */
   private final Set<Long> skipped = new TreeSet<>();
 
-  private final boolean damaged;
+  private boolean damaged;
   private @Nullable Seal seal;
   private boolean sealReturned;
   private long round;
@@ -134,6 +134,15 @@ final class RestartRecovery {
     seal = stored;
   }
 
+  /** Takes back whatever was concluded without every member's answer. */
+  void diskIsOld() {
+    damaged = true;
+    seal = null;
+    if (phase == Phase.BEHIND && !(givenUp.isEmpty() && skipped.isEmpty())) {
+      phase = Phase.ASKING;
+    }
+  }
+
   void hear(long from, SealGrant grant) {
     sealReturned |=
         seal != null
@@ -186,6 +195,9 @@ final class RestartRecovery {
     if (memberships().noneMatch(membership -> hasQuorumWithout(gone, membership))) {
       return VouchOutcome.NO_MAJORITY;
     }
+    if (gone.containsAll(unheard()) && lacksCommitsWithout(gone)) {
+      return VouchOutcome.LACKS_COMMITS;
+    }
     // One that has answered may only have been too slow for the operator's call.
     gone.stream().filter(awaited::contains).forEach(givenUp::add);
     // A lost node may have used a forgotten promise after the others answered.
@@ -220,8 +232,7 @@ final class RestartRecovery {
     bestLogOwners = ahead();
     // The change that excuses a removed voter from answering comes after all that it knew of.
     bestLog =
-        bestLogOwners.stream()
-            .map(this::logOf)
+        Stream.concat(bestLogOwners.stream().map(this::logOf), reportedCommits())
             .reduce(newestSettled.since(), RestartRecovery::moreRecent);
     if (isAsking()) {
       if (durability.vote().votedFor() == Raft.NOBODY) {
@@ -230,6 +241,28 @@ final class RestartRecovery {
       possiblyAppliedThrough = Math.max(bestLog.index(), log.lastIndex());
       phase = Phase.BEHIND;
     }
+  }
+
+  /** Every later leader has these, whoever reports them. */
+  private Stream<LogId> reportedCommits() {
+    return reports.values().stream().map(Report::committed);
+  }
+
+  boolean lacksCommits() {
+    return !isDone()
+        && newestSettled.isQuorum(node -> node == self.node() || reports.containsKey(node))
+        && lacksCommitsWithout(List.of());
+  }
+
+  /** Whether a member, such as a learner, knows of a commit beyond the log of every voter heard. */
+  private boolean lacksCommitsWithout(Collection<Long> gone) {
+    LogId best =
+        reports.keySet().stream()
+            .filter(node -> !gone.contains(node))
+            .map(this::logOf)
+            .reduce(log.last(), RestartRecovery::moreRecent);
+    return reports.entrySet().stream()
+        .anyMatch(one -> !gone.contains(one.getKey()) && best.isBefore(one.getValue().committed()));
   }
 
   /**

@@ -11,8 +11,10 @@ public enum VouchOutcome {
   PEER_ANSWERS,
   /** The voters that remain are no majority. */
   NO_MAJORITY,
-  /** Its disk was found damaged, and no majority of sound voters makes up for that. */
+  /** Its disk was found damaged or old, and no majority of sound voters makes up for that. */
   DAMAGED,
+  /** A member knows of a commit that no voter which remains has, so some disk is old. */
+  LACKS_COMMITS,
   /** It is not one of two voters. */
   NOT_A_PAIR,
   /** A learner, which the other voter may have promoted, cannot say whether it was. */

@@ -248,6 +248,56 @@ class LostVoterTest {
     assertThat(group.awaitLeader().applied).containsExactly("acknowledged");
   }
 
+  @Test
+  void nobodyGivesUpOnAVoterWhileALearnerKnowsOfCommitsThatTheRestLack() {
+    loseTheOnlyVoterThatHasWhatALearnerHas();
+
+    giveUp(group, 2, VouchOutcome.LACKS_COMMITS, 1L);
+
+    assertThat(group.raft(2).lacksCommits()).isTrue();
+  }
+
+  @Test
+  void aVouchThatComesBeforeTheLearnersAnswerElectsNobody() {
+    loseTheOnlyVoterThatHasWhatALearnerHas();
+    group.node(2).restartFrom(group.node(2).disk);
+
+    giveUp(group, 2, VouchOutcome.ACCEPTED, 1L);
+    group.run(5_000);
+
+    assertThat(group.leader()).isEmpty();
+  }
+
+  private void loseTheOnlyVoterThatHasWhatALearnerHas() {
+    group.change(1, ADD_LEARNER, 4);
+    group.run(500);
+    TestDisk oldCopy = group.node(2).disk.copy();
+    group.commitOn1And2Only();
+    group.run(500);
+    group.node(1).crash();
+    group.node(2).restartFrom(oldCopy);
+    group.heal();
+    group.run(3_000);
+  }
+
+  @Test
+  void anOldDiskDoesNotGoOnAloneBesideALearnerThatKnowsOfMore() {
+    var pair = new TestGroup(2);
+    pair.change(1, ADD_LEARNER, 3);
+    pair.run(500);
+    TestDisk oldCopy = pair.node(2).disk.copy();
+    pair.commit(1, "acknowledged");
+    pair.run(500);
+    pair.node(1).crash();
+    pair.node(2).restartFrom(oldCopy);
+
+    pair.node(2).act(Raft::goOnAlone);
+    pair.run(2_000);
+
+    assertThat(pair.raft(2).aloneOutcome()).isEqualTo(VouchOutcome.LACKS_COMMITS);
+    assertThat(pair.leader()).isEmpty();
+  }
+
   private static void giveUp(TestGroup group, long node, VouchOutcome expected, Long... gone) {
     group.node(node).act(raft -> assertThat(raft.giveUpOn(List.of(gone))).isEqualTo(expected));
   }

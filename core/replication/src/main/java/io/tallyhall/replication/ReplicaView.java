@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param electors the voters; without a leader, as the log has them, committed or not
  * @param serving this replica leads and {@link StateMachine#lead} has been called
  * @param unheard the members whose answers or logs it waits for
- * @param damaged the disk was found damaged, and this replica has not recovered since
+ * @param damaged the disk was found damaged or old, and this replica has not recovered since
  */
 public record ReplicaView(
     long group,

@@ -139,6 +139,37 @@ class CleanRestartTest {
   }
 
   @Test
+  void aHolderThatWasCutOffGivesNoSealBack() throws IOException {
+    Map<String, byte[]> sealed = stopAndCopy();
+    cluster.run(200);
+    cluster.isolate(a);
+    b.start();
+    cluster.run(2_000);
+    assertThat(b.host().vouch(RANGE, List.of(a.id))).isEqualTo(VouchOutcome.ACCEPTED);
+    cluster.add(0, 5);
+    c.cutPower();
+    restore(sealed);
+    cluster.heal();
+
+    assertWaitsFor(c);
+  }
+
+  @Test
+  void aHolderThatSawTheThirdDieStillGivesTheSealBack() {
+    b.stopCleanly();
+    cluster.add(0, 5);
+    cluster.run(1_000);
+    c.kill();
+    a.host().peerLost(c.id);
+    cluster.run(5_000);
+
+    b.start();
+
+    cluster.add(5, 10);
+    cluster.assertComplete(b);
+  }
+
+  @Test
   void aHolderThatWasRemovedWithoutKnowingProvesNothing() throws IOException {
     cluster.lead(RANGE, host -> host.addLearner(RANGE, d.id));
     cluster.lead(RANGE, host -> host.promote(RANGE, d.id));

@@ -4,7 +4,9 @@ import static io.tallyhall.replication.LyingDiskTest.damage;
 import static io.tallyhall.replication.TestCluster.RANGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.platform.Peers;
 import io.tallyhall.raft.VouchOutcome;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -101,6 +103,52 @@ class VouchTest {
     cluster.run(5_000);
 
     assertThat(b.host().vouch(RANGE, List.of(a.id))).isEqualTo(VouchOutcome.DAMAGED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDiskThatIsBehindWhatAPeerHasSeenIsNotVouchedFor(boolean allRestart) throws IOException {
+    cluster.add(0, 10);
+    var old = b.backUp();
+    cluster.add(10, 20);
+    cluster.run(1_000);
+    cluster.isolate(c);
+    cluster.add(20, 30);
+    a.kill();
+    b.kill();
+    cluster.heal();
+    b.restore(old);
+    b.start();
+    cluster.run(1_000);
+    if (allRestart) {
+      List.of(b, c).forEach(VouchTest::restart);
+      cluster.run(1_000);
+    }
+
+    assertThat(b.host().vouch(RANGE, List.of(a.id))).isEqualTo(VouchOutcome.DAMAGED);
+
+    a.start();
+    cluster.assertFoundersComplete();
+    cluster.await("the repair", () -> !b.view(RANGE).damaged());
+  }
+
+  @Test
+  void aDiskThatWasOldOnceIsSoundAgainForAPeerThatMissedItsRepair() throws IOException {
+    var old = b.backUp();
+    cluster.add(0, 10);
+    cluster.run(1_000);
+    b.kill();
+    cluster.loses = packet -> packet.topic() == Peers.Topic.DISK_WORD && packet.touches(c);
+    b.restore(old);
+    b.start();
+    cluster.assertFoundersComplete();
+    cluster.run(1_000);
+    a.kill();
+    restart(b);
+    cluster.heal();
+    cluster.run(1_000);
+
+    assertThat(b.host().vouch(RANGE, List.of(a.id))).isEqualTo(VouchOutcome.ACCEPTED);
   }
 
   @Test

@@ -161,7 +161,7 @@ public final class HealthCheck {
         nodesOf(stuck, each -> each.damaged() && each.waitsFor() != ReplicaView.Wait.BEST_LOG);
     if (2 * cut.size() > group.voters().size()) {
       String text =
-          "a salvage, since the disks of %s were damaged and may all lack acknowledged decisions: run backup --salvage";
+          "a salvage, since the disks of %s were damaged or old, and may all lack acknowledged decisions: run backup --salvage";
       return waitOf(group, cut.stream().sorted().toList(), text);
     }
     if (group.voters().size() == 1 && !nodesOf(stuck, HealthCheck::awaitsWitnesses).isEmpty()) {
@@ -181,7 +181,9 @@ public final class HealthCheck {
                         nodesOf(stuck, _ -> true),
                         "an election or a copy of its data, on %s")
                     : waitOf(
-                        group, down, "%1$s, since another replica's disk was damaged: start %1$s"));
+                        group,
+                        down,
+                        "%1$s, since another replica's disk was damaged or old: start %1$s or, if lost for good, salvage"));
   }
 
   /** A group's only voter waits for nodes that are not members of it. */
@@ -221,7 +223,7 @@ public final class HealthCheck {
 
   private AdminReply.Wait explainPair(RangeDescriptor group, List<Long> down, long survivor) {
     if (!nodesOf(stuckAmong(group, group.nodes()), StuckReplica::damaged).isEmpty()) {
-      return waitOf(group, down, "its other replica, since a disk was damaged: start %s");
+      return waitOf(group, down, "its other replica, since a disk was damaged or old: start %s");
     }
     if (!down.containsAll(downAmong(group.learners()))) {
       String text = "its other replica, or the learner that may have been given a vote: start %s";

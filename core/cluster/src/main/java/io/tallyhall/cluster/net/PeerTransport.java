@@ -81,7 +81,11 @@ public final class PeerTransport implements Peers {
 
   @Override
   public boolean allRead(Topic topic) {
-    return topic.compareTo(Topic.PULSE) < 0 || format.inUse() >= ClusterFormat.RELEASE_0_4;
+    return switch (topic) {
+      case CLUSTER, RAFT, SNAPSHOT, RANGE_MESSAGE -> true;
+      case PULSE, SNAPSHOT_ORDER -> format.inUse() >= ClusterFormat.RELEASE_0_4;
+      case DISK_WORD -> format.inUse() >= ClusterFormat.RELEASE_0_5;
+    };
   }
 
   @Override

@@ -154,7 +154,8 @@ public final class VouchService {
           case NOT_WAITING, ASKING -> null;
           case PEER_ANSWERS -> "waits for a node that is running";
           case NO_MAJORITY -> "would have no majority without the silent nodes";
-          case DAMAGED -> "had a damaged disk, and may lack what it acknowledged";
+          case DAMAGED -> "had a damaged disk or an old copy, and may lack what it acknowledged";
+          case LACKS_COMMITS -> "lacks decisions that a running learner has";
           case NOT_A_PAIR -> "is not one of two voters";
           case LEARNER_IN_DOUBT ->
               "has a silent or damaged learner, which may have been given a vote";

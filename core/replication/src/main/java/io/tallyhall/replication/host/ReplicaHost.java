@@ -134,6 +134,7 @@ public final class ReplicaHost {
     listenUnlessLogHasGap(
         Peers.Topic.PULSE,
         (from, bytes) -> replicas.ticks().pulses().hear(from, Pulse.decode(bytes)));
+    listenUnlessLogHasGap(Peers.Topic.DISK_WORD, replicas.witness()::receive);
     listenUnlessLogHasGap(Peers.Topic.SNAPSHOT, this::receiveSnapshot);
     listenUnlessLogHasGap(Peers.Topic.SNAPSHOT_ORDER, this::receiveOrder);
     host.records()
@@ -166,6 +167,7 @@ public final class ReplicaHost {
     long now = Math.floorDiv(host.nanos(), TICK_NANOS);
     for (int due = Math.clamp(now - clockTicks, 1, Raft.MAX_TICKS_PER_TURN); due > 0; due--) {
       replicas.ticks().tick();
+      replicas.witness().tick();
     }
     clockTicks = now;
     if (ticksToHearLeaders > 0 && !checkpointer.logHasGap()) {
@@ -241,6 +243,7 @@ public final class ReplicaHost {
   /** The connection to that node was reset or refused, so its followers may elect at once. */
   public void peerLost(long node) {
     replicas.ticks().peerLost(node);
+    replicas.witness().peerLost(node);
   }
 
   public @Nullable ReplicaView view(long group) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
+import io.tallyhall.raft.Contacts;
 import io.tallyhall.raft.Entry;
 import io.tallyhall.raft.LogId;
 import io.tallyhall.raft.Membership;
@@ -43,6 +44,8 @@ public final class LocalReplica implements Replica, RaftHost {
     void wake(LocalReplica replica);
 
     PeerNodes peerNodes();
+
+    Contacts contacts();
 
     void send(long node, RaftEnvelope envelope);
 
@@ -93,6 +96,9 @@ public final class LocalReplica implements Replica, RaftHost {
   /** Whether {@link ReplicaTicks} ticks it. */
   boolean ticked;
 
+  /** Commits through here tell {@link DiskWitness} nothing new. */
+  long markedIndex;
+
   /** The last view that {@link ReplicaViews} reported. */
   @Nullable ReplicaView reported;
 
@@ -103,6 +109,7 @@ public final class LocalReplica implements Replica, RaftHost {
     this.host = host;
     this.owner = owner;
     this.raft = Raft.start(group, host.self(), start, this, host.environment().random());
+    this.markedIndex = raft.lastIndex();
   }
 
   @Override
@@ -213,6 +220,11 @@ public final class LocalReplica implements Replica, RaftHost {
   @Override
   public PeerNodes peerNodes() {
     return owner.peerNodes();
+  }
+
+  @Override
+  public Contacts contacts() {
+    return owner.contacts();
   }
 
   @Override

@@ -34,6 +34,9 @@ public final class RaftInbox implements Peers.Listener {
     RaftEnvelope envelope = RaftEnvelope.read(new ByteReader(frame, offset, length));
     Message message = envelope.message();
     replicas.ticks().pulses().hear(from, message);
+    if (message instanceof Message.Question) {
+      replicas.witness().askedBy(from);
+    }
     LocalReplica replica = replicas.get(envelope.group());
     if (message.unwrapped() instanceof Message.Append append
         && !append.entries().isEmpty()

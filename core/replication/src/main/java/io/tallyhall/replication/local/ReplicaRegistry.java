@@ -4,6 +4,7 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.platform.Peers;
+import io.tallyhall.raft.Contacts;
 import io.tallyhall.raft.Entry;
 import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.PeerNodes;
@@ -15,6 +16,7 @@ import io.tallyhall.replication.persistence.Checkpoint;
 import io.tallyhall.replication.persistence.DamagedGroups;
 import io.tallyhall.replication.persistence.RecoveredReplica;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Dropped;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.FoundOld;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Repaired;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.SplitApplied;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Started;
@@ -64,6 +66,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   private final ByteWriter scratch = new ByteWriter();
   private final SnapshotRequests snapshotRequests;
   private final DamagedGroups damage;
+  private final DiskWitness witness;
   private long lastOwner;
 
   public ReplicaRegistry(
@@ -78,6 +81,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     this.earlyMessages = new EarlyMessages(host);
     this.tombstones = replay.tombstones();
     this.damage = replay.damage();
+    this.witness = new DiskWitness(host, this);
     for (RecoveredReplica replica : replay.replicas()) {
       LocalReplica started = start(replica.group(), replica.start(), replica.state());
       Seal seal = replica.seal();
@@ -133,6 +137,20 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     return damage;
   }
 
+  public DiskWitness witness() {
+    return witness;
+  }
+
+  /** The replicas that have recovered already count as repaired at their next step. */
+  void diskIsOld() {
+    damage.found();
+    host.replicaLog().write(new FoundOld());
+    for (LocalReplica replica : byGroup.values()) {
+      replica.raft().diskIsOld();
+      toStep.add(replica);
+    }
+  }
+
   public boolean hasWork() {
     return !toStep.isEmpty();
   }
@@ -145,6 +163,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
       }
       replica.previewUnapplied();
     }
+    witness.noteStart(tombstones.keySet());
     ticks.queueSearches();
   }
 
@@ -179,6 +198,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
       replica.raft().flush();
     }
     ticks.stepped(replica);
+    witness.stepped(replica);
     Membership removedBy = replica.raft().removedBy();
     if (endsTurn && removedBy != null && (replica.state() == null || !replica.hasUnapplied())) {
       drop(replica, removedBy);
@@ -343,6 +363,11 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   @Override
   public PeerNodes peerNodes() {
     return ticks.pulses();
+  }
+
+  @Override
+  public Contacts contacts() {
+    return witness.contacts();
   }
 
   @Override

@@ -41,7 +41,7 @@ public final class ReplicaViews {
         replica.isServing(),
         waitsFor(wait, raft.leader()),
         wait == null ? List.of() : wait.nodes(),
-        damage.affects(replica.group()));
+        damage.affects(replica.group()) || raft.lacksCommits());
   }
 
   void report(LocalReplica replica) {

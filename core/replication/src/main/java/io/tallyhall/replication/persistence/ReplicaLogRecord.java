@@ -40,6 +40,14 @@ public sealed interface ReplicaLogRecord {
   /** The replica has recovered from its peers since the disk was last found damaged. */
   record Repaired(long group) implements ReplicaLogRecord {}
 
+  /** A peer showed that the disk was an old copy. It is of no one group. */
+  record FoundOld() implements ReplicaLogRecord {
+    @Override
+    public long group() {
+      return Groups.DIRECTORY;
+    }
+  }
+
   /** The replica stopped cleanly. */
   record Sealed(long group, Seal seal) implements ReplicaLogRecord {}
 
@@ -63,6 +71,7 @@ public sealed interface ReplicaLogRecord {
       case Repaired _ -> out.u8(6).fixed64(group());
       case StoreSaved r -> r.version().write(out.u8(7));
       case Sealed r -> r.seal().write(out.u8(8).fixed64(group()));
+      case FoundOld _ -> out.u8(9).fixed64(group());
     }
   }
 
@@ -82,6 +91,7 @@ public sealed interface ReplicaLogRecord {
       case 6 -> new Repaired(id);
       case 7 -> new StoreSaved(new StoreVersion(id, in.varint()));
       case 8 -> new Sealed(id, Seal.read(in));
+      case 9 -> new FoundOld();
       default -> throw new MalformedException("no log record has the tag " + tag);
     };
   }

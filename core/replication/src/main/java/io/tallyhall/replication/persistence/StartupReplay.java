@@ -12,6 +12,7 @@ import io.tallyhall.replication.PastRuns;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Appended;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Committed;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Dropped;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.FoundOld;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Repaired;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Sealed;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.SplitApplied;
@@ -236,6 +237,7 @@ public final class StartupReplay {
       case SplitApplied r -> split(replica(group), r);
       case Sealed r -> replica(group).sealed(r.seal());
       case Started r -> start(r);
+      case FoundOld _ -> damage.found();
       case Repaired _ -> {
         // The record may be older than the damage that this replay has found.
         if (!lostState) {
