@@ -19,8 +19,7 @@ and it covers callers of every release. `deploy/haproxy.cfg` passes hang-ups on,
 | Refuse changes for a while after a node stood still | A crowded machine would refuse callers who are still waiting. |
 | A deadline by the caller's clock | A caller with a slow clock could change nothing. |
 
-**Not covered.** A change that has already left over the binary protocol, from the Java client or a forwarding node, and that the network delivers
-late to a node that is still the leader. Closing that needs a deadline in the cluster's time on the wire. `if_version` guards against it.
+**Not covered** was a change that had already left over the binary protocol: see [held-up-change-undoes-later](held-up-change-undoes-later.md).
 
 **Cost.** Three turns of the I/O thread for each change. A caller that closes its sending side before the answer may get `invalid`.
 

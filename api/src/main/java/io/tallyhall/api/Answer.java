@@ -186,5 +186,8 @@ public sealed interface Answer {
   /** {@code next} is the first position of the workspace's next range, or null. */
   record Allotments(long range, List<Share> shares, @Nullable Position next) implements Ok {}
 
+  /** 0 while some node of the cluster would not understand a change that has one. */
+  record Ticket(long number) implements Ok {}
+
   record Routes(List<Route> routes) implements Ok {}
 }

@@ -307,6 +307,21 @@ public sealed interface Request {
 
     /** The caller's idempotency key, or empty. On one limit it stands for one {@code changeId}. */
     String key();
+
+    /** From {@link TakeTicket}, or 0. It belongs to one attempt, and is not stored. */
+    long ticket();
+
+    LimitChange withTicket(long newTicket);
+  }
+
+  /**
+   * A place in the order of the workspace's limit changes; answered by {@link Answer.Ticket}. A
+   * change is refused once one with a later ticket has been made, however long it was on its way.
+   */
+  record TakeTicket(String workspace) implements OnWorkspace {
+    public TakeTicket {
+      Rules.checkWorkspace(workspace);
+    }
   }
 
   /**
@@ -324,8 +339,21 @@ public sealed interface Request {
       @Nullable Long ifVersion,
       long changeId,
       boolean replace,
-      String key)
+      String key,
+      long ticket)
       implements LimitChange {
+    public PutLimit(
+        String workspace,
+        String name,
+        LimitSpec spec,
+        long size,
+        @Nullable Long ifVersion,
+        long changeId,
+        boolean replace,
+        String key) {
+      this(workspace, name, spec, size, ifVersion, changeId, replace, key, 0);
+    }
+
     public PutLimit(
         String workspace,
         String name,
@@ -342,6 +370,12 @@ public sealed interface Request {
       Rules.checkAmount("limit", size);
       Rules.checkAmount("if_version", ifVersion == null ? 0 : ifVersion);
       checkChangeKey(key, changeId);
+    }
+
+    @Override
+    public PutLimit withTicket(long newTicket) {
+      return new PutLimit(
+          workspace, name, spec, size, ifVersion, changeId, replace, key, newTicket);
     }
 
     public PutLimit replacing() {
@@ -368,8 +402,18 @@ public sealed interface Request {
 
   /** Answered by the {@link Answer.Limit} that was deleted. Fields are as in {@link PutLimit}. */
   record DeleteLimit(
-      String workspace, String name, @Nullable Long ifVersion, long changeId, String key)
+      String workspace,
+      String name,
+      @Nullable Long ifVersion,
+      long changeId,
+      String key,
+      long ticket)
       implements LimitChange {
+    public DeleteLimit(
+        String workspace, String name, @Nullable Long ifVersion, long changeId, String key) {
+      this(workspace, name, ifVersion, changeId, key, 0);
+    }
+
     public DeleteLimit(String workspace, String name, @Nullable Long ifVersion, long changeId) {
       this(workspace, name, ifVersion, changeId, "");
     }
@@ -379,6 +423,11 @@ public sealed interface Request {
       Rules.checkName("name", name);
       Rules.checkAmount("if_version", ifVersion == null ? 0 : ifVersion);
       checkChangeKey(key, changeId);
+    }
+
+    @Override
+    public DeleteLimit withTicket(long newTicket) {
+      return new DeleteLimit(workspace, name, ifVersion, changeId, key, newTicket);
     }
 
     /** As {@link PutLimit#withKey}. */

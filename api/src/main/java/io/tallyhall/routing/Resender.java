@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A range that says {@code moving} gets a gate: calls to it wait here while one of them probes.
  * When the probe gets through, each answer lets two more go, so the range sees a ramp, not a wave.
+ *
+ * <p>Each attempt at a limit change first takes a ticket, and is sent only if its caller still
+ * waits after that. So whatever the caller changes after giving up has a later ticket, and stays.
  */
 public final class Resender {
   /** An attempt with no answer after this long is made again. */
@@ -46,6 +49,11 @@ public final class Resender {
     /** Once this is false, no further attempt is made. */
     default boolean wantsResends() {
       return true;
+    }
+
+    /** Runs the task once {@link #wantsResends} knows all that the caller has said by now. */
+    default void afterHearingCaller(Runnable task) {
+      task.run();
     }
   }
 
@@ -242,8 +250,20 @@ public final class Resender {
     void start(long remainingMs) {
       resends += call.tried ? 1 : 0;
       call.tried = true;
+      if (call.request instanceof Request.LimitChange change) {
+        attempt(new Request.TakeTicket(change.workspace()), remainingMs, new TicketWait(change));
+      } else {
+        send(call.request, remainingMs);
+      }
+    }
+
+    private void send(Request request, long remainingMs) {
       call.awaitedAnswers++;
-      router.attempt(call.request, call.position, Math.min(remainingMs, ATTEMPT_TIMEOUT_MS), this);
+      attempt(request, remainingMs, this);
+    }
+
+    private void attempt(Request request, long remainingMs, AttemptListener listener) {
+      router.attempt(request, call.position, Math.min(remainingMs, ATTEMPT_TIMEOUT_MS), listener);
     }
 
     @Override
@@ -255,6 +275,10 @@ public final class Resender {
     @Override
     public void answered(Answer answer) {
       call.awaitedAnswers--;
+      end(answer);
+    }
+
+    private void end(Answer answer) {
       call.lostAnAnswer |= answer.status() == Status.UNKNOWN;
       if (Refusals.speaksForOneAttempt(call.request, answer)) {
         call.rejection = answer;
@@ -303,6 +327,41 @@ public final class Resender {
         gate.probeLater();
       }
       gate.held.addFirst(call);
+    }
+
+    /** Nothing is in doubt until the change itself is sent. */
+    private final class TicketWait implements AttemptListener {
+      private final Request.LimitChange change;
+
+      TicketWait(Request.LimitChange change) {
+        this.change = change;
+      }
+
+      @Override
+      public void overdue() {
+        CallAttempt.this.overdue();
+      }
+
+      @Override
+      public void answered(Answer answer) {
+        if (answer instanceof Answer.Ticket ticket) {
+          call.done.afterHearingCaller(() -> sendIfWanted(ticket.number()));
+        } else if (answer.status() == Status.INVALID) {
+          // A node of 0.4.0 gives no tickets.
+          call.done.afterHearingCaller(() -> sendIfWanted(0));
+        } else {
+          end(answer.status() == Status.UNKNOWN ? Router.NEVER_SENT : answer);
+        }
+      }
+
+      private void sendIfWanted(long ticket) {
+        long remainingMs = remainingMs(call);
+        if (call.ended || call.rejection != null || remainingMs <= 0) {
+          end(Router.NEVER_SENT);
+        } else {
+          send(change.withTicket(ticket), remainingMs);
+        }
+      }
     }
   }
 

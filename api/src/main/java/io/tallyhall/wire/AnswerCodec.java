@@ -37,6 +37,7 @@ public final class AnswerCodec {
   private static final int ROUTES = 16;
   private static final int GRANTS = 17;
   private static final int HOLDS_WITH_LIMITS = 20;
+  private static final int TICKET = 21;
 
   /** The frame's last {@code Retry} again, with another delay. Only within a frame. */
   static final int SAME_RETRY = 18;
@@ -104,6 +105,8 @@ public final class AnswerCodec {
       Fields.writeOptional(a.next(), out, Position::write);
     } else if (answer instanceof Answer.Routes a) {
       out.u8(ROUTES).list(a.routes(), AnswerCodec::writeRoute);
+    } else if (answer instanceof Answer.Ticket a) {
+      out.u8(TICKET).fixed64(a.number());
     } else if (answer instanceof Answer.Grants a) {
       out.u8(GRANTS).list(a.grants(), AnswerCodec::writeGrant);
     } else {
@@ -158,6 +161,7 @@ public final class AnswerCodec {
               in.list(from -> new Answer.Share(from.string(), from.varint(), from.varint())),
               readNext(in));
       case ROUTES -> new Answer.Routes(in.list(AnswerCodec::readRoute));
+      case TICKET -> new Answer.Ticket(in.fixed64());
       case GRANTS -> new Answer.Grants(in.list(AnswerCodec::readGrant));
       default -> throw new MalformedException("no answer has the tag " + tag);
     };

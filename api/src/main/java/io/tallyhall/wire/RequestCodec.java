@@ -27,6 +27,7 @@ public final class RequestCodec {
   private static final int FIND_GRANTS = 25;
   private static final int READ_USAGE_BY_KIND = 26;
   private static final int LIST_HOLDS_WITH_LIMITS = 27;
+  private static final int TAKE_TICKET = 28;
 
   private RequestCodec() {}
 
@@ -44,12 +45,14 @@ public final class RequestCodec {
       r.spec().write(out.u8(PUT_LIMIT).string(r.workspace()).string(r.name()));
       Fields.writeOptional(r.ifVersion(), out.varint(r.size()), Fields::writeNumber);
       out.fixed64(r.changeId());
-      out.bool(r.replace()).string(r.key());
+      writeTicket(r, out.bool(r.replace()).string(r.key()));
     } else if (request instanceof Request.DeleteLimit r) {
       out.u8(DELETE_LIMIT).string(r.workspace()).string(r.name());
       Fields.writeOptional(r.ifVersion(), out, Fields::writeNumber);
       out.fixed64(r.changeId());
-      out.string(r.key());
+      writeTicket(r, out.string(r.key()));
+    } else if (request instanceof Request.TakeTicket r) {
+      out.u8(TAKE_TICKET).string(r.workspace());
     } else if (request instanceof Request.ListLimits r) {
       out.u8(LIST_LIMITS).string(r.workspace());
     } else if (request instanceof Request.Grant r) {
@@ -96,10 +99,12 @@ public final class RequestCodec {
               optionalNumber(in),
               in.fixed64(),
               in.bool(),
-              text(in));
+              text(in),
+              readTicket(in));
       case DELETE_LIMIT ->
           new Request.DeleteLimit(
-              text(in), in.string(), optionalNumber(in), in.fixed64(), text(in));
+              text(in), in.string(), optionalNumber(in), in.fixed64(), text(in), readTicket(in));
+      case TAKE_TICKET -> new Request.TakeTicket(text(in));
       case LIST_LIMITS -> new Request.ListLimits(text(in));
       case GRANT -> new Request.Grant(text(in), in.string(), text(in), in.varint());
       case LIST_HOLDS, LIST_HOLDS_WITH_LIMITS ->
@@ -127,6 +132,16 @@ public final class RequestCodec {
       throw new MalformedException("the request has bytes after its last field");
     }
     return request;
+  }
+
+  private static void writeTicket(Request.LimitChange change, ByteWriter out) {
+    if (change.ticket() != 0) {
+      out.fixed64(change.ticket());
+    }
+  }
+
+  private static long readTicket(ByteReader in) {
+    return in.remaining() < Long.BYTES ? 0 : in.fixed64();
   }
 
   private static @Nullable Long optionalNumber(ByteReader in) {

@@ -22,6 +22,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,7 @@ class ResenderTest {
   @EnumSource(names = {"MOVING", "BUSY"})
   void aCallIsNotResentOnceThatIsUnwanted(Status status) {
     Request change = new Request.DeleteLimit("w", "tokens", null, 1);
+    AtomicBoolean wanted = new AtomicBoolean(true);
     stage.resender.forward(
         change,
         change.position(),
@@ -79,9 +81,10 @@ class ResenderTest {
 
           @Override
           public boolean wantsResends() {
-            return false;
+            return wanted.get();
           }
         });
+    wanted.set(false);
     stage.keepAnswering(new Answer.Retry(status, "", 5, null), 200);
     assertThat(stage.statuses()).containsExactly(status);
     assertThat(stage.resender.resends()).isZero();

@@ -39,6 +39,9 @@ final class RoutingFixture implements Transport, Scheduler {
   /** These answer every question at once, with no routes. */
   final Set<String> responsive = new TreeSet<>();
 
+  /** If not, requests for tickets are {@link #sent} like any other. */
+  boolean givesTickets = true;
+
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::order));
   private long nanos;
@@ -119,7 +122,9 @@ final class RoutingFixture implements Transport, Scheduler {
   @Override
   public void send(String address, long id, long timeoutMs, Request request, Position position) {
     Sent message = new Sent(address, id, timeoutMs, request);
-    if (!(request instanceof Request.FindRoutes)) {
+    if (request instanceof Request.TakeTicket && givesTickets) {
+      answer(message, new Answer.Ticket(0));
+    } else if (!(request instanceof Request.FindRoutes)) {
       sent.add(message);
     } else if (responsive.contains(address)) {
       after(0, () -> answer(message, new Answer.Routes(List.of())));

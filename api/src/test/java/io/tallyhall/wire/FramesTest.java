@@ -72,7 +72,10 @@ class FramesTest {
           new Request.PutLimit("w", "monthly", SPEC, 5, 0L, -8).withKey("k"),
           new Request.DeleteLimit("w", "monthly", null, 8).withKey("k"),
           new Request.ReadUsage("w", null, true, new UsageWindow(-1, 5, "monthly")),
-          new Request.FindGrants("w", "k"));
+          new Request.FindGrants("w", "k"),
+          new Request.TakeTicket("w"),
+          new Request.PutLimit("w", "monthly", SPEC, 5, 0L, -8).withTicket(9),
+          new Request.DeleteLimit("w", "monthly", null, 8).withTicket(9));
 
   private static final List<Answer> ANSWERS =
       List.of(
@@ -97,7 +100,8 @@ class FramesTest {
           new Answer.Found(Status.ALLOWED, AMOUNTS, 3, HOLD, Amounts.NONE, AMOUNTS, "monthly"),
           new Answer.Committed(AMOUNTS, Amounts.NONE, false, 5L),
           new Answer.Usage(List.of(new LimitUsage("a", "b", 1, 2, 3, 4, 5, 6, false, true, 7))),
-          new Answer.Grants(List.of(new Answer.Grant("monthly", "k", 4, -2))));
+          new Answer.Grants(List.of(new Answer.Grant("monthly", "k", 4, -2))),
+          new Answer.Ticket(9));
 
   /** Requests, and answers to the invalid ones, by id. */
   private static final class Received extends TreeMap<Long, Object>

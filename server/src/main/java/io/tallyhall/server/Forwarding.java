@@ -27,7 +27,9 @@ final class Forwarding implements Forwarder {
   public void send(Request request, long waitedMs, Resender.Listener answer) {
     Position position = request.position();
     // Without this, no answer of a leader that is TIMEOUT_MS away would ever come in time.
-    long travelMs = client.router().slowRoundTripMs(position);
+    long travelMs =
+        client.router().slowRoundTripMs(position)
+            * (request instanceof Request.LimitChange ? 2 : 1);
     client.resender().forward(request, position, TIMEOUT_MS + travelMs - waitedMs, answer);
   }
 }

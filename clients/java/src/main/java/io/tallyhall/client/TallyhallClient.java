@@ -213,7 +213,35 @@ public final class TallyhallClient implements AutoCloseable {
 
   public CompletableFuture<Answer> sendAsync(Request request) {
     Position position = request.position();
-    return submit(done -> client.resender().send(request, position, timeoutMs, done));
+    return request instanceof Request.LimitChange
+        ? changeUnlessGivenUp(request, position)
+        : submit(done -> client.resender().send(request, position, timeoutMs, done));
+  }
+
+  /** A caller that cancels the future, or lets it time out, may go on to make a later change. */
+  private CompletableFuture<Answer> changeUnlessGivenUp(Request change, Position position) {
+    CompletableFuture<Answer> result = new CompletableFuture<>();
+    Call call =
+        done ->
+            client
+                .resender()
+                .forward(
+                    change,
+                    position,
+                    timeoutMs,
+                    new Resender.Listener() {
+                      @Override
+                      public void ended(Answer answer, boolean resent) {
+                        done.accept(answer);
+                      }
+
+                      @Override
+                      public boolean wantsResends() {
+                        return !result.isDone();
+                      }
+                    });
+    var unused = submit(call).thenAccept(result::complete);
+    return result;
   }
 
   /**

@@ -42,6 +42,18 @@ class TallyhallClientTest {
   }
 
   @Test
+  void aChangeWhoseFutureIsCancelledIsNotSent() throws IOException {
+    CompletableFuture<Answer> ticket = new CompletableFuture<>();
+    try (var node = new ScriptedNode(r -> ticket.join())) {
+      try (var client = new TallyhallClient(node.settings())) {
+        client.sendAsync(new Request.DeleteLimit("w", "t", null, 1)).cancel(false);
+        ticket.complete(new Answer.Ticket(7));
+      }
+      assertThat(node.received).noneMatch(Request.LimitChange.class::isInstance);
+    }
+  }
+
+  @Test
   void aLostAnswerIsAskedForAgainWithTheSameKey() throws IOException {
     AtomicInteger seen = new AtomicInteger();
     try (var node = new ScriptedNode(r -> seen.incrementAndGet() == 1 ? null : ALLOWED);

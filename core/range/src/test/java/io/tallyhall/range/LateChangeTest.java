@@ -13,8 +13,10 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Copies of a limit change that arrive after more changes than an account remembers. */
@@ -152,6 +154,63 @@ class LateChangeTest {
 
     rig.delivers = _ -> true;
     assertThat(rig.ask(put(7)).status()).isEqualTo(Status.OK);
+  }
+
+  static Stream<Request.LimitChange> laterChanges() {
+    return Stream.of(
+        sized("tokens", 8), sized("tokens", 100), new Request.DeleteLimit(SHOP, "tokens", null, 0));
+  }
+
+  @ParameterizedTest
+  @MethodSource("laterChanges")
+  void aChangeThatWasHeldUpOnItsWayCannotUndoALaterOne(Request.LimitChange later) {
+    Request heldUp = ticketed(sized("tokens", 7));
+    assertThat(rig.ask(ticketed(later)).status()).isEqualTo(Status.OK);
+    Answer limits = rig.ask(new Request.ListLimits(SHOP));
+
+    assertThat(rig.ask(heldUp).status()).isEqualTo(Status.BUSY);
+    assertThat(rig.ask(new Request.ListLimits(SHOP))).isEqualTo(limits);
+  }
+
+  @Test
+  void aChangeWithoutATicketOvertakesOnItsOwnLimitAlone() {
+    Request tokens = ticketed(sized("tokens", 7));
+    Request seats = ticketed(sized("seats", 7));
+    rig.put("tokens", 8);
+
+    assertThat(rig.ask(tokens).status()).isEqualTo(Status.BUSY);
+    assertThat(rig.ask(seats).status()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void aTicketIsGoodOnlyInTheTermThatGaveIt() {
+    Request.LimitChange heldUp = ticketed(sized("tokens", 7));
+    assertThat(rig.ask(heldUp.withTicket(heldUp.ticket() + 1)).status()).isEqualTo(Status.BUSY);
+    rig.ranges.getFirst().changeLeader(true);
+
+    assertThat(rig.ask(heldUp).status()).isEqualTo(Status.BUSY);
+    assertThat(rig.ask(ticketed(heldUp)).status()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void aLimitWhoseLastTicketIsForgottenStillRefusesAnEarlierOne() {
+    Request heldUp = ticketed(sized("tokens", 7));
+    rig.put("tokens", 8);
+    for (int i = 0; i < 20_000; i++) {
+      rig.ask(new Request.DeleteLimit(SHOP, "other" + i, null, 0));
+    }
+
+    assertThat(rig.ask(heldUp).status()).isEqualTo(Status.BUSY);
+  }
+
+  @Test
+  void noTicketIsGivenBesideOlderNodes() {
+    assertThat(rig.ask(new Request.TakeTicket(SHOP))).isEqualTo(new Answer.Ticket(0));
+  }
+
+  private Request.LimitChange ticketed(Request.LimitChange change) {
+    rig.clusterFormat = 5;
+    return change.withTicket(((Answer.Ticket) rig.ask(new Request.TakeTicket(SHOP))).number());
   }
 
   private static List<Request> manyChanges() {

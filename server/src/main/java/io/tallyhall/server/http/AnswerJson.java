@@ -111,7 +111,8 @@ final class AnswerJson {
         objects("allotments", page.shares(), share -> share(page.range(), share));
         cursor(page.next());
       }
-      case Answer.Routes _ -> throw new IllegalArgumentException("routes are not served over HTTP");
+      case Answer.Routes _, Answer.Ticket _ ->
+          throw new IllegalArgumentException(ok + " is not served over HTTP");
     }
   }
 

@@ -41,6 +41,11 @@ public final class FairForwarder {
           public boolean wantsResends() {
             return listener.wantsResends();
           }
+
+          @Override
+          public void afterHearingCaller(Runnable task) {
+            listener.afterHearingCaller(task);
+          }
         });
   }
 

@@ -140,6 +140,11 @@ final class ForwardedCalls {
           public boolean wantsResends() {
             return !isGivenUp(request);
           }
+
+          @Override
+          public void afterHearingCaller(Runnable task) {
+            afterTimers(TIMERS_PER_LOOK, task);
+          }
         });
   }
 

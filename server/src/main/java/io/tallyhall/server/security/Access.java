@@ -52,6 +52,7 @@ public sealed interface Access {
         case Request.ListLimits list -> refuse(READ_OR_BILLING, list.workspace());
         case Request.PutLimit put -> refuse(BILLING, put.workspace());
         case Request.DeleteLimit delete -> refuse(BILLING, delete.workspace());
+        case Request.TakeTicket take -> refuse(BILLING, take.workspace());
         case Request.Grant grant -> refuse(BILLING, grant.workspace());
         case Request.FindGrants find -> refuse(READ_OR_BILLING, find.workspace());
         case Request.ListHolds list -> refuse(READ, list.workspace());

@@ -133,6 +133,11 @@ final class ChangeAttempt extends AttemptStep implements KeyRecords.Lookup {
       refuse(RangeRefusals.EXPIRING);
       return;
     }
+    if (request instanceof Request.LimitChange change
+        && !term.node().tickets().use(change, term.firstTicket())) {
+      refuse("busy: a later change of this limit, or a new leader, came first");
+      return;
+    }
     Answer noMemory = admit(account);
     if (noMemory != null) {
       release();

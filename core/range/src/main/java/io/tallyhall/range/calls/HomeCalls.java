@@ -11,6 +11,7 @@ import io.tallyhall.ledger.claims.DenialGrounds;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.range.escrow.CensusWaiter;
 import io.tallyhall.range.escrow.Escrow;
+import io.tallyhall.range.leader.LeaderContext;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.RangeAttempt;
 import io.tallyhall.range.leader.ReadStep;
@@ -102,6 +103,12 @@ public final class HomeCalls {
           Account account = account(attempt, request);
           return account == null ? noSuchWorkspace() : grantsUnder(request.key(), account);
         });
+  }
+
+  /** It needs neither the time nor the log: a deposed leader's ticket is good nowhere. */
+  public void giveTicket(RangeAttempt attempt) {
+    LeaderContext node = term.node();
+    attempt.reply(new Answer.Ticket(node.usesFormat5() ? node.tickets().next() : 0));
   }
 
   public void change(RangeAttempt attempt, Request.OnWorkspace request) {

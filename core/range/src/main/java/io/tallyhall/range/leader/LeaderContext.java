@@ -41,6 +41,8 @@ public interface LeaderContext {
 
   NodeCalendar calendar();
 
+  ChangeTickets tickets();
+
   KeyRecords records();
 
   /** The range that has that position, as far as this node has heard. */

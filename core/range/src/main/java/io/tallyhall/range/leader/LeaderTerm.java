@@ -11,12 +11,19 @@ public record LeaderTerm(
     LeaderContext node,
     ProposalPipeline pipeline,
     PeriodOpener periods,
-    RangeRefusals refusals) {
+    RangeRefusals refusals,
+    long firstTicket) {
   public static LeaderTerm begin(Ledger ledger, Replica replica, LeaderContext node) {
     ProposalPipeline pipeline = new ProposalPipeline(ledger, replica, node);
     PeriodOpener periods = new PeriodOpener(pipeline, node.calendar());
     return new LeaderTerm(
-        replica.group(), ledger, node, pipeline, periods, new RangeRefusals(node));
+        replica.group(),
+        ledger,
+        node,
+        pipeline,
+        periods,
+        new RangeRefusals(node),
+        node.tickets().next());
   }
 
   /** Whether a new key's record would fit here, and on enough of the followers. */

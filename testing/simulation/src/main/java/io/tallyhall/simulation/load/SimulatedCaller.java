@@ -94,7 +94,7 @@ public final class SimulatedCaller implements Transport, Scheduler {
   @Override
   public void send(String address, long id, long timeoutMs, Request request, Position position) {
     Connection connection = connections.computeIfAbsent(address, Connection::new);
-    if (!(request instanceof Request.FindRoutes)) {
+    if (!(request instanceof Request.FindRoutes || request instanceof Request.TakeTicket)) {
       callsByAttemptId.put(id, requireNonNull(callsByPosition.get(position)));
     }
     byte[] body = frame(writer -> writer.request(id, timeoutMs, request));

@@ -1,0 +1,91 @@
+package io.tallyhall.routing;
+
+import static io.tallyhall.routing.RoutingFixture.busy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** How the resender takes a ticket for each attempt at a limit change. */
+class TicketsTest implements Resender.Listener {
+  private static final Request.LimitChange CHANGE = new Request.DeleteLimit("w", "tokens", null, 1);
+  private static final Request TAKE = new Request.TakeTicket("w");
+
+  private final RoutingFixture stage = RoutingFixture.ledByA();
+  private final List<Runnable> afterHearing = new ArrayList<>();
+  private boolean callerWaits = true;
+
+  @BeforeEach
+  void sendAChange() {
+    stage.givesTickets = false;
+    stage.resender.forward(CHANGE, CHANGE.position(), 10_000, this);
+  }
+
+  @Test
+  void eachAttemptTakesItsOwn() {
+    for (long ticket = 7; ticket < 9; ticket++) {
+      assertThat(stage.answerNext(new Answer.Ticket(ticket)).request()).isEqualTo(TAKE);
+      afterHearing.remove(0).run();
+      assertThat(stage.answerNext(busy(1)).request()).isEqualTo(CHANGE.withTicket(ticket));
+      stage.pass(5);
+    }
+  }
+
+  @Test
+  void aHangUpThatCameWithTheTicketStopsTheChange() {
+    stage.answerNext(new Answer.Ticket(7));
+    callerWaits = false;
+    afterHearing.forEach(Runnable::run);
+    stage.pass(100);
+
+    assertThat(stage.sent).isEmpty();
+    assertThat(stage.statuses()).containsExactly(Status.BUSY);
+  }
+
+  @Test
+  void aTicketThatComesAfterTheCallHasEndedIsNotUsed() {
+    stage.pass(10_100);
+    assertThat(stage.statuses()).containsExactly(Status.BUSY);
+
+    stage.keepAnswering(new Answer.Ticket(7), 1);
+    assertThat(afterHearing).isNotEmpty().allSatisfy(Runnable::run);
+    assertThat(stage.sent).isEmpty();
+  }
+
+  @Test
+  void aSlowTicketIsStillUsed() {
+    stage.pass(3_000);
+    stage.answerNext(new Answer.Ticket(7));
+    afterHearing.forEach(Runnable::run);
+
+    assertThat(stage.sent.getLast().request()).isEqualTo(CHANGE.withTicket(7));
+  }
+
+  @Test
+  void aNodeThatKnowsNoTicketsGetsTheChangeWithoutOne() {
+    stage.answerNext(new Answer.Refused(Status.INVALID, "no request has the tag 28"));
+    afterHearing.forEach(Runnable::run);
+
+    assertThat(stage.sent).extracting(RoutingFixture.Sent::request).containsExactly(CHANGE);
+  }
+
+  @Override
+  public void ended(Answer answer, boolean resent) {
+    stage.answers.add(answer);
+  }
+
+  @Override
+  public boolean wantsResends() {
+    return callerWaits;
+  }
+
+  @Override
+  public void afterHearingCaller(Runnable task) {
+    afterHearing.add(task);
+  }
+}
