@@ -1455,18 +1455,19 @@ components:
     BackupReplica:
       type: object
       additionalProperties: false
-      required: [range, bounds, leads, last_term, last_index, damaged]
+      required: [range, bounds, leads, last_term, last_index, damaged, lost_keys]
       properties:
         range: { $ref: "#/components/schemas/Long" }
         bounds: { $ref: "#/components/schemas/RawBounds" }
         leads: { type: boolean }
         damaged: { type: boolean }
+        lost_keys: { type: boolean }
         last_term: { $ref: "#/components/schemas/Long" }
         last_index: { $ref: "#/components/schemas/Long" }
     BackupInventory:
       type: object
       additionalProperties: false
-      required: [status, cluster, time_ms, retention_ms, settings_version, settings, replicas]
+      required: [status, cluster, time_ms, retention_ms, settings_version, settings, replicas, self]
       properties:
         status: { enum: [ok] }
         cluster: { $ref: "#/components/schemas/Long" }
@@ -1475,6 +1476,14 @@ components:
         settings_version: { $ref: "#/components/schemas/Long" }
         settings: { type: object, additionalProperties: { type: string } }
         replicas: { type: array, items: { $ref: "#/components/schemas/BackupReplica" } }
+        self:
+          type: object
+          additionalProperties: false
+          required: [name, http, zone_rules]
+          properties:
+            name: { type: string }
+            http: { type: string }
+            zone_rules: { type: string }
     BackupBarrier:
       type: object
       additionalProperties: false
@@ -1516,10 +1525,11 @@ components:
     RestoreStep:
       type: object
       additionalProperties: false
-      required: [status, finished]
+      required: [status, finished, time_ms]
       properties:
         status: { enum: [ok] }
         finished: { type: boolean }
+        time_ms: { $ref: "#/components/schemas/Long" }
     Done:
       type: object
       additionalProperties: false

@@ -58,6 +58,9 @@ final class StretchCopier {
   /** By node, since when it has given no barrier that it was asked for. */
   private final Map<String, Long> stalledSinceMs = new HashMap<>();
 
+  /** By node, since when it has lacked keys of every range that a salvage has asked it for. */
+  private final Map<String, Long> lacksKeysSinceMs = new HashMap<>();
+
   /** The replica that lacked keys of the range that is being copied. */
   private @Nullable String doubted;
 
@@ -268,7 +271,7 @@ final class StretchCopier {
       var open =
           new BackupRequest.Open(random.nextLong(), survivor.info().range(), wanted, 0, 0, true);
       try {
-        ReplicaCopier.Copy copy = run.copier().copy(survivor.node(), open);
+        ReplicaCopier.Copy copy = copySurvivor(survivor, open);
         boolean behind = copy.sourceLacksKeys() && !copy.sourceIsDamaged();
         return old != null && (behind || old.timeMs() > copy.timeMs())
             ? old.asEarlierBackupOf(wanted)
@@ -287,6 +290,28 @@ final class StretchCopier {
     return old == null
         ? new Part(wanted, Source.LOST, 0, 0, null, null, false, null)
         : old.asEarlierBackupOf(wanted);
+  }
+
+  /** Keys that a disk fails to read are given up only once that has lasted. */
+  private ReplicaCopier.Copy copySurvivor(Replica survivor, BackupRequest.Open open)
+      throws IOException {
+    if (survivor.info().lostKeys()) {
+      waitForKeysOf(survivor.node());
+    }
+    ReplicaCopier.Copy copy = run.copier().copy(survivor.node(), open);
+    if (copy.sourceIsDamaged()) {
+      waitForKeysOf(survivor.node());
+    } else {
+      lacksKeysSinceMs.remove(survivor.node());
+    }
+    return copy;
+  }
+
+  private void waitForKeysOf(String node) throws ClusterAccess.Unavailable {
+    long sinceMs = lacksKeysSinceMs.computeIfAbsent(node, _ -> cluster.millis());
+    if (cluster.millis() - sinceMs < (cluster.timeout().toMillis() - ELECTIONS_MS) / 2) {
+      throw new ClusterAccess.Unavailable(node + " cannot read all of its keys");
+    }
   }
 
   /** Those with all their keys first. A shorter log is never a way round a failed call. */

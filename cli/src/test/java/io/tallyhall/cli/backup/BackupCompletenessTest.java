@@ -335,6 +335,23 @@ class BackupCompletenessTest {
     assertRestores();
   }
 
+  @Test
+  void aSalvageWaitsForKeysThatCannotBeReadForAWhile() throws IOException {
+    source.cutPower("n0");
+    source.cutPower("n1");
+    long readableAtMs = source.millis() + 9_000;
+    ClusterAccess failing =
+        altered(
+            (_, reply) ->
+                reply instanceof BackupReply.Opened it && source.millis() < readableAtMs
+                    ? new BackupReply.Opened(
+                        it.bounds(), it.timeMs(), it.nextSinceMs(), false, true)
+                    : reply);
+    assertThat(Backup.take(failing, folder, SALVAGE, source.random, _ -> {}).backup().salvaged())
+        .extracting(BackupSummary.Salvaged::source)
+        .containsOnly("survivor");
+  }
+
   private static BackupReply withoutLeaders(BackupReply.Inventory node, long lastIndex) {
     return new BackupReply.Inventory(
         node.cluster(),
