@@ -2,7 +2,6 @@ package io.tallyhall.cluster;
 
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
-import io.tallyhall.cluster.directory.DirectoryProtocol.MemberStatus;
 import io.tallyhall.cluster.directory.DirectoryService;
 import io.tallyhall.cluster.gossip.AddressDiscovery;
 import io.tallyhall.cluster.gossip.DescriptorPublisher;
@@ -324,7 +323,7 @@ final class MemberServices {
   }
 
   private Departure departure() {
-    if (reporter.status() == MemberStatus.DRAINING) {
+    if (reporter.status().keepsNoReplicas()) {
       return Departure.DRAINING;
     }
     return slowNodeDetector.slowForMillis() >= SLOW_EVICTION_MILLIS

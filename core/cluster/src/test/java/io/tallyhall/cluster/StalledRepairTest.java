@@ -153,4 +153,25 @@ class StalledRepairTest {
     assertThat(cluster.node("n4").cluster.load().replicas()).isPositive();
     return cluster;
   }
+
+  @Test
+  void aRemovedNodeThatReturnsGivesUpItsReplicas() {
+    TestCluster cluster = TestCluster.ready(3);
+    TestNode removed = cluster.node("n3");
+    long id = removed.id();
+    removed.kill();
+    cluster.run(8_000);
+    cluster.admin(cluster.node("n1"), new AdminRequest.Remove("n3"), AdminReply.Done.class);
+    removed.start();
+    cluster.run(5_000);
+
+    cluster.plan(1).node("n4").start();
+
+    cluster.await(
+        "the replacement",
+        60_000,
+        () ->
+            cluster.isWhole(3)
+                && cluster.groups().stream().noneMatch(range -> range.nodes().contains(id)));
+  }
 }

@@ -109,7 +109,12 @@ public final class DirectoryProtocol {
     UNLISTED,
     /** Another running node has its name. */
     NAME_TAKEN,
-    REMOVED
+    REMOVED;
+
+    /** Its peers replace only a node that is silent, so one that runs has to leave by itself. */
+    public boolean keepsNoReplicas() {
+      return this == DRAINING || this == NAME_TAKEN || this == REMOVED;
+    }
   }
 
   /**
