@@ -42,11 +42,18 @@ final class FollowerState {
     return node == leader && isCurrent() && presence.isAsleep();
   }
 
-  /** After {@link #receive} has had the heartbeat. A late copy may be from before later entries. */
-  void sleep(Sleep sleep) {
-    long last = log.lastIndex();
-    if (sleep.heartbeat().previous().equals(log.last()) && log.committed() == last) {
+  /**
+   * After {@link #receive} has had the heartbeat. A late copy may be from before later entries. A
+   * replica that lacks the log waits for a snapshot, and thousands of those must cost no ticks.
+   */
+  void sleep(Sleep sleep, boolean counts) {
+    LogId last = sleep.heartbeat().previous();
+    if (last.equals(log.last()) && log.committed() == last.index()) {
       presence.fallAsleep(sleep.run());
+    } else if (counts && last.index() > log.committed() && !log.contains(last)) {
+      presence.fallAsleep(sleep.run());
+      var reply = new Accepted(term, round, self.incarnation(), acknowledged, counts);
+      durability.sendAfterVote(leader, new Asleep(reply, nodes.ownRun()));
     }
   }
 

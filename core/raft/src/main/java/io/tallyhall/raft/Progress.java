@@ -142,7 +142,7 @@ final class Progress {
     if (leaderIsIdle
         && accepted.incarnation() == incarnation
         && accepted.round() == round
-        && accepted.index() == log.lastIndex()) {
+        && (accepted.index() == log.lastIndex() || awaitsSnapshot())) {
       presence.fellAsleep(reply.run());
     }
   }
@@ -183,7 +183,12 @@ final class Progress {
       sendingSnapshot = false;
       catchUpTicksLeft = Timeouts.CATCH_UP;
       round++;
+      wake();
     }
+  }
+
+  private boolean awaitsSnapshot() {
+    return needsSnapshot && sendingSnapshot;
   }
 
   /** Asks for an answer that the follower can only have given after this call. */
@@ -240,9 +245,12 @@ final class Progress {
     return soleWitness && !findsOffersOld;
   }
 
-  /** In place of {@link #flush}, while the leader is idle. False if this follower is behind. */
+  /**
+   * In place of {@link #flush}, while the leader is idle. False if there is more to send or find
+   * out.
+   */
   boolean flushIdle() {
-    if (needsSnapshot || matched < log.lastIndex()) {
+    if (!awaitsSnapshot() && (needsSnapshot || matched < log.lastIndex())) {
       return false;
     }
     if (heartbeatDue && !presence.isAsleep()) {

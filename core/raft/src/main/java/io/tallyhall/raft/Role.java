@@ -77,7 +77,7 @@ final class Role {
 
   /** After {@link #follow} has had the heartbeat. */
   void sleep(Sleep sleep) {
-    requireNonNull(following).sleep(sleep);
+    requireNonNull(following).sleep(sleep, !recovery.isAsking());
   }
 
   /** A question or a bid for votes shows that its sender does not sleep. */
@@ -110,7 +110,7 @@ final class Role {
     return sleep != null
         && sleep.isSettled()
         && election.isSettled()
-        && recovery.isDone()
+        && !recovery.isAsking()
         && forcedReconfiguration.outcome() != VouchOutcome.ASKING;
   }
 

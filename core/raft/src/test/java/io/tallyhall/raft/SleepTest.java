@@ -63,6 +63,43 @@ class SleepTest {
   }
 
   @Test
+  void aFollowerSleepsWhileItWaitsForItsSnapshot() {
+    TestGroup group = withAFollowerThatWaitsForASnapshot();
+    List<Envelope> sent = group.record();
+
+    group.run(10_000);
+
+    assertThat(sent).isEmpty();
+    assertThat(isAsleep(group)).isTrue();
+    group.run(10_000);
+    assertThat(group.raft(1).isCaughtUp(3)).isTrue();
+    assertThat(group.raft(3).recoveryWait()).isNull();
+  }
+
+  @Test
+  void aSnapshotThatIsLostEndsThatSleep() {
+    TestGroup group = withAFollowerThatWaitsForASnapshot();
+    group.snapshotMillis = 20;
+    group.run(16_700);
+    group.isolate(3);
+    group.run(500);
+    group.heal();
+
+    group.await(() -> group.raft(3).recoveryWait() == null);
+
+    assertThat(group.node(1).snapshotsShipped).isGreaterThan(1);
+  }
+
+  @Test
+  void aFollowerThatWaitsForItsSnapshotStillVotes() {
+    TestGroup group = withAFollowerThatWaitsForASnapshot();
+
+    group.node(1).crash();
+
+    assertThat(group.await(() -> group.raft(3).leader() == 2)).isLessThan(2_000);
+  }
+
+  @Test
   void nobodySleepsBesideAnEarlierRelease() {
     var group = new TestGroup(3);
     group.sleeps = false;
@@ -263,6 +300,19 @@ class SleepTest {
     group.witnessesTime = true;
     group.run(2_000);
     assertThat(LongStream.rangeClosed(1, voters)).allMatch(node -> group.node(node).isAsleep());
+    return group;
+  }
+
+  /** The snapshot arrives 17 s later. */
+  private static TestGroup withAFollowerThatWaitsForASnapshot() {
+    TestGroup group = asleep(3, 1);
+    group.node(3).crash();
+    group.commit(1, "missed");
+    group.run(2_000);
+    group.node(1).checkpoint(0);
+    group.snapshotMillis = 20_000;
+    group.node(3).restart();
+    group.run(3_000);
     return group;
   }
 

@@ -173,7 +173,7 @@ public final class ReplicaHost {
     if (ticksToHearLeaders > 0 && !checkpointer.logHasGap()) {
       ticksToHearLeaders--;
     }
-    orders.advance();
+    orders.tick();
     sender.tick();
     receiver.sweep();
     if (!stopping) {

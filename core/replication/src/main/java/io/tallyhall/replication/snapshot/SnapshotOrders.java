@@ -27,12 +27,15 @@ public final class SnapshotOrders {
     this.sender = sender;
   }
 
-  /** Raft keeps the log from the moment it asks. Told that an attempt has ended, it asks afresh. */
+  /**
+   * Raft keeps the log from the moment it asks. Told that an attempt has ended, it asks afresh. The
+   * log of a leader that sleeps does not grow.
+   */
   public void releaseLogs() {
     running.forEach(OrderedSnapshot::releaseLogIfTooLong);
     for (SnapshotRequests.Request request : requests.all()) {
       LocalReplica replica = replicas.get(request.group());
-      if (replica != null && !isRunning(request)) {
+      if (replica != null && !isRunning(request) && !replicas.ticks().isAsleep(replica)) {
         replica.drive().snapshotEnded(request.node());
       }
     }
@@ -52,7 +55,20 @@ public final class SnapshotOrders {
     return running.stream().anyMatch(snapshot -> snapshot.request().equals(request));
   }
 
-  public void advance() {
+  /** Only a tick looks through all that wait for the urgent ones. */
+  public void tick() {
+    closeEnded();
+    fillPlaces(true);
+    advance();
+  }
+
+  private void advance() {
+    closeEnded();
+    fillPlaces(false);
+    running.forEach(snapshot -> snapshot.advance(sender.fullPercent(), this::ordersAt));
+  }
+
+  private void closeEnded() {
     for (Iterator<OrderedSnapshot> each = running.iterator(); each.hasNext(); ) {
       OrderedSnapshot snapshot = each.next();
       if (snapshot.isOver()) {
@@ -64,9 +80,6 @@ public final class SnapshotOrders {
         }
       }
     }
-    fillPlaces(true);
-    fillPlaces(false);
-    running.forEach(snapshot -> snapshot.advance(sender.fullPercent(), this::ordersAt));
   }
 
   private int ordersAt(long source) {
@@ -77,7 +90,7 @@ public final class SnapshotOrders {
     SnapshotRequests.Request request;
     while (running.size() < host.settings().snapshotPlaces(urgent)
         && (request = requests.poll(waiting -> !urgent || isUrgent(waiting))) != null) {
-      begin(request, urgent);
+      begin(request, isUrgent(request));
     }
   }
 
