@@ -10,8 +10,10 @@ import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -57,6 +59,25 @@ class DeletedLimitTest {
 
     rig.skipTo(FEBRUARY_MS);
     assertThat(usageAt(rig, Rig.START_MS)).extracting(LimitUsage::used).containsExactly(30L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aRecordOnItsMeterIsRefusedWholeAndLeavesItsKeyFree(int ways) {
+    Rig rig = Rig.withLimit(100, ways);
+    rig.put("images", 5);
+    rig.ask(new Request.DeleteLimit(SHOP, "images", null, 0));
+    String key = rig.keyIn(ways - 1);
+    Amounts both = Amounts.of(Map.of("images", 0L, "tokens", 70L));
+
+    assertThat(rig.ask(Request.Decide.record(SHOP, key, both)))
+        .isInstanceOfSatisfying(
+            Answer.Refused.class, refused -> assertThat(refused.message()).endsWith(" images"))
+        .returns(Status.NO_LIMIT, Answer::status);
+    assertThat(rig.usage().used()).isZero();
+
+    rig.ask(Request.Decide.record(SHOP, key, Rig.tokens(70)));
+    assertThat(rig.usage().used()).isEqualTo(70);
   }
 
   private static List<LimitUsage> usageAt(Rig rig, long atMs) {

@@ -174,6 +174,22 @@ class SlowJudgementTest {
   }
 
   @Test
+  void aCheckDoesNotAllowWhatFittedAtNoInstant() {
+    String first = rig.keyIn(3);
+    rig.reserve(first, 100, 60_000);
+    rig.pass(5_000);
+    Position last = rig.ranges.get(3).bounds.first();
+    rig.delivers = message -> !message.to().equals(last);
+    List<Answer> check = rig.send(Decide.check(SHOP, tokens(901)));
+    rig.settle();
+    assertThat(rig.reserve(rig.keyIn(1), 100, 60_000).status()).isEqualTo(Status.ALLOWED);
+    assertThat(rig.ask(Decide.release(SHOP, first)).status()).isEqualTo(Status.RELEASED);
+    rig.delivers = _ -> true;
+
+    assertThat(rig.await(check).status()).isEqualTo(Status.DENIED);
+  }
+
+  @Test
   void aLateVerdictIsRememberedFromItsCopyAndKeepsItsTime() {
     String key = rig.keyIn(2);
     long claimedAtMs = rig.millis();

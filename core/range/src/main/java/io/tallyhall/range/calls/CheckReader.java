@@ -33,9 +33,9 @@ final class CheckReader extends CensusWaiter {
   }
 
   /** What is free at home certainly fits, so most checks of a split workspace need no census. */
-  boolean fitsInPool(Account account) {
+  boolean fitsInPool(Account account, long timeMs) {
     Cost cost = account.limitSet().costOf(amounts);
-    return cost != null && Ledger.hasFree(account, cost, term.ledger().timeMs());
+    return cost != null && Ledger.hasFree(account, cost, timeMs);
   }
 
   /** An exact pool or the usage proof denies without a census. Null if neither does. */
@@ -65,18 +65,18 @@ final class CheckReader extends CensusWaiter {
     if (uncapped != null) {
       return Replies.noLimit(uncapped);
     }
-    Answer denial =
-        denial(account, timeMs, budget -> requireNonNull(census.total(budget)).remaining());
-    if (denial == null || (account.isShared() && fitsInPool(account))) {
+    if (fitsInPool(account, timeMs)) {
       return new Answer.Allowed(timeMs, null, false);
     }
-    return account.isShared() ? denialAtOneInstant(account, census, timeMs) : denial;
+    return account.isShared()
+        ? denialAtOneInstant(account, census, timeMs)
+        : denial(account, timeMs, budget -> account.peek(budget).free());
   }
 
   /**
    * Holders are read at different times, so their sum may have a released hold beside its
-   * successor. Only usage, which never falls, or a gathered pool can deny. Null if neither does
-   * yet.
+   * successor, or neither. Only usage, which never falls, or a gathered pool can deny, and only the
+   * pool can allow. Null if neither does yet.
    */
   private @Nullable Answer denialAtOneInstant(Account account, Census census, long timeMs) {
     Home home = escrow.home(account);
@@ -91,7 +91,7 @@ final class CheckReader extends CensusWaiter {
     if (denial == null) {
       for (Budget budget : budgets(account, timeMs)) {
         long amount = amounts.get(account.limitSet().limit(budget.limit()).spec().meter());
-        if (requireNonNull(census.total(budget)).remaining() < amount) {
+        if (account.peek(budget).free() < amount) {
           home.makeExact(budget);
         }
       }

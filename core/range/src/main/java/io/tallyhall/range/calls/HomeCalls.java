@@ -50,7 +50,7 @@ public final class HomeCalls {
           Account account = account(attempt, request);
           if (account == null) {
             return Replies.noLimit(request.amounts().meter(0));
-          } else if (reader.fitsInPool(account)
+          } else if (reader.fitsInPool(account, ledger.timeMs())
               && account.limitSet().uncappedMeter(request.amounts()) == null) {
             return new Answer.Allowed(ledger.timeMs(), null, false);
           }
