@@ -50,6 +50,9 @@ final class ForwardedCalls {
   private final Consumer<Throwable> failed;
   private final BooleanSupplier callerWaits;
 
+  /** Prompts a hang-up that is queued behind the request, and says in how many ms it is due. */
+  private final LongSupplier promptHangUp;
+
   /** The forwarder holds only indexes, so that ending frees what these refer to at once. */
   private final List<Consumer<Answer>> listeners = new ArrayList<>(1);
 
@@ -65,7 +68,9 @@ final class ForwardedCalls {
       Timer timer,
       LongSupplier nanos,
       Consumer<Throwable> failed,
-      BooleanSupplier callerWaits) {
+      BooleanSupplier callerWaits,
+      LongSupplier promptHangUp) {
+    this.promptHangUp = promptHangUp;
     this.callerWaits = callerWaits;
     this.timer = timer;
     this.nanos = nanos;
@@ -77,8 +82,10 @@ final class ForwardedCalls {
   /** {@code item} is the call's place in its batch, or 0. */
   void send(Request request, int item, Consumer<Answer> listener) {
     if (request instanceof Request.LimitChange) {
-      // It may have lain unread while this node stood still, with the caller's hang-up behind it.
-      afterTimers(TIMERS_PER_LOOK, () -> sendOrWait(request, item, listener));
+      // It may have lain unread here, or in the kernel of a caller who has long since hung up.
+      timer.after(
+          promptHangUp.getAsLong(),
+          () -> afterTimers(TIMERS_PER_LOOK, () -> sendOrWait(request, item, listener)));
     } else {
       sendOrWait(request, item, listener);
     }

@@ -24,6 +24,7 @@ import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.server.net.CallerMemory;
+import io.tallyhall.server.net.Sockets;
 import io.tallyhall.server.security.Access;
 import io.tallyhall.server.security.Tokens;
 import java.util.List;
@@ -87,7 +88,13 @@ final class HttpExchange implements Responder {
     this.memory = memory;
     this.forwarded =
         new ForwardedCalls(
-            forwarder, memory, this::afterMs, System::nanoTime, this::fail, this::callerWaits);
+            forwarder,
+            memory,
+            this::afterMs,
+            System::nanoTime,
+            this::fail,
+            this::callerWaits,
+            () -> Sockets.acknowledgeNow(channel));
     this.canGoOn = canGoOn;
     hold(RequestHead.bytes(head));
   }

@@ -19,6 +19,8 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -38,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 /** A set of I/O threads. */
 public final class Sockets {
   private static final int LINGER_SECONDS = 2;
+  private static final long LONGEST_ROUND_TRIP_MS = 3_500;
 
   private final EventLoopGroup acceptors;
   private final EventLoopGroup loops;
@@ -170,6 +173,19 @@ public final class Sockets {
       socket.shutdownOutput();
       whileOpen(socket, LINGER_SECONDS, socket::close);
     }
+  }
+
+  /**
+   * Acknowledges what has been read, and returns the time within which the peer's kernel should
+   * have sent what it kept back until then. Without epoll it can do neither, and returns 0.
+   */
+  public static long acknowledgeNow(Channel channel) {
+    if (!(channel instanceof EpollSocketChannel socket) || !socket.isActive()) {
+      return 0;
+    }
+    socket.config().setTcpQuickAck(true);
+    EpollTcpInfo link = socket.tcpInfo();
+    return Math.min(Math.ceilDiv(link.rtt() + link.rttvar(), 1_000), LONGEST_ROUND_TRIP_MS);
   }
 
   /** Closes without TLS's close_notify, which would wait behind the unsent data. Any thread may. */

@@ -17,21 +17,27 @@ class ForwardedCallsTest {
   private static final Request REQUEST = Request.Decide.lookup("w", "k");
   private static final Answer FIRST = new Answer.Allowed(1, null, false);
   private static final Answer REPLAY = new Answer.Allowed(1, null, true);
+  private static final long ROUND_TRIP_MS = 80;
 
   private final List<Resender.Listener> sent = new ArrayList<>();
   private final List<Answer> answers = new ArrayList<>();
   private final List<Runnable> delayed = new ArrayList<>();
   private final List<Throwable> failures = new ArrayList<>();
+  private final List<Long> delaysMs = new ArrayList<>();
   private long nowMs;
   private boolean callerWaits = true;
   private final ForwardedCalls calls =
       new ForwardedCalls(
           new FairForwarder((_, _, listener) -> sent.add(listener), ROOM),
           new CallerMemory(1_000, () -> 0).open(new EmbeddedChannel()),
-          (_, task) -> delayed.add(task),
+          (delayMs, task) -> {
+            delaysMs.add(delayMs);
+            delayed.add(task);
+          },
           () -> nowMs * 1_000_000,
           failures::add,
-          () -> callerWaits);
+          () -> callerWaits,
+          () -> ROUND_TRIP_MS);
 
   @Test
   void aChangeIsNotMadeIfAHangUpLiesBehindIt() {
@@ -50,6 +56,13 @@ class ForwardedCallsTest {
     assertThat(sent).map(Resender.Listener::wantsResends).containsExactly(true, true);
     callerWaits = false;
     assertThat(sent).map(Resender.Listener::wantsResends).containsExactly(true, false);
+  }
+
+  @Test
+  void aChangeWaitsARoundTripForAHangUpThatItsCallersKernelHasKeptBack() {
+    calls.send(new Request.DeleteLimit("w", "tokens", null, 1), 0, answers::add);
+    assertThat(sent).isEmpty();
+    assertThat(delaysMs).containsExactly(ROUND_TRIP_MS);
   }
 
   private void runTimers() {
