@@ -2,7 +2,7 @@
 
 **Found by** a model that reran this older script after changing the clients.
 
-**How it showed.** In 5 of 16 runs, a few calls of a healthy workspace waited 8 s, in a client of their own too. Nine runs of 0.4.0 did not show it; what made it likelier is not known.
+**How it showed.** In 5 of 16 runs, a few calls of a healthy workspace waited 8 s, in a client of their own too. Nine runs of 0.4.0 did not show it.
 
 **Cause.** The two workspaces shared a range before the split. A forwarding node with the old route put the neighbour's calls behind that range's gate, and never looked at their route again.
 After 2 s they got the gate's `moving`, with its hint of 6 s.
@@ -11,6 +11,10 @@ After 2 s they got the gate's `moving`, with its hint of 6 s.
 
 **Fix.** When routes have changed, a closed gate passes each call that now belongs to another range on to that range's gate. A new gate probes at once, so the ramp is kept.
 
+**That was not enough.** It still showed in 2 runs of 4. A second wrong guess was that the neighbour lay in the part that keeps the range's number; keeping gates by bounds
+made it 10 of 10. A trace showed the held calls to have no route at all. A node's first connection to a peer counted as a change of cluster, which
+[forgets all routes](java-client-stuck-after-restore.md), and all calls without a route shared one gate. Now only a real change forgets routes, and a call without one has no gate.
+
 **Cost.** One more probe for each new range.
 
-**Test.** `ResenderTest.callsThatASplitLeftInAnotherRangeProbeThatAtOnce`.
+**Tests.** `ResenderTest.callsThatASplitLeftInAnotherRangeProbeThatAtOnce` and `aCallWithNoRouteWaitsForNoOtherCallsRange`.

@@ -39,6 +39,9 @@ public final class Resender {
 
   private static final int MAX_BACKOFF_DOUBLINGS = 5;
 
+  /** Calls that lack a route may be for any ranges, so they share no gate. */
+  private static final long NO_RANGE = -1;
+
   /** Hears how a forwarded call ends. */
   public interface Listener {
     /**
@@ -172,7 +175,7 @@ public final class Resender {
 
   private long rangeOf(Call call) {
     Route route = router.route(call.position);
-    return route == null ? -1 : route.range();
+    return route == null ? NO_RANGE : route.range();
   }
 
   private long remainingMs(Call call) {
@@ -311,7 +314,8 @@ public final class Resender {
         return;
       }
       call.turnedAway(retry);
-      if (retry.status() == Status.BUSY) {
+      long range = rangeOf(call);
+      if (retry.status() == Status.BUSY || range == NO_RANGE) {
         long waitMs = retry.retryAfterMs();
         if (waitMs >= LONG_WAIT_MS && waitMs > remainingMs(call) && !call.inDoubt()) {
           call.giveUp();
@@ -320,7 +324,6 @@ public final class Resender {
         }
         return;
       }
-      long range = rangeOf(call);
       Gate gate = gates.get(range);
       if (gate == null) {
         gate = newGate(range, retry);
@@ -451,7 +454,8 @@ public final class Resender {
      */
     private void passOnStrays() {
       List<Call> strays = new ArrayList<>();
-      held.removeIf(call -> rangeOf(call) != range && strays.add(call));
+      held.removeIf(
+          call -> rangeOf(call) != range && rangeOf(call) != NO_RANGE && strays.add(call));
       for (Call call : strays) {
         Gate owner = gates.get(rangeOf(call));
         if (owner == null) {

@@ -12,6 +12,7 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Route;
 import io.tallyhall.api.Status;
@@ -88,6 +89,21 @@ class ResenderTest {
     stage.keepAnswering(new Answer.Retry(status, "", 5, null), 200);
     assertThat(stage.statuses()).containsExactly(status);
     assertThat(stage.resender.resends()).isZero();
+  }
+
+  @Test
+  void aCallWithNoRouteWaitsForNoOtherCallsRange() {
+    stage.call("first", 10_000);
+    stage.answerNext(RoutingFixture.moving(6_000, null));
+    stage.router.forgetRoutes();
+    stage.router.learn(new Route(8, new Bounds(Position.MIN, Position.MIN), 1, 1, "a", List.of()));
+    stage.pass(50);
+    stage.keepAnswering(RoutingFixture.moving(6_000, null), 1);
+
+    stage.call("second", 10_000);
+    stage.pass(50);
+
+    assertThat(stage.sent).hasSize(1);
   }
 
   @Test

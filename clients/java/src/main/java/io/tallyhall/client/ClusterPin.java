@@ -20,6 +20,10 @@ final class ClusterPin {
     this.seeds = seeds;
   }
 
+  boolean isSet() {
+    return pinned.id() != 0;
+  }
+
   /** Notes a node's hello, and says whether that has changed the cluster. */
   boolean hear(String address, @Nullable ClusterName named) {
     if (named == null || named.id() == 0) {

@@ -111,8 +111,11 @@ public final class LoopClient implements AutoCloseable {
   }
 
   private void hear(String address, @Nullable ClusterName named) {
+    boolean hadACluster = pin.isSet();
     if (pin.hear(address, named)) {
-      router.forgetRoutes();
+      if (hadACluster) {
+        router.forgetRoutes();
+      }
       List.copyOf(connections.values()).forEach(connection -> connection.keepTo(pin));
     }
   }
