@@ -105,6 +105,8 @@ class BillingCommandsTest {
 
     run("limits set annual support 5 --period year").ok();
     assertFails("export --name support --require-final", "annual: support is not final yet");
+    run("limits set annual licences 5 --period lifetime").ok();
+    assertFails("export --name licences --require-final", "--name picks");
   }
 
   @Test

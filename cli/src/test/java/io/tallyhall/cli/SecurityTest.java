@@ -235,7 +235,8 @@ class SecurityTest {
         "every node knows the token",
         () ->
             IntStream.range(0, 3)
-                .allMatch(node -> caller(node, token).get("/v1/admin/nodes").code() < 500));
+                .map(node -> caller(node, token).get("/v1/admin/nodes").code())
+                .allMatch(code -> code < 500 && code != 401));
     return token;
   }
 

@@ -107,7 +107,7 @@ public final class SimulatedProcess implements Workers, Clock {
     int weight = ConcurrencyLimiter.weightOf(request);
     limiter.adapt(nanos());
     if (!limiter.admits(workspace, weight, timeoutMs, request.settles())) {
-      node().noteRefusals();
+      node().noteRefusals(request instanceof Request.OnWorkspace named ? named.workspace() : "", 1);
       caller.accept(limiter.refusal(nanos()));
       return;
     }
