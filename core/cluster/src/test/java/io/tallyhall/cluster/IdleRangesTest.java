@@ -37,6 +37,21 @@ class IdleRangesTest {
   }
 
   @Test
+  void threeTimesTheFirstThousandAddLessThanAQuarter() {
+    splitAndRest("first");
+    cluster.demand.set("busy", 100, 0);
+    cluster.run(10_000);
+    long bytes = growthOf(node -> node.bytes);
+    long lookups = growthOf(node -> node.ranges.lookups);
+
+    splitAndRest("second");
+    splitAndRest("third");
+
+    assertThat(growthOf(node -> node.bytes)).isLessThan(bytes * 5 / 4);
+    assertThat(growthOf(node -> node.ranges.lookups)).isLessThan(lookups * 5 / 4);
+  }
+
+  @Test
   void allAreLedAgainSoonAfterANodeFallsSilentAndThenSleepBesideIt() {
     splitAndRest("idle");
     TestNode silent = cluster.node("n1");

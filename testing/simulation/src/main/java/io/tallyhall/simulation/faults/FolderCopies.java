@@ -61,12 +61,14 @@ final class FolderCopies {
     running = cluster.machinesInService();
     if (!cluster.isReady()) {
       return false;
-    } else if (faults.contains(Fault.DISK_FROM_BEFORE_GROWTH) && loneDisk != null) {
+    }
+    boolean copies =
+        faults.contains(Fault.COPIED_FOLDERS)
+            && running.size() >= cluster.replicas()
+            && running.contains(victim);
+    if (faults.contains(Fault.DISK_FROM_BEFORE_GROWTH) && loneDisk != null) {
       undoGrowth(loneDisk);
-    } else if (faults.contains(Fault.COPIED_FOLDERS)
-        && running.size() >= cluster.replicas()
-        && running.contains(victim)
-        && random.chance(CHANCE)) {
+    } else if (copies && random.chance(CHANCE)) {
       if (running.size() > 2 && random.chance(CHANCE)) {
         startCopiesBehindAPartition(victim);
       } else {
@@ -74,6 +76,8 @@ final class FolderCopies {
       }
     } else if (faults.contains(Fault.NEW_ADDRESSES) && random.chance(CHANCE)) {
       moveMachines();
+    } else if (copies && random.chance(CHANCE)) {
+      startCopyOutOfItsOriginalsReach(victim);
     } else {
       return false;
     }
@@ -159,6 +163,20 @@ final class FolderCopies {
         heal.add(cluster.network().cut(far, original));
       }
     }
+    demandThatCopiesKeepOut(copies);
+    heal.forEach(Runnable::run);
+  }
+
+  /** The copy cannot find its original, so the peers, who hear both, must refuse it. */
+  private void startCopyOutOfItsOriginalsReach(Machine original) {
+    world.reached("a copy started out of its original's reach");
+    Machine copy = cluster.copyOf(original);
+    cluster.network().cut(copy, original);
+    cluster.network().cut(original, copy);
+    demandThatCopiesKeepOut(List.of(copy));
+  }
+
+  private void demandThatCopiesKeepOut(List<Machine> copies) {
     copies.forEach(Machine::start);
     world.runFor(SILENT_TAKEOVER);
     runUnderLoad(2 * SECOND);
@@ -169,7 +187,6 @@ final class FolderCopies {
       copy.kill();
       copy.dismiss();
     }
-    heal.forEach(Runnable::run);
   }
 
   /** The founder comes back with its disk from when it was alone, while nobody can correct it. */

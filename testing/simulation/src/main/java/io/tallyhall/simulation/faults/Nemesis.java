@@ -148,7 +148,9 @@ public final class Nemesis {
       return true;
     }
     if (cluster.replicas() != 3 || !random.chance(OUTAGE_CHANCE)) {
-      return false;
+      return allFaults.contains(Fault.OLD_DISK_AT_A_HANDOVER)
+          && random.chance(0.6)
+          && forgetHandoverByElection(startLoad);
     }
     Outage outage = new Outage(world, cluster, runbook, startLoad);
     boolean rots = allFaults.contains(Fault.BIT_ROT);
@@ -414,6 +416,27 @@ public final class Nemesis {
       handover.end();
       handovers.remove(handover);
     };
+  }
+
+  /** Only one handover in 32 is by election, which faults at random times seldom meet. */
+  private boolean forgetHandoverByElection(LongConsumer startLoad) {
+    Machine victim = diskLoss.victim(anyMachine());
+    List<Machine> peers = new ArrayList<>(cluster.machinesInService());
+    if (!peers.remove(victim) || peers.isEmpty()) {
+      return false;
+    }
+    var handover = new ForgottenHandover(world, cluster, diskLoss, victim, random.pick(peers));
+    Runnable handOver = handover.passOnUntilAnElection(operator);
+    if (handOver != null) {
+      world.reached("a handover by election");
+      handovers.add(handover);
+      handOver.run();
+      startLoad.accept(4 * SECOND);
+      world.runFor(4 * SECOND);
+      handover.end();
+      handovers.remove(handover);
+    }
+    return handOver != null;
   }
 
   private void mixFiles(Machine victim) {

@@ -117,6 +117,11 @@ final class SimulatedOperator {
         });
   }
 
+  void handOver(long range, Machine leader, Machine successor, Runnable answered) {
+    var move = new AdminRequest.Move(range, leader.name(), successor.name(), 0, true);
+    ask(leader, move, _ -> answered.run());
+  }
+
   private void handOver(Machine leader, AdminReply.RangeInfo range) {
     List<String> successors = new ArrayList<>(range.replicas());
     successors.remove(leader.name());
