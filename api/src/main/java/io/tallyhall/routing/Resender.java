@@ -53,11 +53,6 @@ public final class Resender {
     default boolean wantsResends() {
       return true;
     }
-
-    /** Runs the task once {@link #wantsResends} knows all that the caller has said by now. */
-    default void afterHearingCaller(Runnable task) {
-      task.run();
-    }
   }
 
   private final Router router;
@@ -348,10 +343,10 @@ public final class Resender {
       @Override
       public void answered(Answer answer) {
         if (answer instanceof Answer.Ticket ticket) {
-          call.done.afterHearingCaller(() -> sendIfWanted(ticket.number()));
+          scheduler.afterReadingSockets(() -> sendIfWanted(ticket.number()));
         } else if (answer.status() == Status.INVALID) {
           // A node of 0.4.0 gives no tickets.
-          call.done.afterHearingCaller(() -> sendIfWanted(0));
+          scheduler.afterReadingSockets(() -> sendIfWanted(0));
         } else {
           end(answer.status() == Status.UNKNOWN ? Router.NEVER_SENT : answer);
         }

@@ -9,4 +9,9 @@ public interface Scheduler {
   long wallMillis();
 
   void after(long delayNanos, Runnable task);
+
+  /** Runs the task once this thread has read all that has reached it by now, such as a hang-up. */
+  default void afterReadingSockets(Runnable task) {
+    task.run();
+  }
 }

@@ -134,6 +134,15 @@ final class RoutingFixture implements Transport, Scheduler {
   }
 
   @Override
+  public void afterReadingSockets(Runnable task) {
+    if (givesTickets) {
+      task.run();
+    } else {
+      after(0, task);
+    }
+  }
+
+  @Override
   public long nanos() {
     return nanos;
   }

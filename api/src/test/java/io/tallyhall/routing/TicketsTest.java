@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
-import java.util.ArrayList;
-import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +15,6 @@ class TicketsTest implements Resender.Listener {
   private static final Request TAKE = new Request.TakeTicket("w");
 
   private final RoutingFixture stage = RoutingFixture.ledByA();
-  private final List<Runnable> afterHearing = new ArrayList<>();
   private boolean callerWaits = true;
 
   @BeforeEach
@@ -30,7 +27,7 @@ class TicketsTest implements Resender.Listener {
   void eachAttemptTakesItsOwn() {
     for (long ticket = 7; ticket < 9; ticket++) {
       assertThat(stage.answerNext(new Answer.Ticket(ticket)).request()).isEqualTo(TAKE);
-      afterHearing.remove(0).run();
+      stage.pass(0);
       assertThat(stage.answerNext(busy(1)).request()).isEqualTo(CHANGE.withTicket(ticket));
       stage.pass(5);
     }
@@ -40,7 +37,6 @@ class TicketsTest implements Resender.Listener {
   void aHangUpThatCameWithTheTicketStopsTheChange() {
     stage.answerNext(new Answer.Ticket(7));
     callerWaits = false;
-    afterHearing.forEach(Runnable::run);
     stage.pass(100);
 
     assertThat(stage.sent).isEmpty();
@@ -53,15 +49,27 @@ class TicketsTest implements Resender.Listener {
     assertThat(stage.statuses()).containsExactly(Status.BUSY);
 
     stage.keepAnswering(new Answer.Ticket(7), 1);
-    assertThat(afterHearing).isNotEmpty().allSatisfy(Runnable::run);
+    stage.pass(0);
     assertThat(stage.sent).isEmpty();
+  }
+
+  @Test
+  void aProbeWhoseCallerHasLeftStillOpensItsGate() {
+    stage.answerNext(RoutingFixture.moving(5, null));
+    stage.call("held at the gate", 10_000);
+    stage.pass(10);
+    assertThat(stage.answerNext(new Answer.Ticket(7)).request()).isEqualTo(TAKE);
+    callerWaits = false;
+    stage.keepAnswering(RoutingFixture.ALLOWED, 50);
+
+    assertThat(stage.statuses()).containsExactlyInAnyOrder(Status.BUSY, Status.ALLOWED);
   }
 
   @Test
   void aSlowTicketIsStillUsed() {
     stage.pass(3_000);
     stage.answerNext(new Answer.Ticket(7));
-    afterHearing.forEach(Runnable::run);
+    stage.pass(0);
 
     assertThat(stage.sent.getLast().request()).isEqualTo(CHANGE.withTicket(7));
   }
@@ -69,7 +77,7 @@ class TicketsTest implements Resender.Listener {
   @Test
   void aNodeThatKnowsNoTicketsGetsTheChangeWithoutOne() {
     stage.answerNext(new Answer.Refused(Status.INVALID, "no request has the tag 28"));
-    afterHearing.forEach(Runnable::run);
+    stage.pass(0);
 
     assertThat(stage.sent).extracting(RoutingFixture.Sent::request).containsExactly(CHANGE);
   }
@@ -82,10 +90,5 @@ class TicketsTest implements Resender.Listener {
   @Override
   public boolean wantsResends() {
     return callerWaits;
-  }
-
-  @Override
-  public void afterHearingCaller(Runnable task) {
-    afterHearing.add(task);
   }
 }

@@ -6,6 +6,9 @@ import java.util.concurrent.TimeUnit;
 
 /** The system's clocks and an event loop's timers. */
 record LoopScheduler(EventLoop loop) implements Scheduler {
+  /** An event loop runs its timers at most twice between two looks at its sockets. */
+  private static final int TIMERS_PER_READ = 3;
+
   @Override
   public long nanos() {
     return System.nanoTime();
@@ -21,5 +24,14 @@ record LoopScheduler(EventLoop loop) implements Scheduler {
     if (!loop.isShuttingDown()) {
       var unused = loop.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
     }
+  }
+
+  @Override
+  public void afterReadingSockets(Runnable task) {
+    afterTimers(TIMERS_PER_READ, task);
+  }
+
+  private void afterTimers(int count, Runnable task) {
+    after(0, count == 1 ? task : () -> afterTimers(count - 1, task));
   }
 }

@@ -41,11 +41,6 @@ public final class FairForwarder {
           public boolean wantsResends() {
             return listener.wantsResends();
           }
-
-          @Override
-          public void afterHearingCaller(Runnable task) {
-            listener.afterHearingCaller(task);
-          }
         });
   }
 

@@ -34,9 +34,6 @@ final class ForwardedCalls {
           Status.INVALID,
           "a limit is changed only while the caller keeps both sides of its connection open");
 
-  /** An I/O thread runs its timers at most twice between two looks at its sockets. */
-  private static final int TIMERS_PER_LOOK = 3;
-
   interface Timer {
     void after(long delayMs, Runnable task);
   }
@@ -83,16 +80,10 @@ final class ForwardedCalls {
   void send(Request request, int item, Consumer<Answer> listener) {
     if (request instanceof Request.LimitChange) {
       // It may have lain unread here, or in the kernel of a caller who has long since hung up.
-      timer.after(
-          promptHangUp.getAsLong(),
-          () -> afterTimers(TIMERS_PER_LOOK, () -> sendOrWait(request, item, listener)));
+      timer.after(promptHangUp.getAsLong(), () -> sendOrWait(request, item, listener));
     } else {
       sendOrWait(request, item, listener);
     }
-  }
-
-  private void afterTimers(int count, Runnable task) {
-    timer.after(0, count == 1 ? task : () -> afterTimers(count - 1, task));
   }
 
   /** A caller that has hung up may have made a later change, which this one must not undo. */
@@ -146,11 +137,6 @@ final class ForwardedCalls {
           @Override
           public boolean wantsResends() {
             return !isGivenUp(request);
-          }
-
-          @Override
-          public void afterHearingCaller(Runnable task) {
-            afterTimers(TIMERS_PER_LOOK, task);
           }
         });
   }
