@@ -8,6 +8,11 @@ public interface AgreedClock {
   /** Milliseconds since 1970; meaningful only while {@link #isKnown}. */
   long millis();
 
+  /** Whether the time is sure enough for what cannot be undone: a minority's word is not. */
+  default boolean mayForgetBy() {
+    return isKnown();
+  }
+
   /** False if the time rests on this machine's clocks alone, as in a cluster of one. */
   default boolean isWitnessed() {
     return true;

@@ -27,14 +27,26 @@ record Ballot(List<Vote> votes, int voters, boolean disputed) {
         .findFirst();
   }
 
+  boolean majoritySupports(long time) {
+    return isMajority(count(vote -> vote.supports(time)));
+  }
+
   /**
-   * Silent voters are left out only while nobody objects, so a range that has a majority goes on in
-   * a cluster that has none. If no time of day shows a kept time, all its keepers may have slept.
+   * Half of the voters include a right clock if the wrong ones are a minority. Fewer will do only
+   * while nobody objects, so that a range with a majority goes on in a cluster that has none.
    */
-  private boolean stands(long time) {
+  private boolean fewerSuffice(long time) {
     int support = count(vote -> vote.supports(time));
-    boolean unopposed = support == votes.size() && support > 1 && !disputed;
-    return (isMajority(support) || unopposed)
+    boolean unopposed = support == votes.size() && !disputed;
+    return support > 1
+        && (unopposed || (2 * support == voters && 2 * support > votes.size()))
+        // Otherwise they may all have leapt together.
+        && count(vote -> vote.kept() && vote.carries(time) && !vote.leapt()) > 0;
+  }
+
+  /** If no time of day shows a kept time, all its keepers may have slept. */
+  private boolean stands(long time) {
+    return (majoritySupports(time) || fewerSuffice(time))
         && count(vote -> vote.kept() && vote.carries(time)) > 0
         && count(vote -> vote.wallShows(time)) > 0;
   }

@@ -72,6 +72,12 @@ public final class MajorityClock implements AgreedClock {
   private boolean unchecked;
 
   private boolean alone;
+
+  /** From inside, a pause and a leap of both clocks look the same. */
+  private boolean leapt;
+
+  private boolean byMajority;
+  private long watchedAtMillis = NEVER;
   private long confirmedAtMillis = NEVER;
   private long doubtedAtMillis = NEVER;
   private long disputedAtMillis = NEVER;
@@ -95,6 +101,11 @@ public final class MajorityClock implements AgreedClock {
   @Override
   public boolean isWitnessed() {
     return !alone;
+  }
+
+  @Override
+  public boolean mayForgetBy() {
+    return isKnown() && byMajority;
   }
 
   @Override
@@ -144,7 +155,7 @@ public final class MajorityClock implements AgreedClock {
   public ClockReport reportTo(long node) {
     checkOwnClocks();
     return new ClockReport(
-        clock.wallMillis(), carriedMillis(), kept && !unchecked, errors.get(node));
+        clock.wallMillis(), carriedMillis(), kept && !unchecked, leapt, errors.get(node));
   }
 
   /** Takes any report, of any age. Only this node's having slept makes one come from the future. */
@@ -202,7 +213,9 @@ public final class MajorityClock implements AgreedClock {
     others.stream().map(votes::get).filter(Objects::nonNull).forEach(cast::add);
     // A node that knows of no other yet is no majority.
     int voters = alone ? 1 : Math.max(2, others.size() + 1);
-    OptionalLong time = decide(new Ballot(cast, voters, isLately(disputedAtMillis, now)), now);
+    var ballot = new Ballot(cast, voters, isLately(disputedAtMillis, now));
+    OptionalLong time = decide(ballot, now);
+    byMajority = time.isPresent() && ballot.majoritySupports(time.getAsLong());
     confirmedAtMillis = time.isPresent() ? now : NEVER;
     time.ifPresent(agreed -> follow(agreed, now));
   }
@@ -268,6 +281,7 @@ public final class MajorityClock implements AgreedClock {
       }
     }
     kept = true;
+    leapt = false;
     offset = agreed;
     unchecked = latestStampMillis() == 0;
     boolean wrong = !agree(ownOffset, offset);
@@ -280,7 +294,7 @@ public final class MajorityClock implements AgreedClock {
   private Vote ownVote(long now) {
     long wall = clock.wallMillis() - now;
     long carried = kept ? offset : wall - Objects.requireNonNullElse(errorBeforeRestart, 0L);
-    return new Vote(wall, carried, kept, now, now);
+    return new Vote(wall, carried, kept, leapt, now, now);
   }
 
   private @Nullable Long carriedMillis() {
@@ -293,6 +307,8 @@ public final class MajorityClock implements AgreedClock {
   /** Returns the monotonic time. */
   private long checkOwnClocks() {
     long now = clock.monotonicMillis();
+    leapt |= !isLately(watchedAtMillis, now);
+    watchedAtMillis = now;
     long own = clock.wallMillis() - now;
     if (Math.abs(own - ownOffset) > SLIP_MILLIS) {
       // The time of day was set, or the machine slept. Only its peers can tell which.

@@ -6,7 +6,8 @@ package io.tallyhall.cluster.clock;
  * @param askedMillis when the question left; the clocks were read between then and {@code
  *     heardMillis}
  */
-record Vote(long wall, long carried, boolean kept, long askedMillis, long heardMillis) {
+record Vote(
+    long wall, long carried, boolean kept, boolean leapt, long askedMillis, long heardMillis) {
   static final long AGREEMENT_MILLIS = 500;
 
   static Vote of(ClockReport report, long askedMillis, long heardMillis) {
@@ -15,6 +16,7 @@ record Vote(long wall, long carried, boolean kept, long askedMillis, long heardM
         report.wallMillis() - middle,
         report.carriedOrWallMillis() - middle,
         report.kept(),
+        report.leapt(),
         askedMillis,
         heardMillis);
   }

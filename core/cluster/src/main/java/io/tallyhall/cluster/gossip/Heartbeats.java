@@ -53,7 +53,8 @@ public final class Heartbeats {
     ClockReport report() {
       return clocks != null
           ? clocks
-          : new ClockReport(wallMillis, clockTrusted ? wallMillis : null, clockTrusted, null);
+          : new ClockReport(
+              wallMillis, clockTrusted ? wallMillis : null, clockTrusted, false, null);
     }
   }
 

@@ -56,6 +56,54 @@ class MajorityClockTest {
   }
 
   @Test
+  void twoOfFiveThatLeapTogetherHaveNoTimeUntilAMajorityAnswers() {
+    hearAll();
+    monotonicMillis += 10_000;
+    agreed.tally(WITNESSES, false);
+
+    for (int second = 0; second < 20; second++) {
+      monotonicMillis += 1_000;
+      vote(FELLOW_SLEEPER, agreed.reportTo(FELLOW_SLEEPER));
+      assertThat(agreed.isKnown()).isFalse();
+    }
+
+    hearAll();
+  }
+
+  @Test
+  void aTimeThatOnlyAMinorityHasConfirmedDropsNoRecords() {
+    hearAll();
+    assertThat(agreed.mayForgetBy()).isTrue();
+
+    for (int second = 0; second < 20; second++) {
+      monotonicMillis += 1_000;
+      vote(FELLOW_SLEEPER, agreed.reportTo(FELLOW_SLEEPER));
+    }
+
+    assertThat(agreed.isKnown()).isTrue();
+    assertThat(agreed.mayForgetBy()).isFalse();
+  }
+
+  @Test
+  void twoOfFourOutvoteOneBesideADeadOneButNotTwo() {
+    Set<Long> three = Set.of(1L, 2L, 3L);
+    three.forEach(witness -> agreed.vote(witness, report(0, true), monotonicMillis));
+    agreed.tally(three, false);
+    for (int second = 0; second < 10; second++) {
+      monotonicMillis += 1_000;
+      agreed.vote(1, report(0, true), monotonicMillis);
+      agreed.vote(2, report(-2_000, true), monotonicMillis);
+      agreed.tally(three, false);
+    }
+    assertThat(agreed.isKnown()).isTrue();
+    assertThat(agreed.errorMillis()).isZero();
+
+    agreed.vote(3, report(-2_000, true), monotonicMillis);
+    agreed.tally(three, false);
+    assertThat(agreed.isKnown()).isFalse();
+  }
+
+  @Test
   void aJoinerThatKnowsOfOneNodeOrNoneDoesNotBelieveItself() {
     agreed.tally(Set.of(), false);
     assertThat(agreed.isKnown()).isFalse();
@@ -81,6 +129,6 @@ class MajorityClockTest {
 
   private ClockReport report(long aheadMillis, boolean kept) {
     long millis = own.wallMillis() + aheadMillis;
-    return new ClockReport(millis, kept ? millis : null, kept, null);
+    return new ClockReport(millis, kept ? millis : null, kept, false, null);
   }
 }

@@ -45,9 +45,12 @@ final class Retention {
     long nowMs = agreed.millis();
     long gapMs = clock.monotonicMillis() - lastCallMs;
     lastCallMs += gapMs;
+    catalog.date(nowMs);
+    if (!agreed.mayForgetBy()) {
+      return;
+    }
     passedMs += agreed.isWitnessed() ? gapMs : Math.min(gapMs, LONGEST_GAP_MS);
     readings.add(new Reading(nowMs - passedMs, passedMs));
-    catalog.date(nowMs);
     if (passedMs >= PROBATION_MS) {
       catalog.expire(lastingMs() - lengthMs.getAsLong() - RecordStore.MARGIN_MS);
     }
