@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.cluster.admin.AdminReply.Done;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.directory.KnownSettings;
+import io.tallyhall.cluster.net.ClusterFormat;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,43 @@ class SettingsTrustTest {
   }
 
   @Test
+  void onlyTheDirectorysLeaderShowsThatACopyLacksNoToken() {
+    TestCluster cluster = withToken(12);
+    List<TestNode> rest = new ArrayList<>(cluster.nodes);
+    List<TestNode> directory = cluster.directoryReplicas();
+    rest.removeAll(directory);
+    awaitTrust(cluster, directory.stream().map(Watcher::new).toList());
+    List<Watcher> watchers = rest.stream().map(Watcher::new).toList();
+
+    cluster.cutOff.addAll(directory);
+    cluster.run(15_000);
+    watchers.forEach(Watcher::askForConfirmation);
+    cluster.run(2_000);
+    assertThat(watchers).anyMatch(Watcher::trusts).noneMatch(Watcher::isConfirmed);
+
+    cluster.cutOff.clear();
+    cluster.run(10_000);
+    watchers.forEach(Watcher::askForConfirmation);
+    cluster.run(1_000);
+    assertThat(watchers).allMatch(Watcher::isConfirmed);
+  }
+
+  @Test
+  void aDrainedNodeTrustsItsCopyDuringAnUpgrade() {
+    TestCluster cluster = new TestCluster().plan(4);
+    cluster.nodes.forEach(node -> node.format = ClusterFormat.RELEASE_0_5 - 1);
+    TestNode drained = cluster.startAll().node("n4");
+    cluster.admin(drained, new AdminRequest.Drain("n4", false), Done.class);
+    cluster.await("the drain", 60_000, () -> drained.cluster.replicas().all().isEmpty());
+
+    drained.kill();
+    drained.format = ClusterFormat.NEWEST;
+    drained.start();
+
+    awaitTrust(cluster, List.of(new Watcher(drained)));
+  }
+
+  @Test
   void aRevocationIsSavedAtOnce() {
     TestCluster cluster = withToken(3);
     set(cluster, null);
@@ -111,6 +149,8 @@ class SettingsTrustTest {
     private final List<KnownSettings> seen = new ArrayList<>();
     private final List<KnownSettings> everTrusted = new ArrayList<>();
 
+    private long askedMillis;
+
     Watcher(TestNode node) {
       this.node = node;
       node.cluster.watchKnownSettings(
@@ -124,6 +164,15 @@ class SettingsTrustTest {
 
     KnownSettings latest() {
       return seen.getLast();
+    }
+
+    void askForConfirmation() {
+      askedMillis = node.monotonicMillis();
+      latest().confirmSoon().run();
+    }
+
+    boolean isConfirmed() {
+      return latest().confirmedAtMillis() >= askedMillis;
     }
 
     boolean trusts() {

@@ -40,7 +40,7 @@ public final class Tokens {
   /** For word of a new token to get from the directory to this node's peers. */
   private static final long SPREAD_MILLIS = 250;
 
-  /** Confirmations come twice a second while they come at all. */
+  /** A confirmation takes about half a second while the directory can be reached. */
   private static final long OVERDUE_MILLIS = 3_000;
 
   /** A caller's token, and since when the caller has had it at least. */
@@ -54,6 +54,7 @@ public final class Tokens {
   private final String forwardingHash;
   private final LongSupplier monotonicMillis;
   private volatile @Nullable Known known;
+  private volatile long unconfirmedSinceMillis = Long.MIN_VALUE;
 
   /** Without credentials everyone has full access. */
   public Tokens(@Nullable Credentials credentials, LongSupplier monotonicMillis) {
@@ -144,7 +145,11 @@ public final class Tokens {
     if (confirmedAtMillis >= shown.sinceMillis() + SPREAD_MILLIS) {
       return WRONG;
     }
-    return nowMillis - confirmedAtMillis <= OVERDUE_MILLIS ? UNCONFIRMED : IN_DOUBT;
+    tokens.settings.confirmSoon().run();
+    if (confirmedAtMillis >= unconfirmedSinceMillis) {
+      unconfirmedSinceMillis = nowMillis + 1;
+    }
+    return nowMillis - unconfirmedSinceMillis <= OVERDUE_MILLIS ? UNCONFIRMED : IN_DOUBT;
   }
 
   private static Access busy(String why, long retryAfterMs) {

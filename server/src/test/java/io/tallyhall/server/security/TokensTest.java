@@ -64,7 +64,7 @@ class TokensTest {
               secret, StoredToken.hash(secret), new Access.Granted(List.of(Scope.READ), null));
       values.put(StoredToken.settingKey(secret), token.settingValue());
     }
-    tokens.update(new KnownSettings(values, nowMillis, nowMillis));
+    tokens.update(new KnownSettings(values, nowMillis, nowMillis, () -> {}));
   }
 
   private Status statusOf(Tokens.Shown token) {

@@ -249,7 +249,9 @@ public final class MajorityClock implements AgreedClock {
             standing.isPresent() ? LEAST_WAIT_MILLIS : 0,
             harmless ? 0 : jumpLimit.waitMillis(size));
     if (now - step.sinceMillis() >= wait) {
-      return believe(time, harmless || jumpLimit.allowsStep(size - steppedBackMillis));
+      // The way up to the latest stamp has been gone before.
+      long fresh = Math.min(size, Math.max(0, time + now - latestStampMillis()));
+      return believe(time, harmless || jumpLimit.allowsStep(fresh - steppedBackMillis));
     }
     if (step.sinceMillis() == now) {
       LOG.warn("Most clocks have moved by {} ms; that must last {} s to count", size, wait / 1_000);

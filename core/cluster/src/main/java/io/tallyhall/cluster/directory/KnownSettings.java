@@ -7,10 +7,14 @@ import java.util.SortedMap;
  * monotonic clock, and {@link #NEVER} at first.
  *
  * @param trustedAtMillis when it last had any such reason
- * @param confirmedAtMillis when it last led the directory, or asked a peer that had nothing newer
+ * @param confirmedAtMillis when the directory's leader last had nothing newer
+ * @param confirmSoon has that leader asked; safe on any thread
  */
 public record KnownSettings(
-    SortedMap<String, String> values, long trustedAtMillis, long confirmedAtMillis) {
+    SortedMap<String, String> values,
+    long trustedAtMillis,
+    long confirmedAtMillis,
+    Runnable confirmSoon) {
   static final long NEVER = Long.MIN_VALUE / 2;
 
   /** Longer than a failover, so that one costs no caller its token. */

@@ -10,6 +10,7 @@ import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Whether this node has reason to think its copy of the settings current. A copy from its disk is
  * no reason. These are: it leads the directory; a peer that trusts its own copy has nothing newer;
  * or, for when the directory is down, it has long been among nodes that decide and heard of nothing
- * newer.
+ * newer. Only the directory's leader can confirm that a copy lacks no token.
  */
 public final class SettingsTrust {
   /** Time enough for the directory to elect a leader, and for its version to get here. */
@@ -36,6 +37,9 @@ public final class SettingsTrust {
   private static final RpcMethod<RpcMethod.Nothing, Opinion> OPINION =
       new RpcMethod<>("settings.opinion", RpcMethod.Nothing.class, Opinion.class);
 
+  private static final RpcMethod<RpcMethod.Nothing, Opinion> LEADERS_OPINION =
+      new RpcMethod<>("directory.opinion", RpcMethod.Nothing.class, Opinion.class);
+
   /** A peer's word, which counts once the copy has reached its version. */
   private record Word(long version, long askedMillis) {}
 
@@ -45,11 +49,13 @@ public final class SettingsTrust {
   private final LocalReplicas replicas;
   private final DirectoryClient directory;
   private final SharedSettingsCache settings;
+  private final AtomicBoolean confirmationWanted = new AtomicBoolean();
   private int asks;
   private Consumer<KnownSettings> listener = _ -> {};
   private @Nullable Word awaited;
   private long trustedAtMillis = KnownSettings.NEVER;
   private long confirmedAtMillis = KnownSettings.NEVER;
+  private long secondedAtMillis = KnownSettings.NEVER;
   private long wokeMillis = KnownSettings.NEVER;
   private long doubtedMillis;
   private long tickedMillis;
@@ -68,6 +74,10 @@ public final class SettingsTrust {
     this.directory = directory;
     this.settings = settings;
     rpc.serve(OPINION, _ -> new Opinion(settings.current().version(), confirmsOthers()));
+    directory.serve(
+        LEADERS_OPINION,
+        DirectoryClient.From.LEADER,
+        (_, reply) -> reply.accept(new Opinion(settings.current().version(), leadsDirectory())));
   }
 
   /** Call once. The listener runs at once, and then several times a second. */
@@ -93,7 +103,7 @@ public final class SettingsTrust {
     if (peer == Peers.NOBODY || peer == book.selfId()) {
       return;
     }
-    if (settings.current().format() >= ClusterFormat.RELEASE_0_5) {
+    if (!isUpgrading()) {
       rpc.call(
           peer,
           OPINION,
@@ -112,9 +122,25 @@ public final class SettingsTrust {
           fetched ->
               hear(
                   fetched.version(),
-                  fetched.format() < ClusterFormat.RELEASE_0_5 && seesALeader(),
+                  fetched.format() < ClusterFormat.RELEASE_0_5
+                      && (seesALeader() || replicas.peers().isEmpty()),
                   now));
     }
+  }
+
+  private void askDirectory(long now) {
+    directory.call(
+        LEADERS_OPINION,
+        RpcMethod.NOTHING,
+        opinion -> {
+          if (opinion != null) {
+            settings.hear(opinion.version(), directory.firstHop());
+            if (opinion.confirms() && opinion.version() <= settings.current().version()) {
+              confirm(now);
+              publish();
+            }
+          }
+        });
   }
 
   private void hear(long version, boolean confirms, long askedMillis) {
@@ -124,8 +150,8 @@ public final class SettingsTrust {
       if (confirms && (awaited == null || askedMillis - awaited.askedMillis() > PAUSE_MILLIS)) {
         awaited = new Word(version, askedMillis);
       }
-    } else if (confirms && askedMillis > confirmedAtMillis) {
-      confirm(askedMillis);
+    } else if (confirms && askedMillis > secondedAtMillis) {
+      second(askedMillis);
       publish();
     }
   }
@@ -139,35 +165,59 @@ public final class SettingsTrust {
     if (wokeMillis == now || !seesALeader()) {
       doubtedMillis = now;
     }
-    ReplicaView own = replicas.view(Groups.DIRECTORY);
-    if (own != null
-        && own.serving()
-        && (own.voters().size() == 1 || now - wokeMillis > PAUSE_MILLIS)) {
+    if (leadsDirectory()) {
       confirm(now);
     } else if (now - doubtedMillis >= WITHOUT_DIRECTORY_MILLIS) {
       trustedAtMillis = now;
     }
-    if (now - confirmedAtMillis > ASK_AFTER_MILLIS) {
+    if (now - secondedAtMillis > ASK_AFTER_MILLIS) {
       ask(now);
+    }
+    if (confirmationWanted.getAndSet(false) && confirmedAtMillis < now && !isUpgrading()) {
+      askDirectory(now);
     }
     publish();
   }
 
   private void confirm(long atMillis) {
     confirmedAtMillis = Math.max(confirmedAtMillis, atMillis);
+    second(atMillis);
+  }
+
+  /** During an upgrade a peer's word has to do for the directory's. */
+  private void second(long atMillis) {
+    secondedAtMillis = Math.max(secondedAtMillis, atMillis);
     trustedAtMillis = Math.max(trustedAtMillis, atMillis);
+    if (isUpgrading()) {
+      confirmedAtMillis = secondedAtMillis;
+    }
+  }
+
+  private boolean isUpgrading() {
+    return settings.current().format() < ClusterFormat.RELEASE_0_5;
+  }
+
+  private boolean leadsDirectory() {
+    ReplicaView own = replicas.view(Groups.DIRECTORY);
+    long now = timers.nowMillis();
+    boolean paused = now - wokeMillis <= PAUSE_MILLIS || now - tickedMillis > PAUSE_MILLIS;
+    return own != null && own.serving() && (own.voters().size() == 1 || !paused);
   }
 
   private void publish() {
     if (awaited != null && awaited.version() <= settings.current().version()) {
-      confirm(awaited.askedMillis());
+      second(awaited.askedMillis());
       awaited = null;
     }
     listener.accept(known());
   }
 
   private KnownSettings known() {
-    return new KnownSettings(settings.current().values(), trustedAtMillis, confirmedAtMillis);
+    return new KnownSettings(
+        settings.current().values(),
+        trustedAtMillis,
+        confirmedAtMillis,
+        () -> confirmationWanted.set(true));
   }
 
   private boolean seesALeader() {

@@ -104,6 +104,24 @@ class MajorityClockTest {
   }
 
   @Test
+  void aStepAheadCountsOnlyFromTheLatestStamp() {
+    long day = 86_400_000;
+    long stamp = own.wallMillis() + 300 * day;
+    agreed.limitJumps(new JumpLimit(180 * day, () -> stamp));
+    hearAll();
+
+    for (int second = 0; second < 10; second++) {
+      monotonicMillis += 1_000;
+      long now = own.wallMillis();
+      var stepped = new ClockReport(now + 330 * day, now, true, false, null);
+      WITNESSES.forEach(witness -> vote(witness, stepped));
+    }
+
+    assertThat(agreed.isKnown()).isTrue();
+    assertThat(agreed.errorMillis()).isEqualTo(-330 * day);
+  }
+
+  @Test
   void aJoinerThatKnowsOfOneNodeOrNoneDoesNotBelieveItself() {
     agreed.tally(Set.of(), false);
     assertThat(agreed.isKnown()).isFalse();

@@ -1,0 +1,12 @@
+# Two cut-off nodes called a valid token wrong
+
+**Found by** a model, the tester "t-clients", in the fix of [stale-node-refuses-valid-token](stale-node-refuses-valid-token.md): 20 calls of 20 got a final `unauthorized`.
+
+**Cause.** A peer's word served both for honouring a token and for refusing one. Two nodes with a range's majority gave each other that word.
+
+**Fix.** Only the directory's leader can show that a copy lacks no token. A node asks it when it meets a token that it does not know, four times a second at most.
+Passing the leader's word on between peers would not do: a replica set need not share a range with any other.
+
+**Cost.** While the directory is down, a wrong token gets `busy`.
+
+**Test.** `SettingsTrustTest.onlyTheDirectorysLeaderShowsThatACopyLacksNoToken`.
