@@ -35,6 +35,8 @@ final class Attempt {
   /** The id of the router's last request when this attempt began. */
   long beganAfterId;
 
+  long beganNanos;
+
   State state = State.UNSENT;
   long sentId;
   int sweepsSinceSent;

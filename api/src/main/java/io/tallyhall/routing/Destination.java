@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 final class Destination {
   final String address;
   final SendWindow window = new SendWindow();
+  final LateAnswers lateAnswers = new LateAnswers();
 
   /** Set by every answer and cleared by every sweep, which saves reading the clock per answer. */
   boolean heard;

@@ -20,8 +20,11 @@ import org.jspecify.annotations.Nullable;
  * waits while its node's window is full, and joins an identical attempt that is under way.
  */
 public final class Router {
-  /** How long past its timeout an attempt's answer is still awaited. */
-  public static final long LATE_ANSWER_MS = 10_000;
+  /**
+   * How long past its timeout an attempt's answer is still awaited. At a round trip of 3 s, a read
+   * of a split workspace can take half of this.
+   */
+  public static final long LATE_ANSWER_MS = 60_000;
 
   /** The id of routes that a node sends unasked. No request has it. */
   public static final long ANNOUNCEMENT = 0;
@@ -51,6 +54,7 @@ public final class Router {
   private int inFlight;
   private int routed;
   private long timesLearned;
+  private boolean anyAnswerWasLate;
   private boolean lookingUp;
   private boolean sweepScheduled;
 
@@ -84,8 +88,10 @@ public final class Router {
       return;
     }
     inFlight++;
-    long deadline = scheduler.nanos() + MILLISECONDS.toNanos(timeoutMs);
-    Attempt attempt = new Attempt(request, position, deadline, listener, false);
+    long now = scheduler.nanos();
+    Attempt attempt =
+        new Attempt(request, position, now + MILLISECONDS.toNanos(timeoutMs), listener, false);
+    attempt.beganNanos = now;
     attempt.beganAfterId = lastId;
     Route route = routes.get(position);
     if (route == null && !(request instanceof Request.FindRoutes)) {
@@ -104,10 +110,19 @@ public final class Router {
     return routes.get(position);
   }
 
-  /** The round trip to this position's leader if that is slow, up to 3.5 s, and otherwise 0. */
-  public long slowRoundTripMs(Position position) {
-    Route route = nodes.anyIsSlow() ? routes.get(position) : null;
-    return route == null || route.leader() == null ? 0 : nodes.slowRoundTripMs(route.leader());
+  /**
+   * What a caller with a short timeout should add to it, or no answer would ever come in time: the
+   * round trips to a far leader, or the time that its late answers have taken. Usually 0.
+   */
+  public long allowanceMs(Request request, Position position) {
+    Route route = anyAnswerWasLate || nodes.anyIsSlow() ? routes.get(position) : null;
+    if (route == null || route.leader() == null) {
+      return 0;
+    }
+    int roundTrips = request instanceof Request.LimitChange ? 2 : 1;
+    long lateMs = nodes.at(route.leader()).lateAnswers.longestMs(scheduler.nanos());
+    return roundTrips * nodes.slowRoundTripMs(route.leader())
+        + Math.min(lateMs + lateMs / 4, LATE_ANSWER_MS);
   }
 
   /** For a change of cluster: the old one's routes may outrank the new one's for good. */
@@ -166,6 +181,10 @@ public final class Router {
     sendWaiting(node);
     if (attempt == null) {
       return;
+    }
+    if (attempt.overdue && !attempt.direct && !(answer instanceof Answer.Retry)) {
+      anyAnswerWasLate = true;
+      node.lateAnswers.note(attempt.beganNanos, scheduler.nanos());
     }
     if (answer instanceof Answer.Retry retry
         && retry.status() == Status.MOVING

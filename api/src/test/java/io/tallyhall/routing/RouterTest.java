@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
 import io.tallyhall.api.Route;
 import io.tallyhall.api.Status;
 import java.util.List;
@@ -31,17 +32,32 @@ class RouterTest {
 
   @Test
   void aLeadersRoundTripCountsOnlyWhileItIsSlow() {
-    Position position = RoutingFixture.charge("k").position();
+    Request charge = RoutingFixture.charge("k");
+    Position position = charge.position();
     stage.responsive.remove("a");
     stage.attempt("k", 2_000);
     stage.pass(3_150);
-    assertThat(stage.router.slowRoundTripMs(position)).isZero();
+    assertThat(stage.router.allowanceMs(charge, position)).isZero();
 
     stage.answer(stage.questions.remove(), new Answer.Routes(List.of()));
     stage.responsive.add("a");
-    assertThat(stage.router.slowRoundTripMs(position)).isEqualTo(3_000);
+    assertThat(stage.router.allowanceMs(charge, position)).isEqualTo(3_000);
     stage.pass(1);
-    assertThat(stage.router.slowRoundTripMs(position)).isZero();
+    assertThat(stage.router.allowanceMs(charge, position)).isZero();
+  }
+
+  @Test
+  void aLeadersLateAnswersAreAllowedForOnceTheyRepeat() {
+    Request charge = RoutingFixture.charge("k");
+    for (long allowanceMs : List.of(0L, 10_000L)) {
+      stage.attempt("one", 2_000);
+      stage.attempt("another", 2_000);
+      stage.pass(8_000);
+      stage.keepAnswering(RoutingFixture.ALLOWED, 1);
+      assertThat(stage.router.allowanceMs(charge, charge.position())).isEqualTo(allowanceMs);
+    }
+    stage.pass(Router.LATE_ANSWER_MS);
+    assertThat(stage.router.allowanceMs(charge, charge.position())).isZero();
   }
 
   @Test

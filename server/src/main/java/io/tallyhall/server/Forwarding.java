@@ -26,10 +26,7 @@ final class Forwarding implements Forwarder {
   @Override
   public void send(Request request, long waitedMs, Resender.Listener answer) {
     Position position = request.position();
-    // Without this, no answer of a leader that is TIMEOUT_MS away would ever come in time.
-    long travelMs =
-        client.router().slowRoundTripMs(position)
-            * (request instanceof Request.LimitChange ? 2 : 1);
-    client.resender().forward(request, position, TIMEOUT_MS + travelMs - waitedMs, answer);
+    long timeoutMs = TIMEOUT_MS + client.router().allowanceMs(request, position);
+    client.resender().forward(request, position, timeoutMs - waitedMs, answer);
   }
 }

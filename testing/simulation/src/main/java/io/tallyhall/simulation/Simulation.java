@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -182,6 +183,11 @@ final class Simulation {
       progress.demandUnaided(
           "deciding during " + fault.name(),
           () -> StrandedRanges.countOutside(cluster, undecided.get()));
+      LongSupplier calls = workload.makeEveryCall();
+      // Any of these may need a stranded range's part in a census.
+      progress.demandUnaided(
+          "every kind of call during " + fault.name(),
+          () -> StrandedRanges.of(cluster).isEmpty() ? calls.getAsLong() : 0);
     }
     if (!StrandedRanges.of(cluster).isEmpty()) {
       world.reached("range stranded by rot beside a dead node");

@@ -13,6 +13,8 @@ import io.tallyhall.range.leader.LeaderContext;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.PeriodOpener;
 import io.tallyhall.range.leader.ProposalPipeline;
+import io.tallyhall.range.leader.Waits;
+import io.tallyhall.range.leader.Waits.Wait;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,10 +27,9 @@ import org.jspecify.annotations.Nullable;
 /** Runs a workspace's census rounds, one at a time, and answers the calls that wait for them. */
 final class CensusTaker {
   private static final int QUESTIONS_PER_ROUND = 25;
-  private static final long GIVE_UP_NANOS = 1_000_000_000;
 
   /** Where a round trip takes 3 s, a round takes five: two confirm the time, and two write logs. */
-  private static final long LONGEST_ROUND_NANOS = 32 * GIVE_UP_NANOS;
+  private static final long LONGEST_ROUND_NANOS = 32_000_000_000L;
 
   /** Another census at once would only find the same overdue holds. */
   private static final long REST_AFTER_OVERDUE_NANOS = 40_000_000;
@@ -47,6 +48,7 @@ final class CensusTaker {
   private final ProposalPipeline pipeline;
   private final Ledger ledger;
   private final LeaderContext node;
+  private final Waits waits;
   private final PeriodOpener periods;
   private final KnownHolders holders;
   private final GatherPolicy gathering;
@@ -71,12 +73,13 @@ final class CensusTaker {
   /**
    * Doubles with each round that is given up, or a holder on a slow link would never be counted.
    */
-  private long roundTimeoutNanos = GIVE_UP_NANOS;
+  private long roundTimeoutNanos;
 
   CensusTaker(LeaderTerm term, KnownHolders holders, GatherPolicy gathering, Exactness exactness) {
     pipeline = term.pipeline();
     ledger = term.ledger();
     node = term.node();
+    waits = term.waits();
     periods = term.periods();
     this.holders = holders;
     this.gathering = gathering;
@@ -157,17 +160,18 @@ final class CensusTaker {
   /** Repeats the question to silent holders if that is due, and ends a round that is too old. */
   boolean askAgain(Account account) {
     long now = node.nanos();
+    long timeoutNanos = Math.max(roundTimeoutNanos, waits.nanos(Wait.CENSUS_ROUND));
     CensusRound current = round;
     if (current == null
         || current.isComplete()
         || now - askedAtNanos
-            < Math.min(roundTimeoutNanos / QUESTIONS_PER_ROUND, LONGEST_QUESTION_GAP_NANOS)) {
+            < Math.min(timeoutNanos / QUESTIONS_PER_ROUND, LONGEST_QUESTION_GAP_NANOS)) {
       return false;
     }
     askedAtNanos = now;
     current.silent().forEach(holder -> question(account, current, holder));
-    if (now - current.startedAtNanos > roundTimeoutNanos) {
-      roundTimeoutNanos = Math.min(2 * roundTimeoutNanos, LONGEST_ROUND_NANOS);
+    if (now - current.startedAtNanos > timeoutNanos) {
+      roundTimeoutNanos = Math.min(2 * timeoutNanos, LONGEST_ROUND_NANOS);
       endRound();
     }
     return true;
@@ -177,7 +181,8 @@ final class CensusTaker {
   void finish(Account account, @Nullable CensusRound complete) {
     if (complete != null) {
       long tookNanos = node.nanos() - complete.startedAtNanos;
-      roundTimeoutNanos = Math.clamp(2 * tookNanos, GIVE_UP_NANOS, LONGEST_ROUND_NANOS);
+      roundTimeoutNanos = Math.min(2 * tookNanos, LONGEST_ROUND_NANOS);
+      waits.noteExchange(tookNanos);
       Census sum = complete.sum(account);
       if (complete.countsDebts) {
         oweUnknownOverage(account, sum);
@@ -199,8 +204,8 @@ final class CensusTaker {
   }
 
   void giveUpOnLateReaders() {
-    long now = node.nanos();
-    removeWhere(reader -> now - reader.sinceNanos > GIVE_UP_NANOS, CensusWaiter::giveUp);
+    long lateBefore = node.nanos() - waits.nanos(Wait.CENSUS_READER);
+    removeWhere(reader -> reader.sinceNanos < lateBefore, CensusWaiter::giveUp);
   }
 
   void evictReaders() {

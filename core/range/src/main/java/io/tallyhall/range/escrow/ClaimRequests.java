@@ -14,6 +14,8 @@ import io.tallyhall.range.leader.LeaderContext;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.LogStep;
 import io.tallyhall.range.leader.ProposalPipeline;
+import io.tallyhall.range.leader.Waits;
+import io.tallyhall.range.leader.Waits.Wait;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -30,9 +32,6 @@ import org.jspecify.annotations.Nullable;
  * commit with its hold, so the next leader goes on with it, and its attempt is never refused.
  */
 final class ClaimRequests {
-  private static final long PARK_NANOS = 250_000_000;
-  private static final long VERDICT_NANOS = 500_000_000;
-
   /** Each batch of verdicts visits all that are parked, so more would slow what they wait for. */
   private static final int MAX_PARKED_ON_NODE = 3_072;
 
@@ -42,6 +41,7 @@ final class ClaimRequests {
   private final ProposalPipeline pipeline;
   private final Ledger ledger;
   private final LeaderContext node;
+  private final Waits waits;
   private final Holder holder;
   private final ClaimSender sender;
   private final ArrayDeque<Waiting> parked = new ArrayDeque<>();
@@ -59,6 +59,7 @@ final class ClaimRequests {
     pipeline = term.pipeline();
     ledger = term.ledger();
     node = term.node();
+    waits = term.waits();
     this.holder = holder;
     this.sender = sender;
   }
@@ -133,7 +134,7 @@ final class ClaimRequests {
     retryParked(false);
     for (int left = awaitingVerdict.size(); left > 0; left--) {
       Waiting request = awaitingVerdict.remove();
-      if (!request.hasWaited(VERDICT_NANOS) || request.goOnAlone()) {
+      if (!request.hasWaited(Wait.VERDICT) || request.goOnAlone()) {
         awaitingVerdict.add(request);
       } else {
         request.claimant.giveUpInDoubt();
@@ -157,7 +158,7 @@ final class ClaimRequests {
         || !pipeline.owns(request.key)
         || (command == null && !holder.escrow.isUndecided(request.key))) {
       request.end(claimant -> claimant.applied(Outcome.Plain.MOVED));
-    } else if (request.hasWaited(PARK_NANOS) && !request.goOnAlone()) {
+    } else if (request.hasWaited(Wait.PARKED) && !request.goOnAlone()) {
       request.refuse();
     } else if (command != null && request.mayBeProposed(account, command)) {
       proposed += account.isHome() ? 0 : 1;
@@ -274,8 +275,8 @@ final class ClaimRequests {
           && !account.hasPeriods(account.limitSet().limitsOn(onNewKey.cost()), pipeline.nowMs());
     }
 
-    boolean hasWaited(long nanos) {
-      return node.nanos() > Math.min(sinceNanos + nanos, claimant.deadlineNanos());
+    boolean hasWaited(Wait wait) {
+      return node.nanos() > Math.min(sinceNanos + waits.nanos(wait), deadlineNanos());
     }
 
     void refuse() {
@@ -335,7 +336,9 @@ final class ClaimRequests {
 
     @Override
     public long deadlineNanos() {
-      return claimant.deadlineNanos();
+      long slackNanos = waits.slackNanos(Wait.PARKED);
+      long deadline = claimant.deadlineNanos();
+      return deadline < Long.MAX_VALUE - slackNanos ? deadline + slackNanos : deadline;
     }
 
     private void leaveLog() {

@@ -10,6 +10,8 @@ import io.tallyhall.ledger.claims.Verdict;
 import io.tallyhall.range.leader.LeaderContext;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.ProposalPipeline;
+import io.tallyhall.range.leader.Waits;
+import io.tallyhall.range.leader.Waits.Wait;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -24,8 +26,6 @@ final class ClaimSender {
   /** No admission or record becomes a claim beyond these, so that home's backlog stays short. */
   private static final int MAX_PENDING = 4_096;
 
-  private static final long MAX_AGE_NANOS = 100_000_000;
-
   /** Settlements have more room, and keep it while home is silent. */
   private static final int MAX_PENDING_WITH_SETTLEMENTS = 4 * MAX_PENDING;
 
@@ -37,6 +37,7 @@ final class ClaimSender {
   private final ProposalPipeline pipeline;
   private final Ledger ledger;
   private final LeaderContext node;
+  private final Waits waits;
   private final Holder holder;
 
   /**
@@ -56,6 +57,7 @@ final class ClaimSender {
     pipeline = term.pipeline();
     ledger = term.ledger();
     node = term.node();
+    waits = term.waits();
     this.holder = holder;
     answered = pending().first();
     inheritedUpTo = pending().next();
@@ -91,7 +93,8 @@ final class ClaimSender {
     if (!(command instanceof Command.OnNewKey)) {
       return claims < MAX_PENDING_WITH_SETTLEMENTS;
     }
-    return claims < MAX_PENDING && !(inFlight && node.nanos() - firstSentAtNanos > MAX_AGE_NANOS);
+    return claims < MAX_PENDING
+        && !(inFlight && node.nanos() - firstSentAtNanos > waits.nanos(Wait.CLAIM_BATCH));
   }
 
   /** At the end of this turn, so that the claims of one entry share a batch. */
@@ -124,6 +127,9 @@ final class ClaimSender {
     pipeline.submit(
         new Command.Copy(holder.home, account.name(), first, verdicts), _ -> copied.run());
     answered += count;
+    if (inFlight) {
+      waits.noteExchange(node.nanos() - firstSentAtNanos);
+    }
     inFlight = false;
     sendSoon();
     for (int i = 0; i < count; i++) {

@@ -11,6 +11,8 @@ import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.range.leader.LeaderContext;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.ProposalPipeline;
+import io.tallyhall.range.leader.Waits;
+import io.tallyhall.range.leader.Waits.Wait;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,12 +21,11 @@ import java.util.function.Predicate;
 /** A leader's homes and holders. Only the workspaces at the two ends of a range can need them. */
 public final class Escrow {
   /**
-   * For so long a split keeps new claims back. If some are still pending then, it is put off, and
-   * the next try waits twice as long, since over slow links a claim takes longer.
+   * A split keeps new claims back for a while. If some are still pending then, it is put off, and
+   * the next try waits twice as long, up to this many times the first.
    */
-  private static final long FIRST_DRAIN_NANOS = 100_000_000;
+  private static final int MOST_DRAINS = 32;
 
-  private static final long LONGEST_DRAIN_NANOS = 32 * FIRST_DRAIN_NANOS;
   private static final long PUT_OFF_NANOS = 400_000_000;
 
   final PursuedKeys pursued = new PursuedKeys();
@@ -36,7 +37,7 @@ public final class Escrow {
   private final Map<String, Holder> holders = new LinkedHashMap<>();
   private final Map<String, Home> homes = new LinkedHashMap<>();
   private long drainUntilNanos = Long.MIN_VALUE;
-  private long nextDrainNanos = FIRST_DRAIN_NANOS;
+  private int nextDrains = 1;
   private boolean upgradeSubmitted;
 
   /** Takes up the limit changes and the claims that an earlier leader left half done. */
@@ -121,13 +122,16 @@ public final class Escrow {
     long now = node.nanos();
     if (ledger.claims().anyPending() || holders.values().stream().anyMatch(Holder::mayAddClaims)) {
       if (now - PUT_OFF_NANOS > drainUntilNanos) {
-        drainUntilNanos = now + nextDrainNanos;
-        nextDrainNanos = Math.min(2 * nextDrainNanos, LONGEST_DRAIN_NANOS);
+        Waits waits = term.waits();
+        long slackNanos = waits.slackNanos(Wait.SPLIT_DRAIN);
+        drainUntilNanos =
+            now + nextDrains * (waits.nanos(Wait.SPLIT_DRAIN) - slackNanos) + slackNanos;
+        nextDrains = Math.min(2 * nextDrains, MOST_DRAINS);
       }
       return false;
     }
     drainUntilNanos = Long.MIN_VALUE;
-    nextDrainNanos = FIRST_DRAIN_NANOS;
+    nextDrains = 1;
     node.soon(() -> List.copyOf(holders.values()).forEach(Holder::retryParked));
     return true;
   }

@@ -8,6 +8,8 @@ import io.tallyhall.ledger.claims.Verdict;
 import io.tallyhall.range.leader.LeaderContext;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.ProposalPipeline;
+import io.tallyhall.range.leader.Waits;
+import io.tallyhall.range.leader.Waits.Wait;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,13 +23,8 @@ final class GatherPolicy {
   private static final double GATHER_BELOW_MS_OF_DEMAND = 500;
   private static final double SCATTER_FROM_MS_OF_DEMAND = 2_000;
 
-  /** A budget stays gathered this long after it was gathered, and after it was last short. */
-  private static final long STAY_NANOS = 1_000_000_000;
-
   /** While claims come, censuses at this pace keep a budget exact and the usage proof fresh. */
   private static final long CENSUS_EVERY_NANOS = 100_000_000;
-
-  private static final long FORGET_NANOS = 2_000_000_000;
 
   private static final class BudgetActivity {
     long claimedAtNanos;
@@ -43,6 +40,7 @@ final class GatherPolicy {
 
   private final ProposalPipeline pipeline;
   private final LeaderContext node;
+  private final Waits waits;
   private final KnownHolders holders;
   private final Map<Budget, BudgetActivity> active = new LinkedHashMap<>();
 
@@ -55,6 +53,7 @@ final class GatherPolicy {
   GatherPolicy(LeaderTerm term, KnownHolders holders) {
     pipeline = term.pipeline();
     node = term.node();
+    waits = term.waits();
     this.holders = holders;
     censusAtNanos = node.nanos() - CENSUS_EVERY_NANOS;
   }
@@ -97,7 +96,7 @@ final class GatherPolicy {
 
   /** The budgets that claims have lately named or still wait for, which a census must count. */
   List<Budget> claimed() {
-    long since = node.nanos() - FORGET_NANOS;
+    long since = node.nanos() - waits.nanos(Wait.CLAIM_REMEMBERED);
     return active.keySet().stream()
         .filter(
             budget ->
@@ -147,7 +146,7 @@ final class GatherPolicy {
         .entrySet()
         .removeIf(
             each ->
-                each.getValue().claimedAtNanos < now - FORGET_NANOS
+                each.getValue().claimedAtNanos < now - waits.nanos(Wait.CLAIM_REMEMBERED)
                     && !isGatheredNow(account, each.getKey()));
     Set<Budget> candidates = new LinkedHashSet<>(pools.keySet());
     candidates.addAll(active.keySet());
@@ -180,7 +179,7 @@ final class GatherPolicy {
   }
 
   private boolean shouldScatter(Budget budget, Allotment pool, long free) {
-    long calmSince = node.nanos() - STAY_NANOS;
+    long calmSince = node.nanos() - waits.nanos(Wait.STAY_GATHERED);
     BudgetActivity activity = activityOf(budget);
     boolean early =
         plentiful.contains(budget) && activity.oneClaimTookMost && !activity.mustBecomeExact;
@@ -211,7 +210,7 @@ final class GatherPolicy {
     if (activity == null) {
       activity = new BudgetActivity();
       activity.gatheredAtNanos = node.nanos();
-      activity.claimedAtNanos = activity.gatheredAtNanos - FORGET_NANOS;
+      activity.claimedAtNanos = activity.gatheredAtNanos - waits.nanos(Wait.CLAIM_REMEMBERED);
       activity.shortAtNanos = activity.claimedAtNanos;
       active.put(budget, activity);
     }

@@ -12,6 +12,7 @@ public record LeaderTerm(
     ProposalPipeline pipeline,
     PeriodOpener periods,
     RangeRefusals refusals,
+    Waits waits,
     long firstTicket) {
   public static LeaderTerm begin(Ledger ledger, Replica replica, LeaderContext node) {
     ProposalPipeline pipeline = new ProposalPipeline(ledger, replica, node);
@@ -23,6 +24,7 @@ public record LeaderTerm(
         pipeline,
         periods,
         new RangeRefusals(node),
+        new Waits(),
         node.tickets().next());
   }
 

@@ -8,6 +8,7 @@ import io.tallyhall.replication.Replica;
 import io.tallyhall.storage.KeyRecords;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * Keeps calls and messages waiting until the followers have confirmed this node's time. That is
@@ -22,6 +23,7 @@ public final class TimeGate {
   private final LeaderContext node;
   private final RangeRefusals refusals;
   private final Replica replica;
+  private final Waits waits;
   private int attempts;
   private int messageBytes;
 
@@ -30,11 +32,16 @@ public final class TimeGate {
     ledger = term.ledger();
     node = term.node();
     refusals = term.refusals();
+    waits = term.waits();
     this.replica = replica;
   }
 
   public boolean isClosed() {
-    return replica.mustConfirmTime();
+    boolean closed = replica.mustConfirmTime();
+    if (!closed) {
+      waits.noteRoundTrip(0);
+    }
+    return closed;
   }
 
   /** A resend that finds its record needs no time, and may have been waiting long enough. */
@@ -75,12 +82,11 @@ public final class TimeGate {
       return;
     }
     attempts++;
-    long heldAt = node.nanos();
-    replica.afterTimeIsConfirmed(
-        () -> {
+    afterTimeIsConfirmed(
+        heldNanos -> {
           attempts--;
           // Over a link slower than the caller's patience, every attempt would be shed as late.
-          resume(postponed(attempt, node.nanos() - heldAt), start);
+          resume(postponed(attempt, heldNanos), start);
         });
   }
 
@@ -96,14 +102,24 @@ public final class TimeGate {
   public void holdMessage(Position to, byte[] message, BiConsumer<Position, byte[]> start) {
     if (pipeline.knowsTime() && messageBytes < MAX_MESSAGE_BYTES) {
       messageBytes += message.length;
-      replica.afterTimeIsConfirmed(
-          () -> {
+      afterTimeIsConfirmed(
+          _ -> {
             messageBytes -= message.length;
             if (pipeline.owns(to)) {
               start.accept(to, message);
             }
           });
     }
+  }
+
+  private void afterTimeIsConfirmed(LongConsumer action) {
+    long heldAt = node.nanos();
+    replica.afterTimeIsConfirmed(
+        () -> {
+          long heldNanos = node.nanos() - heldAt;
+          waits.noteRoundTrip(replica.mustConfirmTime() ? heldNanos : 0);
+          action.accept(heldNanos);
+        });
   }
 
   private static RangeAttempt postponed(RangeAttempt attempt, long nanos) {

@@ -10,6 +10,8 @@ import java.util.Map;
 
 /** One key, and the calls that can be made about it at any time, in any order. */
 final class Key {
+  static final int STEPS_OF_A_HOLD = 3;
+
   private final Callers callers;
   private final SeededRandom random;
   private final Request.Decide admission;
@@ -29,6 +31,25 @@ final class Key {
     send(admission);
     if (!admission.owner().isEmpty() && random.chance(0.5)) {
       send(fromAnotherOwner());
+    }
+  }
+
+  /** One after the other, each until it is decided. */
+  void reserveExtendAndCommit(Runnable afterEach) {
+    commitSent = true;
+    askInTurn(
+        List.of(admission, call(Op.EXTEND, Amounts.NONE, 1), call(Op.COMMIT, commitAmounts, 0)),
+        afterEach);
+  }
+
+  private void askInTurn(List<Request.Decide> calls, Runnable afterEach) {
+    if (!calls.isEmpty()) {
+      callers.askUntilDecided(
+          calls.getFirst(),
+          _ -> {
+            afterEach.run();
+            askInTurn(calls.subList(1, calls.size()), afterEach);
+          });
     }
   }
 

@@ -17,6 +17,7 @@ import io.tallyhall.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** A seeded mix of every call, with resends, hedges and settlements racing each other. */
@@ -24,6 +25,7 @@ public final class RandomWorkload {
   private static final int FLOOD_KEYS = 2_500;
   private static final int HOLDS_FOR_THE_REST = 24;
   private static final int MOST_WORKSPACES = 8;
+  private static final long PROBE_TTL_MS = 600_000;
 
   private final World world;
   private final SeededRandom random;
@@ -128,6 +130,30 @@ public final class RandomWorkload {
       }
     }
     return () -> List.copyOf(undecided);
+  }
+
+  /**
+   * Makes every other kind of call in every workspace, each until it is decided.
+   *
+   * @return how many are still to be decided
+   */
+  public LongSupplier makeEveryCall() {
+    long[] left = {0};
+    for (Workspace workspace : workspaces) {
+      Request.Decide reserve =
+          admission(workspace, Op.RESERVE, workspace.someAmounts(), PROBE_TTL_MS);
+      Key key = new Key(callers, random, reserve, commitOf(reserve.amounts()));
+      keys.add(key);
+      List<Request> reads =
+          List.of(
+              new Request.ReadUsage(workspace.name, null),
+              Request.Decide.check(workspace.name, workspace.someAmounts()));
+      left[0] += reads.size() + Key.STEPS_OF_A_HOLD;
+      reads.forEach(read -> callers.askUntilDecided(read, _ -> left[0]--));
+      key.reserveExtendAndCommit(() -> left[0]--);
+      workspace.changeALimit();
+    }
+    return () -> left[0] + workspaces.stream().filter(Workspace::isChanging).count();
   }
 
   public void askForEveryKey() {

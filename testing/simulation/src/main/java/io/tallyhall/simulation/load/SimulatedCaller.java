@@ -77,7 +77,7 @@ public final class SimulatedCaller implements Transport, Scheduler {
     resender.forward(
         stamped,
         position,
-        timeoutMs,
+        timeoutMs + router.allowanceMs(request, position),
         (answer, _) -> {
           call.finish(answer, world.stamp());
           if (history.addIfJoined(call)) {

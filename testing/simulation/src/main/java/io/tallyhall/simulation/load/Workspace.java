@@ -103,6 +103,10 @@ final class Workspace {
     return Amounts.of(amounts);
   }
 
+  boolean isChanging() {
+    return changing;
+  }
+
   void changeALimit() {
     if (changing) {
       return;

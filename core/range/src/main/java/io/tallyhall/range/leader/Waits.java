@@ -1,0 +1,78 @@
+package io.tallyhall.range.leader;
+
+/**
+ * How long one leader waits for other ranges. Each wait suits near nodes, and over slow links grows
+ * by the <i>exchanges</i> that it must outlast. An exchange is a message to another range, which
+ * logs it and answers.
+ */
+public final class Waits {
+  private static final long MS = 1_000_000;
+
+  /** A quicker exchange fits into every wait as it is. */
+  private static final long SLOW_EXCHANGE_NANOS = 200 * MS;
+
+  /** Both ends confirm their time, one writes its log, and the messages travel. */
+  private static final int ROUND_TRIPS_PER_EXCHANGE = 4;
+
+  /** At the round trip of 3 s that is promised, with some slack. */
+  private static final long LONGEST_EXCHANGE_NANOS = 16_000 * MS;
+
+  public enum Wait {
+    /** A request without a claim in the log: for the budget to be gathered and counted. */
+    PARKED(250, 4),
+    /** A claim for its verdict, behind one batch of others. */
+    VERDICT(500, 3),
+    /** New admissions become no claims while a batch has been unanswered for longer. */
+    CLAIM_BATCH(100, 2),
+    /** A read or a change: for the census under way, and for its own. */
+    CENSUS_READER(1_000, 3),
+    /** The least time before a census is begun anew. */
+    CENSUS_ROUND(1_000, 2),
+    /** A split for the pending claims, at its first try. */
+    SPLIT_DRAIN(100, 3),
+    /** A budget stays gathered after it was gathered, and after it was last short. */
+    STAY_GATHERED(1_000, 4),
+    /** Censuses count a budget after a claim has named it. */
+    CLAIM_REMEMBERED(2_000, 4);
+
+    private final long nearNanos;
+    private final int exchanges;
+
+    Wait(long nearMs, int exchanges) {
+      nearNanos = nearMs * MS;
+      this.exchanges = exchanges;
+    }
+  }
+
+  private long roundTripNanos;
+  private long lastExchangeNanos;
+
+  /** The lesser of the last two, since one may only have met a pause or an election. */
+  private long exchangeNanos;
+
+  public long nanos(Wait wait) {
+    return wait.nearNanos + slackNanos(wait);
+  }
+
+  /**
+   * What slow links add to that wait. An attempt may pass its deadline by as much, since its
+   * caller's resends could do no better, and a late answer still counts.
+   */
+  public long slackNanos(Wait wait) {
+    long exchange = Math.max(exchangeNanos, ROUND_TRIPS_PER_EXCHANGE * roundTripNanos);
+    return exchange < SLOW_EXCHANGE_NANOS
+        ? 0
+        : wait.exchanges * Math.min(exchange, LONGEST_EXCHANGE_NANOS);
+  }
+
+  /** A census, or a batch of claims, has been answered after that long. */
+  public void noteExchange(long nanos) {
+    exchangeNanos = Math.min(lastExchangeNanos, nanos);
+    lastExchangeNanos = nanos;
+  }
+
+  /** To this range's quorum, or 0 once that is quick. */
+  void noteRoundTrip(long nanos) {
+    roundTripNanos = nanos;
+  }
+}
