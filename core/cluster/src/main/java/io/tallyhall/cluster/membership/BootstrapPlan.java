@@ -19,13 +19,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A new cluster: its founders in a ring, and the ranges that follow from that. Each founder leads a
@@ -50,28 +47,35 @@ record BootstrapPlan(
         interleave(interleave(sorted, Member::host), Member::zone));
   }
 
-  /** Null unless the node is a founder. */
-  @Nullable JoinResponse responseFor(long node) {
-    int at =
-        IntStream.range(0, ring.size()).filter(i -> ring.get(i).id() == node).findAny().orElse(-1);
-    if (at < 0) {
-      return null;
-    }
+  /** By founder. The work grows with the cluster, so it is not for the decision thread. */
+  Map<Long, JoinResponse> responses() {
     boolean large = ring.size() > DirectoryProtocol.NODES_PER_RELAY;
     // The first names tend to be the seeds, which a large founding keeps busy.
     RangeDescriptor directory =
         group(Groups.DIRECTORY, Bounds.ALL, voters(large ? ring.size() / 3 : 0, 1));
-    SortedSet<Integer> near = new TreeSet<>();
-    for (int step = -REACH; step <= REACH; step++) {
-      near.add(Math.floorMod(at + step, ring.size()));
-    }
-    List<RangeDescriptor> founded = new ArrayList<>(List.of(directory));
+    List<RangeDescriptor> groups = new ArrayList<>(List.of(directory));
     for (int round = 0; round < rangesPerFounder; round++) {
-      for (int leader : near) {
-        founded.add(range(round, leader));
+      for (int leader = 0; leader < ring.size(); leader++) {
+        groups.add(range(round, leader));
       }
     }
-    founded.removeIf(group -> !group.voters().contains(node));
+    Map<Long, List<RangeDescriptor>> groupsByVoter = new HashMap<>();
+    for (RangeDescriptor group : groups) {
+      group
+          .voters()
+          .forEach(id -> groupsByVoter.computeIfAbsent(id, _ -> new ArrayList<>()).add(group));
+    }
+    Map<Long, JoinResponse> responses = new HashMap<>();
+    for (int at = 0; at < ring.size(); at++) {
+      long node = ring.get(at).id();
+      responses.put(node, responseAt(at, directory, requireNonNull(groupsByVoter.get(node))));
+    }
+    return responses;
+  }
+
+  private JoinResponse responseAt(
+      int at, RangeDescriptor directory, List<RangeDescriptor> founded) {
+    boolean large = ring.size() > DirectoryProtocol.NODES_PER_RELAY;
     Set<Long> named = new HashSet<>(directory.voters());
     founded.forEach(group -> named.addAll(group.voters()));
     int blockEnd = at - at % DirectoryProtocol.NODES_PER_RELAY + DirectoryProtocol.NODES_PER_RELAY;

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,7 +40,7 @@ final class Bootstrapper {
   private final Sightings sightings;
   private final long notBeforeMillis;
   private boolean writing;
-  private @Nullable BootstrapPlan bootstrapPlan;
+  private Map<Long, JoinResponse> responses = Map.of();
 
   Bootstrapper(
       Environment environment,
@@ -55,9 +56,9 @@ final class Bootstrapper {
       for (byte[] piece : PieceFile.read(environment.disk(), FILE).orElse(List.of())) {
         BootstrapPlan found = RecordJson.read(piece, BootstrapPlan.class);
         JoinResponse joined = own.admission();
-        if (found.responseFor(own.self().id()) != null
+        if (found.ring().stream().anyMatch(founder -> founder.id() == own.self().id())
             && (joined == null || joined.cluster() == found.cluster())) {
-          bootstrapPlan = found;
+          responses = found.responses();
         } else {
           LOG.warn("The bootstrap plan in the file charter is from another folder, and is ignored");
         }
@@ -69,11 +70,11 @@ final class Bootstrapper {
   }
 
   @Nullable JoinResponse responseFor(long node) {
-    return bootstrapPlan == null ? null : bootstrapPlan.responseFor(node);
+    return responses.get(node);
   }
 
   boolean hasFounded() {
-    return bootstrapPlan != null || writing;
+    return !responses.isEmpty() || writing;
   }
 
   int applicants() {
@@ -118,10 +119,10 @@ final class Bootstrapper {
             Workers.Lane.FLUSH,
             () -> {
               PieceFile.write(environment.disk(), FILE, RecordJson.write(drawn));
-              return drawn;
+              return drawn.responses();
             },
             written -> {
-              bootstrapPlan = written;
+              responses = written;
               applicants.clear();
               LOG.info("Founded a cluster of {} nodes", founders.size());
             },
