@@ -76,4 +76,4 @@ commit, and a disk that lacks it counts as damaged ([the bug](bugs/vouch-for-old
 ## What no node can tell
 
 - An old copy beside a lost node of three, if the survivor has restarted too, or was out of touch from before the copy was made.
-- That both voters of a pair were told to go on alone, on the two sides of a partition.
+- Whether the other voter of a pair was told to go on alone too. So [a third party decides](bugs/both-go-on-alone.md).

@@ -21,6 +21,7 @@ import io.tallyhall.cluster.operations.AdminService;
 import io.tallyhall.cluster.operations.ClusterListings;
 import io.tallyhall.cluster.operations.DirectoryChanges;
 import io.tallyhall.cluster.operations.MoveCommand;
+import io.tallyhall.cluster.operations.PairArbiter;
 import io.tallyhall.cluster.operations.SplitCommand;
 import io.tallyhall.cluster.operations.Stalls;
 import io.tallyhall.cluster.operations.SurveyedListings;
@@ -178,7 +179,10 @@ final class MemberServices {
         new ClusterListings(
             base.book, base.replicas, base.routes, base.directory, base.settings, meter, peerLoads);
     admin = adminService(base, listings, placing.moveRequester, replicas);
-    new VouchService(base.random, base.book, base.rpc, base.routes, host, soleReplicas).serve();
+    var arbiter =
+        new PairArbiter(base.book.selfId(), base.transport.format(), base.directory, host);
+    new VouchService(base.random, base.book, base.rpc, base.routes, host, soleReplicas, arbiter)
+        .serve();
   }
 
   private static AdminService adminService(

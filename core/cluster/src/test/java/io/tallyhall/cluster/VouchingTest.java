@@ -1,5 +1,6 @@
 package io.tallyhall.cluster;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Position;
@@ -210,9 +211,82 @@ class VouchingTest {
     assertRefused(cluster, survivor, new VouchAlone("n1", null), "name the range");
 
     long named = led.getFirst().group();
+    assertRefused(cluster, survivor, new VouchAlone("n1", named), "needs the directory");
+    cluster.node("n2").start();
+    cluster.run(3_000);
+    cluster.admin(survivor, new Vouch("n2", 0L), Vouched.class);
+    cluster.await("the directory is served", 10_000, () -> isServed(cluster, 0));
     cluster.admin(survivor, new VouchAlone("n1", named), Vouched.class);
     cluster.run(3_000);
-    assertThat(cluster.groups()).extracting(RangeDescriptor::group).containsExactly(named);
+    assertThat(isServed(cluster, named)).isTrue();
+  }
+
+  @Test
+  void onlyOneOfAPairGoesOnAloneThoughBothReachTheDirectory() {
+    TestCluster cluster = TestCluster.ready(3);
+    TestNode arbiter = cluster.directoryLeader();
+    List<TestNode> pair = cluster.nodes.stream().filter(node -> !node.equals(arbiter)).toList();
+    long range = pair.getFirst().cluster.replicas().led().getFirst().group();
+    shrinkTo(cluster, range, pair);
+    cluster.severed.add(pair.stream().map(node -> node.address).toList());
+    cluster.run(3_000);
+
+    List<List<AdminReply>> replies =
+        pair.stream().map(node -> cluster.ask(node, new VouchAlone(node.name, range))).toList();
+    cluster.run(5_000);
+
+    assertThat(replies).map(List::getFirst).filteredOn(Vouched.class::isInstance).hasSize(1);
+    assertThat(cluster.groups()).filteredOn(group -> group.group() == range).hasSize(1);
+  }
+
+  @Test
+  void onlyOneSideOfACutGoesOnAloneIfTheDirectoryIsAPairToo() {
+    TestCluster cluster = TestCluster.ready(3);
+    List<TestNode> pair = List.of(cluster.directoryLeader(), cluster.node("n2"));
+    List<Long> ranges = List.of(0L, pair.getLast().cluster.replicas().led().getFirst().group());
+    ranges.forEach(range -> shrinkTo(cluster, range, pair));
+    cluster.node("n3").kill();
+    cluster.cutOff.add(pair.getFirst());
+    cluster.run(3_000);
+    assertThat(pair.stream().flatMap(node -> waits(cluster, node).stream()))
+        .filteredOn(wait -> wait.vouch() != null)
+        .map(Wait::range)
+        .containsExactly(0L);
+
+    for (long range : ranges) {
+      pair.forEach(node -> cluster.ask(node, new VouchAlone(node.name, range)));
+      cluster.run(5_000);
+    }
+
+    assertThat(cluster.groups())
+        .map(RangeDescriptor::group)
+        .containsExactlyInAnyOrderElementsOf(ranges);
+  }
+
+  private static void shrinkTo(TestCluster cluster, long range, List<TestNode> pair) {
+    long third = cluster.nodes.stream().filter(n -> !pair.contains(n)).findAny().orElseThrow().id();
+    pair.forEach(node -> node.input(() -> node.host.remove(range, third)));
+    cluster.await(
+        "a pair",
+        100,
+        () -> pair.stream().allMatch(n -> requireNonNull(n.host.view(range)).voters().size() == 2));
+  }
+
+  @Test
+  void statusDoesNotSayToStartANodeThatRunsOnAnEmptyDisk() {
+    TestCluster cluster = withN3DeadAndN2Restarted();
+    cluster.node("n3").wipe();
+    cluster.node("n3").start();
+    cluster.run(10_000);
+
+    assertThat(waits(cluster, cluster.node("n1")))
+        .hasSize(GROUPS)
+        .allMatch(wait -> wait.waitsFor().contains("put back the former disk of n3 or"))
+        .allMatch(wait -> new Advice("n2", false).equals(wait.vouch()));
+  }
+
+  private static boolean isServed(TestCluster cluster, long range) {
+    return cluster.groups().stream().anyMatch(group -> group.group() == range);
   }
 
   private static RangeDescriptor awaitPair(TestCluster cluster) {

@@ -121,7 +121,11 @@ final class MessageDispatcher {
       }
       case Question question -> {
         heldSeals.askedBy(from, question);
-        reports.answer(from, question);
+        if (role.leadership() == null) {
+          reports.answer(from, question);
+        } else {
+          reports.answerAsLeader(from, question);
+        }
       }
       case SealRequest request -> {
         heldSeals.grant(from, request);

@@ -23,26 +23,38 @@ final class Reports {
     this.recovery = recovery;
   }
 
-  /** Only what is synced is reported, or the asker might wait for a log that a crash has erased. */
+  /**
+   * Only what is synced is reported, or the asker might wait for a log that a crash has erased.
+   * Nobody has counted the rest, so a disk that cannot write holds up no answer.
+   */
   void answer(long node, Question question) {
+    durability.sendNow(node, report(question, log.idAt(log.synced())));
+  }
+
+  /**
+   * A leader may yet count the asker for an entry that is not synced here, so it names them all.
+   */
+  void answerAsLeader(long node, Question question) {
+    durability.sendAfterAllWrites(node, report(question, log.last()));
+  }
+
+  private Report report(Question question, LogId last) {
     long run = recovery.isDone() ? 0 : self.incarnation();
-    durability.sendAfterAllWrites(
-        node,
-        new Report(
-            durability.term(),
-            question,
-            run,
-            recovery.isDamaged(),
-            log.last(),
-            host.readCommitsInReports() ? log.idAt(log.committed()) : LogId.NONE,
-            log.settledMembership(),
-            log.membership()));
+    return new Report(
+        durability.term(),
+        question,
+        run,
+        recovery.isDamaged(),
+        last,
+        host.readCommitsInReports() ? log.idAt(log.committed()) : LogId.NONE,
+        log.settledMembership(),
+        log.membership());
   }
 
   void tellThoseRemovedBy(Entry change) {
     for (long node : log.membershipAt(change.index() - 1).nodes()) {
       if (!log.membership().contains(node)) {
-        answer(node, Question.IDLE);
+        answerAsLeader(node, Question.IDLE);
       }
     }
   }

@@ -21,6 +21,10 @@ public enum VouchOutcome {
   LEARNER_IN_DOUBT,
   /** A voter whose removal may be uncommitted cannot say whether the group went on with it. */
   FORMER_VOTER_IN_DOUBT,
+  /** The other voter has been let go on alone, or is the only one that may be. */
+  OTHERS_RIGHT,
+  /** Nobody can say that the other voter is not going on alone too. */
+  NO_ARBITER,
   /** The group has had other members since. */
   NEWER_MEMBERS
 }

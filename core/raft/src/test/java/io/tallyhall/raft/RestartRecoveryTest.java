@@ -23,6 +23,17 @@ class RestartRecoveryTest {
   private final TestDisk oldCopyOf2 = group.node(2).disk.copy();
 
   @Test
+  void aFollowerThatCannotSyncStillAnswersARestartedVoter() {
+    group.node(3).syncMillis = 1_000_000;
+    group.commit(1, "not synced on 3");
+
+    group.node(2).restartFrom(group.node(2).disk);
+
+    group.commit(1, "after");
+    assertThat(group.raft(2).recoveryWait()).isNull();
+  }
+
+  @Test
   void anOldDiskDoesNotVoteUntilItHasHeardEveryVoter() {
     group.commitOn1And2Only();
     group.isolate(1);

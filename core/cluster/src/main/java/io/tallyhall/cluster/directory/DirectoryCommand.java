@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = DirectoryCommand.Publish.class, name = "publish"),
   @JsonSubTypes.Type(value = DirectoryCommand.SetDraining.class, name = "drain"),
   @JsonSubTypes.Type(value = DirectoryCommand.Remove.class, name = "remove"),
+  @JsonSubTypes.Type(value = DirectoryCommand.GoOnAlone.class, name = "alone"),
   @JsonSubTypes.Type(value = DirectoryCommand.SetSetting.class, name = "set")
 })
 public sealed interface DirectoryCommand {
@@ -26,6 +27,12 @@ public sealed interface DirectoryCommand {
   record SetDraining(long node, boolean draining) implements DirectoryCommand {}
 
   record Remove(long node) implements DirectoryCommand {}
+
+  /**
+   * One of a range's two voters claims the right to go on without the other. The first claim stands
+   * until the range has a leader in a later term than {@code term}. From format 5.
+   */
+  record GoOnAlone(long group, long node, long term, long generation) implements DirectoryCommand {}
 
   /** A null value deletes the key. */
   record SetSetting(String key, @Nullable String value) implements DirectoryCommand {}

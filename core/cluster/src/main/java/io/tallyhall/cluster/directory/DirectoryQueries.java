@@ -135,7 +135,8 @@ record DirectoryQueries(
   }
 
   private String name(long id) {
-    return Member.nameOf(state.isGone(id) ? null : member(id), id);
+    String former = state.formerName(id);
+    return former.isEmpty() ? Member.nameOf(state.isGone(id) ? null : member(id), id) : former;
   }
 
   /** Null on a follower, whose routes may name a leader that it is far behind, or that is gone. */

@@ -217,7 +217,10 @@ public final class DirectoryService {
         () -> {
           drainsInTheLog.remove(drained);
           settings.adopt(state.settings());
-          reply.accept(new Outcome(refusal, state.settings().version()));
+          reply.accept(
+              new Outcome(
+                  change instanceof DirectoryCommand.GoOnAlone ? refusal(state, change) : refusal,
+                  state.settings().version()));
         };
     if (refusal != null) {
       answer.run();
@@ -231,6 +234,9 @@ public final class DirectoryService {
   private @Nullable String refusal(DirectoryState state, DirectoryCommand change) {
     return switch (change) {
       case DirectoryCommand.Register _, DirectoryCommand.Publish _ -> null;
+      // Asked again once applied, since the other voter's claim may have been ahead in the log.
+      case DirectoryCommand.GoOnAlone claim ->
+          state.allows(claim) ? null : "the other voter goes on alone";
       case DirectoryCommand.SetDraining(long node, boolean draining) ->
           draining ? refusalToDrain(state, node) : null;
       case DirectoryCommand.Remove(long node) when liveness.isBehindSilentRelays(node) ->

@@ -2,6 +2,7 @@ package io.tallyhall.cluster.directory;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.cluster.directory.DirectoryCommand.GoOnAlone;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.RecordJson;
 import io.tallyhall.cluster.routes.RangeDescriptor;
@@ -33,7 +34,8 @@ public final class DirectoryState implements StateMachine {
       List<Listed> members,
       List<Former> former,
       List<RangeDescriptor> ranges,
-      @Nullable SharedSettings settings) {}
+      @Nullable SharedSettings settings,
+      List<GoOnAlone> alone) {}
 
   private record OnApplied(Runnable applied) {}
 
@@ -46,6 +48,7 @@ public final class DirectoryState implements StateMachine {
   private final RangeIndex ranges = new RangeIndex();
   private final RangeFeed feed = new RangeFeed();
   private final Map<Long, Integer> replicaCounts = new HashMap<>();
+  private final Map<Long, GoOnAlone> goingAlone = new TreeMap<>();
   private SharedSettings settings = SharedSettings.EMPTY;
   private @Nullable Replica leading;
 
@@ -95,6 +98,22 @@ public final class DirectoryState implements StateMachine {
   boolean wasRemoved(long id) {
     Former entry = former.get(id);
     return entry != null && entry.removed();
+  }
+
+  /** Empty for a member, and for one that left before release 0.5.0. */
+  String formerName(long id) {
+    Former entry = former.get(id);
+    return entry == null ? "" : entry.name();
+  }
+
+  /** False if the other voter has the right, or has used it. */
+  boolean allows(GoOnAlone claim) {
+    GoOnAlone standing = goingAlone.get(claim.group());
+    RangeDescriptor listed = ranges.get(claim.group());
+    return (standing == null || standing.node() == claim.node())
+        && (listed == null
+            || listed.nodes().contains(claim.node())
+            || listed.generation() <= claim.generation());
   }
 
   RangeIndex ranges() {
@@ -165,6 +184,11 @@ public final class DirectoryState implements StateMachine {
         unlist(node, true);
         agreeOnSettings();
       }
+      case GoOnAlone claim -> {
+        if (allows(claim)) {
+          goingAlone.merge(claim.group(), claim, (was, now) -> was.term() > now.term() ? was : now);
+        }
+      }
       case DirectoryCommand.SetSetting set -> settings = settings.with(set.key(), set.value());
     }
     if (proposal instanceof OnApplied(Runnable applied)) {
@@ -181,7 +205,14 @@ public final class DirectoryState implements StateMachine {
   public Image freeze() {
     List<Listed> frozenMembers = List.copyOf(members.values());
     List<RangeDescriptor> frozenRanges = List.copyOf(ranges.all());
-    Piece head = new Piece(FORMAT, List.of(), List.copyOf(former.values()), List.of(), settings);
+    Piece head =
+        new Piece(
+            FORMAT,
+            List.of(),
+            List.copyOf(former.values()),
+            List.of(),
+            settings,
+            List.copyOf(goingAlone.values()));
     return pieces -> {
       pieces.accept(RecordJson.write(head));
       for (int at = 0;
@@ -190,7 +221,12 @@ public final class DirectoryState implements StateMachine {
         pieces.accept(
             RecordJson.write(
                 new Piece(
-                    FORMAT, part(frozenMembers, at), List.of(), part(frozenRanges, at), null)));
+                    FORMAT,
+                    part(frozenMembers, at),
+                    List.of(),
+                    part(frozenRanges, at),
+                    null,
+                    List.of())));
       }
     };
   }
@@ -217,6 +253,7 @@ public final class DirectoryState implements StateMachine {
     piece.members().forEach(this::list);
     piece.former().forEach(entry -> former.put(entry.id(), entry));
     piece.ranges().forEach(this::publish);
+    piece.alone().forEach(claim -> goingAlone.put(claim.group(), claim));
     settings = Objects.requireNonNullElse(piece.settings(), settings);
   }
 
@@ -268,6 +305,13 @@ public final class DirectoryState implements StateMachine {
       range.nodes().forEach(node -> replicaCounts.merge(node, 1, Integer::sum));
       ranges.put(range);
       feed.changed(range.group());
+      goingAlone.computeIfPresent(
+          range.group(), (_, claim) -> hasMovedOn(range, claim) ? null : claim);
     }
+  }
+
+  /** Both voters have elected a leader since the claim, or the claimant has gone on alone. */
+  private static boolean hasMovedOn(RangeDescriptor range, GoOnAlone claim) {
+    return range.leader() != Peers.NOBODY && range.term() > claim.term();
   }
 }

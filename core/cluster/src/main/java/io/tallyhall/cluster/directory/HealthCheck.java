@@ -1,5 +1,9 @@
 package io.tallyhall.cluster.directory;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.mapping;
+
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
 import io.tallyhall.cluster.directory.DirectoryProtocol.StuckReplica;
@@ -8,6 +12,7 @@ import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -18,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Works out which ranges cannot decide, and what each waits for, from what their nodes say. */
@@ -28,10 +34,18 @@ public final class HealthCheck {
 
   private final LongFunction<String> names;
   private final Set<Long> up = new HashSet<>();
+  private final Set<String> upNames = new HashSet<>();
   private final List<AdminReply.SlowNode> slow = new ArrayList<>();
   private final Set<Long> withoutTime = new HashSet<>();
   private final Map<Long, List<StuckOn>> stuckByGroup = new TreeMap<>();
   private final Map<Long, List<Long>> lackingRecordsByGroup = new TreeMap<>();
+
+  private boolean isDirectoryDown;
+
+  /** The one of the directory's two voters that may go on alone if they have no learner. */
+  public static long tieBreaker(List<Long> pair) {
+    return Collections.min(pair);
+  }
 
   public HealthCheck(LongFunction<String> names) {
     this.names = names;
@@ -40,6 +54,7 @@ public final class HealthCheck {
   /** Notes a running node. All others count as down. */
   public void up(long node, @Nullable Report report) {
     up.add(node);
+    upNames.add(names.apply(node));
     if (report == null) {
       return;
     }
@@ -96,12 +111,17 @@ public final class HealthCheck {
       List<StuckOn> stuck = stuckAmong(group, group.voters());
       boolean isRange = group.group() != Groups.DIRECTORY;
       List<Long> lacking = votersLackingRecords(group);
-      boolean isShort = live - lacking.size() < Math.max(wantedReplicas, group.voters().size());
+      long missing =
+          Stream.concat(lacking.stream(), nodesOf(stuck, HealthCheck::isRecovering).stream())
+              .distinct()
+              .count();
+      boolean isShort = live - missing < Math.max(wantedReplicas, group.voters().size());
       ranges += isRange ? 1 : 0;
       underReplicated += isRange && isShort ? 1 : 0;
       directoryUnderReplicated |= !isRange && isShort;
       moving += group.learners().isEmpty() ? 0 : 1;
       boolean noMajority = 2 * (live - stuck.size()) <= group.voters().size();
+      isDirectoryDown |= !isRange && noMajority;
       boolean noRecords = live > 0 && lacking.size() == live;
       if (noMajority || noRecords || (isRange && withoutTime.contains(group.leader()))) {
         unavailable += isRange ? 1 : 0;
@@ -112,7 +132,7 @@ public final class HealthCheck {
                   : noRecords ? waitForRecords(group, lacking) : waitForTime(group));
         }
       } else if (recovering.size() < MAX_WAITS) {
-        waitForSilentNode(group, stuck).ifPresent(recovering::add);
+        waitForSilentNode(group, awaitingMembers(group, stuck)).ifPresent(recovering::add);
       }
     }
     return new AdminReply.Health(
@@ -127,6 +147,17 @@ public final class HealthCheck {
         waits,
         recovering,
         slow);
+  }
+
+  private static boolean isRecovering(StuckReplica stuck) {
+    return stuck.waitsFor() != ReplicaView.Wait.LEADER;
+  }
+
+  /** A report that names any other node is out of date: a leader has since told of its removal. */
+  private static List<StuckOn> awaitingMembers(RangeDescriptor group, List<StuckOn> stuck) {
+    return stuck.stream()
+        .filter(each -> group.nodes().containsAll(each.stuck().unheard()))
+        .toList();
   }
 
   private List<Long> votersLackingRecords(RangeDescriptor group) {
@@ -155,7 +186,7 @@ public final class HealthCheck {
       return explainPair(group, down, survivor);
     }
     if (2 * down.size() >= group.voters().size()) {
-      return waitOf(group, down, "a majority of its replicas: start %s");
+      return waitOf(group, down, "a majority of its replicas: %3$s");
     }
     List<Long> cut =
         nodesOf(stuck, each -> each.damaged() && each.waitsFor() != ReplicaView.Wait.BEST_LOG);
@@ -183,7 +214,7 @@ public final class HealthCheck {
                     : waitOf(
                         group,
                         down,
-                        "%1$s, since another replica's disk was damaged or old: start %1$s or, if lost for good, salvage"));
+                        "%1$s, since another replica's disk was damaged or old: %3$s or, if lost for good, salvage"));
   }
 
   /** A group's only voter waits for nodes that are not members of it. */
@@ -192,8 +223,7 @@ public final class HealthCheck {
   }
 
   private Optional<AdminReply.Wait> waitForSilentNode(RangeDescriptor group, List<StuckOn> stuck) {
-    String text =
-        "%1$s, which %2$s has to hear from: start %1$s or, if lost for good, vouch for %2$s";
+    String text = "%1$s, which %2$s has to hear from: %3$s or, if lost for good, vouch for %2$s";
     return stuck.stream()
         .filter(each -> !downAmong(each.stuck().unheard()).isEmpty())
         .filter(each -> !each.stuck().damaged() || hasSoundMajority(group))
@@ -223,13 +253,25 @@ public final class HealthCheck {
 
   private AdminReply.Wait explainPair(RangeDescriptor group, List<Long> down, long survivor) {
     if (!nodesOf(stuckAmong(group, group.nodes()), StuckReplica::damaged).isEmpty()) {
-      return waitOf(group, down, "its other replica, since a disk was damaged or old: start %s");
+      return waitOf(group, down, "its other replica, since a disk was damaged or old: %3$s");
     }
     if (!down.containsAll(downAmong(group.learners()))) {
-      String text = "its other replica, or the learner that may have been given a vote: start %s";
+      String text =
+          "its other replica, or the learner that may have been given a vote, since the two may have decided without the third: %3$s or, if lost for good, salvage";
       return waitOf(group, downAmong(group.nodes()), text);
     }
-    String text = "its other replica: start %1$s or, if lost for good, vouch for %2$s alone";
+    if (group.learners().isEmpty()) {
+      boolean isDirectory = group.group() == Groups.DIRECTORY;
+      if (isDirectory && survivor != tieBreaker(List.of(survivor, down.getFirst()))) {
+        String text =
+            "its other replica, the only one that may go on alone: %3$s or, if lost for good, salvage";
+        return waitOf(group, down, text);
+      } else if (!isDirectory && isDirectoryDown) {
+        return waitOf(
+            group, down, "its other replica: %3$s, or first bring back the directory (range 0)");
+      }
+    }
+    String text = "its other replica: %3$s or, if lost for good, vouch for %2$s alone";
     return advise(group, down, text, survivor, true);
   }
 
@@ -248,16 +290,45 @@ public final class HealthCheck {
   }
 
   private AdminReply.Wait waitOf(RangeDescriptor group, List<Long> nodes, String text) {
-    List<String> named = nodes.stream().map(names::apply).toList();
-    return new AdminReply.Wait(
-        group.group(), text.formatted(String.join(", ", named)), named, null);
+    return waitOf(group, nodes, text, null);
   }
 
   private AdminReply.Wait advise(
       RangeDescriptor group, List<Long> nodes, String text, long vouchFor, boolean alone) {
-    List<String> named = nodes.stream().map(names::apply).toList();
-    var advice = new AdminReply.Advice(names.apply(vouchFor), alone);
+    return waitOf(group, nodes, text, new AdminReply.Advice(names.apply(vouchFor), alone));
+  }
+
+  /** The text may name the nodes, the one to vouch for, and how to bring the nodes back. */
+  private AdminReply.Wait waitOf(
+      RangeDescriptor group, List<Long> nodes, String text, AdminReply.@Nullable Advice advice) {
+    String awaited = nodes.stream().map(this::describe).collect(joining(", "));
+    String vouchFor = advice == null ? "" : advice.node();
     return new AdminReply.Wait(
-        group.group(), text.formatted(String.join(", ", named), advice.node()), named, advice);
+        group.group(),
+        text.formatted(awaited, vouchFor, howToBringBack(nodes)),
+        nodes.stream().map(names::apply).toList(),
+        advice);
+  }
+
+  private String howToBringBack(List<Long> nodes) {
+    return nodes.stream()
+        .collect(
+            groupingBy(
+                node -> isReplaced(node) ? "put back " : "start ",
+                TreeMap::new,
+                mapping(this::describe, joining(", "))))
+        .entrySet()
+        .stream()
+        .map(same -> same.getKey() + same.getValue())
+        .collect(joining(", "));
+  }
+
+  private String describe(long node) {
+    return (isReplaced(node) ? "the former disk of " : "") + names.apply(node);
+  }
+
+  /** Another identity runs under its name. */
+  private boolean isReplaced(long node) {
+    return !up.contains(node) && upNames.contains(names.apply(node));
   }
 }

@@ -57,7 +57,7 @@ final class Survey {
   }
 
   int size() {
-    return asked.size();
+    return askedNames.size();
   }
 
   Map<Long, Report> reports() {
@@ -65,7 +65,11 @@ final class Survey {
   }
 
   ListedNode correct(ListedNode listed) {
-    Report report = reports.get(listed.member().id());
+    Report report =
+        reports.values().stream()
+            .filter(each -> each.member().name().equals(listed.member().name()))
+            .findFirst()
+            .orElse(null);
     if (report == null) {
       return asked(listed.member().id())
           ? ListedNode.of(listed.member(), "down", Load.NONE)

@@ -179,6 +179,8 @@ public final class SurveyedListings {
         book.learn(List.of(member));
       }
     }
+    // A node that was wiped runs under a new identity, which no range may name yet.
+    book.members(List.copyOf(asked)).forEach(member -> asked.addAll(book.idsAt(member.peer())));
     Survey.ask(rpc, book, asked, done);
   }
 

@@ -54,6 +54,7 @@ public final class VouchService {
   private final RouteCache routes;
   private final ReplicaHost host;
   private final SoleReplicaCheck soleReplicas;
+  private final PairArbiter arbiter;
   private final long run;
 
   public VouchService(
@@ -62,7 +63,9 @@ public final class VouchService {
       RpcEndpoint rpc,
       RouteCache routes,
       ReplicaHost host,
-      SoleReplicaCheck soleReplicas) {
+      SoleReplicaCheck soleReplicas,
+      PairArbiter arbiter) {
+    this.arbiter = arbiter;
     this.soleReplicas = soleReplicas;
     this.book = book;
     this.rpc = rpc;
@@ -124,7 +127,7 @@ public final class VouchService {
         };
     VouchOutcome objection = objectionToGoingAlone(view, statement);
     if (objection == null) {
-      host.goOnAlone(view.group(), end);
+      arbiter.goOnAlone(view, end);
     } else {
       end.accept(objection);
     }
@@ -139,6 +142,8 @@ public final class VouchService {
       return VouchOutcome.NOT_A_PAIR;
     } else if (!otherVoters(view).allMatch(statement.silent()::contains)) {
       return VouchOutcome.PEER_ANSWERS;
+    } else if (view.damaged()) {
+      return VouchOutcome.DAMAGED;
     } else if (listed != null
         && listed.generation() > view.generation()
         && !listed.voters().equals(view.electors())) {
@@ -161,6 +166,8 @@ public final class VouchService {
               "has a silent or damaged learner, which may have been given a vote";
           case FORMER_VOTER_IN_DOUBT ->
               "has a silent or damaged voter, whose removal may not have been committed";
+          case OTHERS_RIGHT -> "may not go on alone, since its other voter has that right";
+          case NO_ARBITER -> "needs the directory, to rule out that its other voter goes on too";
           case NEWER_MEMBERS -> "has missed a change of members";
         };
     boolean changed = outcome == VouchOutcome.ACCEPTED;

@@ -106,6 +106,22 @@ class DiagnosisTest {
         .matches(wait -> wait.waitsFor().contains("lost or unreadable on n2, n3, n4"));
   }
 
+  @Test
+  void aVoterThatIsStillCatchingUpIsMissing() {
+    List.of(3, 4).forEach(node -> healthCheck.up(node, null));
+    up(2, stuck(ReplicaView.Wait.BEST_LOG, false, 3L));
+
+    assertThat(health(List.of(2L, 3L, 4L), List.of()).underReplicated()).isOne();
+  }
+
+  @Test
+  void aReportFromBeforeTheDeadVotersRemovalLeadsToNoAdvice() {
+    List.of(3, 4).forEach(node -> healthCheck.up(node, null));
+    up(2, WAITS_FOR_1);
+
+    assertThat(health(List.of(2L, 3L, 4L), List.of()).recovering()).isEmpty();
+  }
+
   private static StuckReplica stuck(ReplicaView.Wait wait, boolean damaged, Long... unheard) {
     return new StuckReplica(RANGE, wait, List.of(unheard), damaged, null, List.of());
   }

@@ -381,6 +381,11 @@ public final class ReplicaHost {
     vouches.goOnAlone(group, done);
   }
 
+  /** See {@link VouchHandler#keepsALearner}. */
+  public boolean keepsALearner(long group) {
+    return vouches.keepsALearner(group);
+  }
+
   /**
    * Drops a leaderless local replica if a descriptor that does not list this node has a higher
    * generation. Replicas also find this out from their peers; this serves when those have all left.

@@ -40,6 +40,14 @@ public final class VouchHandler {
     }
   }
 
+  /** One that was added for certain and is not being removed, so the other voter knows of it. */
+  public boolean keepsALearner(long group) {
+    LocalReplica replica = replicas.get(group);
+    return replica != null
+        && replica.raft().appliedMembership().learners().stream()
+            .anyMatch(replica.raft().membership().learners()::contains);
+  }
+
   private void awaitOutcome(LocalReplica replica, Consumer<VouchOutcome> done) {
     VouchOutcome outcome =
         replica.isRetired() ? VouchOutcome.NEWER_MEMBERS : replica.raft().aloneOutcome();
