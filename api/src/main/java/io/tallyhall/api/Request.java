@@ -500,6 +500,14 @@ public sealed interface Request {
    */
   record FindRoutes(Position position) implements Request {}
 
+  /** Asks any node to make one attempt for a caller that cannot reach the leader itself. */
+  record Relay(Request request) implements Request {
+    @Override
+    public Position position() {
+      return request.position();
+    }
+  }
+
   /** Stored changes are known by this hash, so what goes into it is part of the disk format. */
   private static long changeIdOf(String key, String name, @Nullable Object... content) {
     Rules.checkText("key", key);

@@ -37,6 +37,12 @@ final class Attempt {
 
   long beganNanos;
 
+  /** False if it is itself made for another caller, so that no attempt goes round in circles. */
+  boolean mayBeRelayed;
+
+  /** The node that is asked to pass it on to the leader. */
+  @Nullable Destination relay;
+
   State state = State.UNSENT;
   long sentId;
   int sweepsSinceSent;

@@ -17,6 +17,11 @@ final class Destination {
   /** Why attempts avoid this node, until it next answers. */
   @Nullable String trouble;
 
+  long troubleSinceNanos;
+
+  /** Whether it understands {@link io.tallyhall.api.Request.Relay}. */
+  boolean relays;
+
   long nextPingNanos;
   long nextConnectAheadNanos;
 

@@ -29,6 +29,7 @@ final class Destinations {
   private static final long MAX_ROUND_TRIP_MS = 3_500;
 
   private static final long SLOW_ROUND_TRIP_MS = 500;
+  private static final long CUT_OFF_NANOS = MILLISECONDS.toNanos(1_000);
 
   private final Scheduler scheduler;
   private final RandomGenerator random;
@@ -115,6 +116,12 @@ final class Destinations {
     }
   }
 
+  /** Whether it has been in trouble for longer than its followers take to notice a dead leader. */
+  boolean isCutOff(String address) {
+    Destination node = at(address);
+    return node.trouble != null && scheduler.nanos() - node.troubleSinceNanos >= CUT_OFF_NANOS;
+  }
+
   boolean anyIsSlow() {
     return !slowRoundTripsMs.isEmpty();
   }
@@ -181,6 +188,7 @@ final class Destinations {
   }
 
   private void suspect(Destination node, String trouble) {
+    node.troubleSinceNanos = node.trouble == null ? scheduler.nanos() : node.troubleSinceNanos;
     node.trouble = trouble;
     lastTrouble = trouble;
   }

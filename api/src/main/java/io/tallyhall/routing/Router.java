@@ -11,6 +11,7 @@ import io.tallyhall.api.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +84,40 @@ public final class Router {
    */
   public void attempt(
       Request request, Position position, long timeoutMs, AttemptListener listener) {
+    attempt(request, position, timeoutMs, listener, true);
+  }
+
+  /**
+   * Serves a {@link Request.Relay}. {@code done} hears {@code unknown} as soon as the attempt is
+   * overdue, so that its caller can look for a new leader.
+   */
+  public void relay(Request request, long timeoutMs, Consumer<Answer> done) {
+    AttemptListener listener =
+        new AttemptListener() {
+          private boolean ended;
+
+          @Override
+          public void answered(Answer answer) {
+            if (!ended) {
+              ended = true;
+              done.accept(answer);
+            }
+          }
+
+          @Override
+          public void overdue() {
+            answered(unknown("the leader did not answer the node that relayed it"));
+          }
+        };
+    attempt(request, request.position(), timeoutMs, listener, false);
+  }
+
+  private void attempt(
+      Request request,
+      Position position,
+      long timeoutMs,
+      AttemptListener listener,
+      boolean mayBeRelayed) {
     if (inFlight >= maxInFlight) {
       listener.answered(busy("this client has " + maxInFlight + " attempts in flight"));
       return;
@@ -92,6 +127,7 @@ public final class Router {
     Attempt attempt =
         new Attempt(request, position, now + MILLISECONDS.toNanos(timeoutMs), listener, false);
     attempt.beganNanos = now;
+    attempt.mayBeRelayed = mayBeRelayed;
     attempt.beganAfterId = lastId;
     Route route = routes.get(position);
     if (route == null && !(request instanceof Request.FindRoutes)) {
@@ -202,6 +238,11 @@ public final class Router {
     sendWaiting(node);
   }
 
+  /** From the transport: whether the node that has just greeted can relay. */
+  public void greeted(String address, boolean relays) {
+    nodes.at(address).relays = relays;
+  }
+
   /** From the transport: the connection ended, and whatever is unanswered may have arrived. */
   public void broken(String address) {
     Answer lost = unknown("the connection to " + address + " broke");
@@ -229,6 +270,13 @@ public final class Router {
     }
     Route route = routes.get(attempt.position);
     Route hint = refusal.route();
+    if (shouldRelay(attempt, from, hint)) {
+      attempt.relay = from;
+      List<Attempt> joined = attempt.takeJoined();
+      offer(from, attempt, remainingMs(attempt));
+      joined.forEach(this::aimAgain);
+      return;
+    }
     // The cache may be newer on paper yet wrong, as after a cluster is made anew.
     if (hint != null && route != null && from.address.equals(route.leader())) {
       route = hint.bounds().contains(attempt.position) ? hint : route;
@@ -256,6 +304,17 @@ public final class Router {
       offer(next, attempt, timeoutMs);
     }
     joined.forEach(this::aimAgain);
+  }
+
+  /** A node that still names a leader which this router has long lost can probably reach it. */
+  private boolean shouldRelay(Attempt attempt, Destination from, @Nullable Route hint) {
+    return attempt.mayBeRelayed
+        && attempt.relay == null
+        && from.relays
+        && hint != null
+        && hint.leader() != null
+        && nodes.isCutOff(hint.leader())
+        && remainingMs(attempt) > 0;
   }
 
   /** For an attempt that was not sent to the node that it was last aimed at. */
@@ -383,7 +442,9 @@ public final class Router {
   private void send(Destination node, Attempt attempt, long timeoutMs) {
     node.window.sent(++lastId, attempt);
     scheduleSweep();
-    transport.send(node.address, lastId, timeoutMs, attempt.request, attempt.position);
+    Request request =
+        node.equals(attempt.relay) ? new Request.Relay(attempt.request) : attempt.request;
+    transport.send(node.address, lastId, timeoutMs, request, attempt.position);
   }
 
   private void finish(Attempt attempt, Answer answer) {

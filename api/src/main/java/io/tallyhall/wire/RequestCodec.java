@@ -28,6 +28,7 @@ public final class RequestCodec {
   private static final int READ_USAGE_BY_KIND = 26;
   private static final int LIST_HOLDS_WITH_LIMITS = 27;
   private static final int TAKE_TICKET = 28;
+  private static final int RELAY = 29;
 
   private RequestCodec() {}
 
@@ -51,6 +52,8 @@ public final class RequestCodec {
       Fields.writeOptional(r.ifVersion(), out, Fields::writeNumber);
       out.fixed64(r.changeId());
       writeTicket(r, out.string(r.key()));
+    } else if (request instanceof Request.Relay r) {
+      write(r.request(), out.u8(RELAY));
     } else if (request instanceof Request.TakeTicket r) {
       out.u8(TAKE_TICKET).string(r.workspace());
     } else if (request instanceof Request.ListLimits r) {
@@ -79,6 +82,10 @@ public final class RequestCodec {
   /** Throws {@link MalformedException} or {@link InvalidRequestException} on bad bytes. */
   public static Request read(ByteReader in) {
     int tag = in.u8();
+    return tag == RELAY ? new Request.Relay(read(in.u8(), in)) : read(tag, in);
+  }
+
+  private static Request read(int tag, ByteReader in) {
     if (tag < OPS.length) {
       return Request.Decide.read(OPS[tag], in);
     }

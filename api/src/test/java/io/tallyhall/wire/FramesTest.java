@@ -75,7 +75,8 @@ class FramesTest {
           new Request.FindGrants("w", "k"),
           new Request.TakeTicket("w"),
           new Request.PutLimit("w", "monthly", SPEC, 5, 0L, -8).withTicket(9),
-          new Request.DeleteLimit("w", "monthly", null, 8).withTicket(9));
+          new Request.DeleteLimit("w", "monthly", null, 8).withTicket(9),
+          new Request.Relay(new Request.ListLimits("w")));
 
   private static final List<Answer> ANSWERS =
       List.of(

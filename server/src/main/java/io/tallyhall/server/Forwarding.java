@@ -1,17 +1,23 @@
 package io.tallyhall.server;
 
 import io.netty.channel.EventLoop;
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.client.ClientSettings;
 import io.tallyhall.client.LoopClient;
 import io.tallyhall.client.socket.BestTransport;
 import io.tallyhall.routing.Resender;
+import io.tallyhall.server.binary.BinaryConnection;
 import io.tallyhall.server.http.Forwarder;
 import io.tallyhall.server.runtime.DecisionBridge;
+import java.util.function.Consumer;
 
-/** Forwards one I/O thread's HTTP requests, through the client library that callers use too. */
-final class Forwarding implements Forwarder {
+/**
+ * Forwards one I/O thread's HTTP requests and relayed attempts, through the client library that
+ * callers use too.
+ */
+final class Forwarding implements Forwarder, BinaryConnection.Relay {
   /** Long enough to ride out a failover unseen, and short enough for a caller to wait. */
   static final long TIMEOUT_MS = 2_000;
 
@@ -21,6 +27,11 @@ final class Forwarding implements Forwarder {
   Forwarding(EventLoop loop, ClientSettings settings, DecisionBridge bridge) {
     this.client = new LoopClient(loop, BestTransport.CHANNEL_TYPE, settings);
     client.linkLocally(settings.seeds().getFirst(), bridge);
+  }
+
+  @Override
+  public void attempt(Request request, long timeoutMs, Consumer<Answer> done) {
+    client.router().relay(request, timeoutMs, done);
   }
 
   @Override

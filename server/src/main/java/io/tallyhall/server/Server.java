@@ -196,6 +196,7 @@ public final class Server {
             .withTls(tls(Credentials::toNodes))
             .withMaxCalls(MAX_FORWARDED_PER_THREAD);
     Map<EventLoop, DecisionBridge> bridges = new HashMap<>();
+    Map<EventLoop, Forwarding> relays = new HashMap<>();
     Map<EventLoop, FairForwarder> forwarders = new HashMap<>();
     Map<EventLoop, BinaryConnections> binary = new HashMap<>();
     for (EventLoop loop : clientSockets.loops()) {
@@ -203,10 +204,9 @@ public final class Server {
       DecisionBridge bridge =
           new DecisionBridge(node, (IoThread) loop, clock, metrics.newAttemptCounts());
       bridges.put(loop, bridge);
-      forwarders.put(
-          loop,
-          new FairForwarder(
-              paths.forwarder(new Forwarding(loop, forwarding, bridge), bridge), FORWARDING_ROOM));
+      Forwarding toLeaders = new Forwarding(loop, forwarding, bridge);
+      relays.put(loop, toLeaders);
+      forwarders.put(loop, new FairForwarder(paths.forwarder(toLeaders, bridge), FORWARDING_ROOM));
     }
     CallerMemory memory = callerMemory();
     ConnectionRoom room = connectionRoom();
@@ -235,6 +235,7 @@ public final class Server {
                   paths.binaryFilter(),
                   memory.open(channel),
                   requireNonNull(bridges.get(channel.eventLoop())),
+                  requireNonNull(relays.get(channel.eventLoop())),
                   node::cluster,
                   tokens,
                   admitted);

@@ -58,6 +58,7 @@ public sealed interface Access {
         case Request.ListHolds list -> refuse(READ, list.workspace());
         case Request.ReadAllotments read -> refuse(READ, read.workspace());
         case Request.ListWorkspaces _ -> refuse(READ_OR_BILLING, null);
+        case Request.Relay relay -> refuse(relay.request());
         case Request.FindRoutes _ -> null;
       };
     }

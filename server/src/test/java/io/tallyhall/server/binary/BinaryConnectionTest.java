@@ -38,6 +38,7 @@ class BinaryConnectionTest {
             FrameFilter.NONE,
             memory.open(channel),
             bridge,
+            null,
             () -> ClusterName.NONE,
             new Tokens(null, () -> 0),
             false);
