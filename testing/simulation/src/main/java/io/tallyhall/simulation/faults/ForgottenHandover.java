@@ -65,20 +65,23 @@ final class ForgottenHandover {
       if (termsLeft == 1 && leader.equals(victim)) {
         return () -> operator.handOver(group, victim, peer, () -> {});
       }
+      Machine successor = successor(group, leader, termsLeft);
+      if (successor == null) {
+        return null;
+      }
       boolean[] answered = {false};
-      operator.handOver(
-          group, leader, successor(group, leader, termsLeft), () -> answered[0] = true);
+      operator.handOver(group, leader, successor, () -> answered[0] = true);
       world.runUntil(() -> answered[0], SECOND);
     }
     return null;
   }
 
-  private Machine successor(long group, Machine leader, long termsLeft) {
+  private @Nullable Machine successor(long group, Machine leader, long termsLeft) {
     return cluster.machinesInService().stream()
         .filter(other -> !other.equals(leader) && viewOn(other, group) != null)
         .filter(other -> other.equals(victim) == (termsLeft == 2))
         .findFirst()
-        .orElse(peer);
+        .orElse(null);
   }
 
   private @Nullable Machine leaderOf(long group) {
