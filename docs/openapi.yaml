@@ -1247,7 +1247,7 @@ components:
       properties:
         status: { enum: [ok] }
         stale: { type: boolean, description: The directory could not confirm the list. }
-        partial: { type: boolean, description: Some ranges are missing from it. }
+        partial: { type: boolean, description: Some ranges may be missing from it. }
         ranges: { type: array, items: { $ref: "#/components/schemas/Range" } }
     Node:
       type: object

@@ -16,7 +16,7 @@ import { rangeChanges } from "./range-changes.js";
 /** @typedef {import("../api.js").RangeInfo} RangeInfo */
 
 const PARTIAL =
-  "Ranges are missing here: no node that answers knows them, so they may well be unavailable.";
+  "Ranges may be missing here: those that no answering node knows may well be unavailable.";
 const MAX_BARS = 400;
 const MAX_CHANGES = 200;
 const MAX_IN_LEGEND = 16;

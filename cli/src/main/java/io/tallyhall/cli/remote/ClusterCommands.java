@@ -166,7 +166,7 @@ public final class ClusterCommands {
         out.println("The directory did not confirm this list, so it may be out of date.");
       }
       if (answer.path("partial").asBoolean()) {
-        out.println("Ranges are missing from it: no node that was asked knows them.");
+        out.println("Ranges may be missing from it: those that no node that was asked knows.");
       }
     }
   }

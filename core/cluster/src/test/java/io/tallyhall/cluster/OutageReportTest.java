@@ -112,7 +112,7 @@ class OutageReportTest {
     for (TestNode asked : cluster.running()) {
       AdminReply.Health health = health(cluster, asked);
       assertThat(health.stale()).isTrue();
-      assertThat(health.partial()).isFalse();
+      assertThat(health.partial()).as("an unheard split").isEqualTo(lostOfDirectory == 3);
       assertThat(health.nodes()).isEqualTo(size);
       assertThat(health.nodesUp()).isEqualTo(cluster.running().size());
       assertThat(health.ranges()).isEqualTo(ranges);
@@ -143,7 +143,7 @@ class OutageReportTest {
     restart(List.of(asked));
     cluster.run(5_000);
     AdminReply.Ranges listed = ranges(cluster, asked);
-    assertThat(listed.partial()).isFalse();
+    assertThat(listed.partial()).isEqualTo(before.partial());
     assertThat(listed.ranges())
         .hasSize(before.ranges())
         .filteredOn(range -> range.leader() == null)
@@ -152,10 +152,51 @@ class OutageReportTest {
     restart(List.of(asked));
     cluster.run(5_000);
     AdminReply.Health after = health(cluster, asked);
-    assertThat(after.partial()).isFalse();
+    assertThat(after.partial()).isEqualTo(before.partial());
     assertThat(after.nodes()).isEqualTo(size);
     assertThat(after.ranges()).isEqualTo(before.ranges());
     assertThat(after.unavailableRanges()).isGreaterThanOrEqualTo(before.unavailableRanges());
+  }
+
+  @Test
+  void rangesThatDiedJustAfterASplitAreCountedOrSaidToBeMissing() {
+    TestCluster cluster = TestCluster.ready(9);
+    cluster.run(15_000);
+    List<TestNode> directory = cluster.directoryReplicas();
+    for (int workspace = 0; workspace < 6; workspace++) {
+      var split = new AdminRequest.Split("w" + workspace, 8, true, 0);
+      cluster.admin(cluster.directoryLeader(), split, AdminReply.Ranges.class);
+    }
+    int ranges = cluster.groups().size() - 1;
+    directory.forEach(TestNode::kill);
+    cluster.run(5_000);
+
+    for (TestNode asked : cluster.running()) {
+      AdminReply.Health health = health(cluster, asked);
+      assertThat(health.partial() || health.ranges() == ranges).as(asked.name).isTrue();
+      AdminReply.Ranges listed = ranges(cluster, asked);
+      assertThat(listed.partial() || listed.ranges().size() == ranges).as(asked.name).isTrue();
+    }
+  }
+
+  @Test
+  void aDeadNodeThatWasReplacedIsNotDroppedFromTheCountUnsaid() {
+    TestCluster cluster = TestCluster.ready(9);
+    List<TestNode> directory = cluster.directoryReplicas();
+    cluster.running().stream()
+        .filter(node -> !directory.contains(node))
+        .findFirst()
+        .orElseThrow()
+        .kill();
+    cluster.await("the repair", 90_000, () -> cluster.isWhole(3));
+    cluster.run(30_000);
+    cluster.directoryReplicas().forEach(TestNode::kill);
+    cluster.run(5_000);
+
+    for (TestNode asked : cluster.running()) {
+      AdminReply.Health health = health(cluster, asked);
+      assertThat(health.partial() || health.nodes() == 9).as(asked.name).isTrue();
+    }
   }
 
   @Test

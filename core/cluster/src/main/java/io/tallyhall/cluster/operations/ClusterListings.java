@@ -118,6 +118,11 @@ public final class ClusterListings {
     directory.callUntilAnswered(DirectoryProtocol.HEALTH, RpcMethod.NOTHING, TIMEOUT_MILLIS, done);
   }
 
+  /** As the directory last gave it; 0 if it has not answered since this node started. */
+  int lastCountOfMembers() {
+    return peerLoads.overview().members();
+  }
+
   /** This node and those that its routes name; of two with one name, the one heard last. */
   List<Member> knownMembers() {
     Set<Long> ids = new TreeSet<>(replicas.peers());

@@ -9,12 +9,17 @@ import io.tallyhall.cluster.load.RangeLoad;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
+import io.tallyhall.cluster.routes.RangeDescriptor;
+import io.tallyhall.replication.Groups;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** What some nodes have just said of themselves. One that was asked and is silent is down. */
 final class Survey {
@@ -62,6 +67,23 @@ final class Survey {
 
   Map<Long, Report> reports() {
     return reports;
+  }
+
+  /**
+   * Whether these can be all the ranges. One with no replica left to ask may have been split, and
+   * one that is led here but not among them has been.
+   */
+  boolean accountsFor(List<RangeDescriptor> groups) {
+    Set<Long> ids = groups.stream().map(RangeDescriptor::group).collect(Collectors.toSet());
+    return ids.containsAll(leads.keySet())
+        && groups.stream()
+            .filter(group -> group.group() != Groups.DIRECTORY)
+            .allMatch(group -> group.voters().stream().anyMatch(reports::containsKey));
+  }
+
+  /** A replica of the directory knows of splits as they happen, with or without a leader. */
+  boolean heardFromAny(@Nullable RangeDescriptor directory) {
+    return directory != null && directory.voters().stream().anyMatch(reports::containsKey);
   }
 
   ListedNode correct(ListedNode listed) {

@@ -82,7 +82,7 @@ public final class SurveyedListings {
                 new AdminReply.Ranges(
                     ranges.stream().map(survey::correct).toList(),
                     true,
-                    !isWhole(ranges, bounds))));
+                    !isWhole(ranges, bounds) || mayMissRanges(survey))));
   }
 
   /** By the listing itself, since a long one is more than the routes can hold. */
@@ -158,9 +158,17 @@ public final class SurveyedListings {
                   judged,
                   ReplicationPolicy.wanted(nodes, configuredReplicas),
                   listed == null ? null : listed.directoryLeader());
+          boolean partial =
+              !whole
+                  || mayMissRanges(survey)
+                  || (listed == null && nodes < listings.lastCountOfMembers());
           reply.accept(
-              roomCheck.addTo(whole ? found : worseOf(found, listed), judged).unconfirmed(!whole));
+              roomCheck.addTo(whole ? found : worseOf(found, listed), judged).unconfirmed(partial));
         });
+  }
+
+  private boolean mayMissRanges(Survey survey) {
+    return !survey.heardFromAny(routes.get(Groups.DIRECTORY)) && !survey.accountsFor(knownGroups());
   }
 
   private List<RangeDescriptor> knownGroups() {

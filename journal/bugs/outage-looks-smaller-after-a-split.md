@@ -1,0 +1,15 @@
+# An outage looked smaller after a split
+
+**Found by** a model, the tester "console". With the directory's three nodes killed 3 s after a split, `status` counted 41 of 91 ranges as unavailable where it was 74 of 124, and did not say `partial`.
+It also left out a dead node whose replicas had been replaced, which the journal had listed as open.
+
+**Cause.** Routes without gaps were taken for complete, and the members that they name for all.
+
+**Fix.** With no replica of the directory left to ask, the figures are complete only if every known range has a replica that answers, no node leads a range that is not known,
+and as many members are known as the directory last counted. Otherwise they are `partial`, and the console says "at least". The true count cannot be had: a range whose replicas all died may have split unheard.
+
+**Tests that changed.** Two tests of `OutageReportTest` asserted that such figures are not partial. They keep their exact counts.
+
+**Cost.** None.
+
+**Tests.** `OutageReportTest.rangesThatDiedJustAfterASplitAreCountedOrSaidToBeMissing` and `aDeadNodeThatWasReplacedIsNotDroppedFromTheCountUnsaid`.
