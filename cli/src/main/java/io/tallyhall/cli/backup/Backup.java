@@ -13,8 +13,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -126,7 +128,9 @@ public final class Backup {
             StoredToken.valuesByName(overview.settings()),
             map.zoneRules());
     folder.commit(manifest, before, options.keepMs());
-    return new Result(BackupSummary.of(manifest), pace.copiedBytes(), map.silentNodes());
+    Set<String> silent = new TreeSet<>(map.silentNodes());
+    copied.forEach(each -> silent.addAll(each.passedOver()));
+    return new Result(BackupSummary.of(manifest), pace.copiedBytes(), List.copyOf(silent));
   }
 
   private Optional<BackupManifest> manifestToBuildOn() throws IOException {

@@ -42,6 +42,10 @@ final class ReplicaMap {
   private final Map<String, BackupReply.Inventory> inventories = new TreeMap<>();
   private final TreeMap<Position, List<Replica>> byFirst = new TreeMap<>();
   private final Set<String> silent = new TreeSet<>();
+
+  /** By node, what it had when it last answered. */
+  private final Map<String, BackupReply.Inventory> lastHeard = new TreeMap<>();
+
   private final AtomicLong refreshes = new AtomicLong();
   private long listedMs;
   private long clusterId;
@@ -101,6 +105,17 @@ final class ReplicaMap {
 
   synchronized List<String> silentNodes() {
     return List.copyOf(silent);
+  }
+
+  /** A node that had a replica with that position, and has fallen silent since. */
+  synchronized Optional<String> awayWith(Position position) {
+    return silent.stream()
+        .filter(
+            node ->
+                Stream.ofNullable(lastHeard.get(node))
+                    .flatMap(inventory -> inventory.replicas().stream())
+                    .anyMatch(replica -> replica.bounds().contains(position)))
+        .findFirst();
   }
 
   /**
@@ -207,6 +222,7 @@ final class ReplicaMap {
     clusterId = inventory.cluster();
     silent.remove(node);
     inventories.put(node, inventory);
+    lastHeard.put(node, inventory);
     for (BackupReply.ReplicaInfo info : inventory.replicas()) {
       byFirst
           .computeIfAbsent(info.bounds().first(), _ -> new ArrayList<>())

@@ -6,6 +6,7 @@ import io.tallyhall.ledger.LostKeys;
 import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.backup.ChangeLine;
 import io.tallyhall.ledger.backup.ImageMerger;
+import io.tallyhall.ledger.backup.LoggedChange;
 import io.tallyhall.ledger.backup.WorkLine;
 import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupService;
@@ -17,9 +18,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +38,9 @@ public final class Restore {
    * @param limits as they were in the end; those that differ are put at a time that fits the work
    * @param zones for the periods that the backup has not opened
    * @param before takes the last backup with no decision from then on; null for the newest
-   * @param changes PUTs, DELETEs and grants, to be made at their times unless the backup has them
+   * @param changes those of limits are made at their times, unless the backup has them
+   * @param clockErrorMs how far the clock of that log may be from the cluster's
+   * @param guesses whether to go on though the logs leave some bill undetermined
    */
   public record Options(
       List<WorkLine> work,
@@ -41,21 +48,42 @@ public final class Restore {
       boolean skipDamagedKeys,
       Zones zones,
       @Nullable Instant before,
-      List<ChangeLine> changes) {
+      List<? extends LoggedChange> changes,
+      long clockErrorMs,
+      boolean guesses) {
+    public static final long CLOCK_ERROR_MS = 500;
+
     public Options(
         List<WorkLine> work, List<LimitRow> limits, boolean skipDamagedKeys, Zones zones) {
-      this(work, limits, skipDamagedKeys, zones, null, List.of());
+      this(work, limits, skipDamagedKeys, zones, null, List.of(), CLOCK_ERROR_MS, false);
     }
 
-    public Options withChanges(List<ChangeLine> log) {
-      return new Options(work, limits, skipDamagedKeys, zones, before, log);
+    public Options withChanges(List<? extends LoggedChange> log) {
+      return withChanges(log, clockErrorMs);
     }
 
-    /** The place and time of each line of the two logs. */
+    public Options withChanges(List<? extends LoggedChange> log, long errorMs) {
+      return new Options(work, limits, skipDamagedKeys, zones, before, log, errorMs, guesses);
+    }
+
+    public Options endingBefore(@Nullable Instant time) {
+      return new Options(
+          work, limits, skipDamagedKeys, zones, time, changes, clockErrorMs, guesses);
+    }
+
+    public Options guessing() {
+      return new Options(work, limits, skipDamagedKeys, zones, before, changes, clockErrorMs, true);
+    }
+
+    <T extends LoggedChange> Stream<T> changesOf(Class<T> kind) {
+      return changes.stream().filter(kind::isInstance).map(kind::cast);
+    }
+
+    /** The place and time of each line that is billed or made. */
     Stream<Map.Entry<String, Long>> dates() {
       return Stream.concat(
           work.stream().map(line -> Map.entry(line.place(), line.timeMs())),
-          changes.stream().map(line -> Map.entry(line.place(), line.timeMs())));
+          changesOf(ChangeLine.class).map(line -> Map.entry(line.place(), line.timeMs())));
     }
 
     public static final Options ONLY_THE_BACKUP =
@@ -69,6 +97,8 @@ public final class Restore {
    * @param changes how many PUTs, DELETEs and grants were made again
    * @param overage the periods in which the work passes a limit
    * @param skippedFiles the damaged files of keys
+   * @param undetermined the periods whose bills are guesses
+   * @param revokedTokens the backup's tokens that the log revokes, and that are left out
    * @param generations all the backups in the folder, oldest first
    * @param displacedTokens the backup's tokens whose names the new cluster had given to others
    * @param finishedBefore an earlier run had done it all, so this one changed nothing
@@ -83,6 +113,8 @@ public final class Restore {
       List<BilledOverage> overage,
       List<String> skippedFiles,
       List<UnsureUsage> unsureUsage,
+      List<Undetermined> undetermined,
+      List<String> revokedTokens,
       List<Generation> generations,
       List<String> displacedTokens,
       boolean finishedBefore) {}
@@ -90,6 +122,7 @@ public final class Restore {
   /** One of a folder's backups, between two instants in RFC 3339. */
   public record Generation(String completeUntil, String nothingAfter) {}
 
+  private static final int DOUBTS_SHOWN = 10;
   private static final int FILES_AT_ONCE = 4;
   private static final int RECORDS_AT_ONCE = 6_000;
 
@@ -98,6 +131,7 @@ public final class Restore {
   private final ProgressLines progress;
   private final BackupReader backup;
   private final RestorePlan plan;
+  private final Set<String> revoked = new TreeSet<>();
 
   private Restore(ClusterAccess cluster, Disk disk, Options options, Consumer<String> out)
       throws IOException {
@@ -106,6 +140,12 @@ public final class Restore {
     progress = new ProgressLines(cluster, out);
     backup = new BackupReader(disk, options.before(), options.skipDamagedKeys(), progress);
     plan = RestorePlan.of(backup, options);
+    options
+        .changesOf(LoggedChange.Revocation.class)
+        .filter(it -> it.mayFollow(backup.manifest().beganAtMs(), options.clockErrorMs()))
+        .map(LoggedChange.Revocation::name)
+        .filter(backup.manifest().tokens()::containsKey)
+        .forEach(revoked::add);
   }
 
   /** Checks every file, and calls no node. */
@@ -137,6 +177,7 @@ public final class Restore {
   }
 
   private Result run() throws IOException {
+    requireDetermined();
     ReplicaMap map = new ReplicaMap(cluster);
     checkRetention(map.overview());
     RestoreTarget target = new RestoreTarget(cluster, map, plan.id(), plan.input().timeMs());
@@ -149,7 +190,7 @@ public final class Restore {
         target.load(keys);
       }
       loadRecords(target);
-      for (Map.Entry<String, String> token : backup.manifest().tokens().entrySet()) {
+      for (Map.Entry<String, String> token : tokens().entrySet()) {
         cluster.restoreToken(token.getKey(), token.getValue());
       }
     }
@@ -158,9 +199,36 @@ public final class Restore {
     return result(displacedTokens(map.overview()), finishedBefore);
   }
 
+  /** A finished restore cannot be given more lines, so this is the last moment to find them. */
+  private void requireDetermined() {
+    List<Undetermined> open = undetermined();
+    if (!open.isEmpty() && !options.guesses()) {
+      throw new IllegalArgumentException(
+          open.stream()
+              .limit(DOUBTS_SHOWN)
+              .map(Undetermined::describe)
+              .collect(
+                  Collectors.joining(
+                      "\n  ",
+                      "nothing was changed; the logs do not determine these periods (%d; --check lists all):\n  "
+                          .formatted(open.size()),
+                      "\nAdd what they lack, or give --accept-guesses")));
+    }
+  }
+
+  private List<Undetermined> undetermined() {
+    return plan.report().undetermined().stream().map(Undetermined::of).toList();
+  }
+
+  private Map<String, String> tokens() {
+    Map<String, String> tokens = new TreeMap<>(backup.manifest().tokens());
+    tokens.keySet().removeAll(revoked);
+    return tokens;
+  }
+
   private List<String> displacedTokens(BackupReply.Inventory now) {
     Map<String, String> present = StoredToken.valuesByName(now.settings());
-    return backup.manifest().tokens().entrySet().stream()
+    return tokens().entrySet().stream()
         .filter(old -> !old.getValue().equals(present.getOrDefault(old.getKey(), old.getValue())))
         .map(Map.Entry::getKey)
         .toList();
@@ -238,6 +306,8 @@ public final class Restore {
         plan.report().overages().stream().map(BilledOverage::of).toList(),
         backup.damagedKeyFiles().stream().map(RecordsFile::file).toList(),
         plan.report().unsure().stream().map(UnsureUsage::of).toList(),
+        undetermined(),
+        List.copyOf(revoked),
         backup.generations().stream().map(Generations.Generation::describe).toList(),
         displacedTokens,
         finishedBefore);

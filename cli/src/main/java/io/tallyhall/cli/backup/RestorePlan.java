@@ -1,11 +1,14 @@
 package io.tallyhall.cli.backup;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.cli.backup.BackupManifest.RecordsFile;
 import io.tallyhall.cli.billing.BadRows;
 import io.tallyhall.client.Reservation;
 import io.tallyhall.ledger.backup.ChangeLine;
 import io.tallyhall.ledger.backup.ImageMerger;
+import io.tallyhall.ledger.backup.LoggedChange;
 import io.tallyhall.ledger.backup.MergeInput;
 import io.tallyhall.ledger.backup.MergeReport;
 import io.tallyhall.ledger.backup.WorkLog;
@@ -29,13 +32,14 @@ record RestorePlan(long id, MergeInput input, MergeReport report) {
   static RestorePlan of(BackupReader backup, Restore.Options options) throws IOException {
     WorkLog work = new WorkLog(options.work(), Reservation::recordKey);
     requireNone(work.problems());
+    options.changesOf(ChangeLine.class).forEach(work::want);
     if (!work.isEmpty()) {
       for (RecordsFile file : backup.soundKeyFiles()) {
         backup.readKeys(file, records -> records.forEach(work::note));
       }
     }
     BackupManifest manifest = backup.manifest();
-    List<ChangeLine> changes = new ArrayList<>(options.changes());
+    List<LoggedChange> changes = new ArrayList<>(options.changes());
     options.limits().forEach(row -> changes.add(ChangeLine.undated(row.place(), row.toPut())));
     MergeInput input =
         new MergeInput(
@@ -44,7 +48,11 @@ record RestorePlan(long id, MergeInput input, MergeReport report) {
             backup.lostKeys(),
             manifest.forgottenThroughMs(),
             options.dates().mapToLong(Map.Entry::getValue).reduce(manifest.newestMs(), Math::max),
-            new NodeCalendar(options.zones())::periodWithin);
+            new NodeCalendar(options.zones())::periodWithin,
+            options.clockErrorMs(),
+            requireNonNullElse(manifest.zoneRules(), List.<String>of()).stream()
+                .filter(edition -> !edition.equals(options.zones().edition()))
+                .toList());
     ImageMerger trial = new ImageMerger(input);
     backup.merge(trial, "checked", _ -> {});
     requireNone(trial.report().problems());
@@ -69,7 +77,8 @@ record RestorePlan(long id, MergeInput input, MergeReport report) {
       throw new AssertionError("every JVM has SHA-256", e);
     }
     input.work().encode(digest::update);
-    ByteWriter rest = new ByteWriter().fixed64(backupId).varint(input.timeMs());
+    ByteWriter rest =
+        new ByteWriter().fixed64(backupId).varint(input.timeMs()).varint(input.clockErrorMs());
     input.changes().forEach(change -> change.write(rest));
     backup.damagedKeyFiles().forEach(file -> rest.string(file.file()));
     return ByteBuffer.wrap(digest.digest(rest.toArray())).getLong() | 1;

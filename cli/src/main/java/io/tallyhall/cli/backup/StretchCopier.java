@@ -18,6 +18,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -60,6 +63,9 @@ final class StretchCopier {
 
   /** By node, since when it has lacked keys of every range that a salvage has asked it for. */
   private final Map<String, Long> lacksKeysSinceMs = new HashMap<>();
+
+  /** The nodes that were silent when a range was salvaged, and may have answered since. */
+  private final Set<String> passedOver = new TreeSet<>();
 
   /** The replica that lacked keys of the range that is being copied. */
   private @Nullable String doubted;
@@ -127,6 +133,10 @@ final class StretchCopier {
 
   List<Part> parts() {
     return parts;
+  }
+
+  Set<String> passedOver() {
+    return passedOver;
   }
 
   List<Slice> records() {
@@ -250,7 +260,12 @@ final class StretchCopier {
 
   /** Keeps all the keys that the folder had there, since no survivor is known to have them. */
   private Part salvage(Position first) throws IOException {
+    Optional<String> away = map.awayWith(first);
+    if (away.isPresent()) {
+      throw new ClusterAccess.Unavailable(away.get() + " has it, and has stopped answering");
+    }
     Part part = bestLeftAt(first);
+    passedOver.addAll(map.silentNodes());
     RecordSpan all = new RecordSpan(part.bounds(), 0, Long.MAX_VALUE);
     records.addAll(earlier.spare(all));
     if (part.source() == Source.EARLIER_BACKUP) {
@@ -314,14 +329,16 @@ final class StretchCopier {
     }
   }
 
-  /** Those with all their keys first. A shorter log is never a way round a failed call. */
+  /** The soundest first. A shorter log is never a way round a failed call. */
   private static List<Replica> withLongestLog(List<Replica> replicas) {
     Comparator<Replica> byLog =
         Comparator.<Replica>comparingLong(each -> each.info().lastTerm())
             .thenComparingLong(each -> each.info().lastIndex());
     return replicas.stream()
         .filter(each -> byLog.compare(each, Collections.max(replicas, byLog)) == 0)
-        .sorted(Comparator.comparing(each -> each.info().lostKeys()))
+        .sorted(
+            Comparator.comparing((Replica each) -> each.info().lostKeys())
+                .thenComparing(each -> each.info().damaged()))
         .toList();
   }
 

@@ -10,12 +10,21 @@ final class ChangeColumns implements CsvColumns {
   private static final List<String> FIELDS =
       Stream.concat(
               LimitRow.FIELDS.stream(),
-              Stream.of("op", "time", "version", "key", "amount", "period_start"))
+              Stream.of(
+                  "op",
+                  "time",
+                  "version",
+                  "key",
+                  "amount",
+                  "period_start",
+                  "period_end",
+                  "period_limit",
+                  "sent_at",
+                  "if_version"))
           .toList();
 
   /** The rest of a call and its answer, which may so be logged as they are. */
-  private static final Set<String> IGNORED =
-      Set.of("status", "if_version", "change_id", "replayed");
+  private static final Set<String> IGNORED = Set.of("status", "change_id", "replayed");
 
   private final LimitColumns limits = new LimitColumns();
 
@@ -51,12 +60,12 @@ final class ChangeColumns implements CsvColumns {
 
   @Override
   public boolean isAmount(String name, List<String> header) {
-    return name.equals("limit") || name.equals("amount");
+    return name.equals("limit") || name.equals("period_limit") || name.equals("amount");
   }
 
   @Override
   public boolean looksLikeRow(List<String> cells) {
     return cells.size() >= required().size()
-        && cells.stream().anyMatch(cell -> cell.matches("(?i)put|delete|grant"));
+        && cells.stream().anyMatch(cell -> cell.matches("(?i)put|delete|grant|period|revoke"));
   }
 }

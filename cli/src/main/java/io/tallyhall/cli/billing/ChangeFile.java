@@ -1,10 +1,13 @@
 package io.tallyhall.cli.billing;
 
 import static io.tallyhall.cli.billing.LogFile.given;
+import static java.util.Objects.requireNonNullElse;
 
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Request;
 import io.tallyhall.ledger.backup.ChangeLine;
+import io.tallyhall.ledger.backup.LoggedChange;
+import io.tallyhall.ledger.limits.Period;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.List;
@@ -13,48 +16,97 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a log of PUTs, DELETEs and grants whole, or says what is wrong with it and where.
+ * Reads a log of changes whole, or says what is wrong with it and where.
  *
  * @param thousands the mark between thousands, or empty if it is not known
  * @param zone of the times that have no offset, if it is known
  */
 public record ChangeFile(String thousands, @Nullable ZoneId zone) {
   /** Throws {@link IllegalArgumentException} if anything in the file is wrong. */
-  public List<ChangeLine> read(Path file) {
+  public List<LoggedChange> read(Path file) {
     return LogFile.read(file, this::parse);
   }
 
-  List<ChangeLine> parse(String name, String text) {
+  List<LoggedChange> parse(String name, String text) {
     LogFile log = new LogFile(new ChangeColumns(), zone);
     return log.parse(name, text, (place, fields) -> lineOf(log, place, fields));
   }
 
-  private ChangeLine lineOf(LogFile log, String place, Map<String, String> fields) {
-    String workspace = given(fields, "workspace");
+  private LoggedChange lineOf(LogFile log, String place, Map<String, String> fields) {
+    String op = given(fields, "op").toLowerCase(Locale.ROOT);
     String name = given(fields, "name");
+    if (op.equals("revoke")) {
+      return new LoggedChange.Revocation(name, timeMs(log, fields, "time"));
+    }
+    String workspace = given(fields, "workspace");
+    if (op.equals("period")) {
+      var period =
+          new Period(timeMs(log, fields, "period_start"), timeMs(log, fields, "period_end"));
+      return new LoggedChange.KnownPeriod(workspace, name, period);
+    }
     Request.OnWorkspace request =
-        switch (given(fields, "op").toLowerCase(Locale.ROOT)) {
-          case "put" -> LimitRow.parse(place, fields, thousands).toPut();
-          case "delete" -> new Request.DeleteLimit(workspace, name, null, 0);
+        switch (op) {
+          case "put" -> put(LimitRow.parse(place, fields, thousands), fields);
+          case "delete" -> delete(workspace, name, fields);
           case "grant" ->
               new Request.Grant(
                   workspace,
                   name,
                   given(fields, "key"),
                   WrittenAmount.parse("amount", given(fields, "amount"), thousands));
-          default -> throw LimitRow.bad("op", given(fields, "op"), "must be put, delete or grant");
+          default ->
+              throw LimitRow.bad(
+                  "op", given(fields, "op"), "must be put, delete or grant, or period or revoke");
         };
-    long timeMs = log.timeMs("time", given(fields, "time"));
-    if (timeMs <= 0) {
-      throw new InvalidRequestException("time must be after 1970");
+    long timeMs = timeMs(log, fields, "time");
+    long sentAtMs = has(fields, "sent_at") ? timeMs(log, fields, "sent_at") : timeMs;
+    if (sentAtMs > timeMs) {
+      throw new InvalidRequestException("sent_at must not be after time");
     }
-    String start = fields.getOrDefault("period_start", "");
-    String version = fields.getOrDefault("version", "");
     return new ChangeLine(
         place,
         request,
+        sentAtMs,
         timeMs,
-        version.isEmpty() ? 0 : WrittenAmount.parse("version", version, thousands),
-        start.isEmpty() ? null : log.timeMs("period_start", start));
+        op.equals("grant") ? 0 : requireNonNullElse(whole(fields, "version"), 0L),
+        has(fields, "period_start")
+            ? log.timeMs("period_start", given(fields, "period_start"))
+            : null,
+        whole(fields, "period_limit"));
+  }
+
+  private Request.PutLimit put(LimitRow row, Map<String, String> fields) {
+    var put =
+        new Request.PutLimit(
+            row.workspace(),
+            row.name(),
+            row.spec(),
+            row.limit(),
+            whole(fields, "if_version"),
+            0,
+            row.replace(),
+            "");
+    return has(fields, "key") ? put.withKey(given(fields, "key")) : put;
+  }
+
+  private Request.DeleteLimit delete(String workspace, String name, Map<String, String> fields) {
+    var delete = new Request.DeleteLimit(workspace, name, whole(fields, "if_version"), 0);
+    return has(fields, "key") ? delete.withKey(given(fields, "key")) : delete;
+  }
+
+  private @Nullable Long whole(Map<String, String> fields, String name) {
+    return has(fields, name) ? WrittenAmount.parse(name, given(fields, name), thousands) : null;
+  }
+
+  private static long timeMs(LogFile log, Map<String, String> fields, String name) {
+    long timeMs = log.timeMs(name, given(fields, name));
+    if (timeMs <= 0) {
+      throw new InvalidRequestException(name + " must be after 1970");
+    }
+    return timeMs;
+  }
+
+  private static boolean has(Map<String, String> fields, String name) {
+    return !fields.getOrDefault(name, "").isEmpty();
   }
 }

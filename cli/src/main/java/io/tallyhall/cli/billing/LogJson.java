@@ -89,7 +89,7 @@ final class LogJson {
     } else if (value.isNumber() && value.canConvertToLong() && !columns.isFreeText(name)) {
       if (value.canConvertToExactIntegral()) {
         return Long.toString(value.asLong());
-      } else if (name.equals("time") || name.equals("decided_at")) {
+      } else if (name.equals("time") || name.equals("sent_at") || name.equals("decided_at")) {
         return value.asText();
       }
     }

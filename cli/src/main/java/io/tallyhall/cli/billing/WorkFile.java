@@ -39,9 +39,11 @@ public record WorkFile(String thousands, @Nullable ZoneId zone) {
         switch (fields.getOrDefault("op", "").toLowerCase(Locale.ROOT)) {
           case "charge" -> Op.CHARGE;
           case "reserve", "commit" -> Op.COMMIT;
+          case "release" -> Op.RELEASE;
           case "record", "" -> Op.RECORD;
           default ->
-              throw LimitRow.bad("op", given(fields, "op"), "must be charge, commit or record");
+              throw LimitRow.bad(
+                  "op", given(fields, "op"), "must be charge, commit or record, or release");
         };
     return new WorkLine(
         place,
@@ -49,7 +51,8 @@ public record WorkFile(String thousands, @Nullable ZoneId zone) {
         given(fields, "key"),
         amounts(fields),
         log.timeMs(time, given(fields, time)),
-        op);
+        op,
+        !fields.getOrDefault("op", "").isEmpty());
   }
 
   private Amounts amounts(Map<String, String> written) {

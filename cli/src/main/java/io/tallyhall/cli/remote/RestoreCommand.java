@@ -40,7 +40,7 @@ public final class RestoreCommand extends RemoteCommand {
       names = "--changes",
       paramLabel = "FILE",
       description =
-          "Your log of limit changes and grants (op, workspace, name, time, and the call's fields), as JSON lines or CSV. Each is made once, in order with the work. May be repeated.")
+          "Your log of limit changes, grants and token revocations (op, workspace, name, time, and the call's fields), as JSON lines or CSV. Each is made once, in order with the work. May be repeated.")
   private List<Path> changeFiles = List.of();
 
   @Option(
@@ -72,6 +72,18 @@ public final class RestoreCommand extends RemoteCommand {
       description = "Take the last backup that has no decision from then on, and not the newest.")
   private @Nullable Instant before;
 
+  @Option(
+      names = "--clock-error",
+      paramLabel = "MS",
+      description =
+          "How far the times of --changes may be from the cluster's clock (${DEFAULT-VALUE}).")
+  private int clockErrorMs = (int) Restore.Options.CLOCK_ERROR_MS;
+
+  @Option(
+      names = "--accept-guesses",
+      description = "Restore even though the logs do not determine some periods, and list those.")
+  private boolean acceptGuesses;
+
   @Option(names = "--check", description = "Only say what would be restored; needs no cluster.")
   private boolean check;
 
@@ -89,6 +101,9 @@ public final class RestoreCommand extends RemoteCommand {
 
   private Restore.Options options() {
     WrittenAmount.checkThousands(thousands);
+    if (clockErrorMs < 0) {
+      throw new IllegalArgumentException("--clock-error must be 0 or more");
+    }
     WorkFile reader = new WorkFile(thousands, zone);
     List<WorkLine> work = workFiles.stream().flatMap(file -> reader.read(file).stream()).toList();
     if (work.isEmpty() && !workFiles.isEmpty()) {
@@ -103,7 +118,14 @@ public final class RestoreCommand extends RemoteCommand {
         before,
         changeFiles.stream()
             .flatMap(file -> new ChangeFile(thousands, zone).read(file).stream())
-            .toList());
+            .toList(),
+        clockErrorMs,
+        acceptGuesses);
+  }
+
+  @Override
+  boolean succeeded(JsonNode answer) {
+    return acceptGuesses || answer.path("undetermined").isEmpty();
   }
 
   @Override
@@ -148,6 +170,20 @@ public final class RestoreCommand extends RemoteCommand {
     if (!skipped.isEmpty()) {
       out.println("left out as damaged: " + TextTable.text(skipped));
       out.println("until those keys would have expired, a new key there needs first_sent_at");
+    }
+    if (!answer.path("undetermined").isEmpty()) {
+      out.println("The logs do not determine these periods, so their bills are guesses:");
+      TextTable.print(
+          out,
+          answer.path("undetermined"),
+          "workspace",
+          "name",
+          "period_start",
+          "period_end",
+          "missing");
+    }
+    if (!answer.path("revoked_tokens").isEmpty()) {
+      out.println("tokens left out as revoked: " + TextTable.text(answer.path("revoked_tokens")));
     }
     if (!answer.path("displaced_tokens").isEmpty()) {
       out.println(

@@ -16,7 +16,6 @@ import io.tallyhall.cli.backup.BackupManifest.RecordsFile;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupRequest;
-import io.tallyhall.platform.Zones;
 import io.tallyhall.platform.fake.FailingReads;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.storage.PieceFile;
@@ -186,8 +185,7 @@ class BackupCompletenessTest {
     MemoryDisk keeping = folder.copy();
     Backup.take(
         source, keeping, new Backup.Options(0, false, DAYS.toMillis(1)), source.random, _ -> {});
-    var older =
-        new Restore.Options(List.of(), List.of(), false, Zones.UTC_ONLY, between, List.of());
+    var older = Restore.Options.ONLY_THE_BACKUP.endingBefore(between);
     assertThat(Restore.check(source, keeping, older, _ -> {}).retentionHours())
         .as("format 1 stays as an earlier generation")
         .isZero();
@@ -325,7 +323,8 @@ class BackupCompletenessTest {
         altered(
             (node, reply) ->
                 switch (reply) {
-                  case BackupReply.Inventory it -> withoutLeaders(it, node.equals("n0") ? 2 : 1);
+                  case BackupReply.Inventory it ->
+                      withoutLeaders(it, node.equals("n0") ? 2 : 1, false);
                   case BackupReply.Opened _ when opened.add(node) && opened.size() == 1 ->
                       new BackupReply.Failed(Status.NOT_FOUND, "a read failed");
                   default -> reply;
@@ -352,7 +351,43 @@ class BackupCompletenessTest {
         .containsOnly("survivor");
   }
 
-  private static BackupReply withoutLeaders(BackupReply.Inventory node, long lastIndex) {
+  @Test
+  void ofSurvivorsWithEqualLogsASoundOneIsTaken() throws IOException {
+    ClusterAccess leaderless =
+        altered(
+            (node, reply) ->
+                reply instanceof BackupReply.Inventory it
+                    ? withoutLeaders(it, 1, !node.equals("n2"))
+                    : reply);
+    Backup.take(leaderless, folder, SALVAGE, source.random, _ -> {});
+    assertThat(manifest().parts()).noneMatch(BackupManifest.Part::cutLog);
+  }
+
+  @Test
+  void aSalvageWaitsForASurvivorThatIsAwayForSomeSeconds() throws IOException {
+    long[] awayUntilMs = {0};
+    source.onCall =
+        (_, request) -> {
+          if (request instanceof BackupRequest.Close && awayUntilMs[0] == 0) {
+            awayUntilMs[0] = source.millis() + 3_000;
+          }
+        };
+    ClusterAccess restarting =
+        altered(
+            (node, reply) -> {
+              if (node.equals("n2") && source.millis() < awayUntilMs[0]) {
+                return new BackupReply.Failed(Status.BUSY, "it is away");
+              }
+              return reply instanceof BackupReply.Inventory it
+                  ? withoutLeaders(it, node.equals("n2") ? 2 : 1, !node.equals("n2"))
+                  : reply;
+            });
+    Backup.take(restarting, folder, SALVAGE, source.random, _ -> {});
+    assertThat(manifest().parts()).noneMatch(BackupManifest.Part::cutLog);
+  }
+
+  private static BackupReply withoutLeaders(
+      BackupReply.Inventory node, long lastIndex, boolean damaged) {
     return new BackupReply.Inventory(
         node.cluster(),
         node.timeMs(),
@@ -363,7 +398,7 @@ class BackupCompletenessTest {
             .map(
                 it ->
                     new BackupReply.ReplicaInfo(
-                        it.range(), it.bounds(), false, 1, lastIndex, false, false))
+                        it.range(), it.bounds(), false, 1, lastIndex, damaged, false))
             .toList(),
         node.self());
   }

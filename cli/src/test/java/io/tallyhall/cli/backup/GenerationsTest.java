@@ -13,7 +13,6 @@ import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
 import io.tallyhall.cli.backup.Generations.Generation;
-import io.tallyhall.platform.Zones;
 import io.tallyhall.platform.fake.MemoryDisk;
 import java.io.IOException;
 import java.time.Instant;
@@ -141,6 +140,6 @@ class GenerationsTest {
   }
 
   private static Restore.Options before(Instant time) {
-    return new Restore.Options(List.of(), List.of(), false, Zones.UTC_ONLY, time, List.of());
+    return Restore.Options.ONLY_THE_BACKUP.endingBefore(time);
   }
 }

@@ -61,9 +61,13 @@ final class MemoryAccess implements ClusterAccess {
   private final Map<String, MemoryDisk> disks = new TreeMap<>();
 
   MemoryAccess(int nodes, long seed, long startMs) throws IOException {
+    this(nodes, seed, startMs, Zones.UTC_ONLY);
+  }
+
+  MemoryAccess(int nodes, long seed, long startMs, Zones zones) throws IOException {
     random = new SplittableRandom(seed);
     names = IntStream.range(0, nodes).mapToObj(i -> "n" + i).toList();
-    cluster = new SteppedCluster(names, SMALL, Zones.UTC_ONLY);
+    cluster = new SteppedCluster(names, SMALL, zones);
     cluster.clock().advanceMillis(startMs);
     for (String name : names) {
       disks.put(name, new MemoryDisk(random.split()));

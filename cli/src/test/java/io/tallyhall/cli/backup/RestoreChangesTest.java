@@ -21,6 +21,7 @@ import io.tallyhall.ledger.backup.ChangeLine;
 import io.tallyhall.ledger.backup.WorkLine;
 import io.tallyhall.node.backup.BackupRequest;
 import io.tallyhall.platform.Zones;
+import io.tallyhall.platform.fake.MemoryDisk;
 import java.io.IOException;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -80,7 +81,7 @@ class RestoreChangesTest {
       }
     }
 
-    MemoryAccess copy = restore(billing(work).withChanges(changes));
+    MemoryAccess copy = restore(billing(work).withChanges(changes, 0).guessing());
 
     for (long atMs : instants) {
       assertThat(bills(copy, atMs)).isEqualTo(bills(source, atMs));
@@ -98,6 +99,7 @@ class RestoreChangesTest {
   void workJustAfterALoggedDeleteIsNotBilledToALaterLimit() throws IOException {
     change(put(PeriodKind.LIFETIME, 1_000));
     rig.backUp(false);
+    source.pause(2_000);
     spend(Op.CHARGE, 1_000);
     // The log's clock is behind, so the DELETE seems to come before the charge.
     source.ask(DELETE);
@@ -122,9 +124,150 @@ class RestoreChangesTest {
     spend(Op.CHARGE, 800);
     spend(Op.RECORD, 5);
 
-    MemoryAccess copy = restore(billing(work).withChanges(changes));
+    assertUndetermined(billing(work).withChanges(changes, 0), "a raise, grant or hold");
+    logPeriodLimitOfLastChange(800);
+    MemoryAccess copy = restore(billing(work).withChanges(changes, 0));
 
     assertThat(bills(copy, rig.nowMs())).containsExactly(List.of(800L, 800L, 5L));
+  }
+
+  @Test
+  void overageOfOverlappingHoldsAfterACutIsKept() throws IOException {
+    change(put(PeriodKind.DAY, 10_000));
+    rig.backUp(false);
+    changeCalmly(put(PeriodKind.DAY, 1_000));
+    List<Long> reservedAt = List.of(reserve("long", 100), reserve("short", 100));
+    commit("long", 5_000, reservedAt.getFirst());
+    commit("short", 100, reservedAt.getLast());
+
+    assertRestoresExactly(List.of(1_000L, 1_000L, 4_100L));
+  }
+
+  @Test
+  void aCutThatMayHaveStoppedAtAHoldNeedsItsPeriodLimit() throws IOException {
+    change(put(PeriodKind.DAY, 10_000));
+    rig.backUp(false);
+    long reservedAt = reserve("job", 3_000);
+    changeCalmly(put(PeriodKind.DAY, 1_000));
+    commit("job", 3_500, reservedAt);
+
+    assertUndetermined(billing(work).withChanges(changes), "the period_limit of");
+    logPeriodLimitOfLastChange(3_000);
+    assertRestoresExactly(List.of(3_000L, 3_000L, 500L));
+  }
+
+  @Test
+  void versionsOrderChangesWhoseAnswersCameOutOfOrder() throws IOException {
+    change(put(PeriodKind.LIFETIME, 1_000));
+    rig.backUp(false);
+    Request late = put(PeriodKind.LIFETIME, 500).withKey("downgrade");
+    source.ask(late);
+    changeCalmly(put(PeriodKind.LIFETIME, 50_000));
+    changeCalmly(late);
+    spend(Op.CHARGE, 20_000);
+
+    assertRestoresExactly(List.of(50_000L, 20_000L, 0L));
+  }
+
+  @Test
+  void aGapInTheVersionsIsNamed() throws IOException {
+    change(put(PeriodKind.DAY, 1_000));
+    rig.backUp(false);
+    source.ask(put(PeriodKind.DAY, 9_000));
+    changeCalmly(put(PeriodKind.DAY, 2_000));
+
+    assertUndetermined(billing(work).withChanges(changes), "version 3 does not follow from 1");
+  }
+
+  @Test
+  void aSlowClockHidesNoChangeBehindTheBackup() throws IOException {
+    logsAnswers = false;
+    change(put(PeriodKind.LIFETIME, 1_000));
+    rig.backUp(false);
+    changeCalmly(put(PeriodKind.LIFETIME, 5_000));
+    spend(Op.CHARGE, 3_000);
+    changeCalmly(put(PeriodKind.LIFETIME, 1_000));
+    changes.replaceAll(it -> new ChangeLine("", it.request(), it.timeMs() - 60_000, 0, null));
+
+    assertRestoresExactly(List.of(3_000L, 3_000L, 0L));
+  }
+
+  @Test
+  void aPeriodWhoseKeysMayBeLostHasTheSizeOfItsTime() throws IOException {
+    change(put(PeriodKind.MINUTE, 1_000));
+    spend(Op.CHARGE, 10);
+    rig.backUp(false);
+    changeCalmly(put(PeriodKind.MINUTE, 10_000));
+    source.pause(60_000);
+    spend(Op.CHARGE, 5_000);
+    source.pause(60_000);
+    changeCalmly(put(PeriodKind.MINUTE, 20_000));
+    rig.folder.list().stream().filter(it -> it.endsWith(".records")).forEach(rig.folder::rot);
+
+    MemoryAccess copy =
+        restore(new Restore.Options(work, List.of(), true, Zones.UTC_ONLY).withChanges(changes));
+
+    assertThat(bills(copy, work.getLast().timeMs())).containsExactly(List.of(10_000L, 5_000L, 0L));
+  }
+
+  @Test
+  void aChangeThatOneRestoreUndidIsNotMadeByTheNext() throws IOException {
+    change(put(PeriodKind.DAY, 50_000));
+    rig.backUp(false);
+    changeCalmly(put(PeriodKind.DAY, 5));
+    MemoryAccess second = restore(billing(List.of()));
+    var folder = new MemoryDisk(new SplittableRandom(2));
+    Backup.take(second, folder, new Backup.Options(8_000_000, false, 0), second.random, _ -> {});
+
+    MemoryAccess third = new MemoryAccess(1, 3, second.millis());
+    Restore.run(third, folder, billing(work).withChanges(changes), _ -> {});
+
+    assertThat(bills(third, rig.nowMs())).containsExactly(List.of(50_000L, 0L, 0L));
+  }
+
+  @Test
+  void aResentChangeGetsItsFirstAnswerAndUndoesNothing() throws IOException {
+    change(put(PeriodKind.DAY, 100));
+    rig.backUp(false);
+    List<Request> keyed =
+        List.of(
+            put(PeriodKind.DAY, 100).withKey("changes nothing"),
+            put(PeriodKind.DAY, 1_000).withKey("raise"),
+            new Request.DeleteLimit("acme", METER, null, 0).withKey("delete"));
+    keyed.forEach(this::changeCalmly);
+    changeCalmly(put(PeriodKind.DAY, 5_000));
+
+    MemoryAccess copy = restore(billing(work).withChanges(changes));
+
+    assertThat(copy.ask(keyed)).isEqualTo(source.ask(keyed));
+    assertThat(bills(copy, rig.nowMs())).containsExactly(List.of(5_000L, 0L, 0L));
+  }
+
+  @Test
+  void aLimitThatTheFinalLimitsLackIsNamedAndTakenAsDeleted() throws IOException {
+    change(put(PeriodKind.LIFETIME, 1_000));
+    rig.backUp(false);
+    var pro = (Request.PutLimit) other(50_000);
+    change(pro);
+    change(DELETE);
+    spend(Op.CHARGE, 20_000);
+    var row = new LimitRow("", "acme", pro.name(), pro.size(), pro.spec(), false);
+    var options = new Restore.Options(work, List.of(row), false, Zones.UTC_ONLY);
+
+    assertUndetermined(options, "it is taken as deleted");
+    assertThat(bills(restore(options.guessing()), rig.nowMs()))
+        .isEqualTo(bills(source, rig.nowMs()));
+  }
+
+  @Test
+  void workThatRacedAReplacementIsNamed() throws IOException {
+    change(put(PeriodKind.DAY, 1_000));
+    rig.backUp(false);
+    source.pause(2_000);
+    spend(Op.CHARGE, 10);
+    change(put(PeriodKind.YEAR, 1_000).replacing());
+
+    assertUndetermined(billing(work).withChanges(changes), "which work raced");
   }
 
   @Test
@@ -135,7 +278,8 @@ class RestoreChangesTest {
     source.pause(30_000);
     change(put(PeriodKind.DAY, 100));
 
-    MemoryAccess copy = restore(billing(work).withChanges(changes));
+    assertUndetermined(billing(work).withChanges(changes), "the period_limit of");
+    MemoryAccess copy = restore(billing(work).withChanges(changes).guessing());
 
     assertThat(bills(copy, rig.nowMs())).containsExactly(List.of(100L, 0L, 0L));
   }
@@ -160,7 +304,8 @@ class RestoreChangesTest {
     IntStream.range(0, 6).forEach(_ -> spend(Op.CHARGE, 1_000));
     var row = new LimitRow("", "acme", METER, put.size(), put.spec(), true);
 
-    MemoryAccess copy = restore(new Restore.Options(work, List.of(row), false, Zones.UTC_ONLY));
+    MemoryAccess copy =
+        restore(new Restore.Options(work, List.of(row), false, Zones.UTC_ONLY).guessing());
 
     assertThat(bills(copy, rig.nowMs())).isEqualTo(bills(source, rig.nowMs()));
   }
@@ -177,7 +322,8 @@ class RestoreChangesTest {
     source.pause(60_000);
     Zones other = _ -> ZoneOffset.ofTotalSeconds(offsetSeconds);
 
-    MemoryAccess copy = restore(new Restore.Options(work, List.of(), false, other, null, changes));
+    MemoryAccess copy =
+        restore(new Restore.Options(work, List.of(), false, other).withChanges(changes));
 
     assertThat(bills(copy, startMs + 30_000)).containsExactly(List.of(150L, 0L, 0L));
   }
@@ -255,6 +401,46 @@ class RestoreChangesTest {
     var line = new ChangeLine("line 1", (Request.OnWorkspace) change, timeMs, 0, null);
     assertThatThrownBy(() -> rig.restore(copy, billing(work).withChanges(List.of(line))))
         .hasMessageContainingAll("nothing was changed", "line 1", cause);
+  }
+
+  private void assertRestoresExactly(List<Long> bill) throws IOException {
+    MemoryAccess copy = restore(billing(work).withChanges(changes));
+    assertThat(bills(copy, rig.nowMs()))
+        .isEqualTo(bills(source, rig.nowMs()))
+        .containsExactly(bill);
+    Request list = new Request.ListLimits("acme");
+    assertThat(copy.ask(list)).isEqualTo(source.ask(list));
+  }
+
+  /** So that nothing races it. */
+  private void changeCalmly(Request change) {
+    source.pause(1_500);
+    change(change);
+    source.pause(1_500);
+  }
+
+  private long reserve(String key, long amount) {
+    Answer answer = source.ask(Decide.reserve("acme", key, tokens(amount), 60_000));
+    return ((Answer.Allowed) answer).decidedAtMs();
+  }
+
+  private void commit(String key, long amount, long reservedAtMs) {
+    source.ask(Decide.commit("acme", key, tokens(amount)));
+    work.add(new WorkLine(key, "acme", key, tokens(amount), reservedAtMs, Op.COMMIT));
+  }
+
+  private void assertUndetermined(Restore.Options options, String missing) throws IOException {
+    MemoryAccess copy = rig.newCluster(0);
+    assertThatThrownBy(() -> rig.restore(copy, options))
+        .hasMessageContainingAll("nothing was changed", "acme, " + METER + ", from ", missing);
+    assertThat(copy.ask(new Request.ListLimits("acme")).status()).isEqualTo(Status.NOT_FOUND);
+  }
+
+  private void logPeriodLimitOfLastChange(long limit) {
+    ChangeLine it = changes.removeLast();
+    changes.add(
+        new ChangeLine(
+            it.place(), it.request(), it.sentAtMs(), it.timeMs(), it.version(), null, limit));
   }
 
   private MemoryAccess restore(Restore.Options options) throws IOException {

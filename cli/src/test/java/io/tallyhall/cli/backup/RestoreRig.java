@@ -24,7 +24,11 @@ final class RestoreRig {
   final MemoryDisk folder = new MemoryDisk(new SplittableRandom(1));
 
   RestoreRig(int nodes) throws IOException {
-    source = new MemoryAccess(nodes, 1, 0);
+    this(nodes, Zones.UTC_ONLY);
+  }
+
+  RestoreRig(int nodes, Zones zones) throws IOException {
+    source = new MemoryAccess(nodes, 1, 0, zones);
   }
 
   static WorkLine line(String workspace, String key, long amount, long timeMs) {

@@ -20,6 +20,7 @@ import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.directory.RestoreMark;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.RestoreItem;
+import io.tallyhall.ledger.backup.LoggedChange;
 import io.tallyhall.ledger.backup.WorkLine;
 import io.tallyhall.node.Node;
 import io.tallyhall.node.backup.BackupReply;
@@ -143,6 +144,22 @@ class RestoreTargetTest {
     makeToken(copy, "billing", "same");
 
     assertThat(rig.restore(copy, billing(List.of())).displacedTokens()).containsExactly("gateway");
+  }
+
+  @Test
+  void aTokenThatWasRevokedSinceTheBackupIsLeftOut() throws IOException {
+    makeToken(rig.source, "leaked", "one");
+    makeToken(rig.source, "renewed", "two");
+    rig.backUp(false);
+    MemoryAccess copy = rig.newCluster(0);
+    List<LoggedChange> log =
+        List.of(
+            new LoggedChange.Revocation("leaked", rig.nowMs()),
+            new LoggedChange.Revocation("renewed", rig.nowMs() - Duration.ofDays(1).toMillis()));
+
+    assertThat(rig.restore(copy, billing(List.of()).withChanges(log)).revokedTokens())
+        .containsExactly("leaked");
+    assertThat(copy.tokens).containsOnlyKeys("renewed");
   }
 
   @Test

@@ -210,7 +210,9 @@ class RestoreWorkTest {
         List.of(
             new LimitRow("", "newcomer", METER, 6, daily, false),
             new LimitRow("", "acme", METER, 1, daily, false));
-    rig.restore(copy, new Restore.Options(List.of(good, newcomer), limits, false, Zones.UTC_ONLY));
+    rig.restore(
+        copy,
+        new Restore.Options(List.of(good, newcomer), limits, false, Zones.UTC_ONLY).guessing());
     assertThat(figures(copy, "acme", now)).containsExactly(5L, 0L, 0L);
     assertThat(figures(copy, "newcomer", now)).containsExactly(6L, 0L, 1L);
   }

@@ -8,6 +8,9 @@ import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.ledger.backup.ChangeLine;
+import io.tallyhall.ledger.backup.LoggedChange;
+import io.tallyhall.ledger.limits.Period;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,12 +36,31 @@ class ChangeFileTest {
   void everyKindOfChangeIsRead(String text) {
     var put = new Request.PutLimit("w", "t", LimitSpec.of("t", PeriodKind.YEAR), 50, null, 0);
     assertThat(reader.parse("log", text))
+        .map(ChangeLine.class::cast)
         .extracting(
             ChangeLine::request, ChangeLine::timeMs, ChangeLine::version, ChangeLine::periodStartMs)
         .containsExactly(
             tuple(put.replacing(), 1_800_000_001_000L, 4L, null),
             tuple(new Request.Grant("w", "t", "g", 7), 1_800_000_002_000L, 0L, 1_798_761_600_000L),
             tuple(new Request.DeleteLimit("w", "t", null, 0), 1_800_000_003_000L, 0L, null));
+  }
+
+  @Test
+  void keysPeriodsAndRevocationsAreRead() {
+    String text =
+        """
+        {"op": "delete", "workspace": "w", "name": "t", "sent_at": 1800000001, "time": 1800000002, "key": "k", "if_version": 3}
+        {"op": "period", "workspace": "w", "name": "t", "period_start": 1800000000, "period_end": 1800000060}
+        {"op": "revoke", "name": "gateway", "time": 1800000003}
+        """;
+    var delete = new Request.DeleteLimit("w", "t", 3L, 0).withKey("k");
+    assertThat(reader.parse("log", text))
+        .containsExactly(
+            new ChangeLine(
+                "log, line 1", delete, 1_800_000_001_000L, 1_800_000_002_000L, 0, null, null),
+            new LoggedChange.KnownPeriod(
+                "w", "t", new Period(1_800_000_000_000L, 1_800_000_060_000L)),
+            new LoggedChange.Revocation("gateway", 1_800_000_003_000L));
   }
 
   @ParameterizedTest
@@ -51,6 +73,8 @@ class ChangeFileTest {
           "op": "grant", "time": 1800000001, "amount": 1       | key is missing
           "op": "put", "time": 1800000001, "limit": 1          | period is missing
           "op": "delete", "time": 1800000001, "zone": "UTC"    | "zone" is not one of
+          "op": "delete", "time": 1800000001, "sent_at": 1800000002 | must not be after time
+          "op": "period", "period_start": 1800000001, "period_end": 1800000001 | must be after period_start
           "op": "delete", "time": "1970-01-01T00:00:00Z"       | after 1970
           """)
   void aBadLineIsNamed(String fields, String cause) {

@@ -78,7 +78,7 @@ final class Restoration {
     random = world.newRandom();
     options =
         new Restore.Options(input.log().lines(), List.of(), false, ZoneTable.draw(random, true))
-            .withChanges(input.log().changes());
+            .withChanges(input.log().changes(), CallersLog.CLOCK_ERROR_MS).guessing();
     scenario = old.ofAnotherSize(random);
     world.trace(() -> "RESTORING into " + scenario);
     var watch = new ReplicaWatch(world, new LoggedPeriods());
@@ -122,7 +122,7 @@ final class Restoration {
       origin.workspaces().forEach(log::addWork);
     }
     if (withWork || random.chance(ONLY_CHANGES_CHANCE)) {
-      origin.workspaces().forEach(log::addChanges);
+      origin.workspaces().forEach(each -> log.addChanges(each, history.periods()));
     }
     run(old, log.lostAt() / MILLI, scenario, origin, new Input(backup.folder(), log, null));
   }

@@ -5,24 +5,89 @@ import io.tallyhall.api.Request;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 
 /**
- * Dates a PUT that has no time, so that work which may have been allowed is no overage, and budget
- * which may have been spent is not free.
+ * Dates the changes that have no time, so that work which may have been allowed is no overage, and
+ * budget which may have been spent is not free.
  *
  * @param toBill the workspace's work that the backup lacks, in order of time
  * @param firstMs the time of its first line of all
  */
 record ChangeDates(MergeInput input, MergedBudgets budgets, List<WorkLine> toBill, long firstMs) {
   /**
+   * The undated PUTs that change something, and a DELETE of each live limit that they leave out.
+   * Each may have been made at any time since the backup and its name's {@code dated} changes.
+   */
+  List<TimedChange> ofUndated(
+      List<ChangeLine> log, List<TimedChange> dated, Doubts doubts, MergeReport report) {
+    List<ChangeLine> rows = log.stream().filter(line -> !line.isDated()).toList();
+    if (rows.isEmpty()) {
+      return List.of();
+    }
+    LimitHistory trial = new LimitHistory(budgets.imagedLimits());
+    Map<String, Long> lastMs = new HashMap<>();
+    for (TimedChange each : dated) {
+      if (!each.line().isGrant()) {
+        lastMs.put(each.line().name(), each.atMs());
+      }
+      if (!each.defined()) {
+        // The real history reports what is wrong.
+        new MergeReport().attempt("", () -> trial.make(each, true));
+      }
+    }
+    LimitSet before = trial.latest();
+    List<TimedChange> changes = new ArrayList<>();
+    for (ChangeLine row : rows) {
+      long fromMs = lastMs.getOrDefault(row.name(), budgets.imagedAtMs());
+      if (row.request() instanceof Request.PutLimit put && !row.leaves(before.live(row.name()))) {
+        report.attempt(row.place(), () -> changes.add(timed(row, of(put, before, fromMs), fromMs)));
+      }
+    }
+    for (Limit gone : before.live()) {
+      if (rows.stream().noneMatch(row -> row.name().equals(gone.name()))) {
+        long fromMs = lastMs.getOrDefault(gone.name(), budgets.imagedAtMs());
+        changes.add(deletionOf(gone, rows, fromMs));
+        doubts.add(
+            gone.name(),
+            fromMs,
+            Doubts.FROM_THEN_ON,
+            "its DELETE in --changes, or else its row in --limits; it is taken as deleted");
+      }
+    }
+    return changes;
+  }
+
+  /** It gets no work that another limit can have had. */
+  private TimedChange deletionOf(Limit gone, List<ChangeLine> rows, long fromMs) {
+    boolean succeeded =
+        rows.stream()
+            .anyMatch(
+                row ->
+                    row.request() instanceof Request.PutLimit put
+                        && put.spec().meter().equals(gone.spec().meter()));
+    String workspace = rows.getFirst().request().workspace();
+    var delete = new Request.DeleteLimit(workspace, gone.name(), null, 0);
+    return timed(
+        ChangeLine.undated("the deletion of " + gone.name(), delete),
+        (succeeded ? fromMs : input.timeMs()) + 1,
+        fromMs);
+  }
+
+  private TimedChange timed(ChangeLine line, long atMs, long fromMs) {
+    long earliestMs = Math.min(atMs, fromMs == Long.MIN_VALUE ? firstMs : fromMs);
+    return new TimedChange(line, atMs, earliestMs, Math.max(atMs, input.timeMs()), 0, false);
+  }
+
+  /**
    * @param before the limits once every dated change is made
    * @param notBeforeMs the time of the name's last such change, or else of the backup
    */
-  long of(Request.PutLimit put, LimitSet before, long notBeforeMs) {
+  private long of(Request.PutLimit put, LimitSet before, long notBeforeMs) {
     if (before.namesakes(put.name()).isEmpty()) {
       return firstMs;
     }

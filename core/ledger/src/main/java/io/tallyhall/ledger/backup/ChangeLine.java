@@ -2,30 +2,49 @@ package io.tallyhall.ledger.backup;
 
 import io.tallyhall.api.Request;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.budget.PastChange;
+import io.tallyhall.ledger.limits.Limit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A PUT, DELETE or grant that the old cluster acknowledged, as its sender logged it.
  *
  * @param place where it was read, for messages
- * @param timeMs when it was answered; {@link #UNDATED} for a PUT that only says how a limit ended
+ * @param sentAtMs when it was first sent
+ * @param timeMs when it was answered; {@link #UNDATED} for one that only says how a limit ended
  * @param version that a PUT or DELETE gave the limit; 0 if its answer was not logged
  * @param periodStartMs of a grant, if its answer was logged
+ * @param periodLimit the current period's limit once a PUT was answered, if that was read
  */
 public record ChangeLine(
     String place,
     Request.OnWorkspace request,
+    long sentAtMs,
     long timeMs,
     long version,
-    @Nullable Long periodStartMs) {
+    @Nullable Long periodStartMs,
+    @Nullable Long periodLimit)
+    implements LoggedChange {
   private static final long UNDATED = 0;
 
-  public static ChangeLine undated(String place, Request.PutLimit put) {
-    return new ChangeLine(place, put, UNDATED, 0, null);
+  /** One that was answered at once. */
+  public ChangeLine(
+      String place,
+      Request.OnWorkspace request,
+      long timeMs,
+      long version,
+      @Nullable Long periodStartMs) {
+    this(place, request, timeMs, timeMs, version, periodStartMs, null);
   }
 
+  public static ChangeLine undated(String place, Request.LimitChange change) {
+    return new ChangeLine(place, change, UNDATED, 0, null);
+  }
+
+  @Override
   public void write(ByteWriter out) {
-    out.string(request.workspace()).string(name()).varint(timeMs).varint(version);
+    out.string(request.workspace()).string(name()).varint(sentAtMs).varint(timeMs).varint(version);
+    out.fixed64(PastChange.idOf(request)).varint(periodLimit == null ? 0 : periodLimit + 1);
     switch (request) {
       case Request.PutLimit put -> put.spec().write(out.u8(0).varint(put.size()));
       case Request.Grant grant ->
@@ -35,6 +54,11 @@ public record ChangeLine(
               .varint(periodStartMs == null ? timeMs : periodStartMs);
       default -> out.u8(2);
     }
+  }
+
+  /** Whether it is a PUT or DELETE that was sent with an idempotency key. */
+  public boolean hasKey() {
+    return request instanceof Request.LimitChange change && !change.key().isEmpty();
   }
 
   /** The limit's. */
@@ -48,7 +72,23 @@ public record ChangeLine(
     return timeMs != UNDATED;
   }
 
-  ChangeLine at(long otherMs) {
-    return new ChangeLine(place, request, otherMs, version, periodStartMs);
+  boolean isGrant() {
+    return request instanceof Request.Grant;
+  }
+
+  /** Whether this PUT or DELETE leaves its name with that live limit. */
+  boolean leaves(@Nullable Limit live) {
+    return request instanceof Request.PutLimit put
+        ? live != null && live.size() == put.size() && live.spec().equals(put.spec())
+        : live == null;
+  }
+
+  /** Of two PUTs or DELETEs. */
+  boolean endsAs(ChangeLine other) {
+    return request instanceof Request.PutLimit put
+        ? other.request instanceof Request.PutLimit it
+            && it.size() == put.size()
+            && it.spec().equals(put.spec())
+        : other.request instanceof Request.DeleteLimit;
   }
 }

@@ -2,141 +2,122 @@ package io.tallyhall.ledger.backup;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tallyhall.api.Answer;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Request;
-import io.tallyhall.ledger.KeyRecord;
-import io.tallyhall.ledger.RestoreItem;
-import io.tallyhall.ledger.backup.MissingChanges.Missing;
-import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Queue;
-import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Makes again the changes that a workspace's images lack. Its limits are all defined first. What
- * each change does to a period's budget depends on the work before it, so that waits for its turn.
+ * Makes again the changes that a workspace's images lack. Its limits are all defined first. Each
+ * resize and grant is then noted for its periods, whose limits are worked out once the work is in.
  */
 final class ChangeReplay {
-  private final MergedBudgets budgets;
-  private final MergeReport report;
-  private final Queue<Missing> waiting = new ArrayDeque<>();
+  /**
+   * @param before the limits that it met; those of the newest image if that has the change
+   */
+  private record Made(TimedChange change, LimitSet before) {}
 
-  ChangeReplay(MergedBudgets budgets, MergeReport report) {
+  private final MergedBudgets budgets;
+  private final LimitHistory history;
+  private final ChangeKeys keys;
+  private final Doubts doubts;
+  private final MergeReport report;
+  private final List<Made> made = new ArrayList<>();
+
+  ChangeReplay(MergedBudgets budgets, ChangeKeys keys, Doubts doubts, MergeReport report) {
     this.budgets = budgets;
+    this.history = budgets.history();
+    this.keys = keys;
+    this.doubts = doubts;
     this.report = report;
   }
 
-  void define(List<ChangeLine> log, ChangeDates dates) {
-    List<Missing> missing = MissingChanges.of(log, budgets, report);
-    missing.addAll(dateTheRest(log, missing, dates));
-    missing.sort(Missing.IN_TIME);
-    LimitHistory history = budgets.history();
-    for (Missing each : missing) {
-      report.attempt(
-          each.line().place(),
-          () -> {
-            if (each.line().request() instanceof Request.Grant) {
-              noteGrant(each.line(), history);
-            } else if (each.defined()) {
-              budgets.replaySizesOf(each.line().name());
-            } else {
-              history.change(each.line().request(), each.line().timeMs());
-            }
-            waiting.add(each);
-          });
-    }
-    report.changes += waiting.size();
-  }
-
-  /**
-   * @param endHolds is given each change's time first, since a cut stops at the holds then open
-   */
-  void applyThrough(long timeMs, LongConsumer endHolds, Consumer<RestoreItem> records) {
-    while (!waiting.isEmpty() && waiting.element().line().timeMs() <= timeMs) {
-      ChangeLine line = waiting.remove().line();
-      endHolds.accept(line.timeMs());
-      report.attempt(line.place(), () -> apply(line, records));
-    }
-  }
-
-  private List<Missing> dateTheRest(List<ChangeLine> log, List<Missing> dated, ChangeDates dates) {
-    List<Missing> sizes =
-        dated.stream().filter(it -> it.line().request() instanceof Request.LimitChange).toList();
-    LimitHistory trial = new LimitHistory(budgets.imagedLimits());
-    for (Missing each : sizes) {
-      if (!each.defined()) {
-        // The real history reports what is wrong.
-        new MergeReport()
-            .attempt("", () -> trial.change(each.line().request(), each.line().timeMs()));
+  void replay(List<LoggedChange> log, MissingChanges.Clocks clocks, ChangeDates dates) {
+    List<ChangeLine> lines =
+        log.stream().filter(ChangeLine.class::isInstance).map(ChangeLine.class::cast).toList();
+    MissingChanges sorted = MissingChanges.of(lines, budgets, clocks, doubts, report);
+    List<TimedChange> missing = new ArrayList<>(sorted.missing);
+    missing.addAll(dates.ofUndated(lines, sorted.missing, doubts, report));
+    missing.sort(Comparator.comparingLong(TimedChange::atMs));
+    sorted.present.forEach(each -> history.noteImaged(each, budgets.isSplit()));
+    Stream.concat(sorted.superseded.stream(), sorted.present.stream())
+        .forEach(each -> keys.addUnlessKnown(each, history.latest(), budgets.imagedChanges()));
+    missing.forEach(each -> report.attempt(each.line().place(), () -> define(each)));
+    for (LoggedChange each : log) {
+      if (each instanceof LoggedChange.KnownPeriod known) {
+        budgets.fix(known.name(), known.period());
       }
     }
-    List<Missing> rest = new ArrayList<>();
-    for (ChangeLine line : log) {
-      if (!line.isDated()
-          && line.request() instanceof Request.PutLimit put
-          && !MissingChanges.isOutcomeOf(line, trial.latest().live(put.name()))) {
-        long notBeforeMs =
-            sizes.stream()
-                .filter(each -> each.line().name().equals(put.name()))
-                .mapToLong(each -> each.line().timeMs())
-                .reduce(budgets.imagedAtMs(), Math::max);
-        report.attempt(
-            line.place(),
-            () ->
-                rest.add(new Missing(line.at(dates.of(put, trial.latest(), notBeforeMs)), false)));
-      }
-    }
-    return rest;
+    made.forEach(each -> report.attempt(each.change.line().place(), () -> apply(each)));
+    report.changes += made.size();
   }
 
-  private void noteGrant(ChangeLine grant, LimitHistory history) {
-    Limit live = history.latest().live(grant.name());
-    if (live != null && grant.timeMs() >= budgets.imagedAtMs()) {
-      history.noteGrant(live.id(), grant.timeMs());
+  private void define(TimedChange change) {
+    ChangeLine line = change.line();
+    LimitSet before = history.latest();
+    if (!change.defined()) {
+      // A PUT that changed nothing has the version of the one that replaced, and may stand for it.
+      history.make(change, line.version() > 0 || doubts.isAbout(line.name()));
+    } else if (!line.isGrant()) {
+      budgets.replaySizesOf(line.name());
+      history.noteImaged(change, true);
     }
+    keys.add(change, history.latest());
+    made.add(new Made(change, before));
   }
 
-  private void apply(ChangeLine line, Consumer<RestoreItem> records) {
-    if (line.request() instanceof Request.PutLimit put) {
+  private void apply(Made each) {
+    TimedChange change = each.change;
+    if (change.line().request() instanceof Request.PutLimit put) {
       Limit limit = budgets.limitSet().find(put.name(), put.spec());
       if (limit != null) {
-        budgets.resize(limit.id(), put.size(), line.timeMs());
+        budgets.resize(limit.id(), change);
+        Limit old = each.before.find(put.name(), put.spec());
+        if (old != null && (change.defined() || old.size() != put.size())) {
+          doubtPeriod(limit.id(), change, "the time of %s, which raced the end of a period");
+        }
       }
-    } else if (line.request() instanceof Request.Grant grant) {
-      MergedBudget budget = budgetOf(line);
-      budgets.grant(budget, grant.key(), grant.amount());
-      // The key may outlast its period.
-      var answer = new Answer.Granted(grant.amount(), budget.period.startMs(), true);
-      records.accept(
-          new RestoreItem.OfRecord(
-              requireNonNull(PastChange.positionOf(grant)),
-              line.timeMs(),
-              new KeyRecord.LimitChange(
-                  line.timeMs(), new PastChange(0, answer), budgets.limitSet().version())));
+    } else if (change.line().request() instanceof Request.Grant grant) {
+      MergedBudget budget =
+          budgetOf(change, change.defined() ? null : each.before.live(grant.name()));
+      budgets.grant(budget, change);
+      keys.addGrant(change, budget.period);
+    }
+  }
+
+  private void doubtPeriod(int limit, TimedChange change, String missing) {
+    Period first = budgets.periodAround(limit, change.fromMs());
+    if (!first.contains(change.throughMs())) {
+      doubts.add(
+          limit,
+          first.spanning(budgets.periodAround(limit, change.throughMs())),
+          missing.formatted(change.line().place()));
     }
   }
 
   /** The answer's period tells what a grant that raced a period's end or a replacement was for. */
-  private MergedBudget budgetOf(ChangeLine grant) {
+  private MergedBudget budgetOf(TimedChange grant, @Nullable Limit live) {
+    String name = grant.line().name();
     List<Limit> met =
-        budgets.history().metAt(grant.timeMs(), limit -> limit.name().equals(grant.name()));
+        live != null ? List.of(live) : history.metAt(grant.atMs(), it -> it.name().equals(name));
     if (met.isEmpty()) {
       throw new InvalidRequestException(
-          "the workspace had no limit named %s then; add its PUT".formatted(grant.name()));
+          "the workspace had no limit named %s then; add its PUT".formatted(name));
     }
-    Long startMs = grant.periodStartMs();
     int id = met.getFirst().id();
-    if (startMs == null) {
-      return budgets.at(id, grant.timeMs());
+    if (grant.line().periodStartMs() == null) {
+      doubtPeriod(id, grant, "the period_start of %s, which raced the end of a period");
+      return budgets.at(id, grant.atMs());
     }
+    long startMs = requireNonNull(grant.line().periodStartMs());
     List<Limit> candidates = new ArrayList<>(met);
-    candidates.addAll(budgets.limitSet().namesakes(grant.name()));
+    candidates.addAll(budgets.limitSet().namesakes(name));
     for (Limit limit : candidates) {
       if (budgets.periodAround(limit.id(), startMs).startMs() == startMs) {
         return budgets.at(limit.id(), startMs);

@@ -44,7 +44,7 @@ public final class ImageMerger {
 
   private final MergeInput input;
   private final MergeReport report = new MergeReport();
-  private final Map<String, List<ChangeLine>> changes = new HashMap<>();
+  private final Map<String, List<LoggedChange>> changes = new HashMap<>();
 
   /** The workspaces that have work or changes, by home. The backup may lack them. */
   private final NavigableMap<Position, Set<String>> named = new TreeMap<>();
@@ -56,13 +56,18 @@ public final class ImageMerger {
   private final NavigableMap<Position, Long> imageTimes = new TreeMap<>();
   private final List<LostKeys> lostKeys;
   private long forgottenThroughMs;
+  private long restoredAtMs;
 
   public ImageMerger(MergeInput input) {
     this.input = input;
     lostKeys = new ArrayList<>(input.lostKeys());
     forgottenThroughMs = input.forgottenThroughMs();
-    for (ChangeLine change : input.changes()) {
-      changes.computeIfAbsent(change.request().workspace(), _ -> new ArrayList<>()).add(change);
+    for (LoggedChange change : input.changes()) {
+      switch (change) {
+        case ChangeLine line -> changesOf(line.request().workspace()).add(line);
+        case LoggedChange.KnownPeriod known -> changesOf(known.workspace()).add(known);
+        case LoggedChange.Revocation _ -> {}
+      }
     }
     for (Set<String> names : List.of(changes.keySet(), input.work().workspaces())) {
       names.forEach(
@@ -145,6 +150,10 @@ public final class ImageMerger {
   /** A restored cluster has the usage of keys that it never had, and so never forgot. */
   private void noteEarlierRestore(RestoreState restore, Bounds used) {
     forgottenThroughMs = Math.max(forgottenThroughMs, restore.finishedAtMs() - ALWAYS_KEPT_MS);
+    if (restoredAtMs == 0
+        || (restore.finishedAtMs() > 0 && restore.finishedAtMs() < restoredAtMs)) {
+      restoredAtMs = restore.finishedAtMs();
+    }
     for (LostKeys loss : restore.lostKeys()) {
       if (loss.bounds().overlaps(used) && loss.throughMs() > input.forgottenThroughMs()) {
         lostKeys.add(loss.within(used));
@@ -211,7 +220,7 @@ public final class ImageMerger {
         items.addAll(
             workspace.finish(
                 changes.getOrDefault(name, List.of()),
-                new KeyGaps(forgottenThroughMs, lostKeys, imageTimes),
+                new KeyGaps(forgottenThroughMs, lostKeys, imageTimes, restoredAtMs),
                 behind.stream()
                     .filter(part -> part.misleadsAbout(bounds))
                     .mapToLong(Behind::timeMs)
@@ -220,6 +229,10 @@ public final class ImageMerger {
       }
     }
     return items;
+  }
+
+  private List<LoggedChange> changesOf(String workspace) {
+    return changes.computeIfAbsent(workspace, _ -> new ArrayList<>());
   }
 
   private WorkspaceMerger workspace(String name) {

@@ -12,9 +12,14 @@ import java.util.NavigableMap;
  *
  * @param forgottenThroughMs keys that ended by then may have expired; 0 if none has
  * @param imageTimes by the first position of each part; 0 for one that is lost
+ * @param restoredAtMs when the backup's own cluster was first open after a restore; 0 if it had
+ *     none
  */
 record KeyGaps(
-    long forgottenThroughMs, List<LostKeys> lost, NavigableMap<Position, Long> imageTimes) {
+    long forgottenThroughMs,
+    List<LostKeys> lost,
+    NavigableMap<Position, Long> imageTimes,
+    long restoredAtMs) {
   long imageTimeMsAt(Position position) {
     return requireNonNull(imageTimes.floorEntry(position)).getValue();
   }

@@ -12,14 +12,18 @@ import org.jspecify.annotations.Nullable;
  * @param lostKeys those of the files that could not be read
  * @param forgottenThroughMs keys that ended by then may have expired; 0 if none has
  * @param timeMs no image, change or line of work is later
+ * @param clockErrorMs how far the clock of the log of changes may be from the cluster's
+ * @param otherZoneRules the editions of the old nodes' zone rules that differ from the calendar's
  */
 public record MergeInput(
     WorkLog work,
-    List<ChangeLine> changes,
+    List<LoggedChange> changes,
     List<LostKeys> lostKeys,
     long forgottenThroughMs,
     long timeMs,
-    Calendar calendar) {
+    Calendar calendar,
+    long clockErrorMs,
+    List<String> otherZoneRules) {
   /** Merging runs in the command line and never in apply, so it may use that machine's zones. */
   public interface Calendar {
     /** Fits a period into the gap between the stored ones. Null if the zone is unknown. */

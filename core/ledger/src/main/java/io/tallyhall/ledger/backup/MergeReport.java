@@ -4,8 +4,10 @@ import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** What merging a backup's images and the callers' work came to. */
 public final class MergeReport {
@@ -28,6 +30,10 @@ public final class MergeReport {
   /** A period that the billed work takes past its limit, and by how much in all. */
   public record Overage(String workspace, String limit, Period period, long amount) {}
 
+  /** One period, or a span of them, whose bill is a guess for want of {@code missing}. */
+  public record Undetermined(String workspace, String limit, Period period, String missing) {}
+
+  final Set<Undetermined> undetermined = new LinkedHashSet<>();
   private final List<String> problems = new ArrayList<>();
   final List<Unsure> unsure = new ArrayList<>();
   final List<Overage> overages = new ArrayList<>();
@@ -40,6 +46,10 @@ public final class MergeReport {
   /** Why lines cannot be billed. If there are any, the items must not be loaded. */
   public List<String> problems() {
     return List.copyOf(problems);
+  }
+
+  public List<Undetermined> undetermined() {
+    return List.copyOf(undetermined);
   }
 
   public List<Unsure> unsure() {

@@ -1,20 +1,45 @@
 package io.tallyhall.ledger.backup;
 
+import io.tallyhall.api.Op;
 import io.tallyhall.api.Rules;
+import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.limits.Period;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
 
-/** One limit's totals for one period, over all holders. */
+/** One limit's totals for one period, over all holders, and the logged work that fell into it. */
 final class MergedBudget {
+  /** No hold is open for longer, even through an outage. */
+  private static final long LONGEST_HOLD_MS = Rules.MAX_TTL_MS + WorkBiller.MISDATED_MS;
+
+  /** Logged work. That of a hold was done at some time after {@code timeMs}. */
+  private record Work(long timeMs, long amount, boolean isCharge, boolean mayHaveHeld) {}
+
+  /** An open hold of the images that no line has ended. */
+  private record Open(long expiresAtMs, long amount) {}
+
   final int limit;
   final Period period;
 
   /** Whether the true usage may be more than the images have. */
   boolean unsure;
 
-  /** Whether a line of work was added. */
-  private boolean billed;
+  /** Whether this machine's zone rules have placed the period, and not the old cluster's. */
+  boolean isComputed;
+
+  /** The lines that the images lack. */
+  private final List<Work> added = new ArrayList<>();
+
+  /** Where keys were lost: all the lines, billed before or not. */
+  private final List<Work> logged = new ArrayList<>();
+
+  /** When holds began whose end the images lack. */
+  private final List<Long> holdsBeganMs = new ArrayList<>();
+
+  private final List<Open> open = new ArrayList<>();
 
   private long used;
   private long overage;
@@ -24,8 +49,8 @@ final class MergedBudget {
   /** What home has repaid of the overage of holders that are still to be added. */
   private long repaid;
 
-  /** All the work that the callers logged for this period, billed before or not. */
-  private long logged;
+  /** How much of the added work has been given its answer. */
+  private long answered;
 
   MergedBudget(int limit, Period period) {
     this.limit = limit;
@@ -42,6 +67,23 @@ final class MergedBudget {
     repaid -= moved;
   }
 
+  void bill(WorkLine line, long amount, boolean wasHeld) {
+    added.add(workOf(line, amount, wasHeld));
+  }
+
+  void noteLogged(WorkLine line, long amount, boolean mayBeHeld) {
+    logged.add(workOf(line, amount, mayBeHeld));
+  }
+
+  void noteHold(long beganMs) {
+    holdsBeganMs.add(beganMs);
+  }
+
+  void noteOpen(Hold hold, long amount) {
+    noteHold(hold.decidedAtMs());
+    open.add(new Open(hold.expiresAtMs(), amount));
+  }
+
   boolean hasRoomForHold(long amount, long cap) {
     return amount == 0 || used + held + amount <= cap;
   }
@@ -51,52 +93,80 @@ final class MergedBudget {
     holds++;
   }
 
-  void release(long amount) {
-    held -= amount;
-    holds--;
+  boolean hasAddedWork() {
+    return !added.isEmpty();
   }
 
   /** All that is known to have been done, whether or not it fitted. */
   long work() {
-    return Math.max(sum(used, overage), logged);
+    return total(sum(used, overage), _ -> true);
+  }
+
+  /** With the open holds that last until then. */
+  long takenAt(long timeMs) {
+    return open.stream()
+        .filter(hold -> hold.expiresAtMs >= timeMs)
+        .mapToLong(Open::amount)
+        .reduce(work(), MergedBudget::sum);
+  }
+
+  /** What must have fitted, since a charge is never overage. */
+  long allowed() {
+    return total(used, Work::isCharge);
+  }
+
+  long leastTakenAt(TimedChange cut) {
+    return total(
+        cut.defined() ? used : sum(used, overage),
+        work -> work.timeMs + (work.mayHaveHeld ? LONGEST_HOLD_MS : 0) < cut.fromMs());
+  }
+
+  /** No log says what a hold held, or when it ended. */
+  long mostTakenAt(TimedChange cut) {
+    boolean mayBeHeld =
+        cut.defined()
+            || holdsBeganMs.stream()
+                .anyMatch(ms -> ms <= cut.throughMs() && ms + LONGEST_HOLD_MS >= cut.fromMs());
+    return mayBeHeld
+        ? Rules.MAX_AMOUNT
+        : total(sum(used, overage), work -> work.timeMs <= cut.throughMs());
   }
 
   /** The overage that stays once the holds are released; 0 unless the log has added to it. */
   long excessOver(long cap) {
-    long work = unsure ? work() : sum(used, overage);
-    return billed || unsure ? Math.max(0, work - Math.max(cap, used)) : 0;
+    return hasAddedWork() || unsure ? Math.max(0, work() - Math.max(cap, used)) : 0;
   }
 
-  long used() {
-    return used;
-  }
-
-  long held() {
-    return held;
-  }
-
-  /** Returns how much fits. All is overage until {@link #counters} pays for it. */
-  long bill(long amount, long cap) {
-    long fits = Math.clamp(cap - used - held - overage, 0, amount);
-    overage = sum(overage, amount);
-    billed = true;
+  /** How much of the next added line fitted, as far as the lines' order tells. */
+  long answer(long amount, long cap) {
+    long fits = Math.clamp(cap - used - held - overage - answered, 0, amount);
+    answered = sum(answered, amount);
     return fits;
   }
 
-  void noteLogged(long amount) {
-    logged = sum(logged, amount);
+  BudgetCounters counters(long cap) {
+    long owed = Math.max(0, work() - used);
+    long room = Math.max(0, cap - used - held);
+    // Nothing may be free beside overage, or a split during the restore would hand it out.
+    long paid = Math.min(room, owed);
+    return new BudgetCounters(room - paid, used + paid, held, holds, owed - paid);
   }
 
   /**
    * The images and the log each count no work twice, so neither does the greater of them. It is
    * exact if the log has the whole period.
    */
-  BudgetCounters counters(long cap) {
-    long owed = unsure ? Math.max(overage, logged - used) : overage;
-    long room = Math.max(0, cap - used - held);
-    // Nothing may be free beside overage, or a split during the restore would hand it out.
-    long paid = Math.min(room, owed);
-    return new BudgetCounters(room - paid, used + paid, held, holds, owed - paid);
+  private long total(long imaged, Predicate<Work> which) {
+    long known = sumOf(added, which, imaged);
+    return unsure ? Math.max(known, sumOf(logged, which, 0)) : known;
+  }
+
+  private static long sumOf(List<Work> lines, Predicate<Work> which, long start) {
+    return lines.stream().filter(which).mapToLong(Work::amount).reduce(start, MergedBudget::sum);
+  }
+
+  private static Work workOf(WorkLine line, long amount, boolean mayHaveHeld) {
+    return new Work(line.timeMs(), amount, line.op() == Op.CHARGE && !mayHaveHeld, mayHaveHeld);
   }
 
   private static long sum(long one, long other) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
@@ -15,6 +16,7 @@ import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +33,23 @@ import org.jspecify.annotations.Nullable;
  * only usage and open holds are trusted, and what is free is worked out from them.
  */
 final class MergedBudgets {
-  private record Resize(long size, long timeMs) {}
+  /**
+   * @param periodStartMs null if the grant's answer was not logged
+   */
+  record Granted(long amount, @Nullable Long periodStartMs) {
+    /** Whether the other has another period, and was made when this may have been forgotten. */
+    boolean isLongBefore(Granted other, long otherMs) {
+      return periodStartMs != null
+          && other.periodStartMs != null
+          && !periodStartMs.equals(other.periodStartMs)
+          && periodStartMs + Rules.MAX_TTL_MS < otherMs;
+    }
+  }
+
+  /**
+   * @param granted null for a PUT
+   */
+  private record Replayed(TimedChange change, @Nullable MergedBudget granted) {}
 
   /** Keeps an item far below the size of a log entry. */
   private static final int GRANTS_PER_ITEM = 500;
@@ -40,8 +59,8 @@ final class MergedBudgets {
   private final Map<Integer, NavigableMap<Long, MergedBudget>> periodsByLimit = new TreeMap<>();
   private final Map<MergedBudget, PeriodLimit> allowed = new HashMap<>();
 
-  /** By limit, the size that the last replayed PUT gave it, and when. */
-  private final Map<Integer, Resize> resizes = new HashMap<>();
+  /** By limit, in order. */
+  private final Map<Integer, List<Replayed>> replays = new HashMap<>();
 
   /** The names whose changes since home's image are in the log, and so need no guess. */
   private final Set<String> replayed = new HashSet<>();
@@ -86,13 +105,25 @@ final class MergedBudgets {
     return homeTimeMs;
   }
 
-  /** Amounts by the limit's name and the key. */
-  Map<List<String>, Long> imagedGrants() {
-    Map<List<String>, Long> grants = new HashMap<>();
+  /** Oldest first. */
+  List<PastChange> imagedChanges() {
+    return homes.isEmpty() ? List.of() : homes.getFirst().changes();
+  }
+
+  boolean isSplit() {
+    return homes.isEmpty() || homes.getFirst().isShared();
+  }
+
+  /** Those on the limits of that name, by key. */
+  Map<String, Granted> imagedGrants(String name) {
+    Map<String, Granted> grants = new HashMap<>();
     for (Account home : homes) {
-      for (Limit limit : home.limitSet().limits()) {
-        for (Allotment period : home.periods(limit.id()).unpacked()) {
-          period.pool().grants().forEach((key, it) -> grants.put(List.of(limit.name(), key), it));
+      for (Limit limit : home.limitSet().namesakes(name)) {
+        for (Allotment each : home.periods(limit.id()).unpacked()) {
+          long startMs = each.period().startMs();
+          each.pool()
+              .grants()
+              .forEach((key, amount) -> grants.put(key, new Granted(amount, startMs)));
         }
       }
     }
@@ -139,25 +170,43 @@ final class MergedBudgets {
     replayed.add(name);
   }
 
-  /** In order of time, once the work before it is billed. */
-  void resize(int limit, long size, long timeMs) {
-    MergedBudget current = at(limit, timeMs);
-    beforeChange(current).resize(size, current.work() + current.held());
-    resizes.put(limit, new Resize(size, timeMs));
-    for (MergedBudget later : periodsOf(limit).tailMap(current.period.startMs(), false).values()) {
-      limitOf(later).beginWith(size);
-    }
+  /** Opens its period, since a gap has the size of the period before it. */
+  void resize(int limit, TimedChange put) {
+    at(limit, put.atMs());
+    replaysOf(limit).add(new Replayed(put, null));
   }
 
-  void grant(MergedBudget budget, String key, long amount) {
-    beforeChange(budget).grant(key, amount);
+  void grant(MergedBudget budget, TimedChange grant) {
+    replaysOf(budget.limit).add(new Replayed(grant, budget));
   }
 
-  /** A cut that was under way in the images has stopped at what they had taken. */
-  private PeriodLimit beforeChange(MergedBudget budget) {
-    PeriodLimit limit = limitOf(budget);
-    limit.noteRoomFor(budget.used() + budget.held());
-    return limit;
+  private List<Replayed> replaysOf(int limit) {
+    return replays.computeIfAbsent(limit, _ -> new ArrayList<>());
+  }
+
+  /** Gives a period since the backup to the limit of that name whose own is most like it. */
+  void fix(String name, Period period) {
+    ToLongFunction<Limit> distance =
+        limit -> {
+          Period own = periodAround(limit.id(), period.middleMs());
+          return Math.abs(own.startMs() - period.startMs())
+              + Math.abs(own.endMs() - period.endMs());
+        };
+    limitSet().namesakes(name).stream()
+        .filter(limit -> limit.lifetime() == null && period.endMs() > homeTimeMs)
+        .filter(limit -> distance.applyAsLong(limit) < period.endMs() - period.startMs())
+        .min(Comparator.comparingLong(distance))
+        .ifPresent(limit -> at(limit.id(), period, period.middleMs()));
+  }
+
+  /** Whether this machine's zone rules alone have put one of its boundaries before that instant. */
+  boolean hasComputedBoundary(MergedBudget budget, long beforeMs) {
+    MergedBudget earlier = find(budget.limit, budget.period.startMs() - 1);
+    MergedBudget later = find(budget.limit, budget.period.endMs());
+    return budget.isComputed
+        && (earlier == null
+            || earlier.isComputed
+            || (budget.period.endMs() < beforeMs && (later == null || later.isComputed)));
   }
 
   /** What the images leave of that limit's period, at the size that it has been given since. */
@@ -171,9 +220,13 @@ final class MergedBudgets {
   /** Throws {@link InvalidRequestException} if the period's zone is unknown here. */
   MergedBudget at(int id, long timeMs) {
     MergedBudget stored = find(id, timeMs);
-    return stored != null
-        ? stored
-        : at(id, calendarPeriod(limitSet().limit(id), gapAround(id, timeMs), timeMs), timeMs);
+    if (stored != null) {
+      return stored;
+    }
+    Limit limit = limitSet().limit(id);
+    MergedBudget made = at(id, calendarPeriod(limit, gapAround(id, timeMs), timeMs), timeMs);
+    made.isComputed = limit.lifetime() == null;
+    return made;
   }
 
   /** Opens no budget. Only the instant itself, if the period's zone is unknown here. */
@@ -220,6 +273,10 @@ final class MergedBudgets {
         requireNonNullElse(periods.higherKey(timeMs), Period.ALL_TIME.endMs()));
   }
 
+  List<MergedBudget> all() {
+    return periodsByLimit.values().stream().flatMap(each -> each.values().stream()).toList();
+  }
+
   /** Those of each limit that are recent enough to be read. */
   List<MergedBudget> readable() {
     return periodsByLimit.values().stream()
@@ -227,23 +284,33 @@ final class MergedBudgets {
         .toList();
   }
 
-  /** A hold may fit only because a cut has not ended. */
-  boolean hasRoomForHold(MergedBudget budget, long amount) {
-    return budget.hasRoomForHold(amount, limitOf(budget).uncut());
+  /** Only once every image, change and line of work is added. */
+  PeriodLimit limitOf(MergedBudget budget) {
+    return allowed.computeIfAbsent(budget, this::replayOn);
   }
 
-  /** Only once every image is added, and every change defined. */
-  PeriodLimit limitOf(MergedBudget budget) {
-    return allowed.computeIfAbsent(
-        budget,
-        _ -> {
-          PeriodLimit limit = imagedLimitOf(budget, limitSet().limit(budget.limit).size());
-          Resize last = resizes.get(budget.limit);
-          if (last != null && last.timeMs < budget.period.startMs()) {
-            limit.beginWith(last.size);
-          }
-          return limit;
-        });
+  private PeriodLimit replayOn(MergedBudget budget) {
+    List<Replayed> changes = replaysOf(budget.limit);
+    long firstSize =
+        changes.stream()
+            .filter(each -> each.granted == null)
+            .mapToLong(each -> PeriodLimit.sizeOf(each.change))
+            .findFirst()
+            .orElse(limitSet().limit(budget.limit).size());
+    PeriodLimit limit = imagedLimitOf(budget, firstSize);
+    for (Replayed each : changes) {
+      if (each.granted != null) {
+        if (each.granted.equals(budget)) {
+          limit.grant(each.change);
+        }
+      } else if (budget.period.contains(each.change.atMs())) {
+        limit.resize(each.change, budget);
+      } else if (each.change.atMs() < budget.period.startMs()) {
+        limit.beginWith(each.change);
+      }
+    }
+    limit.settle(budget.allowed(), budget.takenAt(limit.lastCutMs()));
+    return limit;
   }
 
   /** As once a cut under way has ended, and a change that only holders have seen is made. */
@@ -278,10 +345,13 @@ final class MergedBudgets {
   }
 
   /** Adds the account, and then its periods. */
-  void addItemsTo(List<RestoreItem> items) {
-    List<PastChange> changes = homes.isEmpty() ? List.of() : homes.getFirst().changes();
+  void addItemsTo(List<RestoreItem> items, List<PastChange> replayedChanges) {
+    List<PastChange> all = new ArrayList<>(imagedChanges());
+    all.addAll(replayedChanges);
+    List<PastChange> changes =
+        all.subList(Math.max(0, all.size() - Account.REMEMBERED_CHANGES), all.size());
     items.add(new RestoreItem.OfAccount(Position.home(workspace), workspace, limitSet(), changes));
-    periodsByLimit.values().forEach(each -> each.values().forEach(budget -> add(budget, items)));
+    all().forEach(budget -> add(budget, items));
   }
 
   private void add(MergedBudget budget, List<RestoreItem> items) {

@@ -1,79 +1,300 @@
 package io.tallyhall.ledger.backup;
 
 import io.tallyhall.api.Request;
-import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
- * Picks, from a workspace's log of changes, those that its home's image lacks. A grant is known by
- * its key, and a PUT or DELETE by its version, or else by its time and outcome.
+ * Picks, from a workspace's log of changes, those that its home's image lacks, and puts them in the
+ * order in which they were made. Versions decide that where they are logged, and otherwise times.
  */
 final class MissingChanges {
+  /** How far a log's clock is taken to be off, once its times contradict the backup or versions. */
+  static final long WRONG_CLOCK_MS = 300_000;
+
   /**
-   * @param defined whether a holder's image has the limit as this left it, or as a later one did
+   * @param errorMs how far the log's clock may be from the cluster's
+   * @param imageMs the time of the image that has, or would have, the workspace's home
+   * @param restoredAtMs when the backup's own cluster was restored; 0 if it was not
    */
-  record Missing(ChangeLine line, boolean defined) {
-    static final Comparator<Missing> IN_TIME = Comparator.comparingLong(it -> it.line.timeMs());
-  }
-
-  /** How far the clock of a log may be behind the cluster's. */
-  private static final long CLOCK_ERROR_MS = 300_000;
-
-  private MissingChanges() {}
+  record Clocks(long errorMs, long imageMs, long restoredAtMs) {}
 
   /** In order of time, and none dated before the image that lacks it. */
-  static List<Missing> of(List<ChangeLine> log, MergedBudgets budgets, MergeReport report) {
+  final List<TimedChange> missing = new ArrayList<>();
+
+  /** The PUTs and DELETEs that the image has, or that changed nothing. */
+  final List<TimedChange> present = new ArrayList<>();
+
+  /** Those from before the backup's own cluster was restored. */
+  final List<TimedChange> superseded = new ArrayList<>();
+
+  private final MergedBudgets budgets;
+  private final Clocks clocks;
+  private final Doubts doubts;
+  private final MergeReport report;
+
+  /**
+   * How far the log's times may be from each other. Less than from the cluster's, if it has one
+   * clock.
+   */
+  private final long mutualErrorMs;
+
+  private boolean clockIsWrong;
+  private boolean timesAreCrossed;
+
+  private MissingChanges(
+      List<ChangeLine> log,
+      MergedBudgets budgets,
+      Clocks clocks,
+      long mutualErrorMs,
+      Doubts doubts,
+      MergeReport report) {
+    this.mutualErrorMs = mutualErrorMs;
+    this.budgets = budgets;
+    this.clocks = clocks;
+    this.doubts = doubts;
+    this.report = report;
+    Map<String, List<TimedChange>> byName = new TreeMap<>();
     List<ChangeLine> dated = new ArrayList<>(log);
     dated.removeIf(line -> !line.isDated());
     dated.sort(Comparator.comparingLong(ChangeLine::timeMs));
-    Map<String, Integer> lastImaged = new HashMap<>();
-    for (int i = 0; i < dated.size() && dated.get(i).timeMs() <= budgets.imagedAtMs(); i++) {
-      if (isOutcomeOf(dated.get(i), budgets.imagedLimits().live(dated.get(i).name()))) {
-        lastImaged.put(dated.get(i).name(), i);
+    for (ChangeLine line : dated) {
+      TimedChange change = TimedChange.of(line, clocks.errorMs);
+      if (change.throughMs() < clocks.restoredAtMs) {
+        // That restore made it or undid it, and its version may have been given out again.
+        superseded.add(change);
+      } else {
+        byName.computeIfAbsent(line.name(), _ -> new ArrayList<>()).add(change);
       }
     }
-    Map<List<String>, Long> granted = budgets.imagedGrants();
-    List<Missing> missing = new ArrayList<>();
-    for (int i = 0; i < dated.size(); i++) {
-      ChangeLine line = dated.get(i);
-      if (line.request() instanceof Request.Grant grant) {
-        Long known = granted.putIfAbsent(List.of(grant.name(), grant.key()), grant.amount());
-        if (known != null && known != grant.amount()) {
-          report.refuse(line.place(), "this key already granted " + known);
-        } else if (known == null && line.timeMs() + WorkBiller.MISDATED_MS > budgets.homeTimeMs()) {
-          // An older one's key is unknown only because its period has been dropped.
-          missing.add(new Missing(notBefore(budgets.homeTimeMs(), line), false));
-        }
-      } else if (line.version() > 0) {
-        if (line.version() > budgets.imagedLimits().versionOf(line.name())) {
-          missing.add(new Missing(notBefore(budgets.imagedAtMs(), line), false));
-        } else if (line.version() > budgets.homesLimits().versionOf(line.name())) {
-          missing.add(new Missing(notBefore(budgets.homeTimeMs(), line), true));
-        }
-      } else if (i <= lastImaged.getOrDefault(line.name(), -1)) {
-        if (line.timeMs() > budgets.homeTimeMs()) {
-          missing.add(new Missing(line, true));
-        }
-      } else if (line.timeMs() + CLOCK_ERROR_MS > budgets.imagedAtMs()) {
-        missing.add(new Missing(notBefore(budgets.imagedAtMs(), line), false));
+    byName.forEach(this::addName);
+    missing.sort(Comparator.comparingLong(TimedChange::atMs));
+  }
+
+  static MissingChanges of(
+      List<ChangeLine> log,
+      MergedBudgets budgets,
+      Clocks clocks,
+      Doubts doubts,
+      MergeReport report) {
+    var trial =
+        new MissingChanges(log, budgets, clocks, clocks.errorMs, new Doubts(), new MergeReport());
+    long wrongMs = Math.max(clocks.errorMs, WRONG_CLOCK_MS);
+    long errorMs = trial.clockIsWrong || trial.timesAreCrossed ? wrongMs : clocks.errorMs;
+    return new MissingChanges(
+        log,
+        budgets,
+        new Clocks(errorMs, clocks.imageMs, clocks.restoredAtMs),
+        trial.timesAreCrossed ? wrongMs : clocks.errorMs,
+        doubts,
+        report);
+  }
+
+  private void addName(String name, List<TimedChange> lines) {
+    Map<String, MergedBudgets.Granted> granted = budgets.imagedGrants(name);
+    LimitSet home = budgets.homesLimits();
+    List<TimedChange> sizes = inVersionOrder(lines);
+    var image =
+        new BackupCutoff.Imaged(
+            home.live(name), home.versionOf(name), granted.size(), clocks.imageMs);
+    BackupCutoff cutoff =
+        image.version() == 0 ? new BackupCutoff(0, true) : BackupCutoff.of(sizes, image);
+    if (!cutoff.isSure()) {
+      doubts.add(
+          name,
+          clocks.imageMs,
+          Doubts.FROM_THEN_ON,
+          "the version of each change near the backup, to tell which of them it has");
+    }
+    for (TimedChange imaged : sizes.subList(0, cutoff.count())) {
+      // A PUT that changes nothing keeps the version, however late it comes.
+      clockIsWrong |= imaged.fromMs() > clocks.imageMs && !imaged.line().leaves(image.live());
+      present.add(imaged);
+    }
+    List<TimedChange> later = sizes.subList(cutoff.count(), sizes.size());
+    doubtOrderOf(sizes, cutoff.count());
+    List<TimedChange> chain = withGrants(name, later, missingGrants(lines, granted));
+    doubtOrderOfGrants(chain);
+    addInOrder(chain);
+  }
+
+  /**
+   * The PUTs and DELETEs, each key once. Those with a version swap places until they are sorted.
+   */
+  private static List<TimedChange> inVersionOrder(List<TimedChange> lines) {
+    Set<List<Object>> seen = new HashSet<>();
+    List<TimedChange> sizes = new ArrayList<>();
+    for (TimedChange each : lines) {
+      ChangeLine line = each.line();
+      if (!line.isGrant()
+          && (!line.hasKey() || seen.add(List.of(line.request(), line.version())))) {
+        sizes.add(each);
       }
     }
-    missing.sort(Missing.IN_TIME);
-    return missing;
+    Iterator<TimedChange> versioned =
+        sizes.stream()
+            .filter(each -> each.version() > 0)
+            .sorted(
+                Comparator.comparingLong(TimedChange::version)
+                    .thenComparingLong(TimedChange::fromMs))
+            .toList()
+            .iterator();
+    sizes.replaceAll(each -> each.version() > 0 ? versioned.next() : each);
+    return sizes;
   }
 
-  private static ChangeLine notBefore(long timeMs, ChangeLine line) {
-    return line.at(Math.max(timeMs, line.timeMs()));
+  /** A key is free again once the old cluster has forgotten it, and then names another period. */
+  private Queue<TimedChange> missingGrants(
+      List<TimedChange> lines, Map<String, MergedBudgets.Granted> imaged) {
+    Map<String, MergedBudgets.Granted> granted = new HashMap<>(imaged);
+    Queue<TimedChange> grants = new ArrayDeque<>();
+    for (TimedChange each : lines) {
+      // An older one's key is unknown only because its period has been dropped.
+      if (each.line().request() instanceof Request.Grant grant
+          && each.throughMs() + WorkBiller.MISDATED_MS > budgets.homeTimeMs()) {
+        var logged = new MergedBudgets.Granted(grant.amount(), each.line().periodStartMs());
+        MergedBudgets.Granted known = granted.get(grant.key());
+        if (known == null || known.isLongBefore(logged, each.fromMs())) {
+          granted.put(grant.key(), logged);
+          grants.add(each);
+        } else if (known.amount() != grant.amount()) {
+          report.refuse(each.line().place(), "this key already granted " + known.amount());
+        }
+      }
+    }
+    return grants;
   }
 
-  static boolean isOutcomeOf(ChangeLine line, @Nullable Limit live) {
-    return line.request() instanceof Request.PutLimit put
-        ? live != null && live.size() == put.size() && live.spec().equals(put.spec())
-        : line.request() instanceof Request.DeleteLimit && live == null;
+  /** A grant takes a version too, so the versions say how many came before each PUT or DELETE. */
+  private List<TimedChange> withGrants(
+      String name, List<TimedChange> sizes, Queue<TimedChange> grants) {
+    List<TimedChange> chain = new ArrayList<>();
+    long version = budgets.homesLimits().versionOf(name);
+    TimedChange last = null;
+    for (TimedChange size : sizes) {
+      ChangeLine line = size.line();
+      boolean idle =
+          last == null ? line.leaves(budgets.homesLimits().live(name)) : line.endsAs(last.line());
+      long step = idle ? 0 : 1;
+      boolean versioned = line.version() > 0;
+      while (!grants.isEmpty()
+          && (versioned
+              ? version + step < line.version() && grants.element().fromMs() <= size.throughMs()
+              : grants.element().atMs() <= size.atMs())) {
+        chain.add(numbered(grants.remove(), ++version));
+      }
+      if (versioned && version + step != line.version()) {
+        timesAreCrossed |= !grants.isEmpty();
+        doubts.add(
+            name,
+            last == null ? budgets.homeTimeMs() : last.fromMs(),
+            size.throughMs(),
+            "a change or grant before %s, whose version %d does not follow from %d"
+                .formatted(line.place(), line.version(), version));
+      }
+      version = versioned ? line.version() : version + step;
+      (idle ? present : chain).add(numbered(size, version));
+      last = idle ? last : size;
+    }
+    while (!grants.isEmpty()) {
+      chain.add(numbered(grants.remove(), ++version));
+    }
+    return chain;
+  }
+
+  private TimedChange numbered(TimedChange change, long version) {
+    boolean defined =
+        version <= budgets.imagedLimits().versionOf(change.line().name())
+            && (change.version() > 0 || change.fromMs() <= budgets.imagedAtMs());
+    return change.as(version, defined);
+  }
+
+  private void doubtOrderOf(List<TimedChange> sizes, int imaged) {
+    List<TimedChange> unversioned = sizes.stream().filter(each -> each.version() == 0).toList();
+    for (int i = 0; i < sizes.size(); i++) {
+      TimedChange one = sizes.get(i);
+      List<TimedChange> rivals = one.version() > 0 ? unversioned : sizes;
+      if ((i >= imaged || one.throughMs() >= clocks.imageMs)
+          && rivals.stream().anyMatch(it -> raced(it, one) && !it.line().endsAs(one.line()))) {
+        doubts.add(
+            one.line().name(),
+            one.fromMs(),
+            Doubts.FROM_THEN_ON,
+            "the versions of " + one.line().place() + " and the change that it raced");
+        return;
+      }
+    }
+  }
+
+  /** A version says how many grants came first, but not which. */
+  private void doubtOrderOfGrants(List<TimedChange> chain) {
+    for (int i = 0; i < chain.size(); i++) {
+      TimedChange size = chain.get(i);
+      if (size.line().isGrant()) {
+        continue;
+      }
+      boolean before = hasGrantBeside(size, chain.subList(0, i));
+      boolean after = hasGrantBeside(size, chain.subList(i + 1, chain.size()));
+      if (size.line().version() > 0 ? before && after : before || after) {
+        doubts.add(
+            size.line().name(),
+            size.fromMs(),
+            size.throughMs(),
+            "the order of " + size.line().place() + " and the grants that raced it");
+      }
+    }
+  }
+
+  private boolean hasGrantBeside(TimedChange size, List<TimedChange> others) {
+    return others.stream().anyMatch(each -> each.line().isGrant() && raced(each, size));
+  }
+
+  private boolean raced(TimedChange one, TimedChange other) {
+    return Math.max(one.line().sentAtMs(), other.line().sentAtMs())
+        <= Math.min(one.line().timeMs(), other.line().timeMs()) + 2 * mutualErrorMs;
+  }
+
+  /** None is made before the image, or after the one that follows it. */
+  private void addInOrder(List<TimedChange> chain) {
+    List<TimedChange> fitted = new ArrayList<>();
+    for (TimedChange each : chain.reversed()) {
+      TimedChange next = fitted.isEmpty() ? null : fitted.getLast();
+      long fromMs = each.fromMs();
+      long atMs = each.atMs();
+      if (next != null && next.throughMs() < fromMs) {
+        // Its answer came late, and nothing says when it was first sent.
+        timesAreCrossed = true;
+        fromMs = Math.min(clocks.imageMs, next.fromMs());
+      }
+      doubtIfEarly(each);
+      atMs = Math.max(atMs, each.defined() ? budgets.homeTimeMs() : budgets.imagedAtMs());
+      atMs = next == null ? atMs : Math.min(atMs, next.atMs());
+      fromMs = Math.min(atMs, Math.max(fromMs, budgets.homeTimeMs()));
+      fitted.add(each.within(atMs, fromMs, Math.max(atMs, each.throughMs())));
+    }
+    missing.addAll(fitted.reversed());
+  }
+
+  private void doubtIfEarly(TimedChange change) {
+    ChangeLine line = change.line();
+    clockIsWrong |= change.throughMs() < clocks.imageMs;
+    if (change.throughMs() < clocks.imageMs || change.mayBeAt(clocks.restoredAtMs)) {
+      doubts.add(
+          line.name(),
+          change.fromMs(),
+          Doubts.FROM_THEN_ON,
+          "the true time of %s, which is dated before the backup that lacks it, or at an earlier restore"
+              .formatted(line.place()));
+    }
   }
 }

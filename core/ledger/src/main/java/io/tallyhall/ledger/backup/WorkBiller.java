@@ -2,8 +2,8 @@ package io.tallyhall.ledger.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.api.HoldState;
 import io.tallyhall.api.InvalidRequestException;
-import io.tallyhall.api.Op;
 import io.tallyhall.ledger.Fit;
 import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.KeyRecord;
@@ -13,11 +13,14 @@ import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Bills one workspace's lines of work, each unless the backup has done so or may have. */
-record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps) {
+record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps, Doubts doubts) {
   /** A line's time may be this far from its decision: by a wrong clock, or when its work ended. */
   static final long MISDATED_MS = 3_600_000;
 
@@ -33,7 +36,7 @@ record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps) {
     if (hold != null) {
       // Its work could have been recorded only once it had expired.
       return hold.expiresAtMs() <= missingMs ? Fate.IN_DOUBT : Fate.BILLED;
-    } else if (work.recordAt(line.position()) == null) {
+    } else if (!work.hasEnded(line)) {
       missingMs = Math.max(missingMs, gaps.missingThroughMsAt(line.position()));
     }
     long earliestMs = line.timeMs() - MISDATED_MS;
@@ -47,10 +50,10 @@ record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps) {
   }
 
   /**
-   * Counts the line, or if it is in doubt marks its periods, and returns its key's record. Throws
-   * {@link InvalidRequestException} if no limit would count it.
+   * Counts the line, or if it is in doubt marks its periods, and returns those. Throws {@link
+   * InvalidRequestException} if no limit would count it.
    */
-  RestoreItem.OfRecord bill(WorkLine line, @Nullable Hold hold, boolean inDoubt) {
+  List<MergedBudget> bill(WorkLine line, @Nullable Hold hold, boolean inDoubt) {
     LimitSet limitSet = budgets.limitSet();
     Cost asked = limitSet.costOf(line.amounts());
     int[] limits =
@@ -58,32 +61,71 @@ record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps) {
             ? hold.limits()
             : limitsMetBy(line);
     requireNonNull(asked, "a meter that has had a limit has an index");
-    Fit fit = Fit.of(asked);
+    boolean held = hold != null || line.mayHaveHeld();
+    List<MergedBudget> met = new ArrayList<>();
     for (int limit : limits) {
       MergedBudget budget = budgets.at(limit, line.timeMs());
+      met.add(budget);
+      if (held) {
+        budget.noteHold(line.timeMs());
+      }
       if (inDoubt) {
         budget.unsure = true;
       } else {
-        long amount = limitSet.amountOn(limit, asked);
-        long held = hold == null ? 0 : limitSet.amountOn(limit, hold.cost());
-        PeriodLimit allowed = budgets.limitOf(budget);
-        if (amount > 0 && (hold != null || line.op() != Op.RECORD)) {
-          // It was admitted, so the work before it fitted, and so did what it asked for.
-          long admitted = line.op() == Op.CHARGE ? amount : Math.min(amount, held);
-          allowed.noteRoomFor(budget.work() + admitted);
-        }
-        long fits = budget.bill(amount, allowed.cap());
-        fit = fit.within(limitSet.limit(limit), fits);
+        budget.bill(line, limitSet.amountOn(limit, asked), held);
+      }
+      if (work.mayBeLoggedTwice(line)) {
+        doubts.add(
+            limit,
+            budget.period,
+            "the op of " + line.place() + ", whose record key's line may be the same work");
       }
     }
+    return met;
+  }
+
+  /** The record of a billed line's key. Once all lines are billed, and in their order. */
+  RestoreItem.OfRecord answer(WorkLine line, @Nullable Hold hold, List<MergedBudget> countedIn) {
+    LimitSet limitSet = budgets.limitSet();
+    Cost asked = requireNonNull(limitSet.costOf(line.amounts()));
+    Fit fit = Fit.of(asked);
+    for (MergedBudget budget : countedIn) {
+      long amount = limitSet.amountOn(budget.limit, asked);
+      long held = hold == null ? 0 : limitSet.amountOn(budget.limit, hold.cost());
+      long fits = budget.answer(amount, budgets.limitOf(budget).capAt(line.timeMs()));
+      fit = fit.within(limitSet.limit(budget.limit), Math.max(fits, held));
+    }
     return hold == null ? recordOf(line, asked, fit) : commitOf(line, hold, asked, fit);
+  }
+
+  /** Notes a hold that billed nothing, and returns its key's record unless that needs none. */
+  RestoreItem.@Nullable OfRecord release(WorkLine line, @Nullable Hold hold) {
+    if (hold == null && work.recordAt(line.position()) != null) {
+      return null;
+    }
+    for (String meter : line.amounts().toMap().keySet()) {
+      List<Limit> met = new ArrayList<>(budgets.history().liveAt(line.timeMs(), on(meter)));
+      budgets.history().racing(line.timeMs(), meter).stream()
+          .map(each -> budgets.limitSet().limit(each.limit()))
+          .forEach(met::add);
+      met.forEach(limit -> budgets.at(limit.id(), line.timeMs()).noteHold(line.timeMs()));
+    }
+    Cost cost = hold == null ? budgets.limitSet().costOf(line.amounts()) : hold.cost();
+    if (cost == null || (hold == null && line.timeMs() <= gaps.forgottenThroughMs())) {
+      return null;
+    }
+    long decidedAtMs = hold == null ? line.timeMs() : hold.decidedAtMs();
+    long expiresAtMs = hold == null ? decidedAtMs : hold.expiresAtMs();
+    return new RestoreItem.OfRecord(
+        line.position(),
+        decidedAtMs,
+        new KeyRecord.Unused(decidedAtMs, expiresAtMs, cost, HoldState.RELEASED));
   }
 
   private int[] limitsMetBy(WorkLine line) {
     List<Limit> met = new ArrayList<>();
     for (String meter : line.amounts().toMap().keySet()) {
-      if (!met.addAll(
-          budgets.history().metAt(line.timeMs(), limit -> limit.spec().meter().equals(meter)))) {
+      if (!met.addAll(limitsMetOn(meter, line))) {
         throw new InvalidRequestException(
             "the backup has no limit on the meter %s of the workspace %s; give it in --changes or --limits, or take it out of the work"
                 .formatted(meter, line.workspace()));
@@ -92,17 +134,64 @@ record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps) {
     return met.stream().mapToInt(Limit::id).toArray();
   }
 
-  /** Adds the line to its periods' logged work, as the backup has it if it does. */
-  void noteLogged(WorkLine line, @Nullable Hold hold) {
+  /**
+   * Work met some limit. If only one can have been live, a race with its change does not matter.
+   */
+  private List<Limit> limitsMetOn(String meter, WorkLine line) {
+    long timeMs = line.timeMs();
+    List<Limit> live = budgets.history().liveAt(timeMs, on(meter));
+    List<LimitHistory.Switch> racing = budgets.history().racing(timeMs, meter);
+    Set<Integer> possible = new HashSet<>();
+    live.forEach(limit -> possible.add(limit.id()));
+    racing.forEach(each -> possible.add(each.limit()));
+    if (possible.size() == 1) {
+      return List.of(budgets.limitSet().limit(possible.iterator().next()));
+    }
+    List<Limit> met = budgets.history().metAt(timeMs, on(meter));
+    if (line.amounts().get(meter) > 0 || line.mayHaveHeld()) {
+      for (LimitHistory.Switch each : racing) {
+        doubt(
+            each.limit(),
+            timeMs,
+            "the time of " + each.change().line().place() + ", which work raced");
+      }
+      for (Limit limit : possible.isEmpty() ? budgets.limitSet().limits() : List.<Limit>of()) {
+        if (on(meter).test(limit)) {
+          doubt(limit.id(), timeMs, "a PUT or its true time, since work met no limit");
+        }
+      }
+    }
+    return met;
+  }
+
+  private void doubt(int limit, long timeMs, String missing) {
+    doubts.add(limit, budgets.periodAround(limit, timeMs), missing);
+  }
+
+  private static Predicate<Limit> on(String meter) {
+    return limit -> limit.spec().meter().equals(meter);
+  }
+
+  /**
+   * Adds the line to its periods' logged work, as the backup has it if it does.
+   *
+   * @param billedIn those that {@link #bill} gave it; empty if it was not billed
+   */
+  void noteLogged(WorkLine line, @Nullable Hold hold, List<MergedBudget> billedIn) {
     KeyRecord billed = work.billedAs(line, hold != null);
     long timeMs = billed == null ? line.timeMs() : billed.decidedAtMs();
-    for (Limit limit : budgets.history().liveAt(timeMs, _ -> true)) {
+    List<Limit> counting =
+        billedIn.isEmpty() || (hold == null && timeMs < budgets.imagedAtMs())
+            ? budgets.history().countingAt(timeMs)
+            : billedIn.stream().map(each -> budgets.limitSet().limit(each.limit)).toList();
+    for (Limit limit : counting) {
       long amount =
           billed == null
               ? line.amounts().get(limit.spec().meter())
               : costOf(billed).on(limit.meter());
       if (amount > 0) {
-        budgets.at(limit.id(), timeMs).noteLogged(amount);
+        boolean held = hold != null || line.mayHaveHeld();
+        budgets.at(limit.id(), timeMs).noteLogged(line, amount, held);
       }
     }
   }
@@ -116,7 +205,7 @@ record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps) {
   private RestoreItem.OfRecord recordOf(WorkLine line, Cost asked, Fit fit) {
     long timeMs = line.timeMs();
     KeyRecord recorded = new KeyRecord.Recorded(timeMs, asked, fit);
-    if (work.recordAt(line.position()) != null) {
+    if (work.hasEnded(line)) {
       // A record never changes, so the work goes where the clients would put it.
       return new RestoreItem.OfRecord(work.recordPosition(line), timeMs, recorded);
     }

@@ -7,14 +7,25 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Rules;
 
 /**
- * One piece of finished work, as its caller logged it.
+ * One piece of finished work, or a hold that billed nothing, as its caller logged it.
  *
  * @param place where it was read, for messages
  * @param op {@code CHARGE}, {@code COMMIT} or {@code RECORD}: the call whose resend is to replay,
- *     if the backup lacks the key
+ *     if the backup lacks the key. For {@code RELEASE}, the amounts are those that were held.
+ * @param namesItsCall false if the log has no op, so that {@code RECORD} stands for any call
  */
 public record WorkLine(
-    String place, String workspace, String key, Amounts amounts, long timeMs, Op op) {
+    String place,
+    String workspace,
+    String key,
+    Amounts amounts,
+    long timeMs,
+    Op op,
+    boolean namesItsCall) {
+  public WorkLine(String place, String workspace, String key, Amounts amounts, long timeMs, Op op) {
+    this(place, workspace, key, amounts, timeMs, op, true);
+  }
+
   public WorkLine {
     Rules.checkWorkspace(workspace);
     Rules.checkText("key", key);
@@ -26,7 +37,11 @@ public record WorkLine(
   }
 
   WorkLine as(String otherKey, Amounts otherAmounts) {
-    return new WorkLine(place, workspace, otherKey, otherAmounts, timeMs, op);
+    return new WorkLine(place, workspace, otherKey, otherAmounts, timeMs, op, namesItsCall);
+  }
+
+  boolean mayHaveHeld() {
+    return op == Op.COMMIT || !namesItsCall;
   }
 
   Position position() {

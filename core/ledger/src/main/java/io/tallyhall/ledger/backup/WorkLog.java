@@ -1,14 +1,18 @@
 package io.tallyhall.ledger.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.RestoreItem;
+import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.LimitSet;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -30,6 +35,10 @@ public final class WorkLog {
   private final UnaryOperator<String> recordKey;
   private final Map<String, List<WorkLine>> byWorkspace = new TreeMap<>();
   private final Map<Position, WorkLine> byKey = new HashMap<>();
+
+  /** By workspace and key, the holds that billed nothing. */
+  private final Map<String, Map<Position, WorkLine>> releases = new TreeMap<>();
+
   private final List<String> problems = new ArrayList<>();
   private final Set<Position> wanted = new HashSet<>();
   private final Map<Position, RestoreItem.OfRecord> records = new HashMap<>();
@@ -39,7 +48,21 @@ public final class WorkLog {
    */
   public WorkLog(List<WorkLine> lines, UnaryOperator<String> recordKey) {
     this.recordKey = recordKey;
-    lines.forEach(line -> byKey.merge(line.position(), line, this::join));
+    for (WorkLine line : lines) {
+      if (line.op() != Op.RELEASE) {
+        byKey.merge(line.position(), line, this::join);
+      }
+    }
+    for (WorkLine line : lines) {
+      WorkLine billed = line.op() == Op.RELEASE ? byKey.get(line.position()) : null;
+      // A release after a commit does nothing.
+      if (line.op() == Op.RELEASE && (billed == null || billed.op() == Op.RECORD)) {
+        releases
+            .computeIfAbsent(line.workspace(), _ -> new TreeMap<>())
+            .merge(line.position(), line, this::join);
+        wanted.add(line.position());
+      }
+    }
     for (WorkLine line : byKey.values()) {
       String second = recordKey.apply(line.key());
       wanted.add(line.position());
@@ -52,8 +75,16 @@ public final class WorkLog {
     byWorkspace.values().forEach(each -> each.sort(IN_TIME));
   }
 
+  /** Whether {@link #note} would keep no record. */
   public boolean isEmpty() {
-    return byWorkspace.isEmpty();
+    return wanted.isEmpty();
+  }
+
+  /** Makes {@link #note} keep the record of a logged change's key too. */
+  public void want(ChangeLine change) {
+    if (change.hasKey()) {
+      wanted.add(requireNonNull(PastChange.positionOf(change.request())));
+    }
   }
 
   /** The lines that contradict another. */
@@ -70,17 +101,36 @@ public final class WorkLog {
 
   /** The same work gives the same bytes, in whatever order and form it was logged. */
   public void encode(Consumer<byte[]> pieces) {
-    for (List<WorkLine> lines : byWorkspace.values()) {
+    for (String workspace : workspaces()) {
+      List<WorkLine> lines = new ArrayList<>(byWorkspace.getOrDefault(workspace, List.of()));
+      lines.addAll(releasesOf(workspace));
       for (WorkLine line : lines) {
         ByteWriter out = new ByteWriter().string(line.workspace()).string(line.key());
         line.amounts().write(out.varint(line.timeMs()).u8(line.op().ordinal()));
-        pieces.accept(out.toArray());
+        pieces.accept(out.bool(line.namesItsCall()).toArray());
       }
     }
   }
 
   Set<String> workspaces() {
-    return byWorkspace.keySet();
+    Set<String> all = new TreeSet<>(byWorkspace.keySet());
+    all.addAll(releases.keySet());
+    return all;
+  }
+
+  Collection<WorkLine> releasesOf(String workspace) {
+    return releases.getOrDefault(workspace, Map.of()).values();
+  }
+
+  /** Whether the backup has a record of the line's key, or the log has its release. */
+  boolean hasEnded(WorkLine line) {
+    return recordAt(line.position()) != null
+        || releases.getOrDefault(line.workspace(), Map.of()).containsKey(line.position());
+  }
+
+  /** Whether the line of its record key may be this same work, and nothing says. */
+  boolean mayBeLoggedTwice(WorkLine line) {
+    return !line.namesItsCall() && !hasEnded(line) && hasOwnLine(recordPosition(line));
   }
 
   /**
@@ -91,14 +141,15 @@ public final class WorkLog {
   List<WorkLine> callsOf(String workspace, LimitSet limits, Predicate<Position> isOpen) {
     List<WorkLine> calls = new ArrayList<>();
     for (WorkLine line : byWorkspace.getOrDefault(workspace, List.of())) {
-      RestoreItem.OfRecord own = isOpen.test(line.position()) ? null : recordAt(line.position());
+      boolean open = isOpen.test(line.position());
+      RestoreItem.OfRecord own = open ? null : recordAt(line.position());
       Amounts committed =
           own != null && own.record() instanceof KeyRecord.Committed
               ? amountsAt(line.position(), limits)
               : null;
       if (committed != null) {
         calls.add(addRest(line, line.key(), committed, calls));
-      } else if (own == null || billedAt(line.position()) != null) {
+      } else if (open || !hasEnded(line) || billedAt(line.position()) != null) {
         calls.add(line);
       } else {
         // The key itself billed nothing, so a line under its record key is this same work.
@@ -156,7 +207,7 @@ public final class WorkLog {
    * @param isOpen whether its key is an open hold, beside which a record is from an earlier use
    */
   @Nullable KeyRecord billedAs(WorkLine line, boolean isOpen) {
-    boolean ended = !isOpen && recordAt(line.position()) != null;
+    boolean ended = !isOpen && hasEnded(line);
     KeyRecord own = ended ? billedAt(line.position()) : null;
     // A line that names its call, or has another beside it, says that the key itself billed.
     boolean mayBeRecorded = ended || (line.op() == Op.RECORD && !hasOwnLine(recordPosition(line)));
@@ -201,6 +252,7 @@ public final class WorkLog {
         one.key(),
         Amounts.of(amounts),
         Math.min(one.timeMs(), other.timeMs()),
-        one.op().compareTo(other.op()) <= 0 ? one.op() : other.op());
+        one.op().compareTo(other.op()) <= 0 ? one.op() : other.op(),
+        one.namesItsCall() || other.namesItsCall());
   }
 }

@@ -12,11 +12,11 @@ import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Makes one account of all that a workspace's holders had, and of its callers' logged work. */
@@ -32,13 +32,18 @@ final class WorkspaceMerger {
     }
   }
 
+  private record Billed(Judged work, List<MergedBudget> budgets) {}
+
+  /** The zones that no edition of the rules can change. */
+  private static final String FIXED_ZONE = "UTC|Z|[+-].*";
+
   private final String name;
   private final MergeInput input;
   private final MergeReport report;
   private final MergedBudgets budgets;
   private final Map<Position, ImagedHold> holds = new LinkedHashMap<>();
   private final List<RestoreItem> keyItems = new ArrayList<>();
-  private final Queue<Hold> kept = new PriorityQueue<>(Comparator.comparingLong(Hold::expiresAtMs));
+  private final Doubts doubts = new Doubts();
   private long countedThroughMs = Long.MIN_VALUE;
 
   WorkspaceMerger(String name, MergeInput input, MergeReport report) {
@@ -87,44 +92,109 @@ final class WorkspaceMerger {
    *
    * @param unsureSinceMs usage since then may be missing though its keys are there, or the reverse
    */
-  List<RestoreItem> finish(List<ChangeLine> changes, KeyGaps gaps, long unsureSinceMs) {
-    List<WorkLine> lines = input.work().callsOf(name, budgets.limitSet(), holds::containsKey);
+  List<RestoreItem> finish(List<LoggedChange> changes, KeyGaps gaps, long unsureSinceMs) {
     // Before the calendar is asked, so that its periods are fitted to these too.
     holds.values().forEach(each -> budgetsOf(each.hold));
-    WorkBiller biller = new WorkBiller(budgets, input.work(), gaps);
+    Map<Position, Hold> released = takeReleasedHolds();
+    List<WorkLine> lines = input.work().callsOf(name, budgets.limitSet(), holds::containsKey);
+    WorkBiller biller = new WorkBiller(budgets, input.work(), gaps, doubts);
     List<Judged> work = lines.stream().map(line -> judge(line, biller)).toList();
-    List<WorkLine> toBill = work.stream().filter(Judged::getsRecord).map(Judged::line).toList();
-    long firstMs = lines.isEmpty() ? input.timeMs() : lines.getFirst().timeMs();
-    ChangeReplay replay = new ChangeReplay(budgets, report);
-    replay.define(changes, new ChangeDates(input, budgets, toBill, firstMs));
-    keepHolds();
+    ChangeKeys changeKeys = replay(changes, work, gaps);
     boolean unsure =
         unsureSinceMs < Long.MAX_VALUE || work.stream().anyMatch(it -> it.fate == Fate.IN_DOUBT);
+    List<Billed> billed = new ArrayList<>();
     for (Judged each : work) {
-      replay.applyThrough(each.line.timeMs(), this::expireHolds, keyItems::add);
       report.count(each.fate);
-      report.attempt(each.line.place(), () -> bill(each, biller, unsure));
+      report.attempt(each.line.place(), () -> billed.add(bill(each, biller, unsure)));
     }
-    replay.applyThrough(Long.MAX_VALUE, this::expireHolds, keyItems::add);
-    kept.forEach(hold -> keyItems.add(new RestoreItem.OfHold(name, hold)));
+    for (WorkLine line : input.work().releasesOf(name)) {
+      report.attempt(
+          line.place(),
+          () ->
+              Optional.ofNullable(biller.release(line, released.get(line.position())))
+                  .ifPresent(keyItems::add));
+    }
     if (unsure) {
       nameUnsurePeriods(unsureSinceMs);
     }
-    nameOverages();
     List<RestoreItem> items = new ArrayList<>();
     if (budgets.limitSet().version() > 0) {
-      budgets.addItemsTo(items);
-      items.addAll(keyItems);
+      report.attempt("the workspace " + name, () -> settle(billed, biller, changeKeys, items));
     }
     return items;
   }
 
-  private void bill(Judged work, WorkBiller biller, boolean unsure) {
-    if (work.getsRecord()) {
-      keyItems.add(biller.bill(work.line, work.hold, work.fate == Fate.IN_DOUBT));
+  private Map<Position, Hold> takeReleasedHolds() {
+    Map<Position, Hold> released = new HashMap<>();
+    for (WorkLine line : input.work().releasesOf(name)) {
+      ImagedHold open = holds.remove(line.position());
+      if (open != null) {
+        released.put(line.position(), open.hold);
+      }
     }
+    return released;
+  }
+
+  private ChangeKeys replay(List<LoggedChange> changes, List<Judged> work, KeyGaps gaps) {
+    List<WorkLine> toBill = work.stream().filter(Judged::getsRecord).map(Judged::line).toList();
+    long firstMs = work.isEmpty() ? input.timeMs() : work.getFirst().line.timeMs();
+    long imageMs = Math.max(budgets.homeTimeMs(), gaps.imageTimeMsAt(Position.home(name)));
+    ChangeKeys keys = new ChangeKeys(input.work(), gaps.forgottenThroughMs());
+    new ChangeReplay(budgets, keys, doubts, report)
+        .replay(
+            changes,
+            new MissingChanges.Clocks(input.clockErrorMs(), imageMs, gaps.restoredAtMs()),
+            new ChangeDates(input, budgets, toBill, firstMs));
+    return keys;
+  }
+
+  private Billed bill(Judged work, WorkBiller biller, boolean unsure) {
+    List<MergedBudget> met =
+        work.getsRecord()
+            ? biller.bill(work.line, work.hold, work.fate == Fate.IN_DOUBT)
+            : List.of();
     if (unsure) {
-      biller.noteLogged(work.line, work.hold);
+      biller.noteLogged(work.line, work.hold, met);
+    }
+    return new Billed(work, work.fate == Fate.BILLED ? met : List.of());
+  }
+
+  /** Works out each period's limit, and from that the holds that fit and each line's answer. */
+  private void settle(
+      List<Billed> billed, WorkBiller biller, ChangeKeys changeKeys, List<RestoreItem> items) {
+    keepHolds();
+    for (Billed each : billed) {
+      if (each.work.getsRecord()) {
+        keyItems.add(biller.answer(each.work.line, each.work.hold, each.budgets));
+      }
+    }
+    nameOverages();
+    budgets.addItemsTo(items, changeKeys.made());
+    items.addAll(keyItems);
+    items.addAll(changeKeys.records(budgets.limitSet().version()));
+    doubtLimits();
+    doubts.report(name, budgets, report);
+  }
+
+  private void doubtLimits() {
+    for (MergedBudget budget : budgets.readable()) {
+      // A period that was over, and that no line touches, is the backup's word.
+      if (!budget.hasAddedWork() && budget.period.endMs() <= budgets.homeTimeMs()) {
+        continue;
+      }
+      String missing = budgets.limitOf(budget).missing();
+      if (missing != null) {
+        doubts.add(budget.limit, budget.period, missing);
+      }
+      if (!input.otherZoneRules().isEmpty()
+          && !budgets.limitSet().limit(budget.limit).spec().timeZone().matches(FIXED_ZONE)
+          && budgets.hasComputedBoundary(budget, input.timeMs() + WorkBiller.MISDATED_MS)) {
+        doubts.add(
+            budget.limit,
+            budget.period,
+            "its period line, or a Java with the old nodes' time zone rules, "
+                + String.join(" or ", input.otherZoneRules()));
+      }
     }
   }
 
@@ -187,23 +257,17 @@ final class WorkspaceMerger {
     report.lostHolds += holds.size() - oldestFirst.size();
     oldestFirst.sort(Comparator.comparingLong(each -> each.hold.decidedAtMs()));
     for (ImagedHold each : oldestFirst) {
+      for (MergedBudget budget : budgetsOf(each.hold)) {
+        budget.noteOpen(each.hold, budgets.limitSet().amountOn(budget.limit, each.hold.cost()));
+      }
+    }
+    for (ImagedHold each : oldestFirst) {
       if (countIfItFits(each.hold)) {
-        kept.add(each.hold);
+        keyItems.add(new RestoreItem.OfHold(name, each.hold));
       } else {
         keyItems.add(expired(each.hold, each.imageTimeMs));
         report.endedHolds++;
       }
-    }
-  }
-
-  /** They would expire as the restore ends, and must not keep a later cut from taking effect. */
-  private void expireHolds(long timeMs) {
-    while (!kept.isEmpty() && kept.element().expiresAtMs() < timeMs) {
-      Hold hold = kept.remove();
-      for (MergedBudget budget : budgetsOf(hold)) {
-        budget.release(budgets.limitSet().amountOn(budget.limit, hold.cost()));
-      }
-      keyItems.add(expired(hold, timeMs));
     }
   }
 
@@ -214,7 +278,8 @@ final class WorkspaceMerger {
   private boolean countIfItFits(Hold hold) {
     MergedBudget[] held = budgetsOf(hold);
     for (MergedBudget budget : held) {
-      if (!budgets.hasRoomForHold(budget, budgets.limitSet().amountOn(budget.limit, hold.cost()))) {
+      long amount = budgets.limitSet().amountOn(budget.limit, hold.cost());
+      if (!budget.hasRoomForHold(amount, budgets.limitOf(budget).cap())) {
         return false;
       }
     }

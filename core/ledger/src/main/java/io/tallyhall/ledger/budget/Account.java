@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Account {
 
-  private static final int REMEMBERED_CHANGES = 1_024;
+  public static final int REMEMBERED_CHANGES = 1_024;
 
   private final String name;
   private final Position slot;

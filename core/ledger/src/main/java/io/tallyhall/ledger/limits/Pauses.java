@@ -16,7 +16,7 @@ public record Pauses(List<Period> spans) {
   public static final Pauses NONE = new Pauses(List.of());
 
   /** Beyond this the oldest two are joined, which can only leave work out. */
-  static final int MAX_SPANS = 8;
+  public static final int MAX_SPANS = 8;
 
   public boolean isEmpty() {
     return spans.isEmpty();

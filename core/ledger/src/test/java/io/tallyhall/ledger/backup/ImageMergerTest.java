@@ -113,7 +113,8 @@ class ImageMergerTest {
     work.note(
         new RestoreItem.OfRecord(line.position(), NOW_MS, new KeyRecord.Charged(NOW_MS, cost)));
     var merger =
-        new ImageMerger(new MergeInput(work, List.of(), List.of(), 0, NOW_MS, (_, _, _) -> null));
+        new ImageMerger(
+            new MergeInput(work, List.of(), List.of(), 0, NOW_MS, (_, _, _) -> null, 0, List.of()));
     List<byte[]> pieces = new ArrayList<>();
     image.freeze().encode(pieces::add);
 
@@ -141,7 +142,8 @@ class ImageMergerTest {
   private static ImageMerger mergerOf(
       List<WorkLine> lines, long nowMs, MergeInput.Calendar calendar) {
     WorkLog work = new WorkLog(lines, key -> "record of " + key);
-    return new ImageMerger(new MergeInput(work, List.of(), List.of(), 0, nowMs, calendar));
+    return new ImageMerger(
+        new MergeInput(work, List.of(), List.of(), 0, nowMs, calendar, 0, List.of()));
   }
 
   private static List<byte[]> piecesOf(Ledger range) {

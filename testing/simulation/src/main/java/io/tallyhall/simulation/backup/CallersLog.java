@@ -1,5 +1,9 @@
 package io.tallyhall.simulation.backup;
 
+import io.tallyhall.simulation.history.LoggedPeriods;
+import io.tallyhall.audit.limits.AuditedPeriod;
+import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.ledger.backup.LoggedChange;
 import static io.tallyhall.simulation.world.World.MILLI;
 
 import io.tallyhall.api.Amounts;
@@ -20,9 +24,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What the old cluster had acknowledged when it was lost, logged as docs/backup.md says. */
 public final class CallersLog {
+  /** How far a stamp may be from the callers' clock. */
+  public static final long CLOCK_ERROR_MS = 1_000;
+
   private final long lostAt;
   private final Map<KeyOutcome, WorkLine> lines = new LinkedHashMap<>();
-  private final List<ChangeLine> changes = new ArrayList<>();
+  private final List<LoggedChange> changes = new ArrayList<>();
   private boolean hasChanges;
 
   /** An empty log. */
@@ -30,9 +37,17 @@ public final class CallersLog {
     this.lostAt = lostAt;
   }
 
-  /** Each PUT, DELETE and grant, with the time of its answer. */
-  public void addChanges(WorkspaceHistory workspace) {
+  /** Each PUT, DELETE and grant, and the periods that no one set of zone rules gives. */
+  public void addChanges(WorkspaceHistory workspace, LoggedPeriods periods) {
     hasChanges = true;
+    for (WorkspaceHistory.Limit limit : workspace.limits().keySet()) {
+      for (AuditedPeriod each : periods.stored(workspace.name(), limit.name(), limit.spec())) {
+        if (each.startMs() <= lostAt / MILLI + CLOCK_ERROR_MS) {
+          var period = new Period(each.startMs(), each.endMs());
+          changes.add(new LoggedChange.KnownPeriod(workspace.name(), limit.name(), period));
+        }
+      }
+    }
     for (WorkspaceHistory.Change change : workspace.changes()) {
       Exchange done = change.acknowledged();
       if (done != null && done.end() < lostAt) {
@@ -40,9 +55,9 @@ public final class CallersLog {
             new ChangeLine(
                 change.request().toString(),
                 change.request(),
-                done.end() / MILLI,
+change.sentAt() / MILLI, done.end() / MILLI,
                 done.answer() instanceof Answer.Limit limit ? limit.version() : 0,
-                done.answer() instanceof Answer.Granted granted ? granted.periodStartMs() : null));
+                done.answer() instanceof Answer.Granted granted ? granted.periodStartMs() : null, null));
       }
     }
   }
@@ -81,7 +96,7 @@ public final class CallersLog {
     return List.copyOf(lines.values());
   }
 
-  public List<ChangeLine> changes() {
+  public List<LoggedChange> changes() {
     return List.copyOf(changes);
   }
 

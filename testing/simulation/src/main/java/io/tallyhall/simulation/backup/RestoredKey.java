@@ -149,14 +149,10 @@ final class RestoredKey {
         : Math.min(old.decisionSeenAt, backup.copiedAt());
   }
 
-  /**
-   * The part of its work that the old cluster may have found no room for.
-   *
-   * @param roomIsKnown false if a cut may have stopped at holds, of which the log says nothing
-   */
-  Amounts possibleOverage(boolean roomIsKnown) {
+  /** The part of its work that the old cluster may have found no room for. */
+  Amounts possibleOverage() {
     Map<String, Long> over = mostWork().toMap();
-    if (admission.op() == Op.CHARGE || (admission.op() == Op.RESERVE && roomIsKnown)) {
+    if (admission.op() == Op.CHARGE || admission.op() == Op.RESERVE) {
       over.replaceAll((meter, work) -> Math.max(0, work - admission.amounts().get(meter)));
     }
     return Amounts.of(over);

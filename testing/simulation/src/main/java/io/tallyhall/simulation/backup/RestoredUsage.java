@@ -1,5 +1,6 @@
 package io.tallyhall.simulation.backup;
 
+import io.tallyhall.cli.backup.Restore;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitUsage;
@@ -49,7 +50,7 @@ final class RestoredUsage {
   }
 
   /** Reads the present, and every period that has a key. The keys must have been checked. */
-  void check(Inquiry inquiry, List<UnsureUsage> unsure, List<Request.Grant> unknownGrants) {
+  void check(Inquiry inquiry, Restore.Result restore, List<Request.Grant> unknownGrants) {
     TreeSet<Long> instants = new TreeSet<>(List.of(world.epochMillis() - 1_000));
     for (Limit limit : old.limits().keySet()) {
       Map<AuditedPeriod, Long> byPeriod = new HashMap<>();
@@ -72,9 +73,9 @@ final class RestoredUsage {
                 .forEach(
                     limit -> {
                       LimitUsage row = rowOf(limit, atMs, rows);
-                      check(limit, atMs, row, unsure);
+                      check(limit, atMs, row, restore.unsureUsage());
                       if (row != null && !backup.isSalvaged(old.bounds())) {
-                        checkRoom(limit, row, unknownGrants);
+                        checkRoom(limit, row, unknownGrants, isUndetermined(limit, atMs, restore));
                       }
                     });
           });
@@ -122,9 +123,6 @@ final class RestoredUsage {
     if (row == null && (world.epochMillis() - period.startMs()) / lengthMs >= PERIODS_KEPT) {
       return;
     }
-    if (row == null && isDisputed(limit)) {
-      period = undisputedPart(period, atMs);
-    }
     long work = row == null ? 0 : row.used() + row.overage();
     long held = row == null ? 0 : row.held();
     boolean salvaged = backup.isSalvaged(old.bounds());
@@ -152,18 +150,8 @@ final class RestoredUsage {
     }
   }
 
-  /** What shares the instant's period by any zone rules. A deleted limit has no unused row. */
-  private static AuditedPeriod undisputedPart(AuditedPeriod period, long atMs) {
-    long edgeMs = 2 * ZoneTable.MAX_SHIFT_SECONDS * 1_000L;
-    long startMs = period.startMs() + edgeMs;
-    long endMs = period.endMs() - edgeMs;
-    return startMs <= atMs && atMs < endMs
-        ? new AuditedPeriod(startMs, endMs)
-        : new AuditedPeriod(atMs, atMs + 1);
-  }
-
   /** No grant may be there to count a second time, and no allowed work may be overage. */
-  private void checkRoom(Limit limit, LimitUsage row, List<Request.Grant> unknownGrants) {
+  private void checkRoom(Limit limit, LimitUsage row, List<Request.Grant> unknownGrants, boolean named) {
     String where = "%s of %s".formatted(limit, old.name());
     long granted = old.largestEver(limit);
     for (Request.Grant grant : unknownGrants) {
@@ -172,8 +160,6 @@ final class RestoredUsage {
     require(row.limit() <= granted, where, "by the known grants, the limit is", 0, granted, row);
     List<Change> changes =
         old.changes().stream().filter(each -> each.limitName().equals(limit.name())).toList();
-    boolean neverCut =
-        changes.stream().filter(it -> it.request() instanceof Request.PutLimit).count() < 2;
     // A hold that the backup has open may have been released for that work.
     long most =
         row.held()
@@ -182,19 +168,10 @@ final class RestoredUsage {
                 periodOf(row),
                 false,
                 key ->
-                    racedAny(key, changes) || hadAnotherPeriod(key, limit, row)
+                    named && racedAny(key, changes)
                         ? key.mostWork()
-                        : key.possibleOverage(neverCut));
+                        : key.possibleOverage());
     require(row.overage() <= most, where, "its keys' overage is", 0, most, row);
-  }
-
-  /** The restore's zone rules place a period that the backup lacks, and may differ by seconds. */
-  private boolean hadAnotherPeriod(RestoredKey key, Limit limit, LimitUsage row) {
-    Long timeMs = key.timeMs();
-    return isDisputed(limit)
-        && timeMs != null
-        && !periodAt(limit, timeMs)
-            .equals(periodAt(limit, row.periodStartMs() / 2 + row.periodEndMs() / 2));
   }
 
   private static boolean racedAny(RestoredKey key, List<Change> changes) {
@@ -204,6 +181,12 @@ final class RestoredUsage {
                 it.acknowledged() != null
                     && it.sentAt() <= key.admittedBy()
                     && key.askedAt() <= it.doneAt());
+  }
+
+  private boolean isUndetermined(Limit limit, long atMs, Restore.Result restore) {
+    return restore.undetermined().stream()
+        .map(it -> new UnsureUsage(it.workspace(), it.name(), it.periodStart(), it.periodEnd()))
+        .anyMatch(span -> names(span, limit, atMs));
   }
 
   private boolean names(UnsureUsage unsure, Limit limit, long atMs) {

@@ -70,7 +70,7 @@ public final class RestoredWorkspace {
 
   /** Once the keys have answered. */
   public void checkUsage(Restore.Result restore) {
-    usage.check(inquiry, restore.unsureUsage(), unknownGrants);
+    usage.check(inquiry, restore, unknownGrants);
   }
 
   public long holdsLostToASplit() {

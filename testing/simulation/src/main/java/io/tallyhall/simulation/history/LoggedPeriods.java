@@ -1,5 +1,6 @@
 package io.tallyhall.simulation.history;
 
+import java.util.List;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.audit.limits.AuditedPeriod;
 import io.tallyhall.simulation.world.Violation;
@@ -51,6 +52,11 @@ public final class LoggedPeriods {
     return ZoneTable.isDisputed(spec.timeZone())
         ? atMs -> at(workspace, limit, spec, atMs)
         : AuditedPeriod.calendar(spec);
+  }
+
+  /** Empty unless the zone is disputed. */
+  public List<AuditedPeriod> stored(String workspace, String limit, LimitSpec spec) {
+    return List.copyOf(periodsOf(new Name(workspace, limit, spec)).values());
   }
 
   /** Where none was stored, a period that no answer names and in which nothing can be found. */

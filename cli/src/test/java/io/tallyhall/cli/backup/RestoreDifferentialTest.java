@@ -1,0 +1,302 @@
+package io.tallyhall.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Request.Decide;
+import io.tallyhall.api.Status;
+import io.tallyhall.cli.backup.RandomCaller.Call;
+import io.tallyhall.cli.billing.ChangeFile;
+import io.tallyhall.cli.billing.WorkFile;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.platform.Zones;
+import io.tallyhall.platform.fake.MemoryDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Runs random histories on a cluster, and restores it from its backup and its callers' logs. Every
+ * row of usage must then read as it did, unless the restore has named its period, which it may not
+ * if the logs are full and nothing raced. Every resend must replay. {@code -Drestore.seed} and
+ * {@code -Drestore.seeds} choose others.
+ */
+class RestoreDifferentialTest {
+  private static final int HISTORIES_A_SEED = 25;
+  private static final long MINUTE_MS = 60_000;
+
+  /** How the cluster's stamps differ from the clock that its callers read. */
+  private static final long STAMP_ERROR_MS = 10;
+
+  private static final Map<String, Integer> COUNTS = new TreeMap<>();
+
+  private record Row(String name, String meter, long startMs, long endMs) {}
+
+  @TempDir Path dir;
+  private final List<RandomCaller> callers = new ArrayList<>();
+  private final List<Undetermined> named = new ArrayList<>();
+
+  static IntStream seeds() {
+    int first = Integer.getInteger("restore.seed", 0);
+    return IntStream.range(first, first + Integer.getInteger("restore.seeds", 12));
+  }
+
+  @AfterAll
+  static void showWhatWasCompared() {
+    System.out.println("Restores compared: " + COUNTS);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aRestoredClusterReadsAsTheOldOneDid(int seed) throws IOException {
+    SplittableRandom random = new SplittableRandom(seed);
+    long clockErrorMs = List.of(0L, 0L, 400L, 2_000L).get(seed % 4);
+    MemoryAccess old = new MemoryAccess(3, seed, random.nextLong(3_600_000));
+    long startMs = old.cluster.clock().wallMillis();
+    for (int i = 0; i < HISTORIES_A_SEED; i++) {
+      callers.add(new RandomCaller("w" + i, old, random.split(), clockErrorMs));
+    }
+    for (int generation = 0; generation < 2; generation++) {
+      run(old, random, 2, callers.subList(0, HISTORIES_A_SEED - 3));
+      for (RandomCaller caller : callers.subList(0, 4)) {
+        old.admin(new AdminRequest.Split(caller.workspace, 3, null, 0));
+      }
+      run(old, random, 1, callers.subList(0, HISTORIES_A_SEED - 3));
+      MemoryDisk folder = backUp(old, random);
+      boolean losesKeys = random.nextInt(3) == 0;
+      folder.list().stream()
+          .filter(name -> losesKeys && name.endsWith(".records") && random.nextBoolean())
+          .forEach(folder::rot);
+      run(old, random, 3, callers);
+      skip(old, 2 * clockErrorMs + 300);
+      callers.forEach(RandomCaller::finish);
+
+      MemoryAccess copy = new MemoryAccess(3, seed + 1, old.millis() + 2 * clockErrorMs + 1_000);
+      named.addAll(restore(copy, folder, random, clockErrorMs).undetermined());
+      for (MemoryAccess cluster : List.of(old, copy)) {
+        skip(cluster, RandomCaller.LONGEST_HOLD_MS);
+        cluster.pause(3_000);
+      }
+      for (RandomCaller caller : callers) {
+        compareRows(caller, old, copy, startMs);
+        compareResends(caller, old, copy);
+        caller.moveTo(copy);
+        caller.note("RESTORED");
+      }
+      old = copy;
+    }
+  }
+
+  private static void run(
+      MemoryAccess cluster, SplittableRandom random, int rounds, List<RandomCaller> some) {
+    for (int round = 0; round < rounds; round++) {
+      for (int turn = 0; turn < 6; turn++) {
+        for (RandomCaller caller : some) {
+          IntStream.range(0, random.nextInt(8) == 0 ? 3 : 1).forEach(_ -> caller.step());
+        }
+        skip(cluster, random.nextLong(9_000));
+      }
+    }
+  }
+
+  private static void skip(MemoryAccess cluster, long millis) {
+    cluster.cluster.clock().advanceMillis(millis);
+    cluster.pause(100);
+  }
+
+  private MemoryDisk backUp(MemoryAccess cluster, SplittableRandom random) throws IOException {
+    MemoryDisk folder = new MemoryDisk(random.split());
+    callers.forEach(caller -> caller.note("BACKUP BEGINS"));
+    cluster.onCall = (_, _) -> callers.get(random.nextInt(6)).step();
+    Backup.take(cluster, folder, new Backup.Options(8_000_000, false, 0), random, _ -> {});
+    cluster.onCall = (_, _) -> {};
+    callers.forEach(caller -> caller.note("BACKUP ENDS"));
+    return folder;
+  }
+
+  private Restore.Result restore(
+      MemoryAccess copy, MemoryDisk folder, SplittableRandom random, long clockErrorMs)
+      throws IOException {
+    var work = new WorkFile("", null).read(log("work", caller -> caller.work, random));
+    var changes = new ChangeFile("", null).read(log("changes", caller -> caller.changes, random));
+    Restore.Options options =
+        new Restore.Options(work, List.of(), true, Zones.UTC_ONLY)
+            .withChanges(changes, clockErrorMs + STAMP_ERROR_MS)
+            .guessing();
+    return Restore.run(copy, folder, options, _ -> {});
+  }
+
+  /** In no order, and with some lines twice. */
+  private Path log(String name, Function<RandomCaller, List<Call>> calls, SplittableRandom random)
+      throws IOException {
+    List<String> lines = new ArrayList<>();
+    callers.stream()
+        .flatMap(caller -> calls.apply(caller).stream())
+        .flatMap(call -> Stream.ofNullable(call.line()))
+        .forEach(
+            line ->
+                lines.addAll(Collections.nCopies(random.nextInt(20) / 19 + 1, line.toString())));
+    Collections.shuffle(lines, random);
+    return Files.write(dir.resolve(name + ".jsonl"), lines);
+  }
+
+  private void compareRows(RandomCaller caller, MemoryAccess old, MemoryAccess copy, long startMs) {
+    long endMs = old.cluster.clock().wallMillis();
+    Map<Row, List<Long>> before = rowsOf(old, caller.workspace, startMs, endMs);
+    Map<Row, List<Long>> after = rowsOf(copy, caller.workspace, startMs, endMs);
+    count("restores of a history");
+    if (caller.style.determinesEveryBill()) {
+      assertThat(doubtsOf(caller)).as(() -> describe(caller, "doubts")).isEmpty();
+      count("restores that may name nothing");
+    }
+    for (Row row :
+        Stream.concat(before.keySet().stream(), after.keySet().stream()).distinct().toList()) {
+      // A limit that was put as a period ended may have an empty row in it, or none.
+      List<Long> either = before.getOrDefault(row, after.get(row));
+      List<Long> empty = List.of(either.getFirst(), 0L, 0L, 0L);
+      if (isNamed(caller, row)) {
+        count("rows named");
+        if (!after.getOrDefault(row, empty).equals(before.getOrDefault(row, empty))) {
+          count("rows named and different");
+        }
+      } else {
+        assertThat(after.getOrDefault(row, empty))
+            .as(() -> describe(caller, "limit, used, overage and held of " + row))
+            .isEqualTo(before.getOrDefault(row, empty));
+        count("rows alike and unnamed");
+      }
+    }
+    if (!hasOpenDoubt(caller)) {
+      Request list = new Request.ListLimits(caller.workspace);
+      assertThat(copy.ask(list)).as(() -> describe(caller, "limits")).isEqualTo(old.ask(list));
+    }
+  }
+
+  private static Map<Row, List<Long>> rowsOf(
+      MemoryAccess cluster, String workspace, long startMs, long endMs) {
+    List<Request> reads = new ArrayList<>();
+    for (long atMs = endMs; atMs > startMs - MINUTE_MS; atMs -= MINUTE_MS) {
+      reads.add(new Request.ReadUsage(workspace, atMs, true));
+    }
+    Map<Row, List<Long>> rows = new HashMap<>();
+    for (Answer answer : cluster.ask(reads)) {
+      for (LimitUsage it :
+          answer instanceof Answer.Usage all ? all.limits() : List.<LimitUsage>of()) {
+        // A lifetime starts when its limit was put, which a log has only roughly.
+        long fromMs = it.periodEndMs() == Answer.NEVER ? 0 : it.periodStartMs();
+        rows.put(
+            new Row(it.name(), it.meter(), fromMs, it.periodEndMs()),
+            List.of(it.limit(), it.used(), it.overage(), it.held()));
+      }
+    }
+    return rows;
+  }
+
+  private void compareResends(RandomCaller caller, MemoryAccess old, MemoryAccess copy) {
+    for (Call call : caller.changes) {
+      Answer again = copy.ask(call.request());
+      assertThat(again.status())
+          .as(() -> describe(caller, "the resend of " + call.request()))
+          .isEqualTo(call.answer().status());
+      if (again instanceof Answer.Granted granted) {
+        assertThat(granted.replayed()).as(() -> describe(caller, call.toString())).isTrue();
+      } else if (caller.style.versions()) {
+        assertThat(again)
+            .as(() -> describe(caller, call.toString()))
+            .isEqualTo(old.ask(call.request()));
+      }
+      count("resent changes");
+    }
+    for (Call call : caller.work) {
+      Decide resend = (Decide) call.request();
+      Answer again = copy.ask(resend);
+      assertThat(replays(call, again, caller.style.ops()))
+          .as(() -> describe(caller, call + " was resent, and got " + again))
+          .isTrue();
+      count("resent calls");
+    }
+  }
+
+  private static boolean replays(Call call, Answer again, boolean logsOps) {
+    Decide resend = (Decide) call.request();
+    if (again.status() == Status.MISMATCH) {
+      // A line without its op is restored as a record.
+      return !logsOps && resend.op() != Op.RECORD;
+    }
+    return switch (call.answer()) {
+      case Answer.Allowed first ->
+          again instanceof Answer.Allowed it
+              && it.replayed()
+              && it.decidedAtMs() == first.decidedAtMs();
+      case Answer.Committed first when again instanceof Answer.Committed it -> {
+        count(it.amounts().equals(first.amounts()) ? "shortfalls alike" : "shortfalls different");
+        yield it.replayed()
+            && resend.amounts().toMap().entrySet().stream()
+                .allMatch(
+                    work ->
+                        work.getValue()
+                            == it.amounts().get(work.getKey()) + it.shortfall().get(work.getKey()));
+      }
+      case Answer.Denied _ ->
+          again.status() == Status.TOO_OLD
+              || again.status() == Status.NO_LIMIT
+              || (again instanceof Answer.Denied it && it.replayed());
+      default -> false;
+    };
+  }
+
+  private boolean isNamed(RandomCaller caller, Row row) {
+    return doubtsOf(caller)
+        .anyMatch(
+            doubt ->
+                doubt.name().equals(row.name)
+                    && Instant.parse(doubt.periodStart()).toEpochMilli() < row.endMs
+                    && (doubt.periodEnd() == null
+                        || row.startMs < Instant.parse(doubt.periodEnd()).toEpochMilli()));
+  }
+
+  /** Whether the order of its changes is in doubt, and so its limits and versions in the end. */
+  private boolean hasOpenDoubt(RandomCaller caller) {
+    return doubtsOf(caller)
+        .anyMatch(
+            doubt ->
+                (doubt.periodEnd() == null && doubt.missing().contains("version"))
+                    || doubt.missing().contains("the order of"));
+  }
+
+  private Stream<Undetermined> doubtsOf(RandomCaller caller) {
+    return named.stream().filter(doubt -> doubt.workspace().equals(caller.workspace));
+  }
+
+  private String describe(RandomCaller caller, String what) {
+    return "%s%n%s%n%s of %s, %s"
+        .formatted(
+            String.join("\n", caller.story),
+            doubtsOf(caller).toList(),
+            what,
+            caller.workspace,
+            caller.style);
+  }
+
+  private static synchronized void count(String what) {
+    COUNTS.merge(what, 1, Integer::sum);
+  }
+}

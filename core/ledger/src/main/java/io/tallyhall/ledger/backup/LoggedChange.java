@@ -1,0 +1,46 @@
+package io.tallyhall.ledger.backup;
+
+import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.api.Rules;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.limits.Period;
+
+/** One line of the callers' log of changes. */
+public sealed interface LoggedChange
+    permits ChangeLine, LoggedChange.KnownPeriod, LoggedChange.Revocation {
+  /** Other content gives other bytes. */
+  void write(ByteWriter out);
+
+  /** A period as the old cluster gave it, which its zone rules had placed. */
+  record KnownPeriod(String workspace, String name, Period period) implements LoggedChange {
+    public KnownPeriod {
+      Rules.checkWorkspace(workspace);
+      Rules.checkName("name", name);
+      if (period.startMs() >= period.endMs()) {
+        throw new InvalidRequestException("period_end must be after period_start");
+      }
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      period.write(out.string(workspace).string(name));
+    }
+  }
+
+  /** Of the token of that name. */
+  record Revocation(String name, long timeMs) implements LoggedChange {
+    public Revocation {
+      Rules.checkName("name", name);
+    }
+
+    /** An earlier one is in the backup, whose token of that name was made since. */
+    public boolean mayFollow(long backupMs, long clockErrorMs) {
+      return timeMs + Math.max(clockErrorMs, MissingChanges.WRONG_CLOCK_MS) >= backupMs;
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      out.string(name).varint(timeMs);
+    }
+  }
+}

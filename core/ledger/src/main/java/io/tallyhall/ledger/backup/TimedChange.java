@@ -1,0 +1,34 @@
+package io.tallyhall.ledger.backup;
+
+/**
+ * A logged change, which the old cluster made at some instant from {@code fromMs} through {@code
+ * throughMs}.
+ *
+ * @param atMs when the restore makes it
+ * @param version of its limit's name once it is made; 0 if that is not known
+ * @param defined whether a holder's image has the limit as this left it, or as a later one did
+ */
+record TimedChange(
+    ChangeLine line, long atMs, long fromMs, long throughMs, long version, boolean defined) {
+  static TimedChange of(ChangeLine line, long clockErrorMs) {
+    return new TimedChange(
+        line,
+        line.timeMs(),
+        line.sentAtMs() - clockErrorMs,
+        line.timeMs() + clockErrorMs,
+        line.version(),
+        false);
+  }
+
+  boolean mayBeAt(long timeMs) {
+    return fromMs <= timeMs && timeMs <= throughMs;
+  }
+
+  TimedChange within(long otherAtMs, long otherFromMs, long otherThroughMs) {
+    return new TimedChange(line, otherAtMs, otherFromMs, otherThroughMs, version, defined);
+  }
+
+  TimedChange as(long otherVersion, boolean nowDefined) {
+    return new TimedChange(line, atMs, fromMs, throughMs, otherVersion, nowDefined);
+  }
+}
