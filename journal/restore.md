@@ -37,20 +37,36 @@ was billed 49,000 as overage, and had the year's 50,000 to spend again. Repeatin
 | Give the answers of changes a `decided_at` | It would order a change and the work that races it, but changes the protocol, stored answers and three clients. Not built. |
 | **A log of changes, merged with the work by time** | Chosen, and the only one built. |
 
-All limits are defined first, and budgets are changed afterwards between the lines, because a cut stops at the work before it. `RestoreChangesTest` compares
-60 random histories with the old cluster, row by row. The first plan told old changes from new by time and outcome alone. If a backup has a change whose answer was lost, that
-plan repeats the one before it, so the answer's `version` decides where it is logged.
+All limits are defined first, then all work is put into its periods, and only then is each period's limit worked out, from its own changes and work.
+The first version changed budgets between the lines and sized a period on first use, so the order of calls leaked into the bill.
 
-A cut also stops at open holds, which no log has, and later work may use their room. An allowed charge proves that room; a commit proves it only for the work before it, since its own
-excess may be true overage. The last commit after such a cut can therefore still read as overage.
+## Exact, or named
 
-`--limits` has no times. Of all the times that fit the work, it takes one that bills no overage and leaves the least of the new plan free.
+The first version always gave an answer. Six wrong bills later, the rule is that a bill is exact where the logs determine it, and otherwise stops the restore.
+
+| Unknown | Why no log of 0.4.0 has it | What settles it |
+|---|---|---|
+| Where a cut stopped | It stops at open holds. One that was released leaves no line, and a commit's line has neither what it held nor when it ended. Two histories with equal logs differ by that hold. | `period_limit`: one read for each cut. Logging every hold's amount and end was rejected: it is a line for each call, and its times race the cut. |
+| When a change was made | Its answer has no time, and may be a resend's. | `sent_at` and `--clock-error` give a window, and `version` the order. Work inside the window is named only if its side matters. |
+| A period's boundaries | The leader of the moment placed them, by rules that may have changed after the backup. | A `period` line. The backup records the nodes' editions, so that another Java is noticed. |
+| Whether a key and its record key are one piece of work | See below. | `op`, or a `release` line. |
+
+A cap is carried as two bounds. A cut lowers them to the least and the most that can have been taken in its window, and the charges raise the lower one, since none is ever overage.
+Commits prove nothing: taking their admission as proof forgave true overage. If the bounds differ the period is named, and the guess is the cap that just fits the work.
+
+The clock error could not default to 5 minutes: then no cut with a commit in the next minutes would be determined. So it is 500 ms until the log contradicts the backup or its own versions.
+A clock that is further off, and contradicts nothing, gives the log of another possible history, and no program can tell. The same holds for a missing last change, and for a hold that is in no log.
+
+`RestoreDifferentialTest` runs random histories through two restores in a row. It fails if an unnamed row differs, and also if a history with full logs and no race has a period named.
+A resent commit's `shortfall` is not reproduced where holds overlapped, since no log has the order of commits.
+
+`--limits` has no times. Of all the times that fit the work, it takes one that bills no overage and leaves the least of the new plan free, and names the period if another time would bill otherwise.
 
 ## Other zone rules
 
-Two simulation seeds read 1,363 and 28 as overage that the old cluster had allowed. In both, the period was opened after the backup, and the command's zone table put its boundary 2 to 4 s
-from where the old leader's had, so the start of one period's work fell into its neighbour. Neither the backup nor the logs have that boundary, and the old nodes need not agree on it, so
-the oracle now excuses the keys between the two boundaries, and no others. A logged grant does have its `period_start`. It was used only if it matched exactly, and now names the nearest period.
+Two simulation seeds read 1,363 and 28 as overage that the old cluster had allowed. The command's zone table had put a boundary 2 to 4 s from where the old leader's had.
+The oracle was first made to excuse the keys between the two. It no longer does: the simulated callers log their periods, and the bill is exact.
+A logged grant's `period_start` names the nearest period.
 
 ## A grant that a backup has spent and lacks
 
@@ -64,11 +80,12 @@ Home is copied before its holders, so a holder could have spent a grant that hom
 | **Copy home's image again, last** | Chosen. Only limits and grants are taken from it. It costs one more image for each split workspace. |
 
 An older backup or a salvage can still have usage beyond its limit. There the grant comes from `--changes`, and is added to the limit's size and not to that usage.
+Without that line nothing has the grant's amount, so a current period is named.
 
 ## A key and its record key
 
 They were joined as one piece of work, which is true only if the key's hold ended unbilled. A scope that commits and goes on bills under both: 700 + 700 was restored as 700, and 700 + 3,000 was refused.
-They are now two calls unless the backup shows that the key billed nothing. If the backup has no end of the key and the log has both lines, nothing can tell, and the log is believed.
+They are now two calls unless the backup shows that the key billed nothing. If the backup has no end of the key and the log has both lines, the key's `op` or a `release` line tells. With neither, the period is named.
 
 ## Where a key's absence proves nothing
 

@@ -8,6 +8,6 @@
 
 **Fix.** It takes the limit that came or went nearest in time. That is the tester's trial fix.
 
-**Left.** It is still a guess if both are about as near, and `restore` does not name it.
+If either can have been live, `restore` names the period.
 
 **Test.** `RestoreChangesTest.workJustAfterALoggedDeleteIsNotBilledToALaterLimit`.
