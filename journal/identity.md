@@ -30,6 +30,7 @@ is no worse than an old disk, which the restart rule covers.
 | A copy among its seeds is proof too | The copy of the one node that is restarting just then takes its place |
 | A claimant that knows a later run of the judge, or of a live peer, is refused | Copies that ran as a cluster elsewhere have logs with the same terms and other entries. One of them could win an election |
 | A run that a peer has replaced stops; one that has yet to hear that peer raises its revision and waits (`IdentityGuard`) | A frozen original would vote again without asking what it missed, or could never come back |
+| Until it is ready again, a run that has raised its revision counts as moving | Originals that were left behind pass for nodes whose move others have accepted, and need no majority |
 | A move adds 65,536 to the revision | Two upgrades of the live node would outrank the trial cluster's, and hide the fork |
 | A group's only voter hears from all the nodes that its disk remembers, and from the seeds that are new to it (`SoleReplicaCheck`) | It decides keys again |
 | A lone node admits nobody until a seed other than itself has answered | A copy of its disk would have no witness |
@@ -47,6 +48,7 @@ None of these was built.
 | A run number in every frame | The address does as well: a run that has the same advertised address but not its traffic hears nothing, and so never finishes recovering |
 | A new cluster id whenever most nodes have moved | Nodes that were only down during the move could not tell their cluster from a stranger's |
 | An operator confirms each move | Under a scheduler every restart may be a move |
+| Every original that meets its successor becomes a copy | A stray copy that slips in during a restart would put the real node out for good. Only those that could form a majority do |
 | A copy exits | Its supervisor would restart it, and the other copies could not learn from it |
 | A peer's word that it hears the original marks the copy | A frame that was delayed across a real move would mark the only folder. Only a direct answer is proof |
 | A replaced run recovers in place | It is the restart, written a second time |

@@ -345,9 +345,6 @@ final class MemberServices {
   private void heartbeat() {
     heartbeats.sendAll();
     addressDiscovery.tick();
-    if (isReady()) {
-      file.saveAsHome();
-    }
     membership.save();
   }
 }

@@ -235,8 +235,6 @@ class FolderCopiesTest {
     moved.forEach(TestNode::kill);
     moved.forEach(TestNode::start);
     cluster.run(5_000);
-    // Within a few milliseconds they would elect before the next call reaches them.
-    cluster.latencyNanos = 50_000_000;
     cluster.nodes.forEach(TestNode::start);
     cluster.run(20_000);
     assertThat(moved).allMatch(TestNode::isReady);
@@ -329,6 +327,89 @@ class FolderCopiesTest {
 
     cluster.nodes.forEach(TestNode::kill);
     cluster.startAll();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void originalsThatWereLeftBehindGainNothingFromSilence(boolean meetTheirSuccessors) {
+    List<TestNode> moved = moveTheFirst(2, 3);
+    List<TestNode> originals = cluster.nodes.subList(0, 2);
+    if (!meetTheirSuccessors) {
+      originals.forEach(
+          old -> moved.forEach(node -> cluster.severed.add(List.of(old.address, node.address))));
+    }
+    for (int start = 0; start < 2; start++) {
+      originals.forEach(TestNode::kill);
+      originals.forEach(TestNode::start);
+      cluster.run(12_000);
+    }
+    cluster.cutOff.addAll(moved);
+    cluster.run(90_000);
+    assertThat(originals).noneMatch(TestNode::isReady);
+
+    cluster.cutOff.clear();
+    cluster.run(10_000);
+    assertThat(moved).allMatch(TestNode::isReady);
+  }
+
+  @Test
+  void originalsReturnOnAVouchOnceTheirSuccessorsAreSilent() {
+    moveTheFirst(2, 3).forEach(TestNode::unplug);
+    List<TestNode> originals = cluster.nodes.subList(0, 2);
+    originals.forEach(TestNode::start);
+    cluster.run(60_000);
+    assertThat(originals).noneMatch(TestNode::isReady);
+
+    originals.forEach(this::vouchFor);
+    cluster.startAll().run(3_000);
+    assertOnlyTheOriginalsCount(List.of());
+  }
+
+  @Test
+  void noVouchCountsBesideASuccessorThatRuns() {
+    moveTheFirst(1, 3);
+    cluster.node("n1").start();
+    cluster.run(10_000);
+
+    assertThat(
+            cluster
+                .admin(cluster.node("n1"), new AdminRequest.Vouch("n1"), AdminReply.Failed.class)
+                .message())
+        .contains("n1-copy:1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void aReplacedDiskDoesNotHideTheOriginals(boolean inReachAtOnce) {
+    List<TestNode> moved = moveTheFirst(3, 3);
+    moved.getLast().wipe();
+    moved.getLast().start();
+    cluster.await("it is replaced", 60_000, moved.getLast()::isReady);
+    cluster.run(10_000);
+    if (!inReachAtOnce) {
+      cluster.cutOff.addAll(moved);
+    }
+    cluster.nodes.forEach(TestNode::start);
+    cluster.run(20_000);
+    cluster.cutOff.clear();
+    cluster.run(20_000);
+
+    List<TestNode> losers = inReachAtOnce ? cluster.nodes : moved;
+    assertThat(inReachAtOnce ? moved : cluster.nodes).allMatch(TestNode::isReady);
+    assertThat(losers).allMatch(node -> node.cluster.replicas().led().isEmpty());
+  }
+
+  /** Their originals stay stopped. */
+  private List<TestNode> moveTheFirst(int count, int size) {
+    List<TestNode> moved = copiesOfANewCluster(size, count, count == size);
+    if (count > 1 && count < size) {
+      useAsSeeds(moved, List.of(moved.getFirst(), moved.getLast(), cluster.nodes.getLast()));
+    }
+    cluster.nodes.subList(0, count).forEach(TestNode::kill);
+    moved.forEach(TestNode::start);
+    cluster.await("they have moved", 60_000, () -> moved.stream().allMatch(TestNode::isReady));
+    cluster.run(3_000);
+    return moved;
   }
 
   private void vouchFor(TestNode node) {

@@ -26,6 +26,26 @@ class OutgrownDiskTest {
   }
 
   @Test
+  void aNodeThatIsLeftAloneAdmitsASeed() {
+    TestNode first = cluster.plan(1).startAll().node("n1");
+    restartWithSeeds(first, "n1:1", "n2:1");
+    TestNode second = cluster.plan(1).node("n2");
+    second.bootstrap = new BootstrapSettings(List.of("n1:1", "n2:1", "n3:1"), 0, 3, 4);
+    cluster.startAll().run(2_000);
+    cluster.admin(second, new AdminRequest.Drain("n1", false), AdminReply.class);
+    cluster.await("it is drained", 60_000, () -> first.cluster.replicas().all().isEmpty());
+    first.kill();
+    cluster.run(10_000);
+    cluster.admin(second, new AdminRequest.Remove("n1"), AdminReply.class);
+    cluster.run(5_000);
+
+    TestNode third = cluster.plan(1).node("n3");
+    third.bootstrap = second.bootstrap;
+    third.start();
+    cluster.await("it has joined", 40_000, third::isReady);
+  }
+
+  @Test
   void aLoneNodeGainsReplicasAsOthersJoin() {
     restartWithSeeds(cluster.plan(1).startAll().node("n1"), "n1:1", "n2:1");
     cluster.plan(2).startAll();

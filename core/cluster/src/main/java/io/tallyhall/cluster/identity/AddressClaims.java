@@ -220,7 +220,9 @@ final class AddressClaims {
     }
   }
 
-  /** A claimant that has been ready at its new address has met the rule already, with others. */
+  /**
+   * A claimant that has been ready at its present revision has met the rule already, with others.
+   */
   private static boolean rulesOutHolder(Answer answer, Member holder) {
     RollCall.Move move = answer.move();
     return move == null

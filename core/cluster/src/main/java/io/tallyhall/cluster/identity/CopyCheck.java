@@ -120,9 +120,19 @@ final class CopyCheck {
   }
 
   RollCall.@Nullable Move move() {
-    return file.content().hasMoved()
-        ? new RollCall.Move(homeIsVacant ? file.content().home() : "", vouched)
-        : null;
+    return file.content().holdsItsPlace()
+        ? null
+        : new RollCall.Move(homeIsVacant ? file.content().home() : "", vouched);
+  }
+
+  /** The node is ready, so its move or return is over. */
+  void settle() {
+    vouched = false;
+    file.saveAsHome();
+  }
+
+  boolean isVouchedFor() {
+    return vouched;
   }
 
   void connectionLost(String address) {
@@ -141,9 +151,9 @@ final class CopyCheck {
             .formatted(book.self().name(), file.content().home(), book.self().http());
   }
 
-  /** An operator states that the original is gone for good. */
+  /** An operator states that the other run is gone for good. */
   void vouch() {
-    vouched = file.content().hasMoved();
+    vouched = !file.content().holdsItsPlace();
     file.saveVouch();
   }
 

@@ -13,10 +13,13 @@ import io.tallyhall.cluster.net.PeerTransport;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.Timers;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps each identity at one address: this node's own ({@link CopyCheck}, {@link Succession}) and
@@ -24,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  * one before.
  */
 public final class IdentityGuard {
+  private static final Logger LOG = LoggerFactory.getLogger(IdentityGuard.class);
+  private static final long SETTLE_MILLIS = 250;
+
+  private final Timers timers;
   private final AddressBook book;
   private final NodeFile file;
   private final CopyCheck copyCheck;
@@ -41,23 +48,17 @@ public final class IdentityGuard {
       NodeFile file,
       List<String> seeds)
       throws IOException {
+    this.timers = environment.timers();
     this.book = book;
     this.file = file;
-    RollCall rollCall = new RollCall(environment.timers(), book, rpc);
-    settledVoters = new SettledVoters(environment.timers(), book, rollCall, replicas, file);
+    RollCall rollCall = new RollCall(timers, book, rpc);
+    settledVoters = new SettledVoters(timers, book, rollCall, replicas, file);
     copyCheck =
         new CopyCheck(environment, book, transport, rollCall, file, replicas, settledVoters, seeds);
-    succession = new Succession(environment.timers(), book, rpc, replicas, file, copyCheck);
+    succession = new Succession(timers, book, rpc, replicas, file, copyCheck);
     claims =
         new AddressClaims(
-            environment.timers(),
-            book,
-            rpc,
-            rollCall,
-            file,
-            copyCheck,
-            settledVoters,
-            replicas::peers);
+            timers, book, rpc, rollCall, file, copyCheck, settledVoters, replicas::peers);
     book.greetAlwaysWhile(() -> file.content().hasMoved());
     book.listenToMoves(claims::claimed, claims::reported);
     rollCall.serve(this::answer);
@@ -68,9 +69,16 @@ public final class IdentityGuard {
     copyCheck.enter(cluster);
   }
 
-  /** Starts looking for folders that a move has left behind. */
+  /** Ends a move once the node is ready, and looks for the folders that it has left behind. */
   public void watch(BooleanSupplier isReady) {
     succession.start(isReady);
+    timers.every(
+        SETTLE_MILLIS,
+        () -> {
+          if (!file.content().holdsItsPlace() && isReady.getAsBoolean()) {
+            copyCheck.settle();
+          }
+        });
   }
 
   public boolean isMember() {
@@ -93,12 +101,31 @@ public final class IdentityGuard {
     if (!(request instanceof AdminRequest.Vouch vouch && name.equals(vouch.node()))) {
       return doubt == null ? null : new AdminReply.Failed(Status.BUSY, doubt);
     }
+    if (isMember() && file.content().displaced() && !copyCheck.isVouchedFor()) {
+      return vouchForReturn(name);
+    }
     copyCheck.vouch();
     String done =
         "%s no longer waits for its original at %s".formatted(name, file.content().home());
     return copyCheck.standing() == Standing.CHECKING
         ? new AdminReply.Vouched(done, List.of(), List.of())
         : null;
+  }
+
+  /** It goes no further, since the replicas here must still ask what the later run has promised. */
+  private AdminReply vouchForReturn(String name) {
+    String successor = succession.successorHeardAt();
+    if (successor != null) {
+      return new AdminReply.Failed(
+          Status.CONFLICT,
+          "%s has run at %s since this node started. If that one is gone for good, restart this one and vouch again"
+              .formatted(name, successor));
+    }
+    copyCheck.vouch();
+    return new AdminReply.Vouched(
+        "%s no longer waits for the node that took its place".formatted(name),
+        List.of(),
+        List.of());
   }
 
   private Answer answer(Question question) {
@@ -132,8 +159,18 @@ public final class IdentityGuard {
       throw new DisplacedException(witness, holder);
     }
     if (holder.supersedes(book.self())) {
-      file.saveRevision(
-          holder.revision() + Member.REVISIONS_PER_MOVE, () -> book.revise(file.content().self()));
+      file.saveAsDisplaced(
+          holder.revision() + Member.REVISIONS_PER_MOVE, () -> askToReturn(holder));
     }
+  }
+
+  private void askToReturn(Member holder) {
+    book.revise(file.content().self());
+    LOG.error(
+        "The node at {} has taken this one's place, which waits until that has stopped. If it is"
+            + " silent and gone for good, run `tallyhall vouch {} --url {}`",
+        holder.peer(),
+        holder.name(),
+        book.self().http());
   }
 }

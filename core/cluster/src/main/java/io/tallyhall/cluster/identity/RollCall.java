@@ -24,7 +24,7 @@ final class RollCall {
   /**
    * @param cluster 0 from an empty node
    * @param known those of the ids asked for that it has an address of
-   * @param move null once it has been ready at its present address
+   * @param move null if it has been ready since it last moved or was displaced
    * @param askersGroups if the asker asked about itself, the voters of each group here in which it
    *     votes
    */
@@ -41,7 +41,7 @@ final class RollCall {
   }
 
   /**
-   * What a node that has moved knows of its original.
+   * What a node that has moved knows of its original, or a displaced one of its successor.
    *
    * @param vacated its old address, if it has found that the original is not there; else empty
    * @param vouched an operator has said that the original is gone for good

@@ -88,7 +88,7 @@ final class SettledVoters {
 
   private boolean isHere(long voter) {
     if (voter == book.selfId()) {
-      return !file.content().hasMoved();
+      return file.content().holdsItsPlace();
     }
     Long answered = answeredMillis.get(voter);
     return answered != null && timers.nowMillis() - answered < RollCall.TIMEOUT_MILLIS;

@@ -164,9 +164,8 @@ public final class SoleReplicaCheck {
         && (!isAlone() || seeds.isEmpty() || hasHeardASeed())) {
       file.saveKnownSeeds(List.copyOf(seeds));
     }
-    if (hasNewSeeds || (hasWitnesses() && soleReplicas().findAny().isPresent())) {
-      timers.after(ROUND_MILLIS, this::round);
-    }
+    // Any node may become an only voter later.
+    timers.after(ROUND_MILLIS, this::round);
   }
 
   private String whyItWaits() {

@@ -10,11 +10,13 @@ import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.platform.Timers;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a folder that a move has left behind. Its peers would refuse it, but not if they were left
  * behind too. So a node that has moved keeps calling its former addresses, and of two runs that
- * meet this way, one becomes a copy: the original, unless it has been serving for a while.
+ * meet this way, one becomes a copy: the original, unless it has been serving for a while. Only an
+ * original that is outvoted by peers that have stayed is left to them.
  */
 final class Succession {
   /**
@@ -23,6 +25,10 @@ final class Succession {
   private record Notice(Member successor, List<Member> peers) {
     boolean showsMoved(Member old) {
       return peers.stream().anyMatch(peer -> peer.supersedes(old));
+    }
+
+    boolean showsInPlace(Member old) {
+      return peers.stream().anyMatch(peer -> peer.id() == old.id()) && !showsMoved(old);
     }
   }
 
@@ -48,6 +54,7 @@ final class Succession {
   private final Member startedAs;
 
   private BooleanSupplier isReady = () -> false;
+  private @Nullable String successorHeardAt;
   private long watchedMillis;
   private long readyForMillis;
 
@@ -74,6 +81,11 @@ final class Succession {
     if (!file.content().formerAddresses().isEmpty()) {
       timers.every(CALL_MILLIS, this::callFormerAddresses);
     }
+  }
+
+  /** Where a ready successor has last called this run from. */
+  @Nullable String successorHeardAt() {
+    return successorHeardAt;
   }
 
   private void watchReadiness() {
@@ -105,21 +117,33 @@ final class Succession {
 
   private boolean goesOnDespite(Notice notice) {
     Member successor = notice.successor();
-    if (own.standing() != Standing.MEMBER || !successor.supersedes(startedAs)) {
+    if (own.standing() != Standing.MEMBER || !isSucceededBy(successor)) {
       return false;
     }
-    boolean allMoved = file.content().others().stream().allMatch(notice::showsMoved);
+    successorHeardAt = successor.peer();
+    boolean sharesNoPeer = file.content().others().stream().noneMatch(notice::showsInPlace);
     if (readyForMillis >= ESTABLISHED_MILLIS && !wasFrozen()) {
-      return allMoved;
+      return sharesNoPeer;
     }
-    if (allMoved || replicas.all().stream().anyMatch(view -> allMoved(view.voters(), notice))) {
+    if (sharesNoPeer
+        || replicas.all().stream().anyMatch(view -> mostMoved(view.voters(), notice))) {
       own.giveWayTo(successor.peer(), "it was left behind by a move to " + successor.peer());
     }
     return false;
   }
 
-  private boolean allMoved(List<Long> voters, Notice notice) {
-    List<Member> others = book.members(voters.stream().filter(id -> id != book.selfId()).toList());
-    return !others.isEmpty() && others.stream().allMatch(notice::showsMoved);
+  /** A displaced folder's revision may have risen in an earlier run. */
+  private boolean isSucceededBy(Member other) {
+    return other.supersedes(
+        file.content().displaced() ? startedAs.as(startedAs.id(), 0) : startedAs);
+  }
+
+  /** An only voter is held back by its witnesses ({@link SoleReplicaCheck}). */
+  private boolean mostMoved(List<Long> voters, Notice notice) {
+    long moved =
+        book.members(voters).stream()
+            .filter(voter -> voter.id() == book.selfId() || notice.showsMoved(voter))
+            .count();
+    return voters.size() > 1 && 2 * moved > voters.size();
   }
 }

@@ -40,6 +40,8 @@ public final class NodeFile {
    * @param knownSeeds the other seeds that it has served with; empty only if it has always been
    *     alone, and null until that is noted
    * @param vouched an operator has said, of this move, that the original is gone
+   * @param displaced a peer has had a later run for this identity, and this one has not been ready
+   *     since
    */
   public record Content(
       int format,
@@ -51,7 +53,13 @@ public final class NodeFile {
       String home,
       List<String> formerAddresses,
       @Nullable List<String> knownSeeds,
-      boolean vouched) {
+      boolean vouched,
+      boolean displaced) {
+    /** As far as it knows, no other run of its identity counts anywhere. */
+    public boolean holdsItsPlace() {
+      return !hasMoved() && !displaced;
+    }
+
     public boolean hasMoved() {
       return !home.isEmpty();
     }
@@ -78,10 +86,11 @@ public final class NodeFile {
           newHome,
           formerAddresses,
           knownSeeds,
-          vouched && newHome.equals(home) && newSelf.peer().equals(self.peer()));
+          vouched && newHome.equals(home) && newSelf.peer().equals(self.peer()),
+          displaced);
     }
 
-    private Content withVouch() {
+    private Content withDoubts(boolean isVouched, boolean isDisplaced) {
       return new Content(
           format,
           self,
@@ -92,12 +101,14 @@ public final class NodeFile {
           home,
           formerAddresses,
           knownSeeds,
-          true);
+          isVouched,
+          isDisplaced);
     }
 
     private Content withAddresses(List<String> former, @Nullable List<String> seeds) {
       return new Content(
-          format, self, admission, settled, alone, settings, home, former, seeds, vouched);
+          format, self, admission, settled, alone, settings, home, former, seeds, vouched,
+          displaced);
     }
 
     private Content comingFrom(String address) {
@@ -142,7 +153,17 @@ public final class NodeFile {
       Member self = profile.as(environment.random().nextLong(1, Long.MAX_VALUE), 1);
       Content fresh =
           new Content(
-              FORMAT, self, null, false, false, SharedSettings.EMPTY, "", List.of(), null, false);
+              FORMAT,
+              self,
+              null,
+              false,
+              false,
+              SharedSettings.EMPTY,
+              "",
+              List.of(),
+              null,
+              false,
+              false);
       write(environment.disk(), fresh);
       return new NodeFile(environment, fresh, true);
     }
@@ -195,7 +216,8 @@ public final class NodeFile {
             content.home(),
             content.formerAddresses(),
             content.knownSeeds(),
-            content.vouched());
+            content.vouched(),
+            content.displaced());
     if (!next.equals(content) || vanished) {
       save(next, done);
     }
@@ -203,8 +225,9 @@ public final class NodeFile {
 
   /** Notes that the node is ready at its present address. Call it again, as with those below. */
   public void saveAsHome() {
-    if (content.hasMoved()) {
-      save(content.with(content.self(), content.admission(), ""), () -> {});
+    if (!content.holdsItsPlace()) {
+      save(
+          content.with(content.self(), content.admission(), "").withDoubts(false, false), () -> {});
     }
   }
 
@@ -217,7 +240,7 @@ public final class NodeFile {
 
   public void saveVouch() {
     if (content.hasMoved() && !content.vouched()) {
-      save(content.withVouch(), () -> {});
+      save(content.withDoubts(true, content.displaced()), () -> {});
     }
   }
 
@@ -225,9 +248,14 @@ public final class NodeFile {
     save(content.withAddresses(content.formerAddresses(), seeds), () -> {});
   }
 
-  public void saveRevision(long revision, Runnable done) {
+  /**
+   * Notes that a later run has this node's place, and the revision at which it asks for it back.
+   */
+  public void saveAsDisplaced(long revision, Runnable done) {
     Member self = content.self().as(content.self().id(), revision);
-    save(content.with(self, content.admission(), content.home()), done);
+    save(
+        content.with(self, content.admission(), content.home()).withDoubts(content.vouched(), true),
+        done);
   }
 
   /** Replaces a member's details, if the file has them. */
