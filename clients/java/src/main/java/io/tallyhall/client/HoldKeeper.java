@@ -1,9 +1,9 @@
 package io.tallyhall.client;
 
+import static io.tallyhall.client.Delays.after;
+import static io.tallyhall.client.Delays.nowMs;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
@@ -14,13 +14,12 @@ import io.tallyhall.api.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The life of a scoped reservation's hold: reserve, extend, settle. It runs beside the work, on
- * futures that the caller never sees and so cannot cancel. It rests whenever nothing is left to
- * bill, so that abandoned work can be collected.
+ * Reserves a scope's hold and bills its work, while a {@link HoldExtender} keeps the hold open. It
+ * runs beside the work, on futures that the caller never sees and so cannot cancel. It rests
+ * whenever nothing is left to bill, so that abandoned work can be collected.
  */
 final class HoldKeeper {
   static final long GRACE_MS = 2_000;
@@ -28,16 +27,13 @@ final class HoldKeeper {
   /** Work that has counted and is then silent for this long, or a time to live, is abandoned. */
   static final long MIN_IDLE_MS = 60_000;
 
-  /** If these are all slow, the time to live is shorter than a round trip. */
-  private static final int MAX_CONFIRMATIONS = 3;
-
   private static final long RESEND_PAUSE_MS = 1_000;
   private static final long RESEND_MS = 3_600_000;
 
   final Request.Decide reserve;
   final CompletableFuture<Decision> reserved = new CompletableFuture<>();
   final CompletableFuture<Void> workEnded = new CompletableFuture<>();
-  final AtomicLong expiresAtMs = new AtomicLong();
+  final HoldExtender extender;
   volatile Answer.@Nullable Usage usage;
   volatile @Nullable Decision settlement;
 
@@ -62,8 +58,6 @@ final class HoldKeeper {
   /** Each record's key is derived from the key before it. */
   private volatile String lastKey;
 
-  private volatile CompletableFuture<Void> timer = new CompletableFuture<>();
-  private volatile boolean settling;
   private volatile boolean closing;
   private volatile boolean leavesHoldOpen;
   private Request.@Nullable Decide underWay;
@@ -81,6 +75,7 @@ final class HoldKeeper {
     this.client = client;
     this.reserve = reserve;
     this.withUsage = withUsage;
+    this.extender = new HoldExtender(client, reserve);
     this.patienceMs = Math.max(reserve.ttlMs(), minIdleMs);
     this.tally = new WorkTally(reserve.amounts());
     this.lastKey = reserve.key();
@@ -108,14 +103,12 @@ final class HoldKeeper {
     ExitHook.UNSETTLED.add(this);
     return client
         .reserveForHold(reserve)
-        .thenCompose(decision -> confirm(decision, sentMs, MAX_CONFIRMATIONS))
+        .thenCompose(decision -> extender.confirm(decision, sentMs))
         .thenCompose(decision -> startExtending(decision, sentMs))
         .thenCompose(
             decision -> {
               usage = decision.usage();
-              if (decision.answer() instanceof Answer.Allowed allowed && allowed.hold() != null) {
-                expiresAtMs.accumulateAndGet(allowed.hold().expiresAtMs(), Math::max);
-              }
+              extender.noteExpiry(decision);
               reserved.complete(decision);
               return decision.status() == Status.UNKNOWN && pursues
                   ? resend(client, reserve.asFinishOnly(), decision, nowMs() + reserve.ttlMs())
@@ -214,39 +207,11 @@ final class HoldKeeper {
     return bills;
   }
 
-  void extended(Decision decision) {
-    if (decision.answer() instanceof Answer.Extended extended) {
-      expiresAtMs.accumulateAndGet(extended.expiresAtMs(), Math::max);
-    }
-  }
-
-  /** The hold may have expired while its answer was on the way. */
-  private CompletableFuture<Decision> confirm(Decision decision, long sentMs, int tries) {
-    long nowMs = nowMs();
-    if (!isOpen(decision) || tries == 0 || nowMs - sentMs < reserve.ttlMs() * 2 / 3) {
-      return completedFuture(decision);
-    }
-    Answer.Allowed allowed = (Answer.Allowed) decision.answer();
-    Answer.HoldView expired =
-        new Answer.HoldView(HoldState.EXPIRED, requireNonNull(allowed.hold()).expiresAtMs());
-    Answer tooLate = new Answer.Allowed(allowed.decidedAtMs(), expired, allowed.replayed());
-    return sendExtension()
-        .thenCompose(
-            extension ->
-                switch (extension.status()) {
-                  case EXTENDED -> confirm(decision, nowMs, tries - 1);
-                  case EXPIRED -> completedFuture(new Decision(decision.key(), tooLate, null));
-                  default -> completedFuture(extension);
-                });
-  }
-
   /** The read of usage may take a third of the time to live, and must not delay an extension. */
   private CompletableFuture<Decision> startExtending(Decision decision, long sentMs) {
     long longestReadMs = Long.MAX_VALUE;
     if (isOpen(decision)) {
-      // A hold that was resumed may be about to expire.
-      boolean resumed = ((Answer.Allowed) decision.answer()).replayed();
-      extendAt(resumed ? sentMs : sentMs + reserve.ttlMs() / 3);
+      extender.start((Answer.Allowed) decision.answer(), sentMs);
       longestReadMs = reserve.ttlMs() / 3;
     }
     return withUsage
@@ -274,39 +239,8 @@ final class HoldKeeper {
     }
   }
 
-  private void extendAt(long dueMs) {
-    if (!settling) {
-      timer = after(dueMs - nowMs());
-      var unused = timer.thenRun(this::extend);
-    }
-  }
-
-  private void extend() {
-    long sentMs = nowMs();
-    var unused =
-        sendExtension()
-            .thenAccept(
-                decision -> {
-                  if (decision.status() == Status.EXTENDED || isUndecided(decision)) {
-                    extendAt(sentMs + reserve.ttlMs() / 3);
-                  }
-                });
-  }
-
-  private CompletableFuture<Decision> sendExtension() {
-    return client
-        .decideForHold(
-            Request.Decide.extend(reserve.workspace(), reserve.key(), reserve.ttlMs()), false)
-        .thenApply(
-            decision -> {
-              extended(decision);
-              return decision;
-            });
-  }
-
   private CompletableFuture<Void> settle() {
-    settling = true;
-    timer.cancel(false);
+    extender.stop();
     Amounts due = takeRest();
     if (leavesHoldOpen) {
       return done();
@@ -498,15 +432,7 @@ final class HoldKeeper {
     return decision.answer() instanceof Answer.Retry;
   }
 
-  private static CompletableFuture<Void> after(long ms) {
-    return new CompletableFuture<Void>().completeOnTimeout(null, Math.max(1, ms), MILLISECONDS);
-  }
-
   private static CompletableFuture<Void> done() {
     return completedFuture(null);
-  }
-
-  private static long nowMs() {
-    return NANOSECONDS.toMillis(System.nanoTime());
   }
 }

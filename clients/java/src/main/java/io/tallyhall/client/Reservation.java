@@ -55,7 +55,7 @@ public final class Reservation {
   }
 
   public Instant expiresAt() {
-    return Instant.ofEpochMilli(keeper.expiresAtMs.get());
+    return Instant.ofEpochMilli(keeper.extender.expiresAtMs());
   }
 
   /** After the work: the commit or record, with any shortfall, or the release. */
@@ -89,7 +89,7 @@ public final class Reservation {
               if (decision.status() != Status.EXTENDED) {
                 throw new RefusedException("the hold was not extended", decision);
               }
-              keeper.extended(decision);
+              keeper.extender.noteExpiry(decision);
               keeper.stillWorking(ttl.toMillis());
             });
   }
