@@ -4,5 +4,5 @@
 - **How it showed:** 149 calls a second on one key made 19 ranges.
 - **Cause:** Each waiter was counted as load again whenever it started over, so N calls counted as N * N / 2.
 - **Fix:** An attempt is counted once.
-- **Cost:** None. Real load on one position can still split a range.
+- **Cost:** None. For real load on one position, see [checks-split-home-to-a-sliver](checks-split-home-to-a-sliver.md).
 - **Test:** `SlowJudgementTest.aCallThatWaitsForItsKeyIsCountedOnce`.

@@ -5,4 +5,4 @@
 - **Cause:** Each look-up of a past period decoded all 1,500.
 - **Fix:** Packed periods have an index and are found by binary search.
 - **Cost:** Three bytes more for each packed period.
-- **Test:** None of the cost, which only a timed test would show. `EndedPeriodsTest` and `AcrossPeriodsTest` check the look-ups.
+- **Test:** `AgedWorkspaceTest` compares the bytes that a read allocates after an hour and after a day: 1.7 times as many, and 19 times when every look-up decodes all periods.

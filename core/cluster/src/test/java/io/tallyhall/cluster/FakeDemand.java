@@ -24,11 +24,18 @@ final class FakeDemand {
 
   private final Map<Long, Callers> ownCallers = new HashMap<>();
   private final NavigableMap<Position, Use> workspaces = new TreeMap<>();
+  private final Map<Position, Double> checkRates = new TreeMap<>();
   private final Map<Bounds, Double> rates = new HashMap<>();
 
   void set(String workspace, double rate, long bytes) {
     workspaces.put(Position.home(workspace), new Use(workspace, rate, bytes));
     rates.clear();
+  }
+
+  /** Requests that all go to the workspace's first position, and no others. */
+  void setChecks(String workspace, double rate) {
+    checkRates.put(Position.home(workspace), rate);
+    set(workspace, 0, 0);
   }
 
   /** Workspaces named by rank, with Zipf weights. */
@@ -51,7 +58,15 @@ final class FakeDemand {
   }
 
   double rate(Bounds bounds) {
-    return rates.computeIfAbsent(bounds, _ -> sum(bounds, Use::rate));
+    return rates.computeIfAbsent(
+        bounds,
+        _ ->
+            sum(bounds, Use::rate)
+                + checkRates.keySet().stream().mapToDouble(home -> checkRate(bounds, home)).sum());
+  }
+
+  private double checkRate(Bounds bounds, Position home) {
+    return bounds.contains(home) ? checkRates.getOrDefault(home, 0.0) : 0;
   }
 
   long bytes(Bounds bounds) {
@@ -63,7 +78,10 @@ final class FakeDemand {
         .map(
             e ->
                 new LedRange.HotWorkspace(
-                    e.getValue().name(), e.getKey(), e.getValue().rate() / rate(bounds)))
+                    e.getValue().name(),
+                    e.getKey(),
+                    (e.getValue().rate() + checkRate(bounds, e.getKey())) / rate(bounds),
+                    checkRate(bounds, e.getKey()) / rate(bounds)))
         .sorted(Comparator.comparingDouble(LedRange.HotWorkspace::share).reversed())
         .limit(4)
         .toList();

@@ -75,6 +75,17 @@ class PlacementTest {
   }
 
   @Test
+  void loadOnOnePositionGetsARangeOfItsOwnAndNoMore() {
+    TestCluster cluster = TestCluster.ready(3);
+    cluster.demand.setChecks("checked", 40_000);
+    cluster.run(60_000);
+
+    assertThat(cluster.ranges("checked"))
+        .extracting(RangeInfo::first)
+        .containsExactly(Position.home("checked").toString());
+  }
+
+  @Test
   void aRangeThatOverloadsItsLeaderIsNotPassedOnToTheNext() {
     TestCluster cluster = TestCluster.ready(6);
     cluster.admin(

@@ -6,8 +6,14 @@ import java.util.Optional;
 
 /** What placement may see and ask of a range that this node leads. */
 public interface LedRange {
-  /** A workspace that takes much of a range's load; {@code home} is its first position. */
-  record HotWorkspace(String name, Position home, double share) {}
+  /**
+   * A workspace that takes much of a range's load.
+   *
+   * @param home its first position
+   * @param indivisibleShare the part of {@code share} that goes to one position, as all its checks
+   *     and reads do, so that no cut can spread it
+   */
+  record HotWorkspace(String name, Position home, double share, double indivisibleShare) {}
 
   /** The requests since the last call, or since this term or the last split. */
   long takeRequests();

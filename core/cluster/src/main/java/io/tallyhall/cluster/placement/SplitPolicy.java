@@ -159,12 +159,16 @@ public final class SplitPolicy {
   private static List<Position> byLoad(
       Bounds bounds, LedRange led, double rate, double limit, boolean inTheWay) {
     if (bounds.withinOneWorkspace()) {
-      return SplitPoints.evenly(bounds, inTheWay ? ways(rate, limit, bounds.width()) : 1);
+      double indivisible =
+          led.hotWorkspaces().stream().mapToDouble(LedRange.HotWorkspace::indivisibleShare).sum();
+      return SplitPoints.evenly(
+          bounds, inTheWay ? ways((1 - indivisible) * rate, limit, bounds.width()) : 1);
     }
     List<Position> points = new ArrayList<>();
     for (LedRange.HotWorkspace hot : led.hotWorkspaces()) {
       if (hot.share() * rate > limit / 2 && bounds.contains(hot.home())) {
-        points.addAll(SplitPoints.spread(hot.home(), ways(hot.share() * rate, limit, 1)));
+        double divisible = hot.share() - hot.indivisibleShare();
+        points.addAll(SplitPoints.spread(hot.home(), ways(divisible * rate, limit, 1)));
       }
     }
     return points.isEmpty() && inTheWay ? led.loadMidpoint().stream().toList() : points;
