@@ -204,6 +204,9 @@ public interface Raft {
   /** A peer has shown that the disk lacks what it once had. It counts as damaged from now on. */
   void diskIsOld();
 
+  /** The group has turned out to be younger than the damage that this replica started beside. */
+  void wasNeverDamaged();
+
   /** Whether this replica recovers, and a member knows of a commit that no voter heard has. */
   boolean lacksCommits();
 

@@ -269,6 +269,11 @@ final class RaftReplica implements Raft {
   }
 
   @Override
+  public void wasNeverDamaged() {
+    recovery.wasNeverDamaged();
+  }
+
+  @Override
   public boolean lacksCommits() {
     return recovery.lacksCommits();
   }

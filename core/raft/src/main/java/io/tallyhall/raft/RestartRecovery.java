@@ -143,6 +143,10 @@ final class RestartRecovery {
     }
   }
 
+  void wasNeverDamaged() {
+    damaged = false;
+  }
+
   void hear(long from, SealGrant grant) {
     sealReturned |=
         seal != null

@@ -88,6 +88,29 @@ class VouchTest {
     assertThat(b.view(child).damaged()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damageThatWasRepairedDoesNotCountInASplitThatASnapshotSkips(boolean parentComesFirst) {
+    cluster.add(0, 500);
+    damage(b, "checkpoint");
+    b.start();
+    cluster.await("the repair", () -> b.host().view(RANGE) != null && !b.view(RANGE).damaged());
+    cluster.run(1_000);
+    b.kill();
+    long child = cluster.split(RANGE, 5_000);
+    cluster.add(500, 3_000);
+    cluster.run(40_000);
+    damage(c, "checkpoint");
+    cluster.loses = packet -> parentComesFirst && packet.isRaftOf(child);
+    b.start();
+    c.start();
+    cluster.run(5_000);
+    cluster.heal();
+
+    cluster.add(5_000, 5_010);
+    cluster.assertFoundersComplete();
+  }
+
   @Test
   void newDamageUndoesEarlierRepairs() {
     cluster.add(0, 500);

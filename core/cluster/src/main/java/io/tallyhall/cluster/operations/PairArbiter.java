@@ -37,7 +37,11 @@ public final class PairArbiter {
     long group = pair.group();
     Consumer<Boolean> goOnIf =
         decided -> {
-          if (decided || host.keepsALearner(group)) {
+          ReplicaView now = host.view(group);
+          if (now == null || now.term() != pair.term()) {
+            // An election meanwhile may have ended the claim.
+            done.accept(VouchOutcome.PEER_ANSWERS);
+          } else if (decided || host.keepsALearner(group)) {
             host.goOnAlone(group, done);
           } else {
             done.accept(

@@ -53,8 +53,12 @@ public final class LocalReplica implements Replica, RaftHost {
 
     void snapshotNeeded(long group, long node);
 
-    /** A snapshot skipped splits, all made since the node started, that took these positions. */
-    void newSplitsSkipped(Bounds taken);
+    /**
+     * A snapshot skipped splits that took these positions.
+     *
+     * @param areNew all were made since the node started
+     */
+    void splitsSkipped(long group, Bounds taken, boolean areNew);
   }
 
   private record Proposal(long index, Object token) {}
@@ -392,12 +396,14 @@ public final class LocalReplica implements Replica, RaftHost {
     while (holdsSplit(raft.committed())) {
       applySome();
     }
-    Bounds before = hasAppliedAllOlderSplits() ? positions() : null;
+    Bounds before = positions();
+    boolean areNew = hasAppliedAllOlderSplits();
     if (!drive().install(header.last(), header.membership())) {
       return false;
     }
     if (before != null && !before.equals(restored.bounds())) {
-      owner.newSplitsSkipped(new Bounds(restored.bounds().last().next(), before.last()));
+      owner.splitsSkipped(
+          group, new Bounds(restored.bounds().last().next(), before.last()), areNew);
     }
     follow();
     state = restored;

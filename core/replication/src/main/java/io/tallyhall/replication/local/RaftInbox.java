@@ -79,8 +79,11 @@ public final class RaftInbox implements Peers.Listener {
 
   private void deliver(LocalReplica replica, long from, RaftEnvelope envelope) {
     Position first = envelope.first();
-    if (replica.state() == null && first != null && replicas.isNew(replica.group(), first)) {
-      replica.drive().skipRecovery();
+    if (replica.state() == null && first != null) {
+      replicas.inheritRepair(replica, first);
+      if (replicas.isNew(replica.group(), first)) {
+        replica.drive().skipRecovery();
+      }
     }
     replica.drive().receive(from, envelope.message());
   }

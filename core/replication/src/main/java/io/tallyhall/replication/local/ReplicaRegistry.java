@@ -217,6 +217,16 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     return !split && (!endsTurn || replica.hasUnapplied());
   }
 
+  /** A group that begins where a repaired replica was is younger than the damage. */
+  void inheritRepair(LocalReplica empty, Position first) {
+    if (damage.affects(empty.group())
+        && (damage.wasGivenUpAfterRepair(first)
+            || hasOwner(first, owner -> !damage.affects(owner.group())))) {
+      noteRepaired(empty.group());
+      empty.drive().wasNeverDamaged();
+    }
+  }
+
   private void noteRepaired(long group) {
     damage.repaired(group);
     host.replicaLog().write(new Repaired(group));
@@ -248,6 +258,10 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
 
   public void drop(LocalReplica replica, Membership removedBy) {
     LOG.info("Dropping the replica of group {}", replica.group());
+    Bounds positions = replica.positions();
+    if (positions != null) {
+      damage.gaveUp(replica.group(), positions);
+    }
     retire(replica);
     byGroup.remove(replica.group());
     tombstones.put(replica.group(), removedBy);
@@ -297,7 +311,11 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   }
 
   @Override
-  public void newSplitsSkipped(Bounds taken) {
+  public void splitsSkipped(long group, Bounds taken, boolean areNew) {
+    damage.gaveUp(group, taken);
+    if (!areNew) {
+      return;
+    }
     if (takenByNewSplits.size() == MAX_SKIPPED_SPLITS) {
       takenByNewSplits.remove();
     }
