@@ -28,6 +28,9 @@ once. Each needs one short, exact order of steps. The fourth was the model's mis
 to hold every committed entry of an earlier term, though an old entry may be committed by a later one
 after that leader's votes were cast.
 
+The rows for damage, old disks that peers have seen, and `--alone` on both sides were added after their fixes, and found nothing new. One is there for a race that
+writing it showed: a claim in the directory must be used in the term in which it was made. The learner's row failed until its premise held at the restart as well as at the loss.
+
 The escrow model found nothing. One of its broken variants passed at first: budget credited before its
 debit showed as a negative amount in transit, and the sum still came out right.
 

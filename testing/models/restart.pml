@@ -16,10 +16,17 @@
  * after the loss and settles for the best that is left, though another node's disk may be old.
  * ALONE: one of two voters is lost for good, and the other drops it. No disk is old.
  * With three voters at first, the removal that made the pair may be uncommitted.
+ * With ALONE=2 nobody is lost, each of the two may be told that the other is, and the directory decides.
+ *
+ * These let lost and old disks together be a majority, where a running node can know.
+ * DAMAGE: every disk that restarts is known to have lost something.
+ * With DAMAGE=2 node 0 restarts on its own disk, or on one that lacks a commit which it has told its peers of.
+ * LEARNER_KNOWS: a voter is lost, or restarts, only while the learner has its term and every commit.
  *
  * SWAP: a learner may be promoted in joint consensus with the voter that it replaces.
  * SEAL: node 0 may stop cleanly once and restart twice, each time from the sealed disk or any other.
  * With SEAL=2 an operator may also vouch for its first restart while the seal's holder is away.
+ * With SEAL=3 the holder is never asked, but has seen the other voters fall silent.
  *
  * A request and its effect on the receiver are one step. The sender may act on the reply at any
  * later time, also after the receiver's restart, which stands for delay. Loss is a step not taken.
@@ -48,14 +55,25 @@
 #define SEAL 0
 #endif
 
+#ifndef DAMAGE
+#define DAMAGE 0
+#endif
+#ifndef LEARNER_KNOWS
+#define LEARNER_KNOWS 0
+#endif
+
 #include "restart/state.pml"
 #include "restart/consensus.pml"
 #include "restart/recovery.pml"
 
+#define LEARNER_IS_CURRENT (!LEARNER_KNOWS \
+  || (node[VOTERS].term >= node[me].term && (entry[node[VOTERS].last].path & committed) == committed))
 #define MAY_RESTART (SEAL && me == 0 -> sealed && restarts < 2 && !holderIsOwedAQuestion \
-  : !ALONE && me < OLD_DISKS && !HAS(restarted, me))
+  : !ALONE && me < OLD_DISKS && !HAS(restarted, me) && LEARNER_IS_CURRENT)
 /* By symmetry, the lost node is either the first leader that never restarts or one other. */
-#define MAY_BE_LOST (lost == 0 && ((ALONE && me == 1) || (VOUCH && (me == OLD_DISKS || me == OLD_DISKS + 1))))
+#define MAY_BE_LOST (lost == 0 && ((ALONE == 1 && me == 1) || (VOUCH && (me == OLD_DISKS || me == OLD_DISKS + 1))) \
+  && LEARNER_IS_CURRENT)
+#define MAY_BE_LEFT_WITH(p) (DAMAGE != 2 || (p) == node[me].last || !HAS(entry[p].path, told))
 #define WITH_PEER(p) \
   :: d_step { p < NODES && p != me && MAY_VOTE(me, p) -> vote(me, p) } \
   :: d_step { p < NODES && p != me && node[p].role == LEADER && RUNS(me) \
@@ -68,7 +86,7 @@
        -> append(me, VOTERS_OF(me) | LEARNERS_OF(me), 0, LEARNERS_OF(me) | BIT(p)) } \
   :: d_step { p < NODES && p != me && MAY_SEAL(me, p) -> stopCleanly(me, p) } \
   :: d_step { p <= ENTRIES && MAY_RESTART && HAS(entry[node[me].last].path, p) \
-       && (!KEEPS_ITS_DISK(me) || p == node[me].last) -> restart(me, p) }
+       && MAY_BE_LEFT_WITH(p) && (!KEEPS_ITS_DISK(me) || p == node[me].last) -> restart(me, p) }
 
 proctype replica(byte me) {
   end: do
@@ -81,8 +99,12 @@ proctype replica(byte me) {
   :: d_step { MAY_TAKE_OVER(me) -> takeOver(me) }
   :: d_step { me == 0 && earlierRelease -> upgrade() }
   :: d_step { MAY_GO_ALONE(me) -> goAlone(me) }
+  :: d_step { MAY_CLAIM(me) -> claim(me) }
+  :: d_step { MAY_PUBLISH(me) -> publish(me) }
+  :: d_step { DAMAGE == 2 && me == 0 && restarted == 0 -> told = LAST_COMMIT(node[me].last) }
+  :: d_step { SEAL == 3 && me == 0 && keepers != 0 && !holderWasCutOff -> cutOffHolder() }
   :: atomic { MAY_BE_LOST -> d_step { lose(me) }; break }
-  :: d_step { MAY_RESTART && !KEEPS_ITS_DISK(me) -> restart(me, 0); applySplit(me) }
+  :: d_step { MAY_RESTART && DAMAGE != 2 && !KEEPS_ITS_DISK(me) -> restart(me, 0); applySplit(me) }
   :: d_step { SEAL && me == 0 && MAY_RESTART -> restartSealed(me) }
   :: d_step { me == 0 && depositInFlight -> keepers = BIT(sealHolder); depositInFlight = false }
   :: d_step { me == 0 && holderIsOwedAQuestion -> askSkippedHolder() }

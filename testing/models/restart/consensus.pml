@@ -1,6 +1,14 @@
 /* Elections, handovers, changes of membership, and commits. */
 
+/* A granted claim is used only in the term in which it was made. */
+#ifndef BROKEN_CLAIM_OUTLIVES_ITS_TERM
+#define CLAIMS_AFTER(n, newTerm) ((newTerm) > node[n].term -> granted & ~BIT(n) : granted)
+#else
+#define CLAIMS_AFTER(n, newTerm) granted
+#endif
+
 inline follow(n, newTerm) {
+  granted = CLAIMS_AFTER(n, newTerm);
   node[n].term = MAX(node[n].term, newTerm);
   node[n].role = (node[n].role == ASKING -> ASKING : FOLLOWER);
   node[n].support = 0
@@ -38,6 +46,7 @@ inline applySplit(n) {
 #define MAY_STAND(n) (MAY_LEAD(n) && STANDS_FOR(n) <= TERMS)
 
 inline stand(n, inTerm) {
+  granted = CLAIMS_AFTER(n, inTerm);
   node[n].term = inTerm;
   node[n].role = CANDIDATE;
   node[n].support = BIT(n)
@@ -173,7 +182,33 @@ inline remove(n, p) {
 #else
 #define TERM_HEARD(n) node[n].term
 #endif
-#define MAY_GO_ALONE(n) (ALONE && lost != 0 && VOTERS_OF(n) == (BIT(n) | lost) \
+#ifndef BROKEN_ALONE_WITHOUT_THE_DIRECTORY
+#define IS_UNCONTESTED(n) ((claimant & ~BIT(n)) == 0 && !HAS(unlisted, n))
+#else
+#define IS_UNCONTESTED(n) true
+#endif
+#define MAY_CLAIM(n) (ALONE == 2 && node[n].role != LEADER && IS_UNCONTESTED(n))
+
+inline claim(n) {
+  claimTerm = (claimant == BIT(n) -> MAX(claimTerm, node[n].term) : node[n].term);
+  claimant = BIT(n);
+  granted = granted | BIT(n)
+}
+
+/* A leader that serves tells the directory of its term and voters. */
+#define MAY_PUBLISH(n) (ALONE == 2 && node[n].role == LEADER && entry[node[n].last].term == node[n].term \
+  && HAS(committed, node[n].last))
+
+inline publish(n) {
+  claimant = (node[n].term > claimTerm -> 0 : claimant);
+#ifndef BROKEN_CLAIM_IGNORES_THE_LISTED_VOTERS
+  unlisted = unlisted | (3 & ~VOTERS_OF(n))
+#endif
+}
+
+#define HAS_THE_WORD(n) (ALONE == 2 -> HAS(granted, n) && VOTERS_OF(n) == 3 \
+  : ALONE && lost != 0 && VOTERS_OF(n) == (BIT(n) | lost))
+#define MAY_GO_ALONE(n) (HAS_THE_WORD(n) \
   && (HAS(committed, entry[node[n].last].change) \
     || (VOTERS == 3 && entry[node[n].last].previous == 0 && FORMER_AGREES(n))) \
   && node[n].role != LEADER && NEXT_ELECTION(TERM_HEARD(n)) <= TERMS && entries <= ENTRIES && LEARNER_AGREES(n))

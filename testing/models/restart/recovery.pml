@@ -14,8 +14,12 @@ inline restart(n, oldLast) {
   handoverInFlight = handoverInFlight && n != handoverTo;
 #endif
   node[n].role = ASKING;
+#ifndef BROKEN_PEERS_FORGET_THE_DISK
+  damaged = damaged | ((DAMAGE == 1 || (DAMAGE == 2 && !HAS(entry[oldLast].path, told))) << n);
+#endif
+  unchanged = KEEPS_ITS_DISK(n) || (DAMAGE == 2 && oldLast == node[n].last);
   node[n].last = oldLast;
-  node[n].term = (KEEPS_ITS_DISK(n) -> node[n].term : entry[oldLast].term);
+  node[n].term = (unchanged -> node[n].term : entry[oldLast].term);
   node[n].support = 0;
   node[n].bar = 0;
   forgetAnswers(n);
@@ -62,7 +66,7 @@ inline hear(n, peer) {
   fi;
 #endif
   heard[n].from[peer] = node[peer].last + 1;
-#if SEAL
+#if SEAL || DAMAGE
 #ifndef BROKEN_SEAL_TRUSTS_ANY_WITNESS
   heard[n].recovered = (node[peer].role == ASKING || node[peer].bar != 0
     -> heard[n].recovered & ~BIT(peer) : heard[n].recovered | BIT(peer));
@@ -108,13 +112,43 @@ inline consider(change) {
 #define PROVEN_BY_SEAL(n) ((n) == 0 && sealReturned && WITNESSED(n))
 
 /* The operator is right that the disk is current, and wrong that the holder is lost. */
-#define VOUCHED_PAST_THE_HOLDER(n) (SEAL == 2 && (n) == 0 && runHasSeal && restarts == 1 \
-  && (needed & ~answered) == keepers && QUORUM(answered, sealLast))
+#define VOUCHED_PAST_THE_HOLDER(n) (SEAL >= 2 && (n) == 0 && runHasSeal && restarts == 1 \
+  && (needed & ~answered) == (SEAL == 2 -> keepers : holderWasCutOff << sealHolder) \
+  && QUORUM(answered, sealLast))
+
+inline cutOffHolder() {
+  holderWasCutOff = true;
+  sealHolder = HIGHEST(keepers);
+#ifndef BROKEN_CUT_OFF_HOLDER_KEEPS_THE_SEAL
+  keepers = 0
+#endif
+}
+
+/* Only disks that have restarted recover, so with DAMAGE=1 those that have recovered are sound. */
+#if defined(BROKEN_DAMAGED_QUORUM_GOES_ON)
+#define OTHERS_REMEMBER(n) true
+#elif defined(BROKEN_VOUCH_BESIDE_DAMAGE)
+#define OTHERS_REMEMBER(n) (lost != 0 || !QUORUM(~sound, settled))
+#else
+#define OTHERS_REMEMBER(n) (lost != 0 -> MAJORITY(sound, entry[settled].voters) : !QUORUM(~sound, settled))
+#endif
+
+/* A member that is only slow is still awaited. */
+#ifndef BROKEN_VOUCH_GIVES_UP_ON_A_SLOW_NODE
+#define GIVEN_UP lost
+#else
+#define GIVEN_UP (lost | (lost << 1))
+#endif
 
 inline findBest(n) {
   for (i : 0 .. NODES - 1) {
     e = (HAS(answered & counted, i) -> ANSWER(n, i) : 0);
-    best = (STANDS(i, e) && RECENCY(e) > RECENCY(best) -> e : best)
+    best = (STANDS(i, e) && RECENCY(e) > RECENCY(best) -> e : best);
+#if LEARNER_KNOWS && !defined(BROKEN_LEARNERS_COMMITS_ARE_IGNORED)
+    e = (HAS(answered, i) -> ANSWER(n, i) : 0);
+    e = LAST_COMMIT(e);
+    best = (RECENCY(e) > RECENCY(best) -> e : best)
+#endif
   }
   skip
 }
@@ -150,6 +184,7 @@ inline finishAsking(n) {
     fi
   }
   consider(settled);
+  sound = answered & heard[n].recovered;
   unchanged = settled == entry[sealLast].change;
   best = (RECENCY(settled) > RECENCY(best) -> settled : best);
 #ifndef BROKEN_ASKS_OLD_MEMBERS
@@ -164,7 +199,7 @@ inline finishAsking(n) {
   if
 #if SEAL
   :: (needed & answered) != needed && (PROVEN_BY_SEAL(n) || VOUCHED_PAST_THE_HOLDER(n)) ->
-     holderIsOwedAQuestion = !sealReturned;
+     holderIsOwedAQuestion = SEAL == 2 && !sealReturned;
      findBest(n);
      assert((entry[best].path & committedAtRestart[n]) == committedAtRestart[n]);
      endAsking(n)
@@ -174,7 +209,7 @@ inline finishAsking(n) {
 #elif defined(BROKEN_VOUCH_ENDS_RECOVERY)
   :: (needed & answered) == needed || lost != 0 ->
 #else
-  :: (needed & (answered | lost)) == needed ->
+  :: (needed & (answered | GIVEN_UP)) == needed && (!HAS(damaged, n) || OTHERS_REMEMBER(n)) ->
 #endif
      findBest(n);
 #ifndef BROKEN_NO_BAR

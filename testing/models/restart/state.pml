@@ -64,8 +64,16 @@ bool earlierRelease = EARLIER;
 #endif
 
 /* The seal: what node 0's disk held when it stopped, and who still keeps the value. */
-bool sealed, depositInFlight, runHasSeal, sealReturned, holderIsOwedAQuestion;
+bool sealed, depositInFlight, runHasSeal, sealReturned, holderIsOwedAQuestion, holderWasCutOff;
 byte sealLast, sealTerm, sealHolder, keepers, restarts;
+
+/* The disks known to have lost something, and the last commit that node 0 has told its peers of. */
+byte damaged, told;
+#define HIGHEST(set) ((set) >= 8 -> 3 : ((set) >= 4 -> 2 : ((set) >= 2 -> 1 : 0)))
+#define LAST_COMMIT(e) HIGHEST(entry[e].path & committed)
+
+/* The directory's part in going on alone, and the voters whose claims it has granted. */
+byte claimant, claimTerm, unlisted, granted;
 
 /* A lost node takes no step and answers nothing, but its last requests may still arrive. */
 byte lost;
@@ -78,4 +86,4 @@ byte lost;
 #define KEEPS_ITS_DISK(n) false
 #endif
 
-hidden byte i, e, settled, needed, counted, answered, best, unchanged;
+hidden byte i, e, settled, needed, counted, answered, sound, best, unchanged;
