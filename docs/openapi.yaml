@@ -209,6 +209,7 @@ paths:
         - $ref: "#/components/parameters/workspace"
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/idempotency_key"
+        - $ref: "#/components/parameters/ticket"
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/PutLimit" } } }
@@ -240,6 +241,7 @@ paths:
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/if_version"
         - $ref: "#/components/parameters/idempotency_key"
+        - $ref: "#/components/parameters/ticket"
       responses:
         "200":
           description: OK
@@ -646,6 +648,13 @@ components:
       in: path
       required: true
       schema: { $ref: "#/components/schemas/Name" }
+    ticket:
+      name: Tallyhall-Ticket
+      in: header
+      description: >-
+        `none` asks for a ticket, which comes in a `busy` answer. Sent with that ticket, the change
+        gets `busy` if a later one has come first, however long it was on its way.
+      schema: { type: string, pattern: "^(none|[1-9][0-9]{0,18})$" }
     idempotency_key:
       name: Idempotency-Key
       in: header
@@ -1064,6 +1073,7 @@ components:
         key: { $ref: "#/components/schemas/Echo" }
         message: { type: string }
         retry_after_ms: { type: integer }
+        ticket: { type: string, description: For the header `Tallyhall-Ticket` of the next attempt }
     BatchLine:
       description: One line of a streamed batch. Its other fields are those of an item of `answers`.
       type: object

@@ -238,3 +238,18 @@ def test_a_change_that_was_given_up_cannot_undo_a_later_one(
     stuck.stop()
     assert later["status"] == "ok", given_up
     assert cluster.usage(workspace)["tokens"]["limit"] == 5_000
+
+
+def test_a_change_with_an_overtaken_ticket_changes_nothing(
+    client: Driver, cluster: Cluster, workspace: str
+) -> None:
+    def put(ticket: str) -> Any:
+        path, body = f"/v1/workspaces/{workspace}/limits/tokens", {"limit": 7, "period": "lifetime"}
+        return cluster.http.put(path, json=body, headers={"Tallyhall-Ticket": ticket}).json()
+
+    ticket = put("none")["ticket"]
+    assert cluster.usage(workspace)["tokens"]["limit"] == 100
+    later = client("put_limit", workspace, name="tokens", period="lifetime", limit=5_000)
+    assert later["status"] == "ok"
+    assert [put(ticket)["status"], put("-1")["status"]] == ["busy", "invalid"]
+    assert cluster.usage(workspace)["tokens"]["limit"] == 5_000

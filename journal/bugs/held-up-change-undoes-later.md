@@ -5,6 +5,6 @@
 - **Cause:** Nothing on the wire said when a change had been sent.
 - **Fix:** A fencing token. `Resender` takes a ticket from the leader before each attempt, and sends the change only if the caller still waits afterwards. So any change that the caller makes after giving up has a later ticket. `ChangeTickets` refuses a ticket that is earlier than the last one used on that limit, or than the leader's term. It needs no clock and stores nothing.
 - **Rejected:** A deadline in the cluster's time. A caller may give up before its deadline, and the clocks may differ by a second. The limit's version as the token: a PUT of the same size keeps it.
-- **What no server can tell:** A plain HTTP request that arrives late while its hang-up is held up for longer still looks like a new one. `if_version` is the guard there.
+- **The hop before the node** is in [given-up-put-crosses-healed-cut](given-up-put-crosses-healed-cut.md).
 - **Cost:** One more round trip to the leader for each change, with no write. Of two changes of one limit that cross on the way, one is resent. Up to 16,384 entries on each node. Callers and forwarding nodes of 0.4.0 are not protected, nor is any before cluster format 5.
 - **Tests:** `LateChangeTest.aChangeThatWasHeldUpOnItsWayCannotUndoALaterOne`, `TicketsTest`, `TallyhallClientTest.aChangeWhoseFutureIsCancelledIsNotSent`.

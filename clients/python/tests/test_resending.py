@@ -64,6 +64,12 @@ def test_a_change_of_limit_in_doubt_is_resent_under_a_key_of_its_own() -> None:
     assert put == put_again != delete == delete_again
 
 
+def test_each_attempt_at_a_change_has_a_ticket_of_its_own() -> None:
+    script = Script(BUSY | {"ticket": "7"}, BUSY, BUSY | {"ticket": "8"}, LIMIT)
+    assert script.client().put_limit("w", "tokens", 5, "day").status == "ok"
+    assert [r.headers["Tallyhall-Ticket"] for r in script.requests] == ["none", "7", "none", "8"]
+
+
 def test_a_refusal_after_doubt_is_followed_at_once_by_finish_only() -> None:
     script = Script(LOST, refusal("no_limit"), {"status": "voided"})
     assert script.client().charge("w", ONE).status == "voided"

@@ -37,7 +37,7 @@ export class Nodes {
   answered(url: string, answer: AnyAnswer): void {
     const now = performance.now();
     this.#silentAt.delete(url);
-    if (!isUndecided(answer)) {
+    if (answer.ticket !== undefined || !isUndecided(answer)) {
       this.#decidedAt.set(url, now);
     } else if (now - (this.#decidedAt.get(url) ?? NEVER) > WORKING_MS) {
       this.#leave(url, true);

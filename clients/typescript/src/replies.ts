@@ -6,6 +6,8 @@ export interface AnyAnswer {
   status: string;
   message?: string;
   replayed?: true;
+  /** For the next attempt at a change of limit. */
+  ticket?: string;
 }
 
 type Body = Record<string, unknown>;
@@ -151,6 +153,7 @@ function isAnswer(body: Body, code: number, call: Call): body is Body & AnyAnswe
     // Some gateways pass every body on under 200.
     (codes.includes(code) || code === 200) &&
     (status === "ok" ? [result] : fields).every((field) => field in body) &&
-    (!("retry_after_ms" in body) || Number.isInteger(body.retry_after_ms))
+    (!("retry_after_ms" in body) || Number.isInteger(body.retry_after_ms)) &&
+    (!("ticket" in body) || /^\d+$/.test(String(body.ticket)))
   );
 }

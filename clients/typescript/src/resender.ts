@@ -66,13 +66,15 @@ export class Resender {
     const content = JSON.stringify(call.body);
     let inDoubt = startsInDoubt;
     let leftMs = timeoutMs;
-    for (let backoffMs = FIRST_PAUSE_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_PAUSE_MS)) {
+    let ticket: string | undefined;
+    for (let backoffMs = FIRST_PAUSE_MS; ; ) {
       const sendBy = deadline - Math.min(leftMs, 3_600_000) * (1 - MAX_SHARE_UNSENT);
       let attempt!: Attempt;
       const answer = await new Promise<AnyAnswer>((end) => {
         attempt = {
           call,
           content,
+          ticket,
           sendBy,
           deadline,
           inDoubt,
@@ -83,10 +85,16 @@ export class Resender {
         this.#batcher().add(attempt);
       });
       inDoubt = attempt.inDoubt || answer.status === "unknown";
+      ticket = ticket === undefined ? answer.ticket : undefined;
       if (!isUndecided(answer)) {
         return inDoubt && !resolvesDoubt(answer, call) ? stillInDoubt(answer) : answer;
       }
-      const pauseMs = Math.max(answer.retry_after_ms, (backoffMs * (1 + Math.random())) / 2);
+      // A ticket is used at once, since any later change would overtake it.
+      let pauseMs = 0;
+      if (ticket === undefined) {
+        pauseMs = Math.max(answer.retry_after_ms, (backoffMs * (1 + Math.random())) / 2);
+        backoffMs = Math.min(2 * backoffMs, MAX_PAUSE_MS);
+      }
       leftMs = deadline - performance.now() - pauseMs;
       if (attempt.dropped || leftMs < MIN_ATTEMPT_MS) {
         return inDoubt && answer.status !== "unknown" ? stillInDoubt(answer) : answer;

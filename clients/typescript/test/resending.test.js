@@ -54,6 +54,16 @@ test("a change of limit in doubt is resent under a key of its own", async () => 
   assert.notEqual(put, remove);
 });
 
+test("each attempt at a change has a ticket of its own", async () => {
+  const outcomes = [{ ...BUSY, ticket: "7" }, BUSY, { ...BUSY, ticket: "8" }, LIMIT];
+  const { sent, client } = scripted(60_000, ...outcomes);
+  assert.equal((await client.deleteLimit("w", "tokens")).status, "ok");
+  assert.deepEqual(
+    sent.map(({ ticket }) => ticket),
+    ["none", "7", "none", "8"],
+  );
+});
+
 test("a refusal after doubt is followed at once by finish-only", async () => {
   const { sent, client } = scripted(60_000, LOST, refusal("no_limit"), { status: "voided" });
   assert.equal((await client.charge("w", ONE)).status, "voided");

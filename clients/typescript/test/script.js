@@ -25,7 +25,8 @@ export function scripted(timeoutMs, ...outcomes) {
   const fetch = async (url, { body, headers, redirect }) => {
     const next = outcomes[Math.min(sent.length, outcomes.length - 1)];
     const request = { url, body: JSON.parse(body ?? "null"), redirect };
-    sent.push({ ...request, op: url.split("/").at(-1), key: headers.get("idempotency-key") });
+    const [key, ticket] = [headers.get("idempotency-key"), headers.get("tallyhall-ticket")];
+    sent.push({ ...request, op: url.split("/").at(-1), key, ticket });
     const outcome = typeof next === "function" ? next(request.body) : next;
     if (outcome instanceof Error) {
       throw outcome;

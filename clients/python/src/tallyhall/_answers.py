@@ -58,7 +58,7 @@ class Answer:
 
     `key` is the request's, to resend or look up a call that ended `unknown`. `limit` names the
     limit that denied it, or in a lookup one that its work passed. `limits` holds the definitions
-    that a call about limits returned.
+    that a call about limits returned. `ticket` is for the client's own next attempt at a change.
     """
 
     status: Status
@@ -79,6 +79,7 @@ class Answer:
     retry_after_ms: int = 0
     usage: list[Usage] | None = None
     limits: list[Limit] | None = None
+    ticket: str | None = None
 
     @property
     def allowed(self) -> bool:

@@ -1,5 +1,6 @@
 """Tells a node's answer to this call from a proxy's error, or from an answer to another call."""
 
+import re
 from typing import Any
 
 import h11
@@ -56,6 +57,7 @@ _STATUSES_BY_OP = {
 }
 REFUSALS_UNREAD = ("moving", "busy", "unknown", "invalid", "unauthorized", "forbidden")
 _CUT_SHORT = "the body ended early"
+_TICKET = re.compile(r"[0-9]+")
 _RESULT_FIELDS = {"put_limit": "version", "delete_limit": "version"}
 
 
@@ -105,4 +107,5 @@ def _is_answer(body: Any, code: int, call: Call) -> bool:
         (code in codes or code == 200)
         and fields <= body.keys()
         and type(body.get("retry_after_ms", 0)) is int
+        and ("ticket" not in body or bool(_TICKET.fullmatch(body["ticket"])))
     )

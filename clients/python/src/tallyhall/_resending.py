@@ -44,20 +44,22 @@ class Resender:
 def _resend(call: Call, seconds: float, *, in_doubt: bool) -> Steps:
     deadline = time.monotonic() + seconds
     content = _encode(call.body) if call.method in ("POST", "PUT") else ""
-    # So that a late copy of a change of limit cannot undo a later change.
-    headers = {"Idempotency-Key": str(call.key)} if call.is_change else {}
+    ticket = None
     backoff = _FIRST_PAUSE_SECONDS
     while True:
         send_by = deadline - min(seconds, 3_600) * (1 - _MAX_SHARE_UNSENT)
-        attempt = Attempt(call, content, headers, send_by, deadline, in_doubt)
+        attempt = Attempt(call, content, _headers(call, ticket), send_by, deadline, in_doubt)
         answer: Answer = yield attempt
         in_doubt = attempt.in_doubt or answer.status == "unknown"
         if answer.status not in UNDECIDED:
             if not in_doubt or _resolves_doubt(answer, call):
                 return answer
             break
-        pause = max(answer.retry_after_ms / 1000, random.uniform(backoff / 2, backoff))
-        backoff = min(2 * backoff, _MAX_PAUSE_SECONDS)
+        # A ticket is used at once, since any later change would overtake it.
+        ticket, pause = None if ticket else answer.ticket, 0.0
+        if not ticket:
+            pause = max(answer.retry_after_ms / 1000, random.uniform(backoff / 2, backoff))
+            backoff = min(2 * backoff, _MAX_PAUSE_SECONDS)
         seconds = deadline - time.monotonic() - pause
         if attempt.dropped or seconds < _MIN_ATTEMPT_SECONDS:
             break
@@ -69,6 +71,13 @@ def _resend(call: Call, seconds: float, *, in_doubt: bool) -> Steps:
         )
         return Answer("unknown", call.key, message)
     return answer
+
+
+def _headers(call: Call, ticket: str | None) -> dict[str, str]:
+    """So that a late copy of a change of limit cannot undo a later change."""
+    if not call.is_change:
+        return {}
+    return {"Idempotency-Key": str(call.key), "Tallyhall-Ticket": ticket or "none"}
 
 
 def _resolves_doubt(answer: Answer, call: Call) -> bool:

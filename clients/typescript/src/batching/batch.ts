@@ -63,7 +63,7 @@ export class Batch {
     if (login !== undefined) {
       headers.set("authorization", login);
     }
-    const { call, content } = (this.#entries[0] as Entry).first;
+    const { call, content, ticket } = (this.#entries[0] as Entry).first;
     let [path, body] = [pathOf(call), content];
     if (this.#entries.length > 1) {
       const items = this.#entries.map(
@@ -73,6 +73,7 @@ export class Batch {
       headers.set("accept", NDJSON);
     } else if (call.changeKey !== undefined) {
       headers.set("idempotency-key", call.changeKey);
+      headers.set("tallyhall-ticket", ticket ?? "none");
     }
     let deadline = 0;
     for (const { attempts } of this.#entries) {

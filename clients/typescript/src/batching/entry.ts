@@ -7,6 +7,7 @@ const REPLAYABLE = new Set(["allowed", "denied", "voided", "committed", "expired
 export interface Attempt {
   readonly call: Call;
   readonly content: string | undefined;
+  readonly ticket?: string | undefined;
   readonly sendBy: number;
   readonly deadline: number;
   /** An earlier try may take effect. Joining another attempt can set it. */

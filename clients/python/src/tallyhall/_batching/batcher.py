@@ -97,7 +97,7 @@ class Batcher:
         answers, is_invalid = batch.finish(error)
         for entry, answer in answers:
             if error is None:
-                self._nodes.answered(batch.node, answer.status)
+                self._nodes.answered(batch.node, "ok" if answer.ticket else answer.status)
             elif isinstance(error, NETWORK_ERRORS):
                 self._nodes.fell_silent(batch.node, batch.sent_at)
             if error and not isinstance(error, NETWORK_ERRORS):

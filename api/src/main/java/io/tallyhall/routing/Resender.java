@@ -248,7 +248,7 @@ public final class Resender {
     void start(long remainingMs) {
       resends += call.tried ? 1 : 0;
       call.tried = true;
-      if (call.request instanceof Request.LimitChange change) {
+      if (call.request instanceof Request.LimitChange change && change.ticket() == 0) {
         attempt(new Request.TakeTicket(change.workspace()), remainingMs, new TicketWait(change));
       } else {
         send(call.request, remainingMs);
@@ -312,7 +312,9 @@ public final class Resender {
       long range = rangeOf(call);
       if (retry.status() == Status.BUSY || range == NO_RANGE) {
         long waitMs = retry.retryAfterMs();
-        if (waitMs >= LONG_WAIT_MS && waitMs > remainingMs(call) && !call.inDoubt()) {
+        // Only a caller that took its own ticket can take another.
+        if ((call.request instanceof Request.LimitChange change && change.ticket() != 0)
+            || (waitMs >= LONG_WAIT_MS && waitMs > remainingMs(call) && !call.inDoubt())) {
           call.giveUp();
         } else {
           dispatchAfter(call, pauseNanos(retry, call.pauses++));

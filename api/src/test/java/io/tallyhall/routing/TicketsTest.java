@@ -66,6 +66,15 @@ class TicketsTest implements Resender.Listener {
   }
 
   @Test
+  void aChangeWithItsCallersTicketTakesNoOtherAndEndsWhenItIsRefused() {
+    stage.sent.clear();
+    stage.resender.forward(CHANGE.withTicket(7), CHANGE.position(), 10_000, this);
+
+    assertThat(stage.answerNext(busy(1)).request()).isEqualTo(CHANGE.withTicket(7));
+    assertThat(stage.statuses()).containsExactly(Status.BUSY);
+  }
+
+  @Test
   void aSlowTicketIsStillUsed() {
     stage.pass(3_000);
     stage.answerNext(new Answer.Ticket(7));

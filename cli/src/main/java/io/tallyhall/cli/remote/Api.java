@@ -94,10 +94,12 @@ final class Api {
     return run(new Call(kind, "POST", "/v1/" + op, Map.of(), body));
   }
 
-  /** Under one key for all attempts, so that a late copy cannot undo a later change. */
+  /**
+   * Under one key, and a ticket for each attempt, so that a late copy cannot undo a later change.
+   */
   JsonNode changeLimit(String method, String path, @Nullable JsonNode body) throws IOException {
     Map<String, String> key = Map.of("Idempotency-Key", UUID.randomUUID().toString());
-    return run(new Call(Call.Kind.CHANGE, method, path, key, body));
+    return run(new Call(Call.Kind.CHANGE, method, path, key, body).withTicket("none"));
   }
 
   /**

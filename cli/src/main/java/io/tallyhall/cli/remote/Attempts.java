@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Attempts {
   private static final long MIN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long BEFORE_ALL_OTHERS = -1;
   private static final int ROUNDS_WITHOUT_ANY_NODE = 3;
   private static final Set<String> TEMPORARY = Set.of("moving", "busy", "unknown");
   private static final Set<String> FROM_THE_RECORD =
@@ -44,6 +45,7 @@ final class Attempts {
   private final BlockingQueue<Attempt> ended = new LinkedBlockingQueue<>();
   private long awaitedUntil;
   private int failures;
+  private @Nullable String ticket;
   private @Nullable String doubt;
   private Api.@Nullable Refusal refusal;
   private IOException lastFailure = new IOException("no attempt was made in time");
@@ -94,7 +96,9 @@ final class Attempts {
     if (now() < dueAt) {
       return dueAt;
     }
-    Attempt attempt = new Attempt(url, endpoints.attempt(url, call));
+    Attempt attempt =
+        new Attempt(url, endpoints.attempt(url, ticket == null ? call : call.withTicket(ticket)));
+    ticket = null;
     open.add(attempt);
     var _ = attempt.outcome().thenRun(() -> ended.add(attempt));
     long silence = endpoints.silence().toNanos();
@@ -110,6 +114,11 @@ final class Attempts {
     awaitedUntil = 0;
     String url = attempt.url();
     switch (attempt.outcome().join()) {
+      case AttemptResult.Answered(JsonNode answer, boolean success)
+          when !success && answer.path("ticket").asText().matches("\\d+") -> {
+        ticket = answer.path("ticket").asText();
+        due.put(url, BEFORE_ALL_OTHERS);
+      }
       case AttemptResult.Answered(JsonNode answer, boolean success) -> {
         boolean temporary = TEMPORARY.contains(answer.path("status").asText());
         endpoints.note(url, temporary ? Endpoints.Health.REFUSING : Endpoints.Health.SERVING);

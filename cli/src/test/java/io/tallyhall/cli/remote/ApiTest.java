@@ -29,6 +29,7 @@ class ApiTest {
 
   private final List<HttpServer> servers = new ArrayList<>();
   private final List<String> keys = new CopyOnWriteArrayList<>();
+  private final List<String> tickets = new CopyOnWriteArrayList<>();
 
   @AfterEach
   void stop() {
@@ -42,6 +43,12 @@ class ApiTest {
     api.changeLimit("DELETE", LIMIT, null);
     assertThat(keys).containsExactly(keys.get(0), keys.get(0), keys.get(2), keys.get(2));
     assertThat(keys.get(0)).isNotBlank().isNotEqualTo(keys.get(2));
+  }
+
+  @Test
+  void eachAttemptAtAChangeHasATicketOfItsOwn() throws IOException {
+    api(AMPLE_SECONDS, node("7 moving 8 ok")).changeLimit("PUT", LIMIT, Api.body());
+    assertThat(tickets).containsExactly("none", "7", "none", "8");
   }
 
   @ParameterizedTest
@@ -142,9 +149,14 @@ class ApiTest {
         "/",
         exchange -> {
           keys.add(String.valueOf(exchange.getRequestHeaders().getFirst("Idempotency-Key")));
+          tickets.add(String.valueOf(exchange.getRequestHeaders().getFirst(Call.TICKET_HEADER)));
           String step = steps.size() > 1 ? steps.removeFirst() : steps.getFirst();
           if (step.equals("hang")) {
             return;
+          } else if (step.matches("\\d+")) {
+            exchange.sendResponseHeaders(503, 0);
+            Api.JSON.writeValue(
+                exchange.getResponseBody(), Api.body().put("status", "busy").put("ticket", step));
           } else if (!step.equals("drop")) {
             int code =
                 step.equals("proxy")

@@ -56,8 +56,12 @@ final class WorkspaceEndpoints {
     BiConsumer<String, Function<HttpCall, Request>> relay =
         (pattern, parse) ->
             routes.add(pattern, Routes.Guard.TOKEN, call -> call.relay(parse.apply(call)));
-    relay.accept("PUT " + LIMIT, WorkspaceEndpoints::putLimit);
-    relay.accept("DELETE " + LIMIT + "?if_version", WorkspaceEndpoints::deleteLimit);
+    routes.add(
+        "PUT " + LIMIT, Routes.Guard.TOKEN, call -> CallerTickets.change(call, putLimit(call)));
+    routes.add(
+        "DELETE " + LIMIT + "?if_version",
+        Routes.Guard.TOKEN,
+        call -> CallerTickets.change(call, deleteLimit(call)));
     routes.add("POST " + LIMIT + "/grants", Routes.Guard.TOKEN, WorkspaceEndpoints::grant);
     relay.accept("GET " + WORKSPACE + "/grants?key", WorkspaceEndpoints::findGrants);
     relay.accept("GET " + WORKSPACE + "/limits", call -> new Request.ListLimits(workspace(call)));
@@ -78,7 +82,7 @@ final class WorkspaceEndpoints {
                 workspace(call), cursor(call, Position.home(workspace(call)))));
   }
 
-  private static Request putLimit(HttpCall call) {
+  private static Request.LimitChange putLimit(HttpCall call) {
     JsonFields body =
         call.body()
             .only("limit", "period", "meter", "time_zone", "anchor", "if_version", "replace");
@@ -110,7 +114,7 @@ final class WorkspaceEndpoints {
   }
 
   /** The condition may be in the query or, as with a PUT, in a body. */
-  private static Request deleteLimit(HttpCall call) {
+  private static Request.LimitChange deleteLimit(HttpCall call) {
     Long ifVersion = call.wholeQuery("if_version");
     if (call.content().length > 0) {
       Long inBody = call.body().only("if_version").optionalWhole("if_version");
