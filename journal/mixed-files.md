@@ -57,5 +57,5 @@ a tear. The cost is one 28-byte write to a cached page for each frame; it has no
 
 ## What cannot be noticed
 
-A whole old copy, and a mix in which no file is newer than the log. Files of version 1 name nothing, so
+A whole old copy, unless [a running peer has seen more](bugs/vouch-for-old-disk.md), and a mix in which no file is newer than the log. Files of version 1 name nothing, so
 among them only absence and gaps are found.

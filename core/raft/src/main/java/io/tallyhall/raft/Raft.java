@@ -204,6 +204,9 @@ public interface Raft {
   /** A peer has shown that the disk lacks what it once had. It counts as damaged from now on. */
   void diskIsOld();
 
+  /** Whether its disk has commits that the group never made. It then never ends its recovery. */
+  boolean isForked();
+
   /** The group has turned out to be younger than the damage that this replica started beside. */
   void wasNeverDamaged();
 

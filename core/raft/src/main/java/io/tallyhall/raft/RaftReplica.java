@@ -274,6 +274,11 @@ final class RaftReplica implements Raft {
   }
 
   @Override
+  public boolean isForked() {
+    return recovery.isForked();
+  }
+
+  @Override
   public boolean lacksCommits() {
     return recovery.lacksCommits();
   }

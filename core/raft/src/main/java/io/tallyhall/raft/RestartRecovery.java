@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,8 @@ final class RestartRecovery {
   /** Members that recovery ended without. One may hold a seal, which only a question spends. */
   private final Set<Long> skipped = new TreeSet<>();
 
+  private final LogId committedAtStart;
+  private boolean forked;
   private boolean damaged;
   private @Nullable Seal seal;
   private boolean sealReturned;
@@ -69,6 +72,7 @@ final class RestartRecovery {
     this.self = self;
     this.log = log;
     this.durability = durability;
+    this.committedAtStart = log.idAt(log.committed());
     this.damaged = mode == Mode.DAMAGED;
     boolean recovering = damaged || mode == Mode.RECOVERING;
     this.phase = recovering ? Phase.ASKING : Phase.DONE;
@@ -84,6 +88,10 @@ final class RestartRecovery {
 
   boolean isDamaged() {
     return damaged && !isDone();
+  }
+
+  boolean isForked() {
+    return forked;
   }
 
   boolean allowsVoteFor(LogId last) {
@@ -171,6 +179,10 @@ final class RestartRecovery {
       return;
     }
     learnSettled(log.settledMembership());
+    forked |= isAsking() && isDisownedByAQuorum();
+    if (forked) {
+      return;
+    }
     if (unheard().isEmpty() && (!damaged || othersRememberWhatWasLost())) {
       conclude();
     } else if (isAsking() && isProvenBySeal()) {
@@ -277,6 +289,16 @@ final class RestartRecovery {
     LogId sealed = seal != null && sealReturned ? seal.membership() : null;
     return memberships().allMatch(membership -> membership.since().equals(sealed))
         && newestSettled.isQuorum(node -> node == self.node() || hasRecovered(node));
+  }
+
+  /** Any quorum of recovered voters has every commit of this group, so that one was another's. */
+  private boolean isDisownedByAQuorum() {
+    LongPredicate lacksIt =
+        node ->
+            hasRecovered(node)
+                && !logOf(node).equals(LogId.NONE)
+                && logOf(node).isBefore(committedAtStart);
+    return memberships().allMatch(membership -> membership.isQuorum(lacksIt));
   }
 
   private boolean isAloneUnconfirmed() {

@@ -3,6 +3,7 @@ package io.tallyhall.replication;
 import static io.tallyhall.replication.LyingDiskTest.damage;
 import static io.tallyhall.replication.TestCluster.RANGE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.platform.Peers;
 import io.tallyhall.raft.VouchOutcome;
@@ -172,6 +173,24 @@ class VouchTest {
     cluster.run(1_000);
 
     assertThat(b.host().vouch(RANGE, List.of(a.id))).isEqualTo(VouchOutcome.ACCEPTED);
+  }
+
+  @Test
+  void aCopyThatDecidedOnAnotherNetworkStopsAndDoesNotStartAgain() throws IOException {
+    var elsewhere = new TestCluster();
+    elsewhere.add(100, 120);
+    elsewhere.run(500);
+    cluster.add(0, 5);
+    b.kill();
+    b.restore(elsewhere.node(2).backUp());
+    b.start();
+
+    assertThatThrownBy(() -> cluster.run(5_000)).hasMessageContaining("ran on another network");
+    b.cutPower();
+    assertThatThrownBy(b::start).hasMessageContaining("ran on another network");
+
+    cluster.add(5, 10);
+    List.of(a, c).forEach(cluster::assertComplete);
   }
 
   @Test

@@ -16,6 +16,7 @@ import io.tallyhall.replication.persistence.Checkpoint;
 import io.tallyhall.replication.persistence.DamagedGroups;
 import io.tallyhall.replication.persistence.RecoveredReplica;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Dropped;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.FoundForked;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.FoundOld;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Repaired;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.SplitApplied;
@@ -68,6 +69,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   private final DamagedGroups damage;
   private final DiskWitness witness;
   private long lastOwner;
+  private boolean forked;
 
   public ReplicaRegistry(
       HostContext host,
@@ -199,6 +201,9 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     }
     ticks.stepped(replica);
     witness.stepped(replica);
+    if (replica.raft().isForked() && !forked) {
+      stopForGood(replica.group());
+    }
     Membership removedBy = replica.raft().removedBy();
     if (endsTurn && removedBy != null && (replica.state() == null || !replica.hasUnapplied())) {
       drop(replica, removedBy);
@@ -225,6 +230,19 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
       noteRepaired(empty.group());
       empty.drive().wasNeverDamaged();
     }
+  }
+
+  /** The next elections erase the evidence, so a restart must find the verdict. */
+  private void stopForGood(long group) {
+    forked = true;
+    if (host.peers().allRead(Peers.Topic.DISK_WORD)) {
+      host.replicaLog().write(new FoundForked(group));
+    }
+    host.replicaLog()
+        .whenDurable(
+            () -> {
+              throw new UncheckedIOException(StartupReplay.forked(group));
+            });
   }
 
   private void noteRepaired(long group) {

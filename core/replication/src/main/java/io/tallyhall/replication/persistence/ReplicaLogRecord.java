@@ -48,6 +48,9 @@ public sealed interface ReplicaLogRecord {
     }
   }
 
+  /** The replica had commits that its group never made, so the folder must not run again. */
+  record FoundForked(long group) implements ReplicaLogRecord {}
+
   /** The replica stopped cleanly. */
   record Sealed(long group, Seal seal) implements ReplicaLogRecord {}
 
@@ -71,6 +74,7 @@ public sealed interface ReplicaLogRecord {
       case Repaired _ -> out.u8(6).fixed64(group());
       case StoreSaved r -> r.version().write(out.u8(7));
       case Sealed r -> r.seal().write(out.u8(8).fixed64(group()));
+      case FoundForked _ -> out.u8(10).fixed64(group());
       case FoundOld _ -> out.u8(9).fixed64(group());
     }
   }
@@ -92,6 +96,7 @@ public sealed interface ReplicaLogRecord {
       case 7 -> new StoreSaved(new StoreVersion(id, in.varint()));
       case 8 -> new Sealed(id, Seal.read(in));
       case 9 -> new FoundOld();
+      case 10 -> new FoundForked(id);
       default -> throw new MalformedException("no log record has the tag " + tag);
     };
   }

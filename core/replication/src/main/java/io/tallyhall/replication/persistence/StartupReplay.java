@@ -12,6 +12,7 @@ import io.tallyhall.replication.PastRuns;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Appended;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Committed;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Dropped;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.FoundForked;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.FoundOld;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Repaired;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Sealed;
@@ -63,6 +64,7 @@ public final class StartupReplay {
   /** The damage found in this start. */
   private final List<String> findings = new ArrayList<>();
 
+  private @Nullable Long forkedGroup;
   private boolean lostState;
   private boolean hasCheckpoint;
 
@@ -79,6 +81,9 @@ public final class StartupReplay {
       Environment environment, StorageSettings settings, long self, PastRuns past, StoreCheck store)
       throws IOException {
     LogRecovery found = read(environment.disk(), self);
+    if (forkedGroup != null) {
+      throw forked(forkedGroup);
+    }
     found.expect(store.logSynced(), "records");
     if (past.joined() && !found.hasSegments()) {
       found.noteDamage("every log file is missing");
@@ -121,6 +126,12 @@ public final class StartupReplay {
         "the data folder is damaged, and no peer can rebuild it since it holds the only replica of"
             + " a range: "
             + damage);
+  }
+
+  public static DamagedException forked(long group) {
+    return new DamagedException(
+        "the data folder has decisions in range %d that most of its replicas never made, as a copy has that ran on another network; move it away, and start with an empty one"
+            .formatted(group));
   }
 
   public Collection<RecoveredReplica> replicas() {
@@ -237,6 +248,7 @@ public final class StartupReplay {
       case SplitApplied r -> split(replica(group), r);
       case Sealed r -> replica(group).sealed(r.seal());
       case Started r -> start(r);
+      case FoundForked _ -> forkedGroup = group;
       case FoundOld _ -> damage.found();
       case Repaired _ -> {
         // The record may be older than the damage that this replay has found.
