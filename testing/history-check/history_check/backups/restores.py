@@ -32,7 +32,8 @@ class Restores:
         """`work` is a file's suffix. `twice` goes by way of a cluster that is being backed up."""
         sent = time.time()
         folder = self._pass_through(copy.folder) if twice else copy.folder
-        options = ["--work", self._write_work(work)] if work else []
+        # No log of the grants is given, so the command names the limit that they raised.
+        options = ["--accept-guesses", *(["--work", self._write_work(work)] if work else [])]
         with self._new_cluster() as nodes:
             answer = self._command(nodes, "restore", folder, *options)
             request = {"kind": copy.kind, "began": copy.began, "work": work, "twice": twice}

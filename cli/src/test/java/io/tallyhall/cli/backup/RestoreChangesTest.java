@@ -195,7 +195,7 @@ class RestoreChangesTest {
   @Test
   void aPeriodWhoseKeysMayBeLostHasTheSizeOfItsTime() throws IOException {
     change(put(PeriodKind.MINUTE, 1_000));
-    spend(Op.CHARGE, 10);
+    IntStream.range(0, 20).forEach(_ -> spend(Op.CHARGE, 10));
     rig.backUp(false);
     changeCalmly(put(PeriodKind.MINUTE, 10_000));
     source.pause(60_000);
@@ -204,9 +204,10 @@ class RestoreChangesTest {
     changeCalmly(put(PeriodKind.MINUTE, 20_000));
     rig.folder.list().stream().filter(it -> it.endsWith(".records")).forEach(rig.folder::rot);
 
-    MemoryAccess copy =
-        restore(new Restore.Options(work, List.of(), true, Zones.UTC_ONLY).withChanges(changes));
+    MemoryAccess copy = rig.newCluster(0);
+    var options = new Restore.Options(work, List.of(), true, Zones.UTC_ONLY).withChanges(changes);
 
+    assertThat(rig.restore(copy, options).work().inDoubt()).isEqualTo(work.size());
     assertThat(bills(copy, work.getLast().timeMs())).containsExactly(List.of(10_000L, 5_000L, 0L));
   }
 

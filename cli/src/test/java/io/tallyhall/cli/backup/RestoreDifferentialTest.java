@@ -41,6 +41,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class RestoreDifferentialTest {
   private static final int HISTORIES_A_SEED = 25;
+  private static final int[] ONCE_FAILED = {39, 1_033, 1_060, 1_098};
   private static final long MINUTE_MS = 60_000;
 
   /** How the cluster's stamps differ from the clock that its callers read. */
@@ -56,7 +57,8 @@ class RestoreDifferentialTest {
 
   static IntStream seeds() {
     int first = Integer.getInteger("restore.seed", 0);
-    return IntStream.range(first, first + Integer.getInteger("restore.seeds", 12));
+    IntStream chosen = IntStream.range(first, first + Integer.getInteger("restore.seeds", 12));
+    return first == 0 ? IntStream.concat(chosen, IntStream.of(ONCE_FAILED)) : chosen;
   }
 
   @AfterAll

@@ -1,6 +1,7 @@
 package io.tallyhall.ledger.backup;
 
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.limits.Limit;
@@ -81,6 +82,30 @@ public record ChangeLine(
     return request instanceof Request.PutLimit put
         ? live != null && live.size() == put.size() && live.spec().equals(put.spec())
         : live == null;
+  }
+
+  /** This line, for a change that the other's call may have made. */
+  ChangeLine orSentAs(ChangeLine other) {
+    return new ChangeLine(
+        place,
+        request,
+        Math.min(sentAtMs, other.sentAtMs),
+        timeMs,
+        version,
+        periodStartMs != null ? periodStartMs : other.periodStartMs,
+        periodLimit);
+  }
+
+  /** Whether it is a resend of that earlier line. A key that was forgotten can be used again. */
+  boolean repeats(ChangeLine first) {
+    boolean otherAnswer =
+        (version > 0 && first.version > 0 && version != first.version)
+            || (periodStartMs != null
+                && first.periodStartMs != null
+                && !periodStartMs.equals(first.periodStartMs));
+    return (isGrant() ? timeMs - first.timeMs < Rules.MAX_TTL_MS : hasKey())
+        && request.equals(first.request)
+        && !otherAnswer;
   }
 
   /** Of two PUTs or DELETEs. */

@@ -6,12 +6,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -65,10 +63,7 @@ final class MissingChanges {
     this.doubts = doubts;
     this.report = report;
     Map<String, List<TimedChange>> byName = new TreeMap<>();
-    List<ChangeLine> dated = new ArrayList<>(log);
-    dated.removeIf(line -> !line.isDated());
-    dated.sort(Comparator.comparingLong(ChangeLine::timeMs));
-    for (ChangeLine line : dated) {
+    for (ChangeLine line : eachOnce(log, clocks)) {
       TimedChange change = TimedChange.of(line, clocks.errorMs);
       if (change.throughMs() < clocks.restoredAtMs) {
         // That restore made it or undid it, and its version may have been given out again.
@@ -100,6 +95,29 @@ final class MissingChanges {
         report);
   }
 
+  /**
+   * The dated lines in order of time. Resends are joined, unless an earlier restore lay between.
+   */
+  private static List<ChangeLine> eachOnce(List<ChangeLine> log, Clocks clocks) {
+    List<ChangeLine> dated = new ArrayList<>(log);
+    dated.removeIf(line -> !line.isDated());
+    dated.sort(Comparator.comparingLong(ChangeLine::timeMs));
+    List<ChangeLine> once = new ArrayList<>();
+    Map<Request, Integer> indexes = new HashMap<>();
+    for (ChangeLine line : dated) {
+      Integer first = indexes.get(line.request());
+      if (first != null && line.repeats(once.get(first))) {
+        once.set(first, once.get(first).orSentAs(line));
+      } else {
+        if (line.timeMs() + clocks.errorMs >= clocks.restoredAtMs) {
+          indexes.put(line.request(), once.size());
+        }
+        once.add(line);
+      }
+    }
+    return once;
+  }
+
   private void addName(String name, List<TimedChange> lines) {
     Map<String, MergedBudgets.Granted> granted = budgets.imagedGrants(name);
     LimitSet home = budgets.homesLimits();
@@ -123,24 +141,15 @@ final class MissingChanges {
     }
     List<TimedChange> later = sizes.subList(cutoff.count(), sizes.size());
     doubtOrderOf(sizes, cutoff.count());
-    List<TimedChange> chain = withGrants(name, later, missingGrants(lines, granted));
+    List<TimedChange> chain = withGrants(name, sharingStarts(later), missingGrants(lines, granted));
     doubtOrderOfGrants(chain);
     addInOrder(chain);
   }
 
-  /**
-   * The PUTs and DELETEs, each key once. Those with a version swap places until they are sorted.
-   */
+  /** The PUTs and DELETEs. Those with a version swap places until they are sorted. */
   private static List<TimedChange> inVersionOrder(List<TimedChange> lines) {
-    Set<List<Object>> seen = new HashSet<>();
-    List<TimedChange> sizes = new ArrayList<>();
-    for (TimedChange each : lines) {
-      ChangeLine line = each.line();
-      if (!line.isGrant()
-          && (!line.hasKey() || seen.add(List.of(line.request(), line.version())))) {
-        sizes.add(each);
-      }
-    }
+    List<TimedChange> sizes = new ArrayList<>(lines);
+    sizes.removeIf(each -> each.line().isGrant());
     Iterator<TimedChange> versioned =
         sizes.stream()
             .filter(each -> each.version() > 0)
@@ -173,6 +182,19 @@ final class MissingChanges {
       }
     }
     return grants;
+  }
+
+  /** Of calls in a row that end alike, the first that arrived made the change. */
+  private List<TimedChange> sharingStarts(List<TimedChange> sizes) {
+    List<TimedChange> shared = new ArrayList<>(sizes);
+    for (int i = shared.size() - 2; i >= 0; i--) {
+      ChangeLine line = shared.get(i).line();
+      ChangeLine next = shared.get(i + 1).line();
+      if (line.endsAs(next) && (line.version() == 0 || next.version() == 0)) {
+        shared.set(i, TimedChange.of(line.orSentAs(next), clocks.errorMs));
+      }
+    }
+    return shared;
   }
 
   /** A grant takes a version too, so the versions say how many came before each PUT or DELETE. */
@@ -221,19 +243,24 @@ final class MissingChanges {
 
   private void doubtOrderOf(List<TimedChange> sizes, int imaged) {
     List<TimedChange> unversioned = sizes.stream().filter(each -> each.version() == 0).toList();
+    List<TimedChange> racers = new ArrayList<>();
     for (int i = 0; i < sizes.size(); i++) {
       TimedChange one = sizes.get(i);
       List<TimedChange> rivals = one.version() > 0 ? unversioned : sizes;
       if ((i >= imaged || one.throughMs() >= clocks.imageMs)
           && rivals.stream().anyMatch(it -> raced(it, one) && !it.line().endsAs(one.line()))) {
-        doubts.add(
-            one.line().name(),
-            one.fromMs(),
-            Doubts.FROM_THEN_ON,
-            "the versions of " + one.line().place() + " and the change that it raced");
-        return;
+        racers.add(one);
       }
     }
+    racers.stream()
+        .min(Comparator.comparingLong(TimedChange::fromMs))
+        .ifPresent(
+            first ->
+                doubts.add(
+                    first.line().name(),
+                    first.fromMs(),
+                    Doubts.FROM_THEN_ON,
+                    "the versions of " + first.line().place() + " and the change that it raced"));
   }
 
   /** A version says how many grants came first, but not which. */
