@@ -9,6 +9,7 @@ import io.tallyhall.client.ClientSettings;
 import io.tallyhall.node.Node;
 import io.tallyhall.node.NodeSettings;
 import io.tallyhall.node.Tuning;
+import io.tallyhall.node.admission.ConcurrencyLimiter;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.server.binary.BinaryConnection;
@@ -30,6 +31,7 @@ import io.tallyhall.server.runtime.DecisionThread;
 import io.tallyhall.server.runtime.FolderDisk;
 import io.tallyhall.server.runtime.HugePages;
 import io.tallyhall.server.runtime.JdkZones;
+import io.tallyhall.server.runtime.RequestRoom;
 import io.tallyhall.server.runtime.RunningNode;
 import io.tallyhall.server.runtime.SystemClock;
 import io.tallyhall.server.runtime.WarmUp;
@@ -61,6 +63,14 @@ public final class Server {
 
   /** Beyond this many forwarded calls, a workspace gets only an equal share. */
   private static final int FORWARDING_ROOM = MAX_FORWARDED_PER_THREAD / 4;
+
+  /** Of the heap, apart from the request's names and amounts. */
+  private static final int FORWARDED_CALL_BYTES = 1_024;
+
+  private static final int ATTEMPT_BYTES = 320;
+
+  /** More than the node's own limiter ever admits, so that only a lack of heap refuses. */
+  private static final int ATTEMPT_ROOM = 4 * ConcurrencyLimiter.MOST_ROOM;
 
   private static final int MAX_PEER_CONNECTIONS = 10_000;
   private static final long MAX_SEAL_MS = 1_500;
@@ -201,12 +211,14 @@ public final class Server {
     Map<EventLoop, BinaryConnections> binary = new HashMap<>();
     for (EventLoop loop : clientSockets.loops()) {
       binary.put(loop, new BinaryConnections(loop));
+      RequestRoom attempts = requestRoom(ATTEMPT_BYTES, ATTEMPT_ROOM);
       DecisionBridge bridge =
-          new DecisionBridge(node, (IoThread) loop, clock, metrics.newAttemptCounts());
+          new DecisionBridge(node, (IoThread) loop, attempts, clock, metrics.newAttemptCounts());
       bridges.put(loop, bridge);
       Forwarding toLeaders = new Forwarding(loop, forwarding, bridge);
       relays.put(loop, toLeaders);
-      forwarders.put(loop, new FairForwarder(paths.forwarder(toLeaders, bridge), FORWARDING_ROOM));
+      RequestRoom calls = requestRoom(FORWARDED_CALL_BYTES, FORWARDING_ROOM);
+      forwarders.put(loop, new FairForwarder(paths.forwarder(toLeaders, bridge), calls));
     }
     CallerMemory memory = callerMemory();
     ConnectionRoom room = connectionRoom();
@@ -283,6 +295,11 @@ public final class Server {
         self.binary(),
         self.peer(),
         credentials == null ? "without" : "with");
+  }
+
+  private RequestRoom requestRoom(int callBytes, int mostCalls) {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    return RequestRoom.inHeap(heapBytes, settings.ioThreads(), callBytes, mostCalls);
   }
 
   private void listen(

@@ -4,13 +4,21 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Bounds the large bodies of running requests, and what tokens of one workspace take of that. */
+/**
+ * Bounds the {@link ParsedSize} of the large bodies of running requests, and what tokens of one
+ * workspace take of that. A body may take half of what is free, so that it leaves room for smaller
+ * ones. One that is alone always fits.
+ */
 final class BodyRoom {
-  static final long MAX_BYTES = 32 << 20;
-  static final long MAX_WORKSPACE_BYTES = MAX_BYTES / 4;
+  private static final long MOST_BYTES = 512 << 20;
 
   private final Map<String, Long> byWorkspace = new HashMap<>();
+  private final long maxBytes;
   private long taken;
+
+  BodyRoom(long heapBytes) {
+    maxBytes = Math.min(heapBytes / 8, MOST_BYTES);
+  }
 
   synchronized long taken() {
     return taken;
@@ -18,9 +26,9 @@ final class BodyRoom {
 
   /** {@code workspace} is null for a token that is bound to none. */
   synchronized boolean fits(@Nullable String workspace, long bytes) {
-    return taken + bytes <= MAX_BYTES
-        && (workspace == null
-            || byWorkspace.getOrDefault(workspace, 0L) + bytes <= MAX_WORKSPACE_BYTES);
+    long own = workspace == null ? 0 : byWorkspace.getOrDefault(workspace, 0L);
+    return (taken == 0 || taken + 2 * bytes <= maxBytes)
+        && (own == 0 || own + bytes <= maxBytes / 4);
   }
 
   synchronized boolean tryTake(@Nullable String workspace, long bytes) {

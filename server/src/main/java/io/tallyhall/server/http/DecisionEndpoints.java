@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 
 /** The decision calls, alone and in batches. */
 final class DecisionEndpoints {
-  private static final int MAX_BATCH = 1_000;
+  static final int MAX_BATCH = 1_000;
   private static final Map<Op, List<String>> FIELDS = new EnumMap<>(Op.class);
   private static final Map<Op, List<String>> BATCH_FIELDS = new EnumMap<>(Op.class);
 

@@ -2,38 +2,34 @@ package io.tallyhall.server.http;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
-import io.tallyhall.api.fairness.FairShares;
 import io.tallyhall.routing.Resender;
+import io.tallyhall.server.runtime.RequestRoom;
 
 /**
  * Shares one I/O thread's room for forwarded calls, so that a stalled workspace cannot take all.
  */
 public final class FairForwarder {
-  private static final int COUNTER_BITS = 12;
-
   private final Forwarder forwarder;
-  private final int room;
-  private final FairShares shares = new FairShares(COUNTER_BITS);
+  private final RequestRoom room;
 
-  public FairForwarder(Forwarder forwarder, int room) {
+  public FairForwarder(Forwarder forwarder, RequestRoom room) {
     this.forwarder = forwarder;
     this.room = room;
   }
 
   boolean hasRoomFor(Request request) {
-    return shares.admits(workspaceOf(request), room);
+    return room.admits(request);
   }
 
   void send(Request request, long waitedMs, Resender.Listener listener) {
-    int workspace = workspaceOf(request);
-    shares.enter(workspace, 1);
+    int bytes = room.enter(request);
     forwarder.send(
         request,
         waitedMs,
         new Resender.Listener() {
           @Override
           public void ended(Answer answer, boolean resent) {
-            shares.leave(workspace, 1);
+            room.leave(request, bytes);
             listener.ended(answer, resent);
           }
 
@@ -42,9 +38,5 @@ public final class FairForwarder {
             return listener.wantsResends();
           }
         });
-  }
-
-  private static int workspaceOf(Request request) {
-    return request instanceof Request.OnWorkspace named ? named.workspace().hashCode() : 0;
   }
 }

@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.LongAdder;
 /** A node's HTTP port: its endpoints, and what all its connections share. */
 public final class HttpApi {
   final Routes routes = new Routes();
-  final BodyRoom bodies = new BodyRoom();
+  final BodyRoom bodies = new BodyRoom(Runtime.getRuntime().maxMemory());
   final LongAdder underWay = new LongAdder();
   final RunningNode node;
   final Tokens tokens;
@@ -22,7 +22,7 @@ public final class HttpApi {
     this.node = node;
     this.tokens = tokens;
     this.metrics = metrics;
-    metrics.gauge("http_body_bytes", "Large bodies of running requests", bodies::taken);
+    metrics.gauge("http_body_bytes", "Heap for large bodies of running requests", bodies::taken);
     DecisionEndpoints.addTo(routes);
     WorkspaceEndpoints.addTo(routes, node);
     AdminEndpoints.addTo(routes, node);

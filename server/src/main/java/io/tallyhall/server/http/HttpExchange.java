@@ -3,7 +3,6 @@ package io.tallyhall.server.http;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.DuplexChannel;
@@ -22,7 +21,6 @@ import io.netty.util.concurrent.Future;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Status;
-import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.server.net.CallerMemory;
 import io.tallyhall.server.net.Sockets;
 import io.tallyhall.server.security.Access;
@@ -57,7 +55,7 @@ final class HttpExchange implements Responder {
   private final Runnable canGoOn;
 
   /** Null once the request runs or has ended. */
-  private @Nullable ByteWriter body = new ByteWriter(0);
+  private @Nullable ArrivingBody body = new ArrivingBody();
 
   private Routes.@Nullable Found route;
   private Tokens.@Nullable Shown token;
@@ -72,7 +70,7 @@ final class HttpExchange implements Responder {
   private boolean sentAPart;
   private boolean ended;
   private long heldBytes;
-  private int quotaTaken;
+  private long quotaTaken;
   private @Nullable String quotaOf;
 
   HttpExchange(
@@ -150,7 +148,7 @@ final class HttpExchange implements Responder {
       droppedBody = true;
       return;
     }
-    body.raw(ByteBufUtil.getBytes(piece), 0, length);
+    body.append(piece);
     hold(length);
   }
 
@@ -174,15 +172,18 @@ final class HttpExchange implements Responder {
     }
     byte[] content = body.toArray();
     body = null;
-    if (content.length > SMALL_BODY_BYTES) {
+    long parsedBytes = ParsedSize.of(content);
+    if (content.length <= SMALL_BODY_BYTES) {
+      hold(parsedBytes - content.length);
+    } else {
       heldBytes -= content.length;
       memory.giveBack(content.length);
       quotaOf = workspaceOf(access);
-      if (!api.bodies.tryTake(quotaOf, content.length)) {
+      if (!api.bodies.tryTake(quotaOf, parsedBytes)) {
         refuseLargeBody();
         return;
       }
-      quotaTaken = content.length;
+      quotaTaken = parsedBytes;
     }
     try {
       HttpCall call =
@@ -227,7 +228,7 @@ final class HttpExchange implements Responder {
     return sentAPart;
   }
 
-  /** Of the request, as far as it has arrived and is not running. */
+  /** Of the request, unless it is a large one that runs. */
   long heldBytes() {
     return heldBytes;
   }

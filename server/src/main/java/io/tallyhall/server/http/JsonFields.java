@@ -37,7 +37,7 @@ final class JsonFields {
   private static final int MAX_NAME_BYTES = 256;
 
   /** Keeps a body's tree to about the size of the largest legal batch's, which has 150,000. */
-  private static final int MAX_TOKENS = 160_000;
+  static final int MAX_TOKENS = 160_000;
 
   private static final JsonMapper JSON =
       new JsonMapper(

@@ -30,7 +30,7 @@ class BinaryConnectionTest {
   @SuppressWarnings("NullAway")
   void greet() {
     DecisionBridge bridge =
-        new DecisionBridge(null, new Unpaced(channel.eventLoop()), new SystemClock(), null);
+        new DecisionBridge(null, new Unpaced(channel.eventLoop()), null, new SystemClock(), null);
     var _ =
         new BinaryConnection(
             channel,

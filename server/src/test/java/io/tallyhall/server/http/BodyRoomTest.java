@@ -5,17 +5,34 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class BodyRoomTest {
-  private final BodyRoom room = new BodyRoom();
+  private static final long ROOM = 16 << 20;
+
+  private final BodyRoom room = new BodyRoom(8 * ROOM);
 
   @Test
   void oneWorkspaceLeavesRoomForTheOthers() {
-    assertThat(room.tryTake("greedy", BodyRoom.MAX_WORKSPACE_BYTES)).isTrue();
+    assertThat(room.tryTake("greedy", ROOM / 4)).isTrue();
     assertThat(room.tryTake("greedy", 1)).isFalse();
     assertThat(room.tryTake("other", 1)).isTrue();
-    assertThat(room.tryTake(null, BodyRoom.MAX_BYTES - room.taken())).isTrue();
-    assertThat(room.tryTake("other", 1)).isFalse();
 
     room.giveBack("greedy", 1);
     assertThat(room.tryTake("greedy", 1)).isTrue();
+  }
+
+  @Test
+  void aBodyLeavesRoomForSmallerOnesUntilTheRoomIsFull() {
+    assertThat(room.tryTake(null, ROOM / 2)).isTrue();
+    for (long bytes = ROOM / 4; bytes > 0; bytes /= 2) {
+      assertThat(room.tryTake(null, bytes + 1)).isFalse();
+      assertThat(room.tryTake(null, bytes)).isTrue();
+    }
+    assertThat(room.tryTake("other", 1)).isFalse();
+    assertThat(room.taken()).isEqualTo(ROOM - 1);
+  }
+
+  @Test
+  void aBodyThatIsAloneFitsTheSmallestHeap() {
+    assertThat(room.tryTake("w", ROOM)).isTrue();
+    assertThat(room.tryTake("other", 1)).isFalse();
   }
 }

@@ -3,17 +3,20 @@ package io.tallyhall.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.routing.Resender;
 import io.tallyhall.server.net.CallerMemory;
+import io.tallyhall.server.runtime.RequestRoom;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ForwardedCallsTest {
   private static final int ROOM = 6;
+  private static final int CALL_BYTES = 1_024;
   private static final Request REQUEST = Request.Decide.lookup("w", "k");
   private static final Answer FIRST = new Answer.Allowed(1, null, false);
   private static final Answer REPLAY = new Answer.Allowed(1, null, true);
@@ -28,7 +31,9 @@ class ForwardedCallsTest {
   private boolean callerWaits = true;
   private final ForwardedCalls calls =
       new ForwardedCalls(
-          new FairForwarder((_, _, listener) -> sent.add(listener), ROOM),
+          new FairForwarder(
+              (_, _, listener) -> sent.add(listener),
+              new RequestRoom(ROOM * CALL_BYTES, CALL_BYTES)),
           new CallerMemory(1_000, () -> 0).open(new EmbeddedChannel()),
           (delayMs, task) -> {
             delaysMs.add(delayMs);
@@ -98,6 +103,15 @@ class ForwardedCallsTest {
     sent.forEach(listener -> listener.ended(FIRST, false));
     calls.send(REQUEST, 0, answers::add);
     assertThat(sent).hasSize(ROOM + 2);
+  }
+
+  @Test
+  void wideCallsFillTheRoomSooner() {
+    Amounts wide = Amounts.of(64, i -> "meter" + (100 + i), _ -> 1);
+    for (int item = 0; item < ROOM; item++) {
+      calls.send(Request.Decide.charge("w", "k", wide), item, answers::add);
+    }
+    assertThat(sent).hasSize(2);
   }
 
   @Test

@@ -1,0 +1,39 @@
+package io.tallyhall.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.tallyhall.api.bytes.ByteWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A body so far. It is kept in blocks, since one growing array takes up to twice its content. */
+final class ArrivingBody {
+  private static final int BLOCK_BYTES = 4_096;
+
+  private final List<byte[]> blocks = new ArrayList<>();
+  private ByteWriter last = new ByteWriter(0);
+  private int size;
+
+  int size() {
+    return size;
+  }
+
+  void append(ByteBuf piece) {
+    size += piece.readableBytes();
+    last.raw(ByteBufUtil.getBytes(piece), 0, piece.readableBytes());
+    if (last.size() >= BLOCK_BYTES) {
+      blocks.add(last.toArray());
+      last = new ByteWriter(0);
+    }
+  }
+
+  byte[] toArray() {
+    if (blocks.isEmpty()) {
+      return last.toArray();
+    }
+    ByteBuffer whole = ByteBuffer.allocate(size);
+    blocks.forEach(whole::put);
+    return whole.put(last.toArray()).array();
+  }
+}
