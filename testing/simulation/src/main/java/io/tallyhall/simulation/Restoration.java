@@ -78,7 +78,8 @@ final class Restoration {
     random = world.newRandom();
     options =
         new Restore.Options(input.log().lines(), List.of(), false, ZoneTable.draw(random, true))
-            .withChanges(input.log().changes(), CallersLog.CLOCK_ERROR_MS).guessing();
+            .withChanges(input.log().changes(), CallersLog.CLOCK_ERROR_MS)
+            .guessing();
     scenario = old.ofAnotherSize(random);
     world.trace(() -> "RESTORING into " + scenario);
     var watch = new ReplicaWatch(world, new LoggedPeriods());

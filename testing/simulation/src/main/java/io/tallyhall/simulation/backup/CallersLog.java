@@ -1,9 +1,5 @@
 package io.tallyhall.simulation.backup;
 
-import io.tallyhall.simulation.history.LoggedPeriods;
-import io.tallyhall.audit.limits.AuditedPeriod;
-import io.tallyhall.ledger.limits.Period;
-import io.tallyhall.ledger.backup.LoggedChange;
 import static io.tallyhall.simulation.world.World.MILLI;
 
 import io.tallyhall.api.Amounts;
@@ -13,8 +9,12 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.audit.history.Exchange;
 import io.tallyhall.audit.keys.KeyOutcome;
+import io.tallyhall.audit.limits.AuditedPeriod;
 import io.tallyhall.ledger.backup.ChangeLine;
+import io.tallyhall.ledger.backup.LoggedChange;
 import io.tallyhall.ledger.backup.WorkLine;
+import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.simulation.history.LoggedPeriods;
 import io.tallyhall.simulation.history.WorkspaceHistory;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -55,9 +55,11 @@ public final class CallersLog {
             new ChangeLine(
                 change.request().toString(),
                 change.request(),
-change.sentAt() / MILLI, done.end() / MILLI,
+                change.sentAt() / MILLI,
+                done.end() / MILLI,
                 done.answer() instanceof Answer.Limit limit ? limit.version() : 0,
-                done.answer() instanceof Answer.Granted granted ? granted.periodStartMs() : null, null));
+                done.answer() instanceof Answer.Granted granted ? granted.periodStartMs() : null,
+                null));
       }
     }
   }

@@ -1,12 +1,12 @@
 package io.tallyhall.simulation.backup;
 
-import io.tallyhall.cli.backup.Restore;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Request;
 import io.tallyhall.audit.limits.AuditedPeriod;
 import io.tallyhall.audit.limits.SentChanges;
+import io.tallyhall.cli.backup.Restore;
 import io.tallyhall.cli.backup.UnsureUsage;
 import io.tallyhall.simulation.history.LoggedPeriods;
 import io.tallyhall.simulation.history.WorkspaceHistory;
@@ -151,7 +151,8 @@ final class RestoredUsage {
   }
 
   /** No grant may be there to count a second time, and no allowed work may be overage. */
-  private void checkRoom(Limit limit, LimitUsage row, List<Request.Grant> unknownGrants, boolean named) {
+  private void checkRoom(
+      Limit limit, LimitUsage row, List<Request.Grant> unknownGrants, boolean named) {
     String where = "%s of %s".formatted(limit, old.name());
     long granted = old.largestEver(limit);
     for (Request.Grant grant : unknownGrants) {
@@ -167,10 +168,7 @@ final class RestoredUsage {
                 limit,
                 periodOf(row),
                 false,
-                key ->
-                    named && racedAny(key, changes)
-                        ? key.mostWork()
-                        : key.possibleOverage());
+                key -> named && racedAny(key, changes) ? key.mostWork() : key.possibleOverage());
     require(row.overage() <= most, where, "its keys' overage is", 0, most, row);
   }
 

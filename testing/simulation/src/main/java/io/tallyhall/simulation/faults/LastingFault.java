@@ -14,16 +14,12 @@ import io.tallyhall.simulation.world.SimulatedProcess;
 import io.tallyhall.simulation.world.Violation;
 import io.tallyhall.simulation.world.World;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Faults that stay while the cluster has to go on, with no operator. Each begins on a sound
@@ -36,13 +32,8 @@ public final class LastingFault {
    */
   public record Demand(String name, Set<Long> groups, boolean allDecide, Runnable end) {}
 
-  private static final long LONGEST_IN_TRANSIT = 4 * SECOND;
-
-  /** For when an earlier fault strikes late, such as rot that was not yet read. */
+  /** For when a restart finds rot that was not yet read. */
   private static final Demand NONE = new Demand("nothing", Set.of(), false, () -> {});
-
-  /** A slow node is silent for its delay, and for this gap between its heartbeats. */
-  private static final long HEARTBEAT_GAP = SECOND;
 
   private final World world;
   private final SimulatedCluster cluster;
@@ -69,8 +60,6 @@ public final class LastingFault {
 
   /** Empty if the cluster is not sound, or does not suit the fault. */
   Optional<Demand> begin(Fault fault) {
-    // Healing does not recall frames that are stalled or delayed.
-    world.runFor(LONGEST_IN_TRANSIT);
     running.removeIf(machine -> machine.process() == null);
     // An idle node may not have met its failing sync yet, and would crash beside a dead peer.
     running.forEach(machine -> machine.disk().cancelSyncFailure());
@@ -93,25 +82,16 @@ public final class LastingFault {
 
   private Demand slowBesideDead(Fault fault) {
     Machine slow = takeOne();
-    // A slow node that is given up for dead counts as lost, and only a minority may be lost.
-    long tolerated = cluster.deadAfterMillis() * MILLI - HEARTBEAT_GAP;
-    boolean besideDead = random.chance(0.8) && tolerated > Slowness.LEAST;
-    long most = besideDead ? tolerated : Long.MAX_VALUE;
-    Runnable end =
-        fault == Fault.STEADY_DELAY ? slowness.delay(slow, most) : slowness.starve(slow, most);
+    Runnable end = fault == Fault.STEADY_DELAY ? slowness.delay(slow) : slowness.starve(slow);
     load(random.between(0, 2 * SECOND));
-    if (besideDead) {
+    if (random.chance(0.8)) {
       cutAMinority();
     }
     return new Demand(fault.name(), groups(), true, end);
   }
 
   private Demand cleanRestartsBesideDead() {
-    // A node that starts needs most of its peers' clocks to agree.
-    cluster.machines().forEach(machine -> machine.setClockJump(0));
     cutAMinority();
-    Map<Machine, @Nullable SimulatedProcess> processes = new HashMap<>();
-    running.forEach(machine -> processes.put(machine, machine.process()));
     for (int left = random.pickInt(1, 2); left > 0; left--) {
       load(random.between(0, 3 * SECOND));
       Machine machine = random.pick(running);
@@ -120,24 +100,19 @@ public final class LastingFault {
         break;
       }
       boolean rotten = machine.disk().holdsRot();
-      boolean[] clean = {false};
       SimulatedProcess stopping = machine.process();
-      machine.stopCleanly(() -> clean[0] = true);
+      machine.stopCleanly(() -> {});
       world.runUntil(() -> machine.process() == null, 10 * SECOND);
       if (stopping != null && stopping.equals(machine.process())) {
         throw new Violation("progress", machine.name() + " never finished its clean stop");
       }
       load(random.between(0, 3 * SECOND));
       machine.start();
-      processes.put(machine, machine.process());
       world.runUntil(machine::isReady, 10 * SECOND);
       boolean damaged = machine.replicas().stream().anyMatch(ReplicaView::damaged);
-      if (!clean[0] || (damaged && rotten)) {
+      if (damaged && rotten) {
         return NONE;
       }
-    }
-    if (running.stream().anyMatch(m -> !Objects.equals(m.process(), processes.get(m)))) {
-      return NONE;
     }
     return new Demand("clean restarts", groups(), true, () -> {});
   }

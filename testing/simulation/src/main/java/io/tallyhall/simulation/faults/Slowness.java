@@ -11,8 +11,7 @@ import java.util.function.BooleanSupplier;
 
 /** Makes a machine slow without stopping it. Each call returns what ends the fault. */
 final class Slowness {
-  static final long LEAST = 100 * MILLI;
-
+  private static final long LEAST = 100 * MILLI;
   private static final long RUNS_FOR = 30 * MILLI;
 
   private final World world;
@@ -26,11 +25,7 @@ final class Slowness {
   }
 
   Runnable delay(Machine machine) {
-    return delay(machine, Long.MAX_VALUE);
-  }
-
-  Runnable delay(Machine machine, long mostNanos) {
-    long roundTrip = random.between(LEAST, Math.min(mostNanos, 3 * SECOND));
+    long roundTrip = random.between(LEAST, 3 * SECOND);
     long out = roundTrip * random.pickInt(0, 1, 1, 2) / 2;
     world.trace(
         () ->
@@ -40,11 +35,7 @@ final class Slowness {
   }
 
   Runnable starve(Machine machine) {
-    return starve(machine, Long.MAX_VALUE);
-  }
-
-  Runnable starve(Machine machine, long mostNanos) {
-    long pause = random.between(LEAST, Math.min(mostNanos, 2 * SECOND));
+    long pause = random.between(LEAST, 2 * SECOND);
     world.trace(() -> machine.name() + " runs after every " + pause / MILLI + " ms");
     boolean[] over = {false};
     starve(machine, pause, () -> over[0]);

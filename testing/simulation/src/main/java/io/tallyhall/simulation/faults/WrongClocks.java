@@ -10,7 +10,8 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * Makes one machine's clocks wrong, since most clocks are the time. Each method returns the end.
+ * Makes one machine's clocks wrong, since most clocks are the time, or any machines' briefly. Each
+ * method returns the end.
  */
 final class WrongClocks {
   private static final long TWO_DAYS_MS = Duration.ofDays(2).toMillis();
@@ -20,6 +21,7 @@ final class WrongClocks {
   private final SimulatedCluster cluster;
   private final SeededRandom random;
   private final Machine machine;
+  private final boolean jumpsAnyClock;
   private boolean joinerMayBeWrong;
   private int fastSpell;
   private boolean fast;
@@ -30,10 +32,19 @@ final class WrongClocks {
     this.random = world.newRandom();
     this.machine = machine;
     this.joinerMayBeWrong = faults.stream().noneMatch(Fault::spoilsOneClock);
+    this.jumpsAnyClock =
+        faults.stream().filter(Fault::spoilsOneClock).allMatch(Fault.CLOCK_JUMP::equals)
+            && random.chance(0.5);
   }
 
-  /** The time of day may stay wrong for good. */
+  /** The time of day may stay wrong for good, if only one clock is ever wrong. */
   Runnable jump() {
+    if (jumpsAnyClock) {
+      world.reached("any clock may jump");
+      Machine any = random.pick(cluster.machines());
+      any.setClockJump(anyError());
+      return () -> any.setClockJump(0);
+    }
     machine.setClockJump(anyError());
     return random.chance(0.3) ? () -> {} : () -> machine.setClockJump(0);
   }

@@ -1,12 +1,12 @@
 package io.tallyhall.simulation.history;
 
-import java.util.List;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.audit.limits.AuditedPeriod;
 import io.tallyhall.simulation.world.Violation;
 import io.tallyhall.simulation.world.ZoneTable;
 import java.time.ZoneOffset;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;

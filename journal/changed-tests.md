@@ -1,0 +1,96 @@
+# Changed tests, model-checked
+
+A model that wrote none of the code read every line that was removed from a test or checker since 0.4.0 (2c79a2a2).
+Its question was whether each test is as strict as before. A test that only gained cases is not listed.
+The changes under "Added or tightened" are that model's own, and have had no second check.
+
+## Changed for 0.5.0
+
+| Test | Change | Verdict |
+|---|---|---|
+| `SecurityTest` | Its wait for a new token ended at any answer below 500, so also at 401 | **Looser; restored** |
+| `BillingCommandsTest` | An unended window is refused earlier, with other words | The check of the advice on a lifetime limit **was lost; restored**. `EndedPeriodsTest` has the period that has not begun |
+| `FolderCopiesTest`, old cases | A move from silent addresses needs a vouch | As strict. The wait is the fix, and is itself checked |
+| `FolderCopiesTest.aClusterThatWasLeftBehindStaysOutForGood` | New, and sets a latency of 50 ms | **Its timing avoids a fault.** At the usual latency, left-behind originals of six nodes lead ranges again after a restart |
+| `SharedLogTest` | 100,000 bytes became 670 frames of 192; another byte rots | As strict: that was 671 frames of 149, and the byte is again in the third frame |
+| `LyingDiskTest` | Rots every sector, not every 997th byte | As strict. The old form fails, but only since it misses every frame that is replayed: the replica had all its 501 entries |
+| `AgreedTimeTest` | A cut-off node has no time; a step is followed once it has lasted | Stricter about answers. [The cost](../CHANGELOG.md) is refusals |
+| `MajorityClockTest` | Rewritten for votes | Stricter: it also demands no time on the other sleeper's word |
+| `conformance/cluster.py` | Its set-up resends after 503 too, for 60 s | Looser, but the old form was wrong: a refusal is allowed, and the test before may have stalled that range for 20 s. It judges nothing |
+| `drivers/driver.py` | Exits from the loop's signal handler | Follows the manual. `test_an_exit_from_inside_a_task_bills_every_stream` has the old way's exit |
+| `test_streams.py`, `test_processes.py`, `test_scopes.py`, `test_gateway.py`, `test_reconciliation.py` | New internals, and keys with a prefix | As strict |
+| `KilledReleaseTest` | Reads tokens by another method | As strict: the same parser |
+| `LoneNode` | The old address refuses connections | As strict about data. A silent address now needs a vouch |
+| `UpgradeTest`, `record/upgrade.py`, `ProtocolVersionTest`, `FramesTest` | Format 5; a hello names its cluster | As strict |
+| `testing/upgrade/run` | Rolls from 0.4.0, not 0.3.0, and opens every release's data | As strict about what the changelog promises |
+| `FullUntilExpiry` | Under three nodes, 600 s more before keys must go | Slower by design: unwitnessed time must last before it drops keys. It still demands the space back |
+| `Machine` | A planted failed read may stop a node | No excuse for any older fault |
+| `LastingFault` | Half of the suspensions among five replicas and a spare meet a repair, and demand no progress | The other half is unchanged |
+| `Suspension`, `Scenario`, `Nemesis`, `FolderCopies`, `MemoryFile`, `MemoryDisk` | More faults | Stricter |
+| `console.test.js` | Only additions | As strict |
+| Eleven planted bugs | Follow the code | The same faults, by reading |
+
+## Loosened before 0.4.0
+
+| Commit | Test | Verdict |
+|---|---|---|
+| 595f1edd | `RefusedDemandTest`, deleted | Back with its workload and bound. [The product is fixed](bugs/refused-workspace-never-splits.md) |
+| 595f1edd | `RouteAnnouncementTest` | The bound was of speed. A hot range is shed in 250 ms if its leader is overloaded, and otherwise 1.5 s after the split, where it was 20 ms. Callers must still hear of all 32 slices and their leaders |
+| d07dd335 | Planted `handover-is-a-vote` | The simulation catches it again, in 10 of 100 seeds with its fault. Only one handover in 32 is by election, so a range is now passed on until that one |
+| 2ec9bbd0 | Planted `last-greeting-wins` | Caught again, in 5 of 40. A copy now sometimes starts where it reaches every node but its original |
+| 7675f9ac, 93e8272b | `IdleRangesTest` | It measures only traffic. The first thousand ranges are a baseline again, with the old bound of a quarter. The 10 s for load to set in stay |
+| b1baf15e | `ConcurrencyLimiterTest`, `SendWindowTest` | The bounds are of speed. A patient caller's queue is 500 ms, not 250, and windows get 150 intervals to grow back, not 20. Values are still compared exactly, a call that runs out is still `busy`, and `OverloadTest` demands that every call is decided |
+| 69fc5128, c52d2478 | `StreamedBatchTest`, `test_proxies.py` | As strict, and stricter. The old forms stopped looking as the stall began |
+| fd3cfe0c, bd6286e2 | `ElectionTest`, `BorrowedBugsTest`, `SpreadTest` | Stricter |
+| df54ea92, 17861469, 37714697, 9b38dc93, db821c31 | `StepQueueTest` and six more | New signatures and added checks |
+| 76824d8d, d8fe9996 | `PacedFlushTest`, `DecisionThreadTest`, `DirectLogTest`, `BinaryConnectionTest` | Two cases went with their code. The rest are as strict |
+
+## Testers' scripts that no longer fitted
+
+Each was copied and changed to follow the manual, and run on real nodes.
+
+| Script | Change | 0.4.0 | Now |
+|---|---|---|---|
+| `all-logs-damaged-goes-on` | No wait for a frame that ends amid a sector | 21 of 300 keys decided again | Waits for a salvage, also with the files deleted. With only the next write's sector spoilt, it serves all 300 |
+| `repair-forgets-second-loss` | The bad reads give zeros, since one failed read is now tried again | 4,096 keys charged twice in one run of two; a third failed its set-up | 0 in two runs |
+| `displaced-original-of-two` | The copy need not get ready; all that either side acknowledged must be kept | 7 charges gone | The copy waits, and all 7 are kept |
+| `old-rate-limit-blocks-all-invoices` | `--period month,year`, and `--set-aside` | Not run | Both rows, with the right amounts |
+| `one-hold-blocks-all-invoices` | `--set-aside`, then `--only` | Not run | 20 of 20, then the last |
+| `growth-waits-for-absent-seed` | **Another right answer:** the node names the absent seed, and serves once that runs | Not run | It does, with all its keys |
+
+**The wait for an absent seed is right.** A lone disk, an empty seed and a silent seed are also what a node sees whose disk is from before it grew
+through the silent one. That case was staged: the node decided none of 24 keys again, and any rule that serves in the first case would have served there.
+A timeout, a majority of seeds and a refused connection all leave the two alike. Only an operator knows more, and can `vouch`.
+So the outage stays, and it was the manual's promise that was wrong.
+
+## The simulation's excuses
+
+Each was switched off, first in 80 to 200 seeds with the faults that it is about, and then with most of the others in 2,000.
+With those below removed, 1,000 ordinary seeds and 1,200 with the faults in question passed.
+
+| Excuse | Without it | Now |
+|---|---|---|
+| A lasting fault waits 4 s for delayed frames | No failure | Removed |
+| A slow node's delay stays below the time to be taken for dead | No failure | Removed |
+| Clocks are set right before clean restarts | No failure | Removed |
+| Clean restarts demand nothing after a crash or an unclean stop | No failure while armed syncs are cancelled | Removed |
+| A returning node may stop beside its copy | No failure | Kept |
+| Only one clock is ever wrong | No failure in 510 seeds with brief jumps of any clocks | Half of the seeds that have no other fault of one clock now have those |
+| Armed sync failures are cancelled | No failure, but one seed crashed beside a dead node, which is a stated wait | Kept |
+| Clean restarts demand nothing once they find rot | 1 of 100 stalls: a damaged log beside a dead node | Kept; a stated wait |
+| A range stranded by rot need not decide | Not reached | Kept: the product still has that wait, and earlier seeds met it |
+| Seeds that lose disks give no other node up | 1 of 1,500 waits for a salvage, with two of five disks lost | Kept; a stated limit |
+| 20 s before the leap beside a full disk | 3 of 2,000 stall. The one that was traced had a clock just set right | Kept: keys must outlast its probation |
+| The operator repeats a drain's undo | 2 of 1,500 stall: the undo got `unknown`, or no answer | Kept: a caller must resend |
+| A usage row may be missing before the first PUT or beyond the kept periods | 86 of 100 fail | Kept: the manual says so |
+| The operator sets a wrong clock right once an identity is gone | 1 of 80 stalls: four nodes, one lost and one wrong | **It hides a fault**: the two right clocks have no time |
+
+The history check's allowance for `replayed` marks stays, since it cannot see a node's own resends; the simulation excuses none.
+Its two missed planted bugs, and the others that only named tests catch, were not tried again.
+
+## Added or tightened
+
+Seeds 65002149, 900000100, 900000419, 900000486, 900000804 and 900001099 were one fault, and a seed's run changes with every commit.
+`TimeWitnessTest.twoSleepersOfFiveAreNoWitnessesOnceARepairHasRemovedTwoOthers` has their scenario. The planted `repair-shrinks-the-witnesses` takes the fix out, and `TimeWitnessTest` then fails.
+
+The new handover fault at first passed a range to its own leader, which failed 4 of 1,500 seeds outside any node.
