@@ -147,7 +147,11 @@ record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps, Doubts doub
     if (possible.size() == 1) {
       return List.of(budgets.limitSet().limit(possible.iterator().next()));
     }
-    List<Limit> met = budgets.history().metAt(timeMs, on(meter));
+    Predicate<Limit> among = possible.isEmpty() ? on(meter) : it -> possible.contains(it.id());
+    List<Limit> met = budgets.history().metAt(timeMs, among);
+    if (met.isEmpty() && !racing.isEmpty()) {
+      met = List.of(budgets.limitSet().limit(racing.getFirst().limit()));
+    }
     if (line.amounts().get(meter) > 0 || line.mayHaveHeld()) {
       for (LimitHistory.Switch each : racing) {
         doubt(
