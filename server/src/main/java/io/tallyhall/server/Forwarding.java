@@ -11,6 +11,7 @@ import io.tallyhall.routing.Resender;
 import io.tallyhall.server.binary.BinaryConnection;
 import io.tallyhall.server.http.Forwarder;
 import io.tallyhall.server.runtime.DecisionBridge;
+import io.tallyhall.server.runtime.RequestRoom;
 import java.util.function.Consumer;
 
 /**
@@ -23,15 +24,32 @@ final class Forwarding implements Forwarder, BinaryConnection.Relay {
 
   private final LoopClient client;
 
+  /** Shared with the forwarded calls, which have entered it before they come here. */
+  private final RequestRoom room;
+
   /** The first seed in {@code settings} is this node. */
-  Forwarding(EventLoop loop, ClientSettings settings, DecisionBridge bridge) {
+  Forwarding(EventLoop loop, ClientSettings settings, DecisionBridge bridge, RequestRoom room) {
+    this.room = room;
     this.client = new LoopClient(loop, BestTransport.CHANNEL_TYPE, settings);
     client.linkLocally(settings.seeds().getFirst(), bridge);
   }
 
   @Override
   public void attempt(Request request, long timeoutMs, Consumer<Answer> done) {
-    client.router().relay(request, timeoutMs, done);
+    if (!room.admits(request)) {
+      done.accept(RequestRoom.FULL);
+      return;
+    }
+    int bytes = room.enter(request);
+    client
+        .router()
+        .relay(
+            request,
+            timeoutMs,
+            answer -> {
+              room.leave(request, bytes);
+              done.accept(answer);
+            });
   }
 
   @Override

@@ -215,9 +215,9 @@ public final class Server {
       DecisionBridge bridge =
           new DecisionBridge(node, (IoThread) loop, attempts, clock, metrics.newAttemptCounts());
       bridges.put(loop, bridge);
-      Forwarding toLeaders = new Forwarding(loop, forwarding, bridge);
-      relays.put(loop, toLeaders);
       RequestRoom calls = requestRoom(FORWARDED_CALL_BYTES, FORWARDING_ROOM);
+      Forwarding toLeaders = new Forwarding(loop, forwarding, bridge, calls);
+      relays.put(loop, toLeaders);
       forwarders.put(loop, new FairForwarder(paths.forwarder(toLeaders, bridge), calls));
     }
     CallerMemory memory = callerMemory();

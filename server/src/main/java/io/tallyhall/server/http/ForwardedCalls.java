@@ -5,6 +5,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.routing.Resender;
 import io.tallyhall.server.net.CallerMemory;
+import io.tallyhall.server.runtime.RequestRoom;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,10 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class ForwardedCalls {
   /** Of the heap, for one limit's figures in an answer that a batch keeps. */
   private static final int USAGE_ROW_BYTES = 128;
-
-  private static final Answer NO_ROOM =
-      new Answer.Retry(
-          Status.BUSY, Answer.Retry.nothingCharged("busy: too many calls under way"), 100, null);
 
   /** Calls that find no room try again this often, until {@link Responses#REFUSAL_DELAY_MS}. */
   static final long RETRY_MS = 25;
@@ -111,7 +108,7 @@ final class ForwardedCalls {
     if (forwarder.hasRoomFor(request)) {
       forwarder.send(request, 0, (answer, _) -> listener.accept(answer));
     } else {
-      listener.accept(NO_ROOM);
+      listener.accept(RequestRoom.FULL);
     }
   }
 
@@ -175,7 +172,7 @@ final class ForwardedCalls {
     while (!waiting.isEmpty() && (isTooLate || forwarder.hasRoomFor(waiting.element().request()))) {
       Waiting call = waiting.remove();
       if (isTooLate) {
-        call.listener().accept(NO_ROOM);
+        call.listener().accept(RequestRoom.FULL);
       } else {
         forward(call.request(), waitedMs, call.item(), call.listener());
       }

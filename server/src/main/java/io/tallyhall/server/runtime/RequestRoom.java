@@ -1,7 +1,9 @@
 package io.tallyhall.server.runtime;
 
 import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
 import io.tallyhall.api.fairness.FairShares;
 
 /**
@@ -9,6 +11,10 @@ import io.tallyhall.api.fairness.FairShares;
  * full, only workspaces with less than an equal share of it may enter, up to four rooms in all.
  */
 public final class RequestRoom {
+  public static final Answer FULL =
+      new Answer.Retry(
+          Status.BUSY, Answer.Retry.nothingCharged("busy: too many calls under way"), 100, null);
+
   private static final int COUNTER_BITS = 12;
   private static final int HEAP_BYTES_PER_ROOM_BYTE = 32;
 
