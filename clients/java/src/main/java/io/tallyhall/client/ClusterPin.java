@@ -4,17 +4,24 @@ import io.tallyhall.wire.ClusterName;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a client in one cluster, since an address that it has learned may pass to another. The
  * cluster is that of the first seed to name one. It changes only once every seed names the same
- * other one, as after a restore at the same addresses.
+ * other one, or none, as after a restore at the same addresses.
  */
 final class ClusterPin {
   private final List<String> seeds;
+
+  /** 0 for a seed that has named none since all the pinned cluster's nodes have named it. */
   private final Map<String, Long> lastNamedBySeed = new HashMap<>();
+
   private ClusterName pinned = ClusterName.NONE;
+
+  /** The cluster that was left for one without a name. */
+  private long left;
 
   ClusterPin(List<String> seeds) {
     this.seeds = seeds;
@@ -25,10 +32,12 @@ final class ClusterPin {
   }
 
   /** Notes a node's hello, and says whether that has changed the cluster. */
-  boolean hear(String address, @Nullable ClusterName named) {
-    if (named == null || named.id() == 0) {
+  boolean hear(String address, @Nullable ClusterName hello) {
+    if (hello == null ? !pinned.givenByAll() : hello.id() == 0) {
       return false;
-    } else if (seeds.contains(address)) {
+    }
+    ClusterName named = hello == null ? ClusterName.NONE : hello;
+    if (seeds.contains(address)) {
       lastNamedBySeed.put(address, named.id());
     }
     if (named.id() == pinned.id()) {
@@ -37,10 +46,14 @@ final class ClusterPin {
     }
     boolean changes =
         seeds.contains(address)
-            && (pinned.id() == 0
+            && (!isSet()
                 || seeds.stream()
-                    .allMatch(seed -> lastNamedBySeed.getOrDefault(seed, 0L) == named.id()));
-    pinned = changes ? named : pinned;
+                    .allMatch(seed -> Objects.equals(lastNamedBySeed.get(seed), named.id())));
+    if (changes) {
+      left = pinned.id();
+      pinned = named;
+      lastNamedBySeed.values().removeIf(id -> id == 0);
+    }
     return changes;
   }
 
@@ -49,8 +62,11 @@ final class ClusterPin {
     if (named != null && named.id() == 0) {
       return "it has not joined a cluster yet";
     }
-    boolean foreign =
-        named == null ? pinned.givenByAll() : pinned.id() != 0 && named.id() != pinned.id();
+    boolean foreign = named == null ? pinned.givenByAll() : isForeign(named.id());
     return foreign ? "it belongs to another cluster than this client first reached" : null;
+  }
+
+  private boolean isForeign(long cluster) {
+    return isSet() ? cluster != pinned.id() : cluster == left;
   }
 }

@@ -246,22 +246,23 @@ public final class TallyhallClient implements AutoCloseable {
 
   /**
    * Takes no more calls, settles the open reservations, waits for the calls under way, and
-   * disconnects.
+   * disconnects. A later call bills what work has counted since.
    *
    * @throws UnbilledException after all that, if it had to give up on a commit or record
    */
   @Override
   public synchronized void close() {
     checkMayBlock();
-    if (!closed) {
-      closed = true;
-      List<Request.Decide> unbilled = holds.close(this);
+    boolean isConnected = !closed;
+    closed = true;
+    List<Request.Decide> unbilled = holds.close(this);
+    if (isConnected) {
       room.acquireUninterruptibly(maxCalls);
       loop.execute(client::close);
       threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
-      if (!unbilled.isEmpty()) {
-        throw new UnbilledException(unbilled);
-      }
+    }
+    if (!unbilled.isEmpty()) {
+      throw new UnbilledException(unbilled);
     }
   }
 

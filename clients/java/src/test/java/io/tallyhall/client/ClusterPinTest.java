@@ -33,6 +33,30 @@ class ClusterPinTest {
   }
 
   @Test
+  void allTheSeedsTogetherLeadToAClusterThatHasNoName() {
+    pin.hear("a:1", LIVE);
+    assertThat(pin.hear("learned:1", null)).isFalse();
+    assertThat(pin.hear("a:1", null)).isFalse();
+    assertThat(pin.objectionTo(null)).contains("another cluster");
+    assertThat(pin.hear("b:1", null)).isTrue();
+    assertThat(pin.objectionTo(null)).isNull();
+    assertThat(pin.objectionTo(LIVE)).contains("another cluster");
+
+    assertThat(pin.hear("a:1", TRIAL)).isTrue();
+    assertThat(pin.objectionTo(TRIAL)).isNull();
+    assertThat(pin.hear("a:1", null)).isFalse();
+  }
+
+  @Test
+  void aSeedThatNamedNoClusterDuringTheUpgradeHasNoSayAfterIt() {
+    pin.hear("a:1", new ClusterName(LIVE.id(), false));
+    pin.hear("b:1", null);
+    pin.hear("learned:1", LIVE);
+    assertThat(pin.hear("a:1", null)).isFalse();
+    assertThat(pin.objectionTo(null)).contains("another cluster");
+  }
+
+  @Test
   void anEmptyNodeIsNotCalledSinceItMayJoinAnyCluster() {
     assertThat(pin.hear("a:1", ClusterName.NONE)).isFalse();
     assertThat(pin.objectionTo(ClusterName.NONE)).contains("not joined");

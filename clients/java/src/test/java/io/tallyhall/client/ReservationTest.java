@@ -145,6 +145,24 @@ class ReservationTest {
   }
 
   @Test
+  void aSecondCloseBillsWhatWasCountedSinceTheFirst() throws Exception {
+    try (var node = new ScriptedNode(ReservationTest::agree)) {
+      var client = new TallyhallClient(node.settings());
+      client.withReservation(
+          RESERVE,
+          hold -> {
+            hold.use("tokens", 4);
+            client.close();
+            hold.use("tokens", 2);
+            client.close();
+            assertThat(bills(node)).containsExactly("k 4", Reservation.recordKey("k") + " 2");
+            return 7;
+          });
+      assertThat(bills(node)).hasSize(2);
+    }
+  }
+
+  @Test
   void closingThrowsWhatItGaveUpAndLaterWorkLeavesThatCommitsRecordKeyFree() throws Exception {
     Answer busy = new Answer.Retry(Status.BUSY, "busy", 50, null);
     try (var node = new ScriptedNode(r -> op(r) == Op.COMMIT ? busy : agree(r))) {
