@@ -13,9 +13,11 @@ from typing import Any
 
 import httpx
 import pytest
-from script import ALLOWED, COMMITTED, ONE, echo_of
-from tallyhall import Answer, AsyncClient, Client
+from script import ALLOWED, COMMITTED, ONE, RELEASED, echo_of
+from tallyhall import Answer, AsyncClient, Bill, Client, record_key
 from tallyhall._batching import batch
+
+SETTLED: dict[str, Any] = {"commit": COMMITTED, "record": COMMITTED, "release": RELEASED}
 
 
 class Node(ThreadingHTTPServer):
@@ -46,9 +48,7 @@ class Handler(BaseHTTPRequestHandler):
         ]
         self.server.requests.append((self.path, self.headers["authorization"]))
         answers = [
-            (COMMITTED if call["op"] in ("commit", "record") else ALLOWED)
-            | echo_of(call)
-            | {"index": index}
+            SETTLED.get(call["op"], ALLOWED) | echo_of(call) | {"index": index}
             for index, call in enumerate(calls)
         ]
         body = "".join(json.dumps(answer) + "\n" for answer in answers).encode()
@@ -160,6 +160,31 @@ hold = (scope := tallyhall.Client({node.url!r}).stream_reservation("w", {ONE})).
 """
     subprocess.run([sys.executable, "-c", program], check=True, timeout=60)
     assert [path for path, _, _ in node.calls] == ["/v1/reserve", "/v1/commit", "/v1/record"]
+
+
+def test_a_daemon_threads_scope_that_succeeds_after_the_last_bills_is_logged(node: Node) -> None:
+    """The process ends while the record is on its way."""
+    program = f"""
+import atexit, httpx, threading
+started, may_end, recording = threading.Event(), threading.Event(), threading.Event()
+atexit.register(lambda: (may_end.set(), recording.wait()))
+import tallyhall
+class Transport(httpx.HTTPTransport):
+    def handle_request(self, request):
+        if request.url.path == "/v1/record":
+            recording.set()
+            threading.Event().wait()
+        return super().handle_request(request)
+def work():
+    with tallyhall.Client({node.url!r}, transport=Transport()).reservation("w", {ONE}, key="k"):
+        started.set()
+        may_end.wait()
+threading.Thread(target=work, daemon=True).start()
+started.wait()
+"""
+    command = [sys.executable, "-c", program]
+    log = subprocess.run(command, check=True, timeout=60, capture_output=True, text=True).stderr
+    assert repr(Bill("record", "w", record_key("k"), ONE)) in log
 
 
 def test_a_signal_at_any_step_of_a_call_leaves_the_client_working(node: Node) -> None:

@@ -153,3 +153,20 @@ def test_only_a_call_turned_away_unread_may_lack_its_echo(reply: object, status:
     script = Script(reply)
     script.echoes = False
     assert script.client(timeout=0.3).charge("w", ONE).status == status
+
+
+@pytest.mark.parametrize(
+    ("silence", "seconds"),
+    [
+        (httpx.ReadTimeout("slow"), [2.25, 2.25, 6.75, 20.25, 20.25, 2.25]),
+        (httpx.ConnectTimeout("gone"), [2.25] * 6),
+    ],
+)
+def test_a_call_that_nodes_take_and_do_not_answer_in_time_gets_longer(
+    silence: Exception, seconds: list[float]
+) -> None:
+    script = Script(*[silence] * 4, ALLOWED)
+    client = script.client(timeout=600)
+    assert client.charge("w", ONE)
+    assert client.charge("w", ONE)
+    assert [request.extensions["timeout"]["read"] for request in script.requests] == seconds

@@ -66,6 +66,7 @@ export class Resender {
     const content = JSON.stringify(call.body);
     let inDoubt = startsInDoubt;
     let leftMs = timeoutMs;
+    let timeouts = 0;
     let ticket: string | undefined;
     for (let backoffMs = FIRST_PAUSE_MS; ; ) {
       const sendBy = deadline - Math.min(leftMs, 3_600_000) * (1 - MAX_SHARE_UNSENT);
@@ -78,12 +79,14 @@ export class Resender {
           sendBy,
           deadline,
           inDoubt,
+          timeouts,
           dropped: false,
           joinedAfterSend: false,
           end,
         };
         this.#batcher().add(attempt);
       });
+      timeouts = attempt.timeouts;
       inDoubt = attempt.inDoubt || answer.status === "unknown";
       ticket = ticket === undefined ? answer.ticket : undefined;
       if (!isUndecided(answer)) {

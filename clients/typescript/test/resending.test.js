@@ -139,6 +139,16 @@ test("a request gets longer only while no node responds, as behind a slow look-u
   assert.deepEqual(allowedMs, [2_250, 2_250, 6_750, 6_750, 20_000, 20_000, 2_250]);
 });
 
+test("a call that keeps timing out gets longer, though the nodes answer others", async (t) => {
+  const timeouts = t.mock.method(AbortSignal, "timeout").mock;
+  const slow = new DOMException("too slow", "TimeoutError");
+  const { client } = scripted(600_000, slow, BUSY, slow, BUSY, slow, BUSY, ALLOWED);
+  assert.ok((await client.charge("w", ONE)).allowed);
+  assert.ok((await client.charge("w", ONE)).allowed);
+  const allowedMs = timeouts.calls.map((call) => call.arguments[0]);
+  assert.deepEqual(allowedMs, [2_250, 2_250, 2_250, 6_750, 6_750, 20_000, 20_000, 2_250]);
+});
+
 test("only a call turned away unread may lack its echo", async () => {
   for (const [code, body, status] of [
     [200, ALLOWED, "unknown"],

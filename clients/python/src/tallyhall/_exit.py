@@ -25,11 +25,22 @@ def own_keepers() -> list[HoldKeeper[Any]]:
 
 def end_thread_if_sealed(keeper: HoldKeeper[Any], meter: str, amount: int) -> None:
     """After the last bills, what a daemon thread counts would be lost in silence."""
-    if keeper.pid in _sealed and threading.current_thread().daemon:
+    if _may_end_unannounced(keeper):
         work = {"workspace": keeper.workspace, "key": keeper.key, "amounts": {meter: amount}}
         if amount:
             LOG.error("gave up on work that may be unbilled: %r, after the last bills", work)
         raise SystemExit
+
+
+def log_if_sealed(keeper: HoldKeeper[Any]) -> None:
+    """A block that never called `use` owes its whole hold once it has succeeded."""
+    tally = keeper.tally
+    if _may_end_unannounced(keeper) and not tally.used and (bill := tally.next_bill()):
+        LOG.error("work may stay unbilled: %r, since it ended after the last bills", bill)
+
+
+def _may_end_unannounced(keeper: HoldKeeper[Any]) -> bool:
+    return keeper.pid in _sealed and threading.current_thread().daemon
 
 
 def bill_if_sealed(keeper: HoldKeeper[Any]) -> None:

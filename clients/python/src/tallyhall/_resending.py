@@ -46,10 +46,13 @@ def _resend(call: Call, seconds: float, *, in_doubt: bool) -> Steps:
     content = _encode(call.body) if call.method in ("POST", "PUT") else ""
     ticket = None
     backoff = _FIRST_PAUSE_SECONDS
+    timeouts = 0
     while True:
         send_by = deadline - min(seconds, 3_600) * (1 - _MAX_SHARE_UNSENT)
-        attempt = Attempt(call, content, _headers(call, ticket), send_by, deadline, in_doubt)
+        headers = _headers(call, ticket)
+        attempt = Attempt(call, content, headers, send_by, deadline, in_doubt, timeouts)
         answer: Answer = yield attempt
+        timeouts = attempt.timeouts
         in_doubt = attempt.in_doubt or answer.status == "unknown"
         if answer.status not in UNDECIDED:
             if not in_doubt or _resolves_doubt(answer, call):

@@ -91,7 +91,10 @@ class _Hold(Generic[Result]):
 
     def _end(self, *, succeeded: bool) -> None:
         self._keeper.end(succeeded=succeeded)
-        if self._keeper.resumes():
+        resumes = self._keeper.resumes()
+        if succeeded:
+            _exit.log_if_sealed(self._keeper)
+        if resumes:
             self._resume()
 
     def _check_settled(self, failure: BaseException | None) -> None:

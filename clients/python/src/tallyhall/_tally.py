@@ -53,6 +53,13 @@ class Tally:
     def under_way(self) -> Call | None:
         return self._books.call
 
+    def next_bill(self) -> Bill | None:
+        """What `next_call` makes, if that is any work."""
+        with self.lock:
+            self.next_call()
+            bill = self._books.bill
+            return bill if bill and any(bill.amounts.values()) else None
+
     def owes(self) -> bool:
         return self.under_way is not None or any(self._rest(self._due()).values())
 

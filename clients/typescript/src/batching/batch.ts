@@ -36,6 +36,16 @@ export class Batch {
     return this.#entries.length > 1 || this.#entries.some(({ attempts }) => attempts.length > 1);
   }
 
+  get mostTimeouts(): number {
+    let most = 0;
+    for (const { attempts } of this.#entries) {
+      for (const attempt of attempts) {
+        most = Math.max(most, attempt.timeouts);
+      }
+    }
+    return most;
+  }
+
   /** The listener hears of each entry once, whatever the network does. True if a response began. */
   async send(http: Http, maxMs: number): Promise<boolean> {
     let responded = false;
@@ -52,6 +62,11 @@ export class Batch {
     } catch (error) {
       failure = error;
       this.hasFailed = true;
+      if (error instanceof Error && error.name === "TimeoutError") {
+        for (const attempt of this.unanswered.flatMap((entry) => entry?.attempts ?? [])) {
+          attempt.timeouts++;
+        }
+      }
     }
     this.#answerRest(() => readFailure(failure, this.node));
     return responded;

@@ -112,7 +112,7 @@ export class Batcher {
       }
     });
     this.#underWay.add(batch);
-    const maxMs = this.#patience.ms;
+    const maxMs = this.#patience.msAfter(batch.mostTimeouts);
     this.#patience.learn(node, maxMs, await batch.send(this.#http, maxMs));
     this.#underWay.delete(batch);
     window.releaseBatch(entries);

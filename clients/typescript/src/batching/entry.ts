@@ -12,6 +12,8 @@ export interface Attempt {
   readonly deadline: number;
   /** An earlier try may take effect. Joining another attempt can set it. */
   inDoubt: boolean;
+  /** The tries of its call that were not answered in time. */
+  timeouts: number;
   dropped: boolean;
   joinedAfterSend: boolean;
   readonly end: (answer: AnyAnswer) => void;

@@ -14,8 +14,10 @@ export class Patience {
     this.#neededMs = new Map(urls.map((url) => [url, USUAL_MS]));
   }
 
-  get ms(): number {
-    return Math.min(...this.#neededMs.values());
+  /** One timeout of a call means a silent node, but more mean a node beside a far leader. */
+  msAfter(timeouts: number): number {
+    const forCall = Math.min(USUAL_MS * GROWTH ** (timeouts - 1), MAX_MS);
+    return Math.max(forCall, Math.min(...this.#neededMs.values()));
   }
 
   /** A request to that node, which was allowed `allowedMs`, has ended. */

@@ -5,6 +5,8 @@ from collections import Counter
 from collections.abc import Iterator
 from typing import Any
 
+import httpx
+
 from tallyhall._answers import Answer
 from tallyhall._batching.entry import Entry
 from tallyhall._batching.window import Window
@@ -13,6 +15,8 @@ from tallyhall._replies import REFUSALS_UNREAD, read_body, read_failure
 _NDJSON = "application/x-ndjson"
 # A little more than the 2 s after which a node answers that it could not decide.
 _MAX_SECONDS = 2.25
+# By a call's earlier timeouts. One means a silent node, but more mean a node beside a far leader.
+_GROWTH = (1, 1, 3, 9)
 
 Answers = Iterator[tuple[Entry, Answer]]
 
@@ -26,7 +30,9 @@ class Batch:
         self.unanswered = dict(enumerate(entries))
         self.unanswered_by_workspace = Counter(entry.workspace for entry in entries)
         self.deadline = max(attempt.deadline for entry in entries for attempt in entry.attempts)
-        self.timeout = min(self.deadline - now, _MAX_SECONDS)
+        timeouts = max(attempt.timeouts for entry in entries for attempt in entry.attempts)
+        growth = _GROWTH[min(timeouts, len(_GROWTH) - 1)]
+        self.timeout = min(self.deadline - now, _MAX_SECONDS * growth)
         if len(entries) == 1:
             [entry] = entries
             self.method, self.path = entry.call.method, entry.call.path
@@ -58,6 +64,10 @@ class Batch:
     def finish(self, error: Exception | None) -> tuple[list[tuple[Entry, Answer]], bool]:
         """Answers the rest. Also says whether the node found the batch as a whole `invalid`."""
         rest, self.unanswered = list(self.unanswered.values()), {}
+        if isinstance(error, (TimeoutError, httpx.ReadTimeout)):
+            for entry in rest:
+                for attempt in entry.attempts:
+                    attempt.timeouts += 1
         if error or self._streams:
             error = error or EOFError("the response ended early")
             return [(each, read_failure(error, self.node, each.call)) for each in rest], False

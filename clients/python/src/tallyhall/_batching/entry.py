@@ -26,6 +26,7 @@ class Attempt:
     """One try of a call. Times are on the monotonic clock.
 
     `in_doubt` says that an earlier try may take effect. Joining another attempt can set it.
+    `timeouts` counts the call's tries that a node took and did not answer in time.
     """
 
     call: Call
@@ -34,6 +35,7 @@ class Attempt:
     send_by: float
     deadline: float
     in_doubt: bool
+    timeouts: int = 0
     dropped: bool = False
     joined_after_send: bool = False
     waiter: Waiter = field(init=False)
