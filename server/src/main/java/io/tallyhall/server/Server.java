@@ -167,7 +167,7 @@ public final class Server {
             tls(Credentials::toNodes),
             paths::opened,
             paths.fromPeers(frame -> node.receive(frame)),
-            paths.fromPeers(address -> node.connectionLost(address)));
+            paths.fromPeers(loss -> node.connectionLost(loss)));
     metrics.gauge("peer_unsent_bytes", "Frames that wait for peers", network::unsentBytes);
     return network;
   }

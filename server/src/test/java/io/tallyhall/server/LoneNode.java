@@ -11,6 +11,7 @@ import io.tallyhall.node.NodeSettings;
 import io.tallyhall.node.Tuning;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.Network;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.server.runtime.FolderDisk;
@@ -123,7 +124,7 @@ final class LoneNode implements Clock, Workers, AutoCloseable {
 
   /** Nothing listens where a released folder's node once ran. */
   private void refuseConnection(String address) {
-    node.connectionLost(address);
+    node.connectionLost(new Network.Loss(address, true));
   }
 
   private <T> T await(Consumer<Consumer<T>> call) {

@@ -27,6 +27,7 @@ import io.tallyhall.cluster.net.PeerTransport;
 import io.tallyhall.cluster.net.Retry;
 import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.Network;
 import io.tallyhall.replication.PastRuns;
 import io.tallyhall.replication.ReplicaListener;
 import io.tallyhall.replication.ReplicaView;
@@ -198,9 +199,12 @@ public final class Cluster implements ReplicaListener {
     return base.messenger.hasWork() || base.transport.hasMessagesForSelf();
   }
 
-  /** The connection to that peer address was reset or refused. */
-  public void connectionLost(ReplicaHost host, String peerAddress) {
-    identity.connectionLost(peerAddress);
+  /** A connection to a peer address was closed or could not be made. */
+  public void connectionLost(ReplicaHost host, Network.Loss loss) {
+    String peerAddress = loss.address();
+    if (loss.refused()) {
+      identity.connectionRefused(peerAddress);
+    }
     for (long peer : base.book.idsAt(peerAddress)) {
       base.book.suspect(peer);
       host.peerLost(peer);

@@ -204,6 +204,34 @@ class FolderCopiesTest {
     assertOnlyTheOriginalsCount(copies);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1,1", "2,1", "3,2", "3,3"})
+  void closedConnectionsHandNoMajorityToCopies(int size, int copied) {
+    List<TestNode> copies = copiesOfANewCluster(size, copied, true);
+    cluster.proxied = true;
+    cluster.cutOff.addAll(cluster.nodes.subList(0, copied));
+    copies.forEach(TestNode::start);
+    cluster.run(90_000);
+    assertThat(copies).allMatch(copy -> copy.cluster.replicas().led().isEmpty());
+    cluster.cutOff.clear();
+    cluster.run(15_000);
+    assertOnlyTheOriginalsCount(copies);
+  }
+
+  @Test
+  void nodesBehindProxiesMoveOneAtATimeUnaided() {
+    cluster = TestCluster.ready(3);
+    cluster.proxied = true;
+    for (TestNode node : cluster.nodes) {
+      cluster.run(3_000);
+      node.kill();
+      node.address = node.name + "-moved:1";
+      cluster.startAll();
+    }
+    cluster.run(3_000);
+    assertOnlyTheOriginalsCount(List.of());
+  }
+
   @Test
   void aCopyThatIsOlderThanItsRangesIsJudgedByTheirVoters() {
     cluster = new TestCluster().plan(3).startAll().plan(2).startAll();

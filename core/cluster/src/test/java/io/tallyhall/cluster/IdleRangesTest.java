@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.net.ClusterFormat;
+import io.tallyhall.platform.Network;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import java.util.List;
@@ -75,7 +76,8 @@ class IdleRangesTest {
     int asleep = survivor.host.sleeping();
 
     cluster.node("n1").kill();
-    survivor.input(() -> survivor.cluster.connectionLost(survivor.host, "n1:1"));
+    survivor.input(
+        () -> survivor.cluster.connectionLost(survivor.host, new Network.Loss("n1:1", false)));
 
     assertThat(asleep - survivor.host.sleeping()).isBetween(1, 256);
     int groups = survivor.host.views().size();

@@ -8,6 +8,7 @@ import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.membership.BootstrapSettings;
 import io.tallyhall.cluster.placement.PlacementSettings;
 import io.tallyhall.cluster.routes.RangeDescriptor;
+import io.tallyhall.platform.Network;
 import io.tallyhall.platform.fake.EventQueue;
 import io.tallyhall.replication.Groups;
 import java.util.ArrayList;
@@ -37,6 +38,9 @@ final class TestCluster {
 
   /** Addresses of machines that are gone, so that nothing refuses a connection. */
   final Set<String> silent = new HashSet<>();
+
+  /** A proxy accepts each connection, and closes it if the node is stopped or cut off. */
+  boolean proxied;
 
   final Map<String, String> aliases = new HashMap<>();
   final Connections connections = new Connections(this);
@@ -213,8 +217,9 @@ final class TestCluster {
             return;
           }
           TestNode to = listening.get(aliases.getOrDefault(address, address));
-          if (to == null) {
-            from.input(() -> from.cluster.connectionLost(from.host, address));
+          if (to == null || (proxied && cutOff.contains(from) != cutOff.contains(to))) {
+            var loss = new Network.Loss(address, !proxied);
+            from.input(() -> from.cluster.connectionLost(from.host, loss));
           } else if (!to.unplugged && cutOff.contains(from) == cutOff.contains(to)) {
             to.contacts.add(from.address);
             to.bytes += frame.length;

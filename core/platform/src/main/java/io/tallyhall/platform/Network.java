@@ -10,6 +10,14 @@ public interface Network {
     BULK
   }
 
+  /**
+   * The end of a connection, or of an attempt at one.
+   *
+   * @param refused the address said that nothing listens there. A connection that is accepted and
+   *     then closed says less: a proxy does that when it cannot reach a node that runs.
+   */
+  record Loss(String address, boolean refused) {}
+
   /** Never blocks, and owns {@code frame} from here on. */
   void send(String address, Lane lane, byte[] frame);
 }

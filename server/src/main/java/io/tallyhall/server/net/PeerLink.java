@@ -54,7 +54,7 @@ final class PeerLink {
   private final @Nullable SslContext tls;
   private final Consumer<Channel> prepare;
   private final Consumer<byte[]> frames;
-  private final Runnable lost;
+  private final Consumer<Network.Loss> lost;
   private final Queue<byte[]> outbox = new ArrayDeque<>();
   private final BoundedCounter unsentBytes = new BoundedCounter(MAX_UNSENT_BYTES);
   private @Nullable Connection connection;
@@ -70,7 +70,7 @@ final class PeerLink {
       @Nullable SslContext tls,
       Consumer<Channel> prepare,
       Consumer<byte[]> frames,
-      Runnable lost) {
+      Consumer<Network.Loss> lost) {
     this.invitation = invitation;
     this.frames = frames;
     this.loop = loop;
@@ -135,12 +135,24 @@ final class PeerLink {
         },
         cause -> {
           if (dialled && dialledNanos == began) {
-            end(cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException));
+            end();
+            if (cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException)) {
+              lost.accept(new Network.Loss(address, isRefusal(cause)));
+            }
           }
         });
   }
 
-  private void end(boolean byPeer) {
+  /**
+   * Only the message tells ECONNREFUSED from a local firewall rule or a blackhole route. Epoll's
+   * has the number, and the JDK's the words.
+   */
+  static boolean isRefusal(Throwable cause) {
+    String message = String.valueOf(cause.getMessage());
+    return message.contains("error(-111)") || message.contains("Connection refused");
+  }
+
+  private void end() {
     Connection ended = connection;
     connection = null;
     dialled = false;
@@ -149,9 +161,6 @@ final class PeerLink {
     }
     for (byte[] frame = outbox.poll(); frame != null; frame = outbox.poll()) {
       unsentBytes.giveBack(frame.length);
-    }
-    if (byPeer) {
-      lost.run();
     }
   }
 
@@ -223,7 +232,10 @@ final class PeerLink {
             address,
             cause.getMessage());
       }
-      end(!(cause instanceof OutOfMemoryError));
+      end();
+      if (!(cause instanceof OutOfMemoryError)) {
+        lost.accept(new Network.Loss(address, false));
+      }
     }
 
     private PeerConnection way() {
@@ -236,7 +248,7 @@ final class PeerLink {
       }
       if (++idleChecks > (opened ? MAX_IDLE_CHECKS : MAX_CHECKS_TO_OPEN)
           || (awaitsReceipt && ++checksWithoutReceipt > maxChecksWithoutReceipt)) {
-        end(false);
+        end();
         return;
       }
       if (idleChecks == 1 && isGreeted() && !invitation.isEmpty()) {

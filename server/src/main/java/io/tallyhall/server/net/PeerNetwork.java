@@ -26,7 +26,7 @@ public final class PeerNetwork implements Network {
   private final @Nullable SslContext tls;
   private final Consumer<Channel> prepare;
   private final Consumer<byte[]> frames;
-  private final Consumer<String> connectionLost;
+  private final Consumer<Loss> connectionLost;
   private final List<PeerLink> everyLink = new CopyOnWriteArrayList<>();
 
   /**
@@ -41,7 +41,7 @@ public final class PeerNetwork implements Network {
       @Nullable SslContext tls,
       Consumer<Channel> prepare,
       Consumer<byte[]> frames,
-      Consumer<String> connectionLost) {
+      Consumer<Loss> connectionLost) {
     this.loop = loop;
     this.bulkLoop = bulkLoop;
     this.ownAddress = ownAddress;
@@ -85,17 +85,9 @@ public final class PeerNetwork implements Network {
 
   private PeerLink newLink(String address, Lane lane) {
     return switch (lane) {
-      case URGENT ->
-          new PeerLink(
-              loop,
-              address,
-              ownAddress,
-              tls,
-              prepare,
-              frames,
-              () -> connectionLost.accept(address));
+      case URGENT -> new PeerLink(loop, address, ownAddress, tls, prepare, frames, connectionLost);
       // It invites nobody, so no frame comes back, and only the urgent link's end means a loss.
-      case BULK -> new PeerLink(bulkLoop, address, "", tls, prepare, _ -> {}, () -> {});
+      case BULK -> new PeerLink(bulkLoop, address, "", tls, prepare, _ -> {}, _ -> {});
     };
   }
 }

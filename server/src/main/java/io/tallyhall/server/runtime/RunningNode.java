@@ -10,6 +10,7 @@ import io.tallyhall.node.Node;
 import io.tallyhall.node.NodeStats;
 import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupRequest;
+import io.tallyhall.platform.Network;
 import io.tallyhall.wire.ClusterName;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -87,8 +88,8 @@ public final class RunningNode {
   }
 
   /** Deferred, since a send can fail in the middle of a turn. */
-  public void connectionLost(String peerAddress) {
-    thread.execute(() -> node.connectionLost(peerAddress));
+  public void connectionLost(Network.Loss loss) {
+    thread.execute(() -> node.connectionLost(loss));
   }
 
   public void admin(AdminRequest request, Executor replyOn, Consumer<AdminReply> reply) {

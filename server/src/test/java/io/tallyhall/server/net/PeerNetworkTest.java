@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.EventLoop;
 import io.tallyhall.platform.Network;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.List;
@@ -22,7 +23,7 @@ class PeerNetworkTest {
   private final Sockets receivers = Sockets.onThreads("receiver", 1);
   private final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
   private final BlockingQueue<byte[]> replies = new LinkedBlockingQueue<>();
-  private final BlockingQueue<String> lost = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Network.Loss> lost = new LinkedBlockingQueue<>();
   private final EventLoop loop = senders.loops().getFirst();
   private final BlockingQueue<byte[]> overOwnConnection = new LinkedBlockingQueue<>();
   private final EventLoop farLoop = receivers.loops().getFirst();
@@ -80,7 +81,7 @@ class PeerNetworkTest {
   @Test
   void aRefusalAndAResetAreReportedAndTheLinkComesBack() throws Exception {
     network.send(address, Network.Lane.URGENT, new byte[1]);
-    assertThat(lost.poll(1, TimeUnit.MINUTES)).isEqualTo(address);
+    assertThat(lost.poll(1, TimeUnit.MINUTES)).isEqualTo(new Network.Loss(address, true));
     listen();
     for (int i = 0; i < 3_000 && frames.isEmpty(); i++) {
       network.send(address, Network.Lane.URGENT, new byte[2]);
@@ -88,7 +89,25 @@ class PeerNetworkTest {
     }
     assertThat(frames.poll()).hasSize(2);
     receivers.close();
-    assertThat(lost.poll(1, TimeUnit.MINUTES)).isEqualTo(address);
+    assertThat(lost.poll(1, TimeUnit.MINUTES).address()).isEqualTo(address);
+  }
+
+  @Test
+  void aConnectionThatIsAcceptedAndClosedIsNoRefusal() throws Exception {
+    try (ServerSocket proxy = freePort()) {
+      network.send(addressOf(proxy), Network.Lane.URGENT, new byte[1]);
+      proxy.accept().close();
+      assertThat(lost.poll(1, TimeUnit.MINUTES))
+          .isEqualTo(new Network.Loss(addressOf(proxy), false));
+    }
+  }
+
+  @Test
+  void aBlackholeRouteIsNoRefusal() {
+    assertThat(
+            PeerLink.isRefusal(
+                new ConnectException("connect(..) failed with error(-22): Invalid argument")))
+        .isFalse();
   }
 
   @Test
@@ -111,8 +130,8 @@ class PeerNetworkTest {
     assertThat(frames).isNotEmpty().allMatch(frame -> frame.length == 1);
 
     senders.close();
-    assertThat(lost.poll(1, TimeUnit.MINUTES)).isIn(address, nearAddress);
-    assertThat(lost.poll(1, TimeUnit.MINUTES)).isIn(address, nearAddress);
+    assertThat(lost.poll(1, TimeUnit.MINUTES).address()).isIn(address, nearAddress);
+    assertThat(lost.poll(1, TimeUnit.MINUTES).address()).isIn(address, nearAddress);
   }
 
   private static ServerSocket freePort() throws IOException {

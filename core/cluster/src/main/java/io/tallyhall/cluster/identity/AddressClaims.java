@@ -118,7 +118,7 @@ final class AddressClaims {
     }
   }
 
-  void connectionLost(String address) {
+  void connectionRefused(String address) {
     claims.values().forEach(claim -> claim.refused |= claim.holder.peer().equals(address));
   }
 

@@ -135,7 +135,7 @@ final class CopyCheck {
     return vouched;
   }
 
-  void connectionLost(String address) {
+  void connectionRefused(String address) {
     homeRefused |= address.equals(file.content().home());
   }
 
@@ -224,7 +224,7 @@ final class CopyCheck {
     }
     boolean isOriginal = there.id() == book.selfId() && !there.peer().equals(book.self().peer());
     if (!isOriginal || answer.standing() == Standing.COPY) {
-      connectionLost(address);
+      connectionRefused(address);
     }
     if (answer.cluster() != cluster) {
       return;

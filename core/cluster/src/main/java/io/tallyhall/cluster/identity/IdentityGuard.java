@@ -85,9 +85,9 @@ public final class IdentityGuard {
     return copyCheck.standing() == Standing.MEMBER;
   }
 
-  public void connectionLost(String address) {
-    claims.connectionLost(address);
-    copyCheck.connectionLost(address);
+  public void connectionRefused(String address) {
+    claims.connectionRefused(address);
+    copyCheck.connectionRefused(address);
   }
 
   /**

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -157,10 +158,12 @@ final class FolderCopies {
     List<Machine> originals = running.stream().filter(machine -> !machine.equals(victim)).toList();
     List<Machine> copies = originals.stream().map(cluster::copyOf).toList();
     List<Runnable> heal = new ArrayList<>();
+    BiFunction<Machine, Machine, Runnable> cut =
+        random.chance(0.5) ? cluster.network()::cutAtAProxy : cluster.network()::cut;
     for (Machine original : originals) {
       for (Machine far : Stream.concat(copies.stream(), Stream.of(victim)).toList()) {
-        heal.add(cluster.network().cut(original, far));
-        heal.add(cluster.network().cut(far, original));
+        heal.add(cut.apply(original, far));
+        heal.add(cut.apply(far, original));
       }
     }
     demandThatCopiesKeepOut(copies);

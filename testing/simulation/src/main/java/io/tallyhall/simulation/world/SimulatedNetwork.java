@@ -6,8 +6,10 @@ import static io.tallyhall.simulation.world.World.MILLI;
 import io.tallyhall.platform.Network;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The network. Frames between two machines keep their order unless it is told to reorder. */
 public final class SimulatedNetwork {
@@ -25,6 +27,7 @@ public final class SimulatedNetwork {
   private final SeededRandom random;
   private final long latency;
   private final Map<Link, Integer> cuts = new HashMap<>();
+  private final Set<Link> closing = new HashSet<>();
   private final Map<Connection, Long> clearAt = new HashMap<>();
   private final Map<String, Delay> delays = new HashMap<>();
   private final List<Hold> holds = new ArrayList<>();
@@ -99,6 +102,9 @@ public final class SimulatedNetwork {
 
   void send(Machine from, Machine to, Network.Lane lane, byte[] frame) {
     Link link = new Link(from.name(), to.name());
+    if (closing.contains(link)) {
+      tell(from, to, false);
+    }
     if (cuts.containsKey(link) || random.chance(loss)) {
       return;
     }
@@ -120,16 +126,39 @@ public final class SimulatedNetwork {
     world.after(delay + detour(), () -> arrive(from, to, frame));
   }
 
-  /** Tells one machine that its connection to another was reset or refused. */
+  /** Tells one machine that its connection to another was reset. */
   public void reset(Machine told, Machine other) {
+    report(told, other, false);
+  }
+
+  /** As {@link #cut}, but a proxy in between closes each connection that it cannot pass on. */
+  public Runnable cutAtAProxy(Machine from, Machine to) {
+    Link link = new Link(from.name(), to.name());
+    Runnable heal = cut(from, to);
+    closing.add(link);
+    return () -> {
+      closing.remove(link);
+      heal.run();
+    };
+  }
+
+  private void report(Machine told, Machine other, boolean refused) {
     if (!cuts.containsKey(new Link(other.name(), told.name()))) {
-      world.after(trip(), () -> told.input(node -> node.connectionLost(other.settings().peer())));
+      tell(told, other, refused);
     }
+  }
+
+  private void tell(Machine told, Machine other, boolean refused) {
+    world.after(
+        trip(),
+        () ->
+            told.input(
+                node -> node.connectionLost(new Network.Loss(other.settings().peer(), refused))));
   }
 
   private void arrive(Machine from, Machine to, byte[] frame) {
     if (to.refusesConnections()) {
-      reset(from, to);
+      report(from, to, true);
     } else {
       to.input(node -> node.receive(frame));
     }
