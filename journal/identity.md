@@ -22,6 +22,7 @@ is no worse than an old disk, which the restart rule covers.
 | Rule | Without it |
 |---|---|
 | A known identity's address changes only once the old one refuses connections, or has been silent for 30 s (`AddressClaims`) | Two runs count |
+| A connection that is accepted and closed is silence, not a refusal | A proxy's partition hands the cluster to copies |
 | Silence counts only beside a majority of voters that are not moving, or with a vouch (`SettledVoters`) | Copies take over from a majority that is cut off |
 | A node that has moved keeps calling its former addresses (`Succession`) | Originals that were all left behind run as a second cluster |
 | The change is on disk before it counts | A restart brings back the old holder, which never heard what the new one promised |
@@ -68,4 +69,5 @@ even with a further check that a copy and its original are never both ready. Nea
 - Copies that are started while *all* the originals are stopped are a cluster that has moved. If the originals start again where the others cannot
   reach them, there are two clusters, which never mix.
 - Copies that ran on another network under the *same* addresses are [found only if they are ahead](bugs/forked-folder-put-back.md). Their folders must not be put back.
+- A firewall that refuses connections for a running majority [looks just like its move](bugs/copies-beside-rejecting-partition.md).
 - An only replica's old disk is found only if its group has since changed members.
