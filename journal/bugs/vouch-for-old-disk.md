@@ -11,6 +11,9 @@ The third node had run all along, and had followed the second in every range aft
 and what it remembers of theirs. A disk that lacks that entry is old. The node logs that (`FoundOld`) and counts as damaged, so the rules for damage do the rest:
 no seal, no `vouch` without a sound majority, no `--alone`. All of it waits for format 5.
 
+**A hole in the first fix.** A mark in a range that the copy had dropped proved nothing, and a tester lost 21 of 21 charges by moving the busiest range away and back.
+The mark now also names its last change of members, and one that is later than the tombstone shows that the range came back. The log's index would not do: a tombstone can be older than the log that it replaced.
+
 **Not taken.**
 - The log's position as the mark. It falls for good after a repair, so a peer that missed the repair would condemn a sound disk. A commit in a named group heals by itself.
 - Evidence inside each range. Followers never hear each other, and a leader's commit does not mean that it has synced.
@@ -20,4 +23,5 @@ even if the remaining voter happens to have everything.
 
 **What is left.** The memory goes with the peer's process. A copy that is newer than the last word to every running peer cannot be told from the disk itself.
 
-**Test.** `VouchTest.aDiskThatIsBehindWhatAPeerHasSeenIsNotVouchedFor`, and `aDiskThatWasOldOnceIsSoundAgainForAPeerThatMissedItsRepair` against false alarms.
+**Test.** `VouchTest.aDiskThatIsBehindWhatAPeerHasSeenIsNotVouchedFor`, and `aDiskThatWasOldOnceIsSoundAgainForAPeerThatMissedItsRepair` against false alarms;
+`anOldDiskIsFoundByARangeThatItHadDroppedAndWasGivenAgain`.

@@ -157,6 +157,30 @@ class VouchTest {
   }
 
   @Test
+  void anOldDiskIsFoundByARangeThatItHadDroppedAndWasGivenAgain() throws IOException {
+    long busy = cluster.split(RANGE, 100);
+    cluster.run(500);
+    cluster.lead(busy, host -> host.remove(busy, b.id));
+    cluster.await("the drop", () -> b.dropped.contains(busy));
+    cluster.run(500);
+    restart(b);
+    cluster.run(1_000);
+    assertThat(b.view(RANGE).damaged()).isFalse();
+    var old = b.backUp();
+    cluster.lead(busy, host -> host.addLearner(busy, b.id));
+    cluster.lead(busy, host -> host.promote(busy, b.id));
+    cluster.add(100, 110);
+    cluster.run(1_000);
+    a.kill();
+    b.kill();
+    b.restore(old);
+    b.start();
+    cluster.run(1_000);
+
+    assertThat(b.host().vouch(RANGE, List.of(a.id))).isEqualTo(VouchOutcome.DAMAGED);
+  }
+
+  @Test
   void aDiskThatWasOldOnceIsSoundAgainForAPeerThatMissedItsRepair() throws IOException {
     var old = b.backUp();
     cluster.add(0, 10);

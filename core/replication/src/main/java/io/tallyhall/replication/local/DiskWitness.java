@@ -1,6 +1,8 @@
 package io.tallyhall.replication.local;
 
 import io.tallyhall.platform.Peers;
+import io.tallyhall.raft.Membership;
+import io.tallyhall.raft.Raft;
 import io.tallyhall.replication.local.DiskWord.Mark;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -45,6 +47,10 @@ public final class DiskWitness {
   private final Map<Long, Peer> peers = new TreeMap<>();
 
   private final Long2LongMap lastIndexAtStart = new Long2LongOpenHashMap();
+
+  /** For each tombstone, the last change of members that it knows of. */
+  private final Long2LongMap droppedAtStart = new Long2LongOpenHashMap();
+
   private @Nullable LocalReplica lastToCommit;
   private Mark synced = Mark.NONE;
   private boolean awaitsSync;
@@ -62,9 +68,9 @@ public final class DiskWitness {
   }
 
   /** Before anything is heard. */
-  void noteStart(Set<Long> dropped) {
+  void noteStart(Map<Long, Membership> tombstones) {
     replicas.all().forEach(one -> lastIndexAtStart.put(one.group(), one.raft().lastIndex()));
-    dropped.forEach(group -> lastIndexAtStart.put(group.longValue(), Long.MAX_VALUE));
+    tombstones.forEach((group, by) -> droppedAtStart.put(group.longValue(), by.since().index()));
   }
 
   void stepped(LocalReplica replica) {
@@ -104,7 +110,7 @@ public final class DiskWitness {
       peer.remembered = word.mine();
     }
     Mark seen = word.yours();
-    if (!foundOld && seen.run() != run() && seen.index() > lastIndexAtStart.get(seen.group())) {
+    if (!foundOld && seen.run() != run() && isBeyondTheDisk(seen)) {
       LOG.warn(
           "The data folder is an old copy, and will be rebuilt from peers: {} has seen it with entry {} of group {}",
           host.peers().nameOf(from),
@@ -118,12 +124,22 @@ public final class DiskWitness {
     peer.hasTestified = true;
   }
 
+  /** A group that was dropped has no log to compare, but may have been given to this node again. */
+  private boolean isBeyondTheDisk(Mark seen) {
+    return droppedAtStart.containsKey(seen.group())
+        ? seen.membersSince() > droppedAtStart.get(seen.group())
+        : seen.index() > lastIndexAtStart.get(seen.group());
+  }
+
   private void markLastCommit() {
     LocalReplica replica = lastToCommit;
     if (replica == null || awaitsSync) {
       return;
     }
-    var mark = new Mark(run(), replica.group(), replica.raft().committed());
+    Raft raft = replica.raft();
+    var mark =
+        new Mark(
+            run(), replica.group(), raft.committed(), raft.appliedMembership().since().index());
     boolean knewDiskOld = foundOld;
     lastToCommit = null;
     awaitsSync = true;

@@ -11,17 +11,21 @@ import io.tallyhall.api.bytes.ByteWriter;
  */
 record DiskWord(Mark mine, Mark yours) {
 
-  /** In that run, a node had synced the group's log through a committed {@code index}. */
-  record Mark(long run, long group, long index) {
+  /**
+   * In that run, a node had synced the group's log through a committed {@code index}.
+   *
+   * @param membersSince the index of the last change of members that it had applied
+   */
+  record Mark(long run, long group, long index, long membersSince) {
     /** Every disk has this much. */
-    static final Mark NONE = new Mark(0, 0, 0);
+    static final Mark NONE = new Mark(0, 0, 0, 0);
 
     private ByteWriter write(ByteWriter out) {
-      return out.fixed64(run).fixed64(group).varint(index);
+      return out.fixed64(run).fixed64(group).varint(index).varint(membersSince);
     }
 
     private static Mark read(ByteReader in) {
-      return new Mark(in.fixed64(), in.fixed64(), in.varint());
+      return new Mark(in.fixed64(), in.fixed64(), in.varint(), in.varint());
     }
   }
 

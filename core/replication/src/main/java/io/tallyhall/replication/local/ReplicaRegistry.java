@@ -165,7 +165,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
       }
       replica.previewUnapplied();
     }
-    witness.noteStart(tombstones.keySet());
+    witness.noteStart(tombstones);
     ticks.queueSearches();
   }
 
