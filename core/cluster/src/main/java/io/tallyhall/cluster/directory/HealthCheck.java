@@ -34,6 +34,7 @@ public final class HealthCheck {
 
   private final LongFunction<String> names;
   private final Set<Long> up = new HashSet<>();
+  private final Set<Long> reporting = new HashSet<>();
   private final Set<String> upNames = new HashSet<>();
   private final List<AdminReply.SlowNode> slow = new ArrayList<>();
   private final Set<Long> withoutTime = new HashSet<>();
@@ -58,6 +59,7 @@ public final class HealthCheck {
     if (report == null) {
       return;
     }
+    reporting.add(node);
     SlowResource slowResource = report.load().slow();
     if (slowResource != null && slow.size() < MAX_WAITS) {
       slow.add(new AdminReply.SlowNode(report.member().name(), slowResource.label()));
@@ -120,7 +122,7 @@ public final class HealthCheck {
       underReplicated += isRange && isShort ? 1 : 0;
       directoryUnderReplicated |= !isRange && isShort;
       moving += group.learners().isEmpty() ? 0 : 1;
-      boolean noMajority = 2 * (live - stuck.size()) <= group.voters().size();
+      boolean noMajority = 2 * (live - unable(group, stuck)) <= group.voters().size();
       isDirectoryDown |= !isRange && noMajority;
       boolean noRecords = live > 0 && lacking.size() == live;
       if (noMajority || noRecords || (isRange && withoutTime.contains(group.leader()))) {
@@ -147,6 +149,13 @@ public final class HealthCheck {
         waits,
         recovering,
         slow);
+  }
+
+  /** A leader without a majority steps down within a second, so its own report outweighs theirs. */
+  private int unable(RangeDescriptor group, List<StuckOn> stuck) {
+    boolean isLed =
+        reporting.contains(group.leader()) && !nodesOf(stuck, _ -> true).contains(group.leader());
+    return isLed ? nodesOf(stuck, HealthCheck::isRecovering).size() : stuck.size();
   }
 
   private static boolean isRecovering(StuckReplica stuck) {

@@ -122,6 +122,18 @@ class DiagnosisTest {
     assertThat(health(List.of(2L, 3L, 4L), List.of()).recovering()).isEmpty();
   }
 
+  @Test
+  void followersThatLackALeaderDoNotOutweighOneThatStillLeads() {
+    var led =
+        List.of(new RangeDescriptor(RANGE, Bounds.ALL, 1, 1, 2, List.of(2L, 3L, 4L), List.of()));
+    up(2, List.of(), List.of());
+    List.of(3, 4).forEach(node -> up(node, LEADERLESS));
+    assertThat(healthCheck.health(5, led, 3, "n2").unavailable()).isEmpty();
+
+    up(2, LEADERLESS);
+    assertThat(healthCheck.health(5, led, 3, "n2").unavailable()).hasSize(1);
+  }
+
   private static StuckReplica stuck(ReplicaView.Wait wait, boolean damaged, Long... unheard) {
     return new StuckReplica(RANGE, wait, List.of(unheard), damaged, null, List.of());
   }
