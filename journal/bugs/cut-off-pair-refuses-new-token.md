@@ -7,6 +7,9 @@
 **Fix.** Only the directory's leader can show that a copy lacks no token. A node asks it when it meets a token that it does not know, four times a second at most.
 Passing the leader's word on between peers would not do: a replica set need not share a range with any other.
 
+**A fix that was not enough.** At first the leader answered on its own belief that it led. The tester "b-vouch" cut it off so that the others elected at once, and it
+refused their new token until it stepped down (`deposed-directory-leader-refuses-token`). It now commits an empty entry first, one at a time for all who ask.
+
 **Cost.** While the directory is down, a wrong token gets `busy`.
 
-**Test.** `SettingsTrustTest.onlyTheDirectorysLeaderShowsThatACopyLacksNoToken`.
+**Tests.** `SettingsTrustTest.onlyTheDirectorysLeaderShowsThatACopyLacksNoToken` and `aLeaderOfTheDirectoryThatHasJustBeenCutOffConfirmsNothing`.

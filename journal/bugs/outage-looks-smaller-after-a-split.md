@@ -5,8 +5,10 @@ It also left out a dead node whose replicas had been replaced, which the journal
 
 **Cause.** Routes without gaps were taken for complete, and the members that they name for all.
 
-**Fix.** With no replica of the directory left to ask, the figures are complete only if every known range has a replica that answers, no node leads a range that is not known,
+**Fix.** Without a majority of the directory, the figures are complete only if every known range has a replica that answers, no node leads a range that is not known,
 and as many members are known as the directory last counted. Otherwise they are `partial`, and the console says "at least". The true count cannot be had: a range whose replicas all died may have split unheard.
+
+**A wrong guess.** That one replica of the directory was enough. Without a majority it hears of no split, as the tester "b-vouch" showed.
 
 **Tests that changed.** Two tests of `OutageReportTest` asserted that such figures are not partial. They keep their exact counts.
 

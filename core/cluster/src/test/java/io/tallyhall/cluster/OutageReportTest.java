@@ -104,15 +104,21 @@ class OutageReportTest {
     TestCluster cluster = TestCluster.ready(size);
     cluster.run(15_000);
     int ranges = health(cluster, cluster.node("n1")).ranges();
+    List<RangeDescriptor> all = cluster.groups();
     cluster.directoryReplicas().stream().limit(lostOfDirectory).forEach(TestNode::kill);
     cluster.running().getLast().kill();
     cluster.run(5_000);
+    List<Long> up = cluster.running().stream().map(TestNode::id).toList();
+    boolean mayHaveSplitUnheard =
+        all.stream()
+            .filter(group -> group.group() != Groups.DIRECTORY)
+            .anyMatch(group -> group.voters().stream().noneMatch(up::contains));
 
     List<Long> led = cluster.groups().stream().map(RangeDescriptor::group).toList();
     for (TestNode asked : cluster.running()) {
       AdminReply.Health health = health(cluster, asked);
       assertThat(health.stale()).isTrue();
-      assertThat(health.partial()).as("an unheard split").isEqualTo(lostOfDirectory == 3);
+      assertThat(health.partial()).isEqualTo(mayHaveSplitUnheard);
       assertThat(health.nodes()).isEqualTo(size);
       assertThat(health.nodesUp()).isEqualTo(cluster.running().size());
       assertThat(health.ranges()).isEqualTo(ranges);

@@ -87,7 +87,6 @@ class SettingsTrustTest {
     List<TestNode> rest = new ArrayList<>(cluster.nodes);
     List<TestNode> directory = cluster.directoryReplicas();
     rest.removeAll(directory);
-    awaitTrust(cluster, directory.stream().map(Watcher::new).toList());
     List<Watcher> watchers = rest.stream().map(Watcher::new).toList();
 
     cluster.cutOff.addAll(directory);
@@ -101,6 +100,20 @@ class SettingsTrustTest {
     watchers.forEach(Watcher::askForConfirmation);
     cluster.run(1_000);
     assertThat(watchers).allMatch(Watcher::isConfirmed);
+  }
+
+  @Test
+  void aLeaderOfTheDirectoryThatHasJustBeenCutOffConfirmsNothing() {
+    TestCluster cluster = withToken(3);
+    Watcher watcher = new Watcher(cluster.directoryLeader());
+    cluster.run(4_000);
+
+    cluster.cutOff.add(watcher.node);
+    cluster.run(1);
+    watcher.askForConfirmation();
+    cluster.run(2_000);
+
+    assertThat(watcher.isConfirmed()).isFalse();
   }
 
   @Test

@@ -36,6 +36,7 @@ public final class DirectoryService {
   private final SharedSettingsCache settings;
   private final DirectoryClient client;
   private final NodeLiveness liveness;
+  private final CurrentVersion currentVersion = new CurrentVersion();
   private final int replicasWanted;
 
   /** Drains that are proposed and not applied yet, by node. */
@@ -63,6 +64,8 @@ public final class DirectoryService {
     this.liveness = new NodeLiveness(environment.clock(), random);
     Relay relay = new Relay(environment.timers(), random, book, rpc, routes, client);
     client.serve(DirectoryProtocol.REPORT, From.LEADER, this::receive);
+    client.serve(
+        CurrentVersion.METHOD, From.LEADER, (_, reply) -> currentVersion.ask(state(), reply));
     client.serve(DirectoryProtocol.CHANGE, From.LEADER, this::change, relay::change);
     client.serve(
         DirectoryProtocol.FIND_RANGES,
@@ -99,6 +102,7 @@ public final class DirectoryService {
       leader = view.leader();
       liveness.restart();
       drainsInTheLog.clear();
+      currentVersion.leaderChanged();
     }
   }
 

@@ -37,9 +37,6 @@ public final class SettingsTrust {
   private static final RpcMethod<RpcMethod.Nothing, Opinion> OPINION =
       new RpcMethod<>("settings.opinion", RpcMethod.Nothing.class, Opinion.class);
 
-  private static final RpcMethod<RpcMethod.Nothing, Opinion> LEADERS_OPINION =
-      new RpcMethod<>("directory.opinion", RpcMethod.Nothing.class, Opinion.class);
-
   /** A peer's word, which counts once the copy has reached its version. */
   private record Word(long version, long askedMillis) {}
 
@@ -74,10 +71,6 @@ public final class SettingsTrust {
     this.directory = directory;
     this.settings = settings;
     rpc.serve(OPINION, _ -> new Opinion(settings.current().version(), confirmsOthers()));
-    directory.serve(
-        LEADERS_OPINION,
-        DirectoryClient.From.LEADER,
-        (_, reply) -> reply.accept(new Opinion(settings.current().version(), leadsDirectory())));
   }
 
   /** Call once. The listener runs at once, and then several times a second. */
@@ -130,12 +123,12 @@ public final class SettingsTrust {
 
   private void askDirectory(long now) {
     directory.call(
-        LEADERS_OPINION,
+        CurrentVersion.METHOD,
         RpcMethod.NOTHING,
-        opinion -> {
-          if (opinion != null) {
-            settings.hear(opinion.version(), directory.firstHop());
-            if (opinion.confirms() && opinion.version() <= settings.current().version()) {
+        version -> {
+          if (version != null) {
+            settings.hear(version.number(), directory.firstHop());
+            if (version.number() <= settings.current().version()) {
               confirm(now);
               publish();
             }
@@ -166,14 +159,14 @@ public final class SettingsTrust {
       doubtedMillis = now;
     }
     if (leadsDirectory()) {
-      confirm(now);
+      second(now);
     } else if (now - doubtedMillis >= WITHOUT_DIRECTORY_MILLIS) {
       trustedAtMillis = now;
     }
     if (now - secondedAtMillis > ASK_AFTER_MILLIS) {
       ask(now);
     }
-    if (confirmationWanted.getAndSet(false) && confirmedAtMillis < now && !isUpgrading()) {
+    if (confirmationWanted.getAndSet(false) && !isUpgrading()) {
       askDirectory(now);
     }
     publish();
@@ -199,8 +192,7 @@ public final class SettingsTrust {
 
   private boolean leadsDirectory() {
     ReplicaView own = replicas.view(Groups.DIRECTORY);
-    long now = timers.nowMillis();
-    boolean paused = now - wokeMillis <= PAUSE_MILLIS || now - tickedMillis > PAUSE_MILLIS;
+    boolean paused = timers.nowMillis() - wokeMillis <= PAUSE_MILLIS;
     return own != null && own.serving() && (own.voters().size() == 1 || !paused);
   }
 

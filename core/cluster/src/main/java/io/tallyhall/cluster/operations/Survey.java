@@ -81,9 +81,11 @@ final class Survey {
             .allMatch(group -> group.voters().stream().anyMatch(reports::containsKey));
   }
 
-  /** A replica of the directory knows of splits as they happen, with or without a leader. */
-  boolean heardFromAny(@Nullable RangeDescriptor directory) {
-    return directory != null && directory.voters().stream().anyMatch(reports::containsKey);
+  /** With a majority, the directory has heard of splits as they happened. */
+  boolean heardFromMostOf(@Nullable RangeDescriptor directory) {
+    return directory != null
+        && 2 * directory.voters().stream().filter(reports::containsKey).count()
+            > directory.voters().size();
   }
 
   ListedNode correct(ListedNode listed) {
