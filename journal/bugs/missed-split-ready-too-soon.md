@@ -6,8 +6,6 @@
 
 **Fix.** Before its first readiness a node waits for every empty replica that has a leader.
 
-**Left.** `status` still counts such a voter as live, which [many small ranges](../../testing/known-issues/cases/many-ranges-slow-return.py) show.
-
 **Cost.** A node that starts while a move to it is under way waits for that copy too.
 
 **Test.** `SplitTest.aNodeThatMissedASplitHasNotCaughtUpWhileTheChildIsEmpty`.

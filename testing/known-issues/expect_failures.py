@@ -19,16 +19,11 @@ LONGEST_SECONDS = 1_200
 
 # The rest take up to 15 minutes each, or need a quiet machine.
 QUICK = [
-    "repeated-restore-reports-success",
-    "restore-drops-token-of-same-name",
-    "restore-forgets-key-of-change",
-    "restore-limits-keeps-deleted-plan",
+    "copies-beside-refusing-firewall",
+    "old-disk-with-no-witness",
 ]
 # These do not show in every run.
-RACES = {
-    "freed-filters-stay-resident",
-    "status-advises-needless-vouch",
-}
+RACES = {"freed-filters-stay-resident", "many-ranges-slow-return"}
 
 
 def listed_in_readme() -> set[str]:

@@ -168,7 +168,8 @@ public final class SurveyedListings {
   }
 
   private boolean mayMissRanges(Survey survey) {
-    return !survey.heardFromMostOf(routes.get(Groups.DIRECTORY)) && !survey.accountsFor(knownGroups());
+    return !survey.heardFromMostOf(routes.get(Groups.DIRECTORY))
+        && !survey.accountsFor(knownGroups());
   }
 
   private List<RangeDescriptor> knownGroups() {
