@@ -35,7 +35,7 @@ final class ChangeKeys {
     this.forgottenThroughMs = forgottenThroughMs;
   }
 
-  /** A change that is made again, and the limits that it left. */
+  /** A change that is made again, and the limits that it met. */
   void add(TimedChange change, LimitSet limits) {
     PastChange past = answerTo(change, limits);
     if (past != null) {
@@ -105,7 +105,9 @@ final class ChangeKeys {
       return new PastChange(id, new Answer.Limit(put.name(), put.spec(), put.size(), version));
     }
     return limits.namesakes(line.name()).stream()
-        .min(Comparator.comparingLong((Limit it) -> Math.abs(it.version() - version)))
+        .min(
+            Comparator.comparingLong((Limit it) -> Math.abs(it.version() - version))
+                .thenComparing(it -> !it.live()))
         .map(it -> new PastChange(id, new Answer.Limit(it.name(), it.spec(), it.size(), version)))
         .orElse(null);
   }

@@ -46,9 +46,9 @@ final class ChangeReplay {
     missing.addAll(dates.ofUndated(lines, sorted.missing, doubts, report));
     missing.sort(Comparator.comparingLong(TimedChange::atMs));
     sorted.present.forEach(each -> history.noteImaged(each, budgets.isSplit()));
+    missing.forEach(each -> report.attempt(each.line().place(), () -> define(each)));
     Stream.concat(sorted.superseded.stream(), sorted.present.stream())
         .forEach(each -> keys.addUnlessKnown(each, history.latest(), budgets.imagedChanges()));
-    missing.forEach(each -> report.attempt(each.line().place(), () -> define(each)));
     for (LoggedChange each : log) {
       if (each instanceof LoggedChange.KnownPeriod known) {
         budgets.fix(known.name(), known.period());
@@ -68,12 +68,14 @@ final class ChangeReplay {
       budgets.replaySizesOf(line.name());
       history.noteImaged(change, true);
     }
-    keys.add(change, history.latest());
     made.add(new Made(change, before));
   }
 
   private void apply(Made each) {
     TimedChange change = each.change;
+    // A DELETE that raced its limit's first PUT may have been made before it.
+    boolean metNothing = each.before.namesakes(change.line().name()).isEmpty();
+    keys.add(change, metNothing ? history.latest() : each.before);
     if (change.line().request() instanceof Request.PutLimit put) {
       Limit limit = budgets.limitSet().find(put.name(), put.spec());
       if (limit != null) {
