@@ -10,7 +10,7 @@ and as many members are known as the directory last counted. Otherwise they are 
 
 **A wrong guess.** That one replica of the directory was enough. Without a majority it hears of no split, as the tester "b-vouch" showed.
 
-**Tests that changed.** Two tests of `OutageReportTest` asserted that such figures are not partial. They keep their exact counts.
+**Tests that changed.** Two tests of `OutageReportTest` and two of the console asserted that such figures are not partial. They keep their exact counts.
 
 **Cost.** None.
 

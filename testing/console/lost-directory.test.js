@@ -39,12 +39,12 @@ test("an outage does not shrink when the serving node restarts without the direc
   await open("keyspace");
   await see("could not confirm");
   await see(
-    new RegExp(`^${ranges.length} ranges in key order, ${ranges.length} without a leader$`),
+    new RegExp(`^At least ${ranges.length} ranges in key order, at least ${ranges.length} without a leader$`),
   );
   await screenshot("restarted-keyspace");
   await open("nodes");
   await see("2 of 5");
-  assert.equal(await figure("unavailable"), String(ranges.length));
+  assert.equal(await figure("unavailable"), `at least ${ranges.length}`);
 
   signal("SIGKILL", 4);
   await restart(0);

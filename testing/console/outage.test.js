@@ -24,11 +24,14 @@ async function lose(...indexes) {
   signal("SIGKILL", ...indexes);
   dead.push(...indexes.map((index) => `node${index + 1}`));
   const lost = ranges.filter((it) => it.replicas.filter((name) => dead.includes(name)).length > 1);
+  // A range with no replica left may have been split unheard.
+  const gone = ranges.some((it) => it.replicas.every((name) => dead.includes(name)));
+  const atLeast = gone ? "at least " : "";
   await open("nodes");
   await see(`${5 - dead.length} of 5`);
-  await see(new RegExp(`^${lost.length}unavailable$`));
-  assert.equal(await figure("ranges"), String(ranges.length));
-  return { ranges: ranges.length, lost: lost.length };
+  await see(new RegExp(`^${atLeast}${lost.length}unavailable$`));
+  assert.equal(await figure("ranges"), `${atLeast}${ranges.length}`);
+  return { ranges: ranges.length, lost: lost.length, atLeast };
 }
 
 test("an outage grows with each dead node, though the directory is lost too", async () => {
@@ -41,7 +44,7 @@ test("an outage grows with each dead node, though the directory is lost too", as
   await screenshot("five-nodes");
 
   await open("keyspace");
-  await see(`${three.ranges} ranges in key order, ${three.lost} without a leader`);
+  await see(`${three.ranges} ranges in key order, ${three.atLeast}${three.lost} without a leader`);
   const leaders = await page.locator("tbody td:nth-child(3)").allInnerTexts();
   assert.deepEqual(leaders.slice(0, three.lost), Array(three.lost).fill("none"));
   assert.ok(!leaders.some((name) => dead.includes(name)), `${leaders}`);
