@@ -3,6 +3,7 @@ package io.tallyhall.routing;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
+import io.tallyhall.wire.RequestCodec;
 import java.util.Locale;
 
 /** Which answers are true of one attempt only, and so cannot end a call with another in doubt. */
@@ -30,6 +31,12 @@ final class Refusals {
     return Router.unknown(
         "an earlier attempt may still take effect, though a later one was refused (%s: %s)"
             .formatted(refusal.status().name().toLowerCase(Locale.ROOT), message));
+  }
+
+  /** Whether it comes from a node of an earlier release, which does not know the request. */
+  static boolean lacksTheRequest(Answer answer) {
+    return answer instanceof Answer.Refused refused
+        && refused.message().startsWith(RequestCodec.UNKNOWN_TAG);
   }
 
   /** A temporary refusal, in words that fit the request. */

@@ -37,6 +37,13 @@ public final class Resender {
   /** Overload never asks for such a wait, so it means that the cause will last. */
   private static final long LONG_WAIT_MS = 10_000;
 
+  private static final Answer AWAITS_UPGRADE =
+      new Answer.Retry(
+          Status.BUSY,
+          Answer.Retry.nothingCharged("busy: this call needs the cluster's upgrade to end"),
+          LONG_WAIT_MS,
+          null);
+
   private static final int MAX_BACKOFF_DOUBLINGS = 5;
 
   /** Calls that lack a route may be for any ranges, so they share no gate. */
@@ -273,7 +280,7 @@ public final class Resender {
     @Override
     public void answered(Answer answer) {
       call.awaitedAnswers--;
-      end(answer);
+      end(Refusals.lacksTheRequest(answer) ? AWAITS_UPGRADE : answer);
     }
 
     private void end(Answer answer) {

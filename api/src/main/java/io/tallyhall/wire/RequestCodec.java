@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A request as a tag and its fields. Tags below 16 are for the {@link Op} of a decision. */
 public final class RequestCodec {
+  /** Begins the refusal of an unknown request, in every release. Callers look for it. */
+  public static final String UNKNOWN_TAG = "no request has the tag ";
+
   private static final Op[] OPS = Op.values();
   private static final int READ_USAGE = 16;
   private static final int PUT_LIMIT = 17;
@@ -122,7 +125,7 @@ public final class RequestCodec {
           new Request.ListWorkspaces(Position.read(in), in.upTo(Integer.MAX_VALUE));
       case FIND_ROUTES -> new Request.FindRoutes(Position.read(in));
       case FIND_GRANTS -> new Request.FindGrants(text(in), text(in));
-      default -> throw new MalformedException("no request has the tag " + tag);
+      default -> throw new MalformedException(UNKNOWN_TAG + tag);
     };
   }
 

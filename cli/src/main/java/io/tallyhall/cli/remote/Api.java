@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,18 @@ final class Api {
       return answer.path("status").asText()
           + ": "
           + answer.path("message").asText(TextTable.text(details));
+    }
+  }
+
+  /** No {@link Refusal}, since commands take those for the truth about one workspace. */
+  private static final class OlderNode extends IOException {
+    OlderNode(Refusal cause) {
+      super("this needs the cluster's upgrade to end: a node said " + cause.getMessage(), cause);
+    }
+
+    static boolean explains(Refusal refusal) {
+      return refusal.is("invalid")
+          && refusal.answer.path("message").asText().endsWith("a query parameter of this call");
     }
   }
 
@@ -119,6 +132,18 @@ final class Api {
   }
 
   private JsonNode run(Call call) throws IOException {
+    Optional<Call> safeForProxies = call.withDottedWorkspaceInQuery();
+    try {
+      return resend(safeForProxies.orElse(call));
+    } catch (OlderNode older) {
+      if (safeForProxies.isEmpty()) {
+        throw older;
+      }
+      return resend(call);
+    }
+  }
+
+  private JsonNode resend(Call call) throws IOException {
     try {
       if (call.kind() != Call.Kind.READ) {
         endpoints.probeOnce();
@@ -129,6 +154,8 @@ final class Api {
         resentInDoubt = true;
       }
       return answer;
+    } catch (Refusal refusal) {
+      throw OlderNode.explains(refusal) ? new OlderNode(refusal) : refusal;
     } catch (InterruptedException e) {
       throw interrupted(e);
     }

@@ -29,6 +29,7 @@ class ApiTest {
 
   private final List<HttpServer> servers = new ArrayList<>();
   private final List<String> keys = new CopyOnWriteArrayList<>();
+  private final List<String> targets = new CopyOnWriteArrayList<>();
   private final List<String> tickets = new CopyOnWriteArrayList<>();
 
   @AfterEach
@@ -132,6 +133,32 @@ class ApiTest {
     assertThatThrownBy(() -> api.get("/v1/x")).hasMessageContaining("without Tallyhall's JSON");
   }
 
+  @Test
+  void aNameThatAProxyWouldTakeForAWayUpIsSentInTheQuery() throws IOException {
+    Api api = api(AMPLE_SECONDS, node("ok"));
+    api.get(Api.workspacePath("../../..") + "/usage?at=1");
+    api.changeLimit("PUT", Api.limitPath("a/..", "tokens"), Api.body());
+    api.get(Api.workspacePath("a../b") + "/usage");
+    assertThat(targets)
+        .containsExactly(
+            "/v1/workspaces/-/usage?at=1&workspace=..%2F..%2F..",
+            "/v1/workspaces/-/limits/tokens?workspace=a%2F..", "/v1/workspaces/a..%2Fb/usage");
+  }
+
+  @Test
+  void anOlderNodeGetsSuchANameInThePath() throws IOException {
+    api(AMPLE_SECONDS, node("lacks:workspace ok")).get(Api.workspacePath("../a") + "/usage");
+    assertThat(targets).endsWith("/v1/workspaces/..%2Fa/usage");
+  }
+
+  @Test
+  void anOptionThatAnOlderNodeLacksIsNoRefusalOfOneWorkspace() throws IOException {
+    Api api = api(AMPLE_SECONDS, node("lacks:period"));
+    assertThatThrownBy(() -> api.get(Api.workspacePath("a") + "/usage?period=month"))
+        .isNotInstanceOf(Api.Refusal.class)
+        .hasMessageContaining("upgrade");
+  }
+
   private static Api api(int seconds, String... urls) {
     return new Api(
         new Endpoints(
@@ -150,6 +177,7 @@ class ApiTest {
         exchange -> {
           keys.add(String.valueOf(exchange.getRequestHeaders().getFirst("Idempotency-Key")));
           tickets.add(String.valueOf(exchange.getRequestHeaders().getFirst(Call.TICKET_HEADER)));
+          targets.add(exchange.getRequestURI().toString());
           String step = steps.size() > 1 ? steps.removeFirst() : steps.getFirst();
           if (step.equals("hang")) {
             return;
@@ -157,6 +185,13 @@ class ApiTest {
             exchange.sendResponseHeaders(503, 0);
             Api.JSON.writeValue(
                 exchange.getResponseBody(), Api.body().put("status", "busy").put("ticket", step));
+          } else if (step.startsWith("lacks:")) {
+            String message =
+                step.substring("lacks:".length()) + " is not a query parameter of this call";
+            exchange.sendResponseHeaders(400, 0);
+            Api.JSON.writeValue(
+                exchange.getResponseBody(),
+                Api.body().put("status", "invalid").put("message", message));
           } else if (!step.equals("drop")) {
             int code =
                 step.equals("proxy")

@@ -56,6 +56,9 @@ final class Routes {
   /** {@code allowed} are the methods that the path does have. */
   record Missing(List<String> allowed) implements Match {}
 
+  private static final String WORKSPACE = "workspace";
+  private static final String NAMED_IN_QUERY = "-";
+
   private final List<Endpoint> endpoints = new ArrayList<>();
   private final Map<String, Found> byPlainUrl = new HashMap<>();
 
@@ -101,10 +104,12 @@ final class Routes {
         parameters.put(name, TextForms.decodeSegment(name, path.get(i)));
       }
     }
+    // A proxy may refuse a path in which a name has "..", but it leaves the query alone.
+    boolean mayNameWorkspace = parameters.remove(WORKSPACE, NAMED_IN_QUERY);
     for (String pair : query.isEmpty() ? new String[0] : query.split("&", -1)) {
       String[] nameAndValue = pair.split("=", 2);
       String name = nameAndValue[0];
-      if (!endpoint.queryNames().contains(name)) {
+      if (!endpoint.queryNames().contains(name) && !(mayNameWorkspace && name.equals(WORKSPACE))) {
         throw new InvalidRequestException(
             JsonFields.shorten(name) + " is not a query parameter of this call");
       }
@@ -113,6 +118,9 @@ final class Routes {
       if (parameters.put(name, value) != null) {
         throw new InvalidRequestException(name + " must be given only once");
       }
+    }
+    if (mayNameWorkspace) {
+      parameters.putIfAbsent(WORKSPACE, NAMED_IN_QUERY);
     }
     return parameters;
   }
