@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Position;
@@ -23,10 +24,12 @@ import io.tallyhall.node.backup.BackupRequest;
 import io.tallyhall.platform.Zones;
 import io.tallyhall.platform.fake.MemoryDisk;
 import java.io.IOException;
+import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +96,28 @@ class RestoreChangesTest {
         assertThat(((Answer.Granted) copy.ask(grant)).replayed()).isTrue();
       }
     }
+    assertThatTheUsualClockErrorGivesNoWrongBillUnnamed();
+  }
+
+  private void assertThatTheUsualClockErrorGivesNoWrongBillUnnamed() throws IOException {
+    MemoryAccess copy = rig.newCluster(0);
+    var named = rig.restore(copy, billing(work).withChanges(changes).guessing()).undetermined();
+    for (long atMs : instants) {
+      Predicate<LimitUsage> unnamed = row -> named.stream().noneMatch(it -> names(it, row, atMs));
+      assertThat(bills(copy, atMs, unnamed))
+          .as("%s", named)
+          .isEqualTo(bills(source, atMs, unnamed));
+    }
+  }
+
+  /** A lifetime begins with a PUT, whose time is in doubt, so it is known only by having no end. */
+  private static boolean names(Undetermined period, LimitUsage row, long atMs) {
+    String end = period.periodEnd();
+    return period.name().equals(row.name())
+        && (end == null
+            ? row.periodEndMs() == Answer.NEVER
+            : Instant.parse(end).toEpochMilli() == row.periodEndMs()
+                && Instant.parse(period.periodStart()).toEpochMilli() <= atMs);
   }
 
   @Test
@@ -482,8 +507,16 @@ class RestoreChangesTest {
 
   /** The limit, used and overage of each row. */
   private static List<List<Long>> bills(MemoryAccess cluster, long atMs) {
+    return bills(cluster, atMs, _ -> true);
+  }
+
+  private static List<List<Long>> bills(
+      MemoryAccess cluster, long atMs, Predicate<LimitUsage> wanted) {
     return ((Answer.Usage) cluster.ask(new Request.ReadUsage("acme", atMs, true)))
-        .limits().stream().map(row -> List.of(row.limit(), row.used(), row.overage())).toList();
+        .limits().stream()
+            .filter(wanted)
+            .map(row -> List.of(row.limit(), row.used(), row.overage()))
+            .toList();
   }
 
   private static Request.PutLimit put(PeriodKind period, long size) {
