@@ -2,7 +2,7 @@
 
 A model that wrote none of the code read every line that was removed from a test or checker since 0.4.0 (2c79a2a2).
 Its question was whether each test is as strict as before. A test that only gained cases is not listed.
-The changes under "Added or tightened" are that model's own, and have had no second check.
+What this page calls restored, removed or added is that model's own work, and has had no second check.
 
 ## Changed for 0.5.0
 
@@ -11,7 +11,7 @@ The changes under "Added or tightened" are that model's own, and have had no sec
 | `SecurityTest` | Its wait for a new token ended at any answer below 500, so also at 401 | **Looser; restored** |
 | `BillingCommandsTest` | An unended window is refused earlier, with other words | The check of the advice on a lifetime limit **was lost; restored**. `EndedPeriodsTest` has the period that has not begun |
 | `FolderCopiesTest`, old cases | A move from silent addresses needs a vouch | As strict. The wait is the fix, and is itself checked |
-| `FolderCopiesTest.aClusterThatWasLeftBehindStaysOutForGood` | New, and sets a latency of 50 ms | **Its timing avoids a fault.** At the usual latency, left-behind originals of six nodes lead ranges again after a restart |
+| `FolderCopiesTest.aClusterThatWasLeftBehindStaysOutForGood` | New, and sets a latency of 50 ms | **Its timing avoided a fault:** at the usual latency, left-behind originals of six nodes led ranges again after a restart. The product has been mended since, and the test has the usual latency |
 | `SharedLogTest` | 100,000 bytes became 670 frames of 192; another byte rots | As strict: that was 671 frames of 149, and the byte is again in the third frame |
 | `LyingDiskTest` | Rots every sector, not every 997th byte | As strict. The old form fails, but only since it misses every frame that is replayed: the replica had all its 501 entries |
 | `AgreedTimeTest` | A cut-off node has no time; a step is followed once it has lasted | Stricter about answers. [The cost](../CHANGELOG.md) is refusals |
@@ -28,6 +28,17 @@ The changes under "Added or tightened" are that model's own, and have had no sec
 | `LastingFault` | Half of the suspensions among five replicas and a spare meet a repair, and demand no progress | The other half is unchanged |
 | `Suspension`, `Scenario`, `Nemesis`, `FolderCopies`, `MemoryFile`, `MemoryDisk` | More faults | Stricter |
 | `console.test.js` | Only additions | As strict |
+| `RestoreChangesTest`, random histories | Restores with a clock error of 0, and accepts guesses | **Looser:** with the usual 500 ms, 27 of 60 get other bills than the old cluster's, where 0.4.0 got all right. Each history is now restored that way too, and every wrong row must be named. All are, so a plain restore refuses them |
+| Other cases of `RestoreChangesTest`, `RestoreWorkTest`, the history check's restores | Accept guesses | The same bills are demanded |
+| `RestoredUsage`, `RestoredKey`, `CallersLog` | Four excuses gone; the log has the disputed periods | Stricter. A log that lacks those periods is no longer simulated |
+| `ImageMergerTest` | 60 are usage at once, not overage to be repaid | As strict |
+| `OutageReportTest` | Figures with no directory are `partial` | As strict: the counts are still exact, and a case with a directory replica demands that they are not partial |
+| `VouchingTest` | Going alone needs the directory | Stricter about the refusal. It no longer checks that only the named range is served |
+| `ResenderTest` | The caller leaves after the first send | As strict: no resend |
+| `BodyRoomTest` | The room follows the heap | As strict, for the new rule |
+| `SimulatedCaller` | Waits longer over slow links, as a forwarder does | Judges the same answers, and lasting faults now demand every kind of call |
+| `restart.pml` | More variants | The old ones keep their bounds |
+| `RouterTest`, `RoutingFixture`, `BackupTest`, `TokensTest` and other fixtures | New names, arguments and formats | As strict |
 | Eleven planted bugs | Follow the code | The same faults, by reading |
 
 ## Loosened before 0.4.0
@@ -36,7 +47,7 @@ The changes under "Added or tightened" are that model's own, and have had no sec
 |---|---|---|
 | 595f1edd | `RefusedDemandTest`, deleted | Back with its workload and bound. [The product is fixed](bugs/refused-workspace-never-splits.md) |
 | 595f1edd | `RouteAnnouncementTest` | The bound was of speed. A hot range is shed in 250 ms if its leader is overloaded, and otherwise 1.5 s after the split, where it was 20 ms. Callers must still hear of all 32 slices and their leaders |
-| d07dd335 | Planted `handover-is-a-vote` | The simulation catches it again, in 10 of 100 seeds with its fault. Only one handover in 32 is by election, so a range is now passed on until that one |
+| d07dd335 | Planted `handover-is-a-vote` | The simulation catches it again, in 10 of 100 seeds with its fault. Only one handover in 32 is by election, so a range is now passed on until that one. A first version passed one to its own leader, and failed 4 of 1,500 seeds |
 | 2ec9bbd0 | Planted `last-greeting-wins` | Caught again, in 5 of 40. A copy now sometimes starts where it reaches every node but its original |
 | 7675f9ac, 93e8272b | `IdleRangesTest` | It measures only traffic. The first thousand ranges are a baseline again, with the old bound of a quarter. The 10 s for load to set in stay |
 | b1baf15e | `ConcurrencyLimiterTest`, `SendWindowTest` | The bounds are of speed. A patient caller's queue is 500 ms, not 250, and windows get 150 intervals to grow back, not 20. Values are still compared exactly, a call that runs out is still `busy`, and `OverloadTest` demands that every call is decided |
@@ -58,10 +69,16 @@ Each was copied and changed to follow the manual, and run on real nodes.
 | `one-hold-blocks-all-invoices` | `--set-aside`, then `--only` | Not run | 20 of 20, then the last |
 | `growth-waits-for-absent-seed` | **Another right answer:** the node names the absent seed, and serves once that runs | Not run | It does, with all its keys |
 
+Three scripts that others adapted were read and run again, and passed: `held-up-change-undoes-later`, `forked-folder-put-back` and `left-behind-originals-take-over`.
+The last adds a vouch for the move to its set-up, and keeps its trigger and its right answer.
+
 **The wait for an absent seed is right.** A lone disk, an empty seed and a silent seed are also what a node sees whose disk is from before it grew
 through the silent one. That case was staged: the node decided none of 24 keys again, and any rule that serves in the first case would have served there.
 A timeout, a majority of seeds and a refused connection all leave the two alike. Only an operator knows more, and can `vouch`.
 So the outage stays, and it was the manual's promise that was wrong.
+
+**[A cut-off majority must honour its tokens](bugs/restarted-node-accepts-revoked-token.md): right, as far as it goes.** It cannot tell a directory that is down from one out of reach.
+That does not show that the revocation must be answered `revoked`: the directory could wait for every node, and say which it has not reached.
 
 ## The simulation's excuses
 
@@ -83,14 +100,13 @@ With those below removed, 1,000 ordinary seeds and 1,200 with the faults in ques
 | 20 s before the leap beside a full disk | 3 of 2,000 stall. The one that was traced had a clock just set right | Kept: keys must outlast its probation |
 | The operator repeats a drain's undo | 2 of 1,500 stall: the undo got `unknown`, or no answer | Kept: a caller must resend |
 | A usage row may be missing before the first PUT or beyond the kept periods | 86 of 100 fail | Kept: the manual says so |
-| The operator sets a wrong clock right once an identity is gone | 1 of 80 stalls: four nodes, one lost and one wrong | **It hides a fault**: the two right clocks have no time |
+| The operator sets a wrong clock right once an identity is gone | 1 of 80 stalls: four nodes, one lost and one wrong | **It hid [a fault](bugs/four-nodes-one-dead-one-wrong-clock.md).** Removed once that was fixed; 400 such seeds and 900 ordinary ones passed |
 
 The history check's allowance for `replayed` marks stays, since it cannot see a node's own resends; the simulation excuses none.
 Its two missed planted bugs, and the others that only named tests catch, were not tried again.
 
-## Added or tightened
+## Six seeds
 
 Seeds 65002149, 900000100, 900000419, 900000486, 900000804 and 900001099 were one fault, and a seed's run changes with every commit.
 `TimeWitnessTest.twoSleepersOfFiveAreNoWitnessesOnceARepairHasRemovedTwoOthers` has their scenario. The planted `repair-shrinks-the-witnesses` takes the fix out, and `TimeWitnessTest` then fails.
-
-The new handover fault at first passed a range to its own leader, which failed 4 of 1,500 seeds outside any node.
+The simulation does not catch it: 0 of 300 seeds of five replicas and a spare, 58 of them with a suspension during a repair.

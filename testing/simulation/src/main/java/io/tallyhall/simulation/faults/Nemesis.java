@@ -120,17 +120,12 @@ public final class Nemesis {
   }
 
   /**
-   * Calls in an operator, until {@link #dismissOperator}. A lost identity and a wrong clock
-   * together can leave no majority for any time of day, so that clock is put right. A cluster that
-   * has lost nothing must recover by itself.
+   * Calls in an operator, until {@link #dismissOperator}. A cluster that has lost nothing must
+   * recover by itself.
    */
   public void callOperator() {
     operator.undoDrains();
-    boolean gone = !cluster.goneIdentities().isEmpty();
-    if (gone) {
-      wrongClock.setClockJump(0);
-    }
-    if (gone || diskLoss.hasStruck()) {
+    if (!cluster.goneIdentities().isEmpty() || diskLoss.hasStruck()) {
       runbook.follow(cluster.machinesInService());
     }
   }
