@@ -20,4 +20,4 @@
 | `Backlog` 375 ms, `EarlyAttempts` 100 ms | Stay: they wait for this node alone |
 | Funding 8 s ahead, demand kept 1 s | Stay: a holder that runs short claims instead |
 | An `ExpiryOutlook` reaches 16 s | Stays. A census takes up to 12 s, so at 3 s a denial beside expiring holds may need several |
-| A hold's grace, 250 ms | Stays: it is a promise. Over slow links a steady stream of expiries makes PUTs and denials `busy` |
+| A hold's grace, 250 ms | Stays: it is a promise. A steady stream of expiries kept PUTs `busy` at 1.1 s, so a hold whose end is ahead in the log no longer counts as overdue for a new command (`noteSwept`) |

@@ -37,6 +37,10 @@ public final class HoldSweeper {
   private final Set<Position> expiring = new HashSet<>();
   private long nextSweepMs;
   private boolean behind;
+  private boolean skippedAny;
+
+  /** Those of {@link #expiring} that wait for home. */
+  private int claimedEnds;
 
   /** A hold whose commit is under way is left to it, since the commit may have come in time. */
   public HoldSweeper(LeaderTerm term, Escrow escrow, Predicate<Position> isCommitting) {
@@ -53,7 +57,11 @@ public final class HoldSweeper {
       return;
     }
     escrow.resumeCommits(isCommitting);
+    skippedAny = false;
     ledger.holds().scanDue(nowMs, this::expire);
+    if (!behind && !skippedAny && claimedEnds == 0) {
+      pipeline.noteSwept();
+    }
     long restMs = Math.min(LONGEST_REST_MS, ledger.holds().size() / HOLDS_PER_MS_OF_REST);
     nextSweepMs = behind ? 0 : nowMs + SWEEP_EVERY_MS + restMs;
   }
@@ -69,13 +77,16 @@ public final class HoldSweeper {
 
   /** False once the log has as many as it may. */
   private boolean expire(Position position) {
-    if (!isCommitting.test(position) && !escrow.isUndecided(position) && expiring.add(position)) {
+    if (isCommitting.test(position) || escrow.isUndecided(position)) {
+      skippedAny = true;
+    } else if (expiring.add(position)) {
       HoldTerms hold = requireNonNull(ledger.holds().terms(position));
       Account gathered = ledger.accountIfEndIsClaimed(hold, null);
       if (gathered == null) {
-        pipeline.submit(new Command.Review(position), new Expiry(position));
+        pipeline.submit(new Command.Review(position), new Expiry(position, false));
       } else {
-        escrow.holder(gathered).claim(new Command.Review(position), new Expiry(position));
+        claimedEnds++;
+        escrow.holder(gathered).claim(new Command.Review(position), new Expiry(position, true));
       }
     }
     behind = expiring.size() >= node.expiringAtOnce();
@@ -93,24 +104,31 @@ public final class HoldSweeper {
   /** However it ends, a later sweep finds the hold again if it is still there. */
   private final class Expiry implements Claimant {
     private final Position position;
+    private final boolean claimed;
 
-    Expiry(Position position) {
+    Expiry(Position position, boolean claimed) {
       this.position = position;
+      this.claimed = claimed;
+    }
+
+    private void end() {
+      claimedEnds -= claimed ? 1 : 0;
+      expired(position);
     }
 
     @Override
     public void applied(Outcome outcome) {
-      expired(position);
+      end();
     }
 
     @Override
     public void refuse(String reason) {
-      expired(position);
+      end();
     }
 
     @Override
     public void giveUpInDoubt() {
-      expired(position);
+      end();
     }
   }
 }

@@ -48,6 +48,9 @@ public final class Machine {
   private double failingReads;
   private long indexMemoryBytes = Long.MAX_VALUE;
 
+  /** For attempts under way in its next process, which otherwise may draw room for only two. */
+  int leastRoom;
+
   Machine(SimulatedCluster cluster, World world, String name, NodeSettings settings) {
     this.name = name;
     this.cluster = cluster;

@@ -57,9 +57,8 @@ public final class SimulatedProcess implements Workers, Clock {
     this.random = world.newRandom();
     this.nanosOrigin = random.between(0, 1L << 50);
     // A few hundred requests must fill the limiter, and the callers' windows.
-    this.limiter =
-        new ConcurrencyLimiter(
-            nanos(), random.pickInt(2, 8, ConcurrencyLimiter.MOST_ROOM), () -> 0);
+    int room = random.pickInt(2, 8, ConcurrencyLimiter.MOST_ROOM);
+    this.limiter = new ConcurrencyLimiter(nanos(), Math.max(room, machine.leastRoom), () -> 0);
   }
 
   void open(Network network, Tuning tuning) {

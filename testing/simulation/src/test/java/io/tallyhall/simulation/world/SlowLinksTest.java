@@ -13,6 +13,7 @@ import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.node.Tuning;
+import io.tallyhall.node.admission.ConcurrencyLimiter;
 import io.tallyhall.simulation.history.History;
 import io.tallyhall.simulation.load.SimulatedCaller;
 import java.time.Instant;
@@ -38,12 +39,7 @@ class SlowLinksTest {
   @ParameterizedTest
   @CsvSource({"300, 4", "1100, 1", "1100, 4", "2000, 4", "3000, 1", "3000, 4"})
   void everyKindOfCallIsDecided(long roundTripMs, int ways) {
-    start(ways);
-    cluster.network().delay(cluster.machines().get(1), 0, roundTripMs * MILLI);
-    world.runFor(3 * SECOND);
-    cluster.machines().get(2).kill();
-    world.runFor(40 * SECOND);
-    patienceNanos = MOST_ROUND_TRIPS * roundTripMs * MILLI;
+    slowDown(roundTripMs, ways);
 
     expect(new Request.ReadUsage(SHOP, null), Status.OK);
     for (String key : List.of("a", "b", "c")) {
@@ -58,6 +54,34 @@ class SlowLinksTest {
     expect(Decide.commit(SHOP, "b", tokens(500)), Status.COMMITTED);
     expect(new Request.Grant(SHOP, "tokens", "gift", 1_000), Status.GRANTED);
     expect(put(5), Status.OK);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1100, 1", "3000, 1", "1100, 4", "3000, 4"})
+  void soAreChangesAndDenialsWhileHoldsKeepExpiring(long roundTripMs, int ways) {
+    slowDown(roundTripMs, ways);
+    expect(new Request.ReadUsage(SHOP, null), Status.OK);
+    abandonHolds(0);
+    world.runFor(30 * SECOND);
+
+    expect(new Request.ReadUsage(SHOP, null), Status.OK);
+    expect(put(2_000), Status.OK);
+    expect(Decide.charge(SHOP, "large", tokens(2_001)), Status.DENIED);
+  }
+
+  private void abandonHolds(int number) {
+    Request reserve = Decide.reserve(SHOP, "abandoned" + number, tokens(1), 20_000);
+    caller.call(reserve, true, FORWARDER_TIMEOUT_MS, _ -> {});
+    world.after(500 * MILLI, () -> abandonHolds(number + 1));
+  }
+
+  private void slowDown(long roundTripMs, int ways) {
+    start(ways);
+    cluster.network().delay(cluster.machines().get(1), 0, roundTripMs * MILLI);
+    world.runFor(3 * SECOND);
+    cluster.machines().get(2).kill();
+    world.runFor(40 * SECOND);
+    patienceNanos = MOST_ROUND_TRIPS * roundTripMs * MILLI;
   }
 
   private void start(int ways) {
@@ -76,6 +100,7 @@ class SlowLinksTest {
                     usual.placement(),
                     UnaryOperator.identity(),
                     listener));
+    cluster.machines().forEach(machine -> machine.leastRoom = ConcurrencyLimiter.MOST_ROOM);
     cluster.machines().forEach(Machine::start);
     assertThat(world.runUntil(cluster::isReady, 20 * SECOND)).isTrue();
     caller = new SimulatedCaller(world, cluster, new History());
