@@ -220,7 +220,7 @@ public final class Router {
     }
     if (attempt.overdue && !attempt.direct && !(answer instanceof Answer.Retry)) {
       anyAnswerWasLate = true;
-      node.lateAnswers.note(attempt.beganNanos, scheduler.nanos());
+      node.lateAnswers.note(attempt, scheduler.nanos());
     }
     if (answer instanceof Answer.Retry retry
         && retry.status() == Status.MOVING

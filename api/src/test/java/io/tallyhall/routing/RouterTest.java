@@ -47,15 +47,22 @@ class RouterTest {
   }
 
   @Test
-  void aLeadersLateAnswersAreAllowedForOnceTheyRepeat() {
+  void aLeadersLateAnswersAreAllowedForUnlessItWasPaused() {
     Request charge = RoutingFixture.charge("k");
     for (long allowanceMs : List.of(0L, 10_000L)) {
+      stage.responsive.remove("a");
       stage.attempt("one", 2_000);
       stage.attempt("another", 2_000);
       stage.pass(8_000);
       stage.keepAnswering(RoutingFixture.ALLOWED, 1);
       assertThat(stage.router.allowanceMs(charge, charge.position())).isEqualTo(allowanceMs);
     }
+    stage.pass(Router.LATE_ANSWER_MS);
+    stage.responsive.add("a");
+    stage.attempt("one", 2_000);
+    stage.pass(4_000);
+    stage.keepAnswering(RoutingFixture.ALLOWED, 1);
+    assertThat(stage.router.allowanceMs(charge, charge.position())).isBetween(4_900L, 5_100L);
     stage.pass(Router.LATE_ANSWER_MS);
     assertThat(stage.router.allowanceMs(charge, charge.position())).isZero();
   }

@@ -57,6 +57,10 @@ final class CensusTaker {
   private final List<CensusWaiter> waiting = new ArrayList<>();
   private final List<CensusWaiter> beingCounted = new ArrayList<>();
   private @Nullable CensusRound round;
+
+  /** The first round that was given up since the last answer. A late one shows how long to wait. */
+  private @Nullable CensusRound givenUp;
+
   private long nextCensusId;
   private long askedAtNanos;
   private long readsPaidUntilNanos;
@@ -142,6 +146,9 @@ final class CensusTaker {
   /** False if the report is no answer to an incomplete round. */
   boolean accept(Account account, EscrowMessage.Report report) {
     CensusRound current = round;
+    if (givenUp != null && report.census() == givenUp.id && givenUp.silent().contains(report.holder())) {
+      noteDuration(givenUp);
+    }
     if (current == null || report.census() != current.id || current.isComplete()) {
       return false;
     }
@@ -172,6 +179,7 @@ final class CensusTaker {
     current.silent().forEach(holder -> question(account, current, holder));
     if (now - current.startedAtNanos > timeoutNanos) {
       roundTimeoutNanos = Math.min(2 * timeoutNanos, LONGEST_ROUND_NANOS);
+      givenUp = givenUp == null ? current : givenUp;
       endRound();
     }
     return true;
@@ -180,9 +188,7 @@ final class CensusTaker {
   /** Ends a complete round, once the credits for its returns are submitted. */
   void finish(Account account, @Nullable CensusRound complete) {
     if (complete != null) {
-      long tookNanos = node.nanos() - complete.startedAtNanos;
-      roundTimeoutNanos = Math.min(2 * tookNanos, LONGEST_ROUND_NANOS);
-      waits.noteExchange(tookNanos);
+      noteDuration(complete);
       Census sum = complete.sum(account);
       if (complete.countsDebts) {
         oweUnknownOverage(account, sum);
@@ -201,6 +207,13 @@ final class CensusTaker {
                   && reader.tryAnswer(account, sum, timeMs));
       endRound();
     }
+  }
+
+  private void noteDuration(CensusRound answered) {
+    long tookNanos = node.nanos() - answered.startedAtNanos;
+    roundTimeoutNanos = Math.min(2 * tookNanos, LONGEST_ROUND_NANOS);
+    waits.noteExchange(tookNanos);
+    givenUp = null;
   }
 
   void giveUpOnLateReaders() {
