@@ -87,29 +87,9 @@ public final class Router {
     attempt(request, position, timeoutMs, listener, true);
   }
 
-  /**
-   * Serves a {@link Request.Relay}. {@code done} hears {@code unknown} as soon as the attempt is
-   * overdue, so that its caller can look for a new leader.
-   */
+  /** Serves a {@link Request.Relay}. A late answer is passed on too, since it still counts. */
   public void relay(Request request, long timeoutMs, Consumer<Answer> done) {
-    AttemptListener listener =
-        new AttemptListener() {
-          private boolean ended;
-
-          @Override
-          public void answered(Answer answer) {
-            if (!ended) {
-              ended = true;
-              done.accept(answer);
-            }
-          }
-
-          @Override
-          public void overdue() {
-            answered(unknown("the leader did not answer the node that relayed it"));
-          }
-        };
-    attempt(request, request.position(), timeoutMs, listener, false);
+    attempt(request, request.position(), timeoutMs, done::accept, false);
   }
 
   private void attempt(
@@ -220,7 +200,8 @@ public final class Router {
     }
     if (attempt.overdue && !attempt.direct && !(answer instanceof Answer.Retry)) {
       anyAnswerWasLate = true;
-      node.lateAnswers.note(attempt, scheduler.nanos());
+      String leader = node.equals(attempt.relay) ? leaderOf(attempt) : null;
+      (leader == null ? node : nodes.at(leader)).lateAnswers.note(attempt, scheduler.nanos());
     }
     if (answer instanceof Answer.Retry retry
         && retry.status() == Status.MOVING

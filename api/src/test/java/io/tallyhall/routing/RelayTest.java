@@ -63,14 +63,25 @@ class RelayTest {
   }
 
   @Test
-  void aRelayWhoseLeaderFallsSilentSaysUnknownOnce() {
+  void aRelayPassesALateAnswerOn() {
     stage.router.learn(route(2, "b"));
     stage.responsive.remove("b");
     stage.router.relay(charge("k"), 10_000, stage.answers::add);
     stage.pass(1_000);
     stage.answerNext(ALLOWED);
 
-    assertThat(stage.statuses()).containsExactly(Status.UNKNOWN);
+    assertThat(stage.statuses()).containsExactly(Status.ALLOWED);
+  }
+
+  @Test
+  void aLateAnswerThroughARelayIsAllowedForAtItsLeader() {
+    stage.pass(1_000);
+    stage.attempt("k", 2_000);
+    stage.answerNext(ASK_A);
+    stage.pass(4_000);
+    stage.answerNext(ALLOWED);
+
+    assertThat(stage.router.allowanceMs(charge("k"), charge("k").position())).isGreaterThan(4_000);
   }
 
   private List<Request> turnAway() {

@@ -57,8 +57,9 @@ class RouterTest {
       stage.keepAnswering(RoutingFixture.ALLOWED, 1);
       assertThat(stage.router.allowanceMs(charge, charge.position())).isEqualTo(allowanceMs);
     }
-    stage.pass(Router.LATE_ANSWER_MS);
     stage.responsive.add("a");
+    stage.pass(Router.LATE_ANSWER_MS + 10_000);
+    stage.router.answered("a", Router.ANNOUNCEMENT, new Answer.Routes(List.of()));
     stage.attempt("one", 2_000);
     stage.pass(4_000);
     stage.keepAnswering(RoutingFixture.ALLOWED, 1);

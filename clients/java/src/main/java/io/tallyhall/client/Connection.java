@@ -181,7 +181,7 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
       end("the node greets");
     } else if (!ended) {
       greeted = true;
-      router.greeted(address, cluster != null && cluster.givenByAll());
+      router.greeted(address, cluster != null);
       cancelTimeout();
       watchForSilence();
       flush();
