@@ -13,6 +13,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Route;
 import io.tallyhall.api.Status;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,25 @@ class SlowJudgementTest {
     assertThat(rig.ask(commit).status()).isEqualTo(Status.UNKNOWN);
     rig.ranges.get(range).changeLeader(true);
     assertBilledOnceJudged(commit);
+  }
+
+  @Test
+  void resendsOfAWaitingCommitDoNotKeepANewLeaderFromIt() {
+    Decide commit = commitThatCannotBeJudged(2);
+    rig.delivers = _ -> false;
+    rig.send(commit);
+    rig.settle();
+    rig.ranges.get(2).changeLeader(true);
+    List<List<Answer>> resends = new ArrayList<>();
+    for (int i = 0; i < 30; i++) {
+      resends.add(rig.send(commit));
+      rig.pass(100);
+      rig.delivers = _ -> true;
+      rig.ranges.get(3).frozen = i < 10;
+    }
+
+    assertThat(resends.getLast())
+        .containsExactly(new Answer.Committed(tokens(100), tokens(400), true));
   }
 
   @Test

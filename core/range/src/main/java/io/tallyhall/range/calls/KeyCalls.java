@@ -84,6 +84,8 @@ public final class KeyCalls implements CallRows {
       return;
     }
     if (escrow.isUndecided(position)) {
+      // The sweeper would take a commit that only waits here for one that is at work.
+      escrow.resumeCommit(position);
       new KeyAttempt(this, attempt).awaitCopy();
     } else if (hold != null) {
       onHold(attempt, request, hold);

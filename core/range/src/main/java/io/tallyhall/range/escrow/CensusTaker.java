@@ -146,7 +146,9 @@ final class CensusTaker {
   /** False if the report is no answer to an incomplete round. */
   boolean accept(Account account, EscrowMessage.Report report) {
     CensusRound current = round;
-    if (givenUp != null && report.census() == givenUp.id && givenUp.silent().contains(report.holder())) {
+    if (givenUp != null
+        && report.census() == givenUp.id
+        && givenUp.silent().contains(report.holder())) {
       noteDuration(givenUp);
     }
     if (current == null || report.census() != current.id || current.isComplete()) {

@@ -76,15 +76,22 @@ public final class Escrow {
 
   /** Takes up each commit that waits in the ledger and that no attempt is working on. */
   public void resumeCommits(Predicate<Position> isCommitting) {
-    for (Map.Entry<Position, Cost> commit : ledger.holds().waitingCommits().entrySet()) {
-      Position key = commit.getKey();
+    for (Position key : ledger.holds().waitingCommits().keySet()) {
       if (!pursued.hasRoom()) {
         return;
-      } else if (!isBeingJudged(key) && !isCommitting.test(key)) {
-        int rank = requireNonNull(ledger.holds().terms(key)).rank();
-        holder(ledger.accounts().get(key, rank))
-            .resume(new Command.Commit(key, commit.getValue(), true, Proof.NONE));
+      } else if (!isCommitting.test(key)) {
+        resumeCommit(key);
       }
+    }
+  }
+
+  /** The same for one key, which no attempt may be working on. */
+  public void resumeCommit(Position key) {
+    Cost asked = ledger.holds().waitingCommits().get(key);
+    if (asked != null && pursued.hasRoom() && !isBeingJudged(key)) {
+      int rank = requireNonNull(ledger.holds().terms(key)).rank();
+      holder(ledger.accounts().get(key, rank))
+          .resume(new Command.Commit(key, asked, true, Proof.NONE));
     }
   }
 
