@@ -38,6 +38,9 @@ What this page calls restored, removed or added is that model's own work, and ha
 | `BodyRoomTest` | The room follows the heap | As strict, for the new rule |
 | `SimulatedCaller` | Waits longer over slow links, as a forwarder does | Judges the same answers, and lasting faults now demand every kind of call |
 | `restart.pml` | More variants | The old ones keep their bounds |
+| `outage.test.js`, `lost-directory.test.js` | Expect "at least" where a range has no replica left | As strict: the same exact counts |
+| `SettingsTrustTest` | A wait for the directory's nodes is gone from one set-up | Its assertions are unchanged |
+| `PeerNetworkTest`, `TestCluster`, `SimulatedNetwork` | A reset is no refusal | Stricter |
 | `RouterTest`, `RoutingFixture`, `BackupTest`, `TokensTest` and other fixtures | New names, arguments and formats | As strict |
 | Eleven planted bugs | Follow the code | The same faults, by reading |
 
@@ -101,6 +104,9 @@ With those below removed, 1,000 ordinary seeds and 1,200 with the faults in ques
 | The operator repeats a drain's undo | 2 of 1,500 stall: the undo got `unknown`, or no answer | Kept: a caller must resend |
 | A usage row may be missing before the first PUT or beyond the kept periods | 86 of 100 fail | Kept: the manual says so |
 | The operator sets a wrong clock right once an identity is gone | 1 of 80 stalls: four nodes, one lost and one wrong | **It hid [a fault](bugs/four-nodes-one-dead-one-wrong-clock.md).** Removed once that was fixed; 400 such seeds and 900 ordinary ones passed |
+
+Later, 1 of 450 seeds stalled beside a dead node and a voter 2 s away: a read and a check of a split workspace got `busy` for a minute.
+No node had been given up, and the promises cover that delay, so the excuse stays out. The stall is not fixed.
 
 The history check's allowance for `replayed` marks stays, since it cannot see a node's own resends; the simulation excuses none.
 Its two missed planted bugs, and the others that only named tests catch, were not tried again.
