@@ -15,6 +15,9 @@ After 2 s they got the gate's `moving`, with its hint of 6 s.
 made it 10 of 10. A trace showed the held calls to have no route at all. A node's first connection to a peer counted as a change of cluster, which
 [forgets all routes](java-client-stuck-after-restore.md), and all calls without a route shared one gate. Now only a real change forgets routes, and a call without one has no gate.
 
+**Nor was that all.** The tester "b-relay" found siblings and neighbours held in 5 rounds of 6, and 3 of 6 on 0.4.0 (`gate-holds-siblings-of-same-leader`). Where a split's children keep their leader, the parent's
+route goes on working and is never corrected. So the second guess was a real fault too: `moving` now carries the range's own route, and a gate is for a number and an end.
+
 **Cost.** One more probe for each new range.
 
-**Tests.** `ResenderTest.callsThatASplitLeftInAnotherRangeProbeThatAtOnce` and `aCallWithNoRouteWaitsForNoOtherCallsRange`.
+**Tests.** `ResenderTest.callsThatASplitLeftInAnotherRangeProbeThatAtOnce`, `aCallWithNoRouteWaitsForNoOtherCallsRange` and `aSiblingThatIsKnownOnlyByItsParentsRouteDoesNotWaitForAMovingRange`.

@@ -39,7 +39,9 @@ test("an outage does not shrink when the serving node restarts without the direc
   await open("keyspace");
   await see("could not confirm");
   await see(
-    new RegExp(`^At least ${ranges.length} ranges in key order, at least ${ranges.length} without a leader$`),
+    new RegExp(
+      `^At least ${ranges.length} ranges in key order, at least ${ranges.length} without a leader$`,
+    ),
   );
   await screenshot("restarted-keyspace");
   await open("nodes");

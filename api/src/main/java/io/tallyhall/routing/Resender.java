@@ -175,9 +175,14 @@ public final class Resender {
     return gate;
   }
 
+  /** With its end, since a parent's route has the number that one of its children keeps. */
   private long rangeOf(Call call) {
     Route route = router.route(call.position);
-    return route == null ? NO_RANGE : route.range();
+    if (route == null) {
+      return NO_RANGE;
+    }
+    Position last = route.bounds().last();
+    return (route.range() ^ last.workspace() ^ last.keyHigh()) & Long.MAX_VALUE;
   }
 
   private long remainingMs(Call call) {

@@ -102,6 +102,18 @@ class ResenderTest {
   }
 
   @Test
+  void aSiblingThatIsKnownOnlyByItsParentsRouteDoesNotWaitForAMovingRange() {
+    Position moving = RoutingFixture.charge("first").position();
+    stage.call("first", 10_000);
+    var child = new Route(7, new Bounds(moving, moving), 2, 1, "a", RoutingFixture.NODES);
+    stage.answerNext(RoutingFixture.moving(6_000, child));
+
+    stage.call("second", 10_000);
+
+    assertThat(stage.sent).hasSize(1);
+  }
+
+  @Test
   void aCallWithNoRouteWaitsForNoOtherCallsRange() {
     stage.call("first", 10_000);
     stage.answerNext(RoutingFixture.moving(6_000, null));

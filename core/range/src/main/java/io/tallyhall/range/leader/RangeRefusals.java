@@ -1,5 +1,7 @@
 package io.tallyhall.range.leader;
 
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Route;
 import io.tallyhall.api.Status;
 
 /** Turns a range's calls away when they have changed nothing, each with its own time to return. */
@@ -15,19 +17,18 @@ public final class RangeRefusals {
   }
 
   public void busy(RangeAttempt attempt, String reason) {
-    refuse(attempt, Status.BUSY, reason, node.nanos());
+    attempt.reply(schedule.refusal(Status.BUSY, reason, node.nanos(), node.nanos()));
   }
 
   public void moving(RangeAttempt attempt, long untilNanos) {
-    refuse(attempt, Status.MOVING, "moving", untilNanos);
+    Answer.Retry retry = schedule.refusal(Status.MOVING, "moving", node.nanos(), untilNanos);
+    // The caller may know this range only by its parent's route, and would hold back all of that.
+    Route route = node.route(attempt.position());
+    attempt.reply(new Answer.Retry(Status.MOVING, retry.message(), retry.retryAfterMs(), route));
   }
 
   /** How many refused calls a second the range can take back. */
   public void setSpareRate(double perSecond) {
     schedule.setSpareRate(perSecond);
-  }
-
-  private void refuse(RangeAttempt attempt, Status status, String reason, long notBeforeNanos) {
-    attempt.reply(schedule.refusal(status, reason, node.nanos(), notBeforeNanos));
   }
 }

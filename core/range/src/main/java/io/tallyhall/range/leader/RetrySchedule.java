@@ -30,7 +30,7 @@ public final class RetrySchedule {
   }
 
   /** For an attempt that changed nothing. */
-  public Answer refusal(Status status, String reason, long nowNanos, long notBeforeNanos) {
+  public Answer.Retry refusal(Status status, String reason, long nowNanos, long notBeforeNanos) {
     String message = messages.computeIfAbsent(reason, Answer.Retry::nothingCharged);
     return new Answer.Retry(status, message, assign(nowNanos, notBeforeNanos), null);
   }
