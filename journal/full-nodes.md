@@ -72,7 +72,7 @@ outside the heap stayed between 134 and 155 MB from the second day on.
 
 That did not hold on a busy machine: two later runs gained 48 and 59 MB in six days, where the limit is the index's own 34. In one run each,
 `MALLOC_ARENA_MAX=2` left a gain of 7 MB and `-XX:TrimNativeHeapInterval=5000` of 22, so what stays is probably in malloc's arenas. Nodes now trim, and three
-runs gained 37, 21 and 23 MB. So the growth is smaller, not gone. Fewer arenas are not the default, because their cost under load is not measured.
+runs gained 37, 21 and 23 MB. That guess was wrong: the growth was [tiny filters that waited for the collector](bugs/freed-filters-stay-resident.md).
 
 ## Left as it is
 

@@ -11,6 +11,7 @@ import io.tallyhall.platform.Zones;
 import io.tallyhall.server.runtime.FolderDisk;
 import io.tallyhall.server.runtime.HugePages;
 import io.tallyhall.server.runtime.WorkerThreads;
+import io.tallyhall.storage.HangWatch;
 import io.tallyhall.storage.KeyRecords;
 import io.tallyhall.storage.StorageSettings;
 import io.tallyhall.storage.log.LogPosition;
@@ -44,6 +45,11 @@ final class DrivenStore implements AutoCloseable, Clock, AgreedClock {
   private static final int KEYS_PER_TURN = 1_024;
   private static final int MAX_FILES = 48;
   private static final int MAX_IMPORTING_CHUNKS = 16;
+
+  static {
+    // On this clock every read of the disk takes seconds.
+    System.setProperty("org.slf4j.simpleLogger.log." + HangWatch.class.getName(), "off");
+  }
 
   final Keys keys;
 

@@ -11,4 +11,12 @@ public interface Memory {
 
   /** Zeroed, aligned to a cache line, and freed with the arena. */
   MemorySegment allocate(Arena arena, long bytes);
+
+  /**
+   * Tables up to this size may be left to the collector. That suits a simulation, which makes
+   * thousands a second, and whose crashed nodes free nothing.
+   */
+  default long collectedBytes() {
+    return 16 << 10;
+  }
 }

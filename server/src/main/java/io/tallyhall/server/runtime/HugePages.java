@@ -41,6 +41,12 @@ public final class HugePages implements Memory {
     return aligned;
   }
 
+  /** None: the collector does not see their size, and may not come for days. */
+  @Override
+  public long collectedBytes() {
+    return 0;
+  }
+
   private static MemorySegment map(Arena arena, long bytes) {
     Object mapped =
         Libc.MMAP.call(MemorySegment.NULL, bytes, READ_AND_WRITE, PRIVATE_AND_ANONYMOUS, -1, 0L);

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +44,11 @@ class HugePagesTest {
       assertThat(isMarked(address)).isTrue();
     }
     assertThat(isMarked(address)).isFalse();
+  }
+
+  @Test
+  void aNodeLeavesNothingToTheCollector() {
+    assertThat(new HugePages().collectedBytes()).isZero();
   }
 
   private static boolean isMarked(long address) throws IOException {

@@ -24,7 +24,6 @@ final class BloomFilter {
   private static final int BITS_PER_WORD_CHOICE = 6;
   private static final int LARGE_FILE_BITS = 17;
   private static final long SMALL_FILE_RECORDS = 2 << 20;
-  private static final long COLLECTED_BYTES = 16 << 10;
 
   private final @Nullable Arena owner;
   private final MemorySegment words;
@@ -34,8 +33,7 @@ final class BloomFilter {
   /** Each of the {@code folds} lays every two neighbouring lines of those bytes on one. */
   BloomFilter(Memory memory, long unfoldedBytes, int folds) {
     long bytes = foldedBytes(unfoldedBytes, folds);
-    // Tiny filters are left to the collector, since closing an arena pauses all threads.
-    owner = bytes > COLLECTED_BYTES ? Arena.ofShared() : null;
+    owner = bytes > memory.collectedBytes() ? Arena.ofShared() : null;
     words = memory.allocate(owner == null ? Arena.ofAuto() : owner, bytes);
     lines = unfoldedBytes / LINE_BYTES;
     this.folds = folds;
