@@ -15,6 +15,7 @@ import io.tallyhall.ledger.Version1;
 import io.tallyhall.platform.Zones;
 import io.tallyhall.range.periods.NodeCalendar;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -154,7 +155,10 @@ class ArchitectureTest {
         .dependOnClassesThat()
         .resideInAPackage("java.time..")
         .check(CLASSES);
-    assertThat(callersOf(Zones.class)).containsExactly("NodeCalendar");
+    // A backup notes which edition of the rules a node has, and reads none of them.
+    assertThat(callersOf(Zones.class)).containsExactly("BackupService", "NodeCalendar");
+    assertThat(callersOf(Zones.class, name -> !name.equals("edition")))
+        .containsExactly("NodeCalendar");
     assertThat(callersOf(NodeCalendar.class)).containsExactly("PeriodOpener");
     assertThat(callersOf(Version1.LocalCalendar.class)).containsExactly("Version1");
     assertThat(callersOf(Version1.class))
@@ -176,7 +180,12 @@ class ArchitectureTest {
 
   /** The classes of the logic that call or refer to one of that type's methods. */
   private static List<String> callersOf(Class<?> type) {
+    return callersOf(type, _ -> true);
+  }
+
+  private static List<String> callersOf(Class<?> type, Predicate<String> methodName) {
     return CLASSES.get(type).getMethods().stream()
+        .filter(method -> methodName.test(method.getName()))
         .flatMap(method -> method.getAccessesToSelf().stream())
         .map(JavaAccess::getOriginOwner)
         .filter(JavaClass.Predicates.resideInAnyPackage(LOGIC))
