@@ -285,7 +285,12 @@ public final class Resender {
     @Override
     public void answered(Answer answer) {
       call.awaitedAnswers--;
-      end(Refusals.lacksTheRequest(answer) ? AWAITS_UPGRADE : answer);
+      if (!Refusals.lacksTheRequest(answer)) {
+        end(answer);
+      } else {
+        // A change needs no ticket there, so it need not wait for the upgrade.
+        end(call.request instanceof Request.TakeTicket ? new Answer.Ticket(0) : AWAITS_UPGRADE);
+      }
     }
 
     private void end(Answer answer) {

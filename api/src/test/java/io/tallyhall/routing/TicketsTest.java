@@ -75,6 +75,15 @@ class TicketsTest implements Resender.Listener {
   }
 
   @Test
+  void aCallerThatAsksAnOlderNodeForATicketGetsNone() {
+    stage.sent.clear();
+    stage.resender.forward(TAKE, TAKE.position(), 2_000, this);
+    stage.answerNext(new Answer.Refused(Status.INVALID, "no request has the tag 28"));
+
+    assertThat(stage.answers).containsExactly(new Answer.Ticket(0));
+  }
+
+  @Test
   void aSlowTicketIsStillUsed() {
     stage.pass(3_000);
     stage.answerNext(new Answer.Ticket(7));

@@ -38,7 +38,7 @@ final class CallerTickets {
   private static void taken(HttpCall call, Request.LimitChange change, Answer answer) {
     if (answer instanceof Answer.Ticket(long number) && number != 0) {
       call.reply(resendWith(number));
-    } else if (answer instanceof Answer.Ticket || answer.status() == Status.INVALID) {
+    } else if (answer instanceof Answer.Ticket) {
       // There are no tickets while a node of 0.4.0 runs.
       call.relay(change);
     } else {
