@@ -41,7 +41,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class RestoreDifferentialTest {
   private static final int HISTORIES_A_SEED = 25;
-  private static final int[] ONCE_FAILED = {39, 1_033, 1_060, 1_098, 3_013, 4_025};
+  private static final int[] ONCE_FAILED = {39, 1_033, 1_060, 1_098, 3_013, 4_025, 5_108};
   private static final long MINUTE_MS = 60_000;
 
   /** How the cluster's stamps differ from the clock that its callers read. */

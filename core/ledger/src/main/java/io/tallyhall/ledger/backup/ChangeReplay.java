@@ -46,7 +46,8 @@ final class ChangeReplay {
     missing.addAll(dates.ofUndated(lines, sorted.missing, doubts, report));
     missing.sort(Comparator.comparingLong(TimedChange::atMs));
     sorted.present.forEach(each -> history.noteImaged(each, budgets.isSplit()));
-    missing.forEach(each -> report.attempt(each.line().place(), () -> define(each)));
+    missing.forEach(
+        each -> report.attempt(each.line().place(), () -> define(each, sorted.present)));
     Stream.concat(sorted.superseded.stream(), sorted.present.stream())
         .forEach(each -> keys.addUnlessKnown(each, history.latest(), budgets.imagedChanges()));
     for (LoggedChange each : log) {
@@ -58,12 +59,24 @@ final class ChangeReplay {
     report.changes += made.size();
   }
 
-  private void define(TimedChange change) {
+  /** A PUT that changed nothing may be taken for the one that replaced, since they end alike. */
+  private static boolean mayStandForAReplacement(ChangeLine line, List<TimedChange> idle) {
+    return line.version() > 0
+        || idle.stream()
+            .map(TimedChange::line)
+            .filter(other -> other.timeMs() >= line.timeMs() && other.name().equals(line.name()))
+            .anyMatch(
+                other ->
+                    other.request() instanceof Request.PutLimit put
+                        && put.replace()
+                        && other.endsAs(line));
+  }
+
+  private void define(TimedChange change, List<TimedChange> idle) {
     ChangeLine line = change.line();
     LimitSet before = history.latest();
     if (!change.defined()) {
-      // A PUT that changed nothing has the version of the one that replaced, and may stand for it.
-      history.make(change, line.version() > 0 || doubts.isAbout(line.name()));
+      history.make(change, mayStandForAReplacement(line, idle) || doubts.isAbout(line.name()));
     } else if (!line.isGrant()) {
       budgets.replaySizesOf(line.name());
       history.noteImaged(change, true);
