@@ -642,6 +642,7 @@ components:
       name: workspace
       in: path
       required: true
+      description: "`-` stands for the name in the query parameter `workspace`."
       schema: { $ref: "#/components/schemas/Text" }
     name:
       name: name

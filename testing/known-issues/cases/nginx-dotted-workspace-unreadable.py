@@ -1,22 +1,25 @@
-"""One customer's workspace is named `../../..`, which the rules allow. The invoices are exported
-through deploy/nginx.conf.
+"""The Python client reads every workspace's usage through deploy/nginx.conf.
 
-Right: the export has every customer, as it has when a node is asked. CONTROL=1: the name is
-`a/../b`.
+The workspace is named `../../..`, which the rules allow. With CONTROL=1 it is `a/../b`.
 """
 
+import importlib.util
 import os
 import re
 import shutil
+import sys
 import time
 import urllib.parse
 from pathlib import Path
 
-from harness import PORT, SCRATCH, SPARE_PORT, program, require, spawn, tallyhall, verdict
+from harness import PORT, SCRATCH, SPARE_PORT, program, require, spawn, verdict
 from secured import Secured
 
+require(importlib.util.find_spec("httpx"), "install httpx")
+sys.path.insert(0, "clients/python/src")
+DOTTED = "a/../b" if os.environ.get("CONTROL") else "../../.."
 nodes = Secured(1, "-Xmx400m", ("--warm-up-seconds=0",)).start_all()
-for workspace in ("acme", "quillbyte", "a/../b" if os.environ.get("CONTROL") else "../../.."):
+for workspace in ("acme", DOTTED):
     nodes.put(urllib.parse.quote(workspace, safe=""), 1000)
 keys = SCRATCH / "secrets"
 shutil.copy(keys / "ca.pem", SCRATCH)
@@ -38,15 +41,9 @@ folders = "".join(
 )
 spawn([program("nginx", "nginx"), "-e", SCRATCH / "nginx.log", "-c", SCRATCH / "nginx.conf"])
 time.sleep(1)
-os.environ |= {"TALLYHALL_TOKEN": nodes.admin, "TALLYHALL_CA": str(keys / "ca.pem")}
-direct, proxied = (
-    tallyhall("export", f"--url=https://127.0.0.1:{port}") for port in (PORT, SPARE_PORT)
-)
-require(
-    direct.returncode == 0 and len(direct.stdout.splitlines()) == 4,
-    f"the export from a node failed: {direct.stderr}",
-)
-verdict(
-    f"through nginx: exit {proxied.returncode}, {len(proxied.stdout.splitlines())} of 4 lines; {proxied.stderr.strip().splitlines()[-1][:300]}",
-    proxied.stdout != direct.stdout,
-)
+with importlib.import_module("tallyhall").Client(
+    f"https://127.0.0.1:{SPARE_PORT}", token=nodes.admin, ca=str(keys / "ca.pem"), timeout=3
+) as client:
+    require(client.usage("acme").status == "ok", "nginx does not pass calls on")
+    status = client.usage(DOTTED).status
+verdict(f"the usage of {DOTTED} through nginx: {status}", status != "ok")
