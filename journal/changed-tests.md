@@ -2,7 +2,7 @@
 
 A model that wrote none of the code read every line that was removed from a test or checker since 0.4.0 (2c79a2a2).
 Its question was whether each test is as strict as before. A test that only gained cases is not listed.
-What this page calls restored, removed or added is that model's own work, and has had no second check.
+What this page calls restored, removed or added is that model's own work. [Another model checked it](#the-second-check).
 
 ## Changed for 0.5.0
 
@@ -32,7 +32,7 @@ What this page calls restored, removed or added is that model's own work, and ha
 | Other cases of `RestoreChangesTest`, `RestoreWorkTest`, the history check's restores | Accept guesses | The same bills are demanded |
 | `RestoredUsage`, `RestoredKey`, `CallersLog` | Four excuses gone; the log has the disputed periods | Stricter. A log that lacks those periods is no longer simulated |
 | `ImageMergerTest` | 60 are usage at once, not overage to be repaid | As strict |
-| `OutageReportTest` | Figures with no directory are `partial` | As strict: the counts are still exact, and a case with a directory replica demands that they are not partial |
+| `OutageReportTest` | Figures with no directory are `partial` | As strict: the counts are still exact. [The rule has changed since](#the-second-check) |
 | `VouchingTest` | Going alone needs the directory | Stricter about the refusal. It no longer checks that only the named range is served |
 | `ResenderTest` | The caller leaves after the first send | As strict: no resend |
 | `BodyRoomTest` | The room follows the heap | As strict, for the new rule |
@@ -116,3 +116,31 @@ Its two missed planted bugs, and the others that only named tests catch, were no
 Seeds 65002149, 900000100, 900000419, 900000486, 900000804 and 900001099 were one fault, and a seed's run changes with every commit.
 `TimeWitnessTest.twoSleepersOfFiveAreNoWitnessesOnceARepairHasRemovedTwoOthers` has their scenario. The planted `repair-shrinks-the-witnesses` takes the fix out, and `TimeWitnessTest` then fails.
 The simulation does not catch it: 0 of 300 seeds of five replicas and a spare, 58 of them with a suspension during a repair.
+
+## The second check
+
+Another model, which wrote none of these changes, read the first one's own changes and the tests that changed after it, up to 0deb4afa. It ran none of them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ArchitectureTest` | `BackupService` may call `Zones` | Wider by one call, `edition`, which gives no rule and goes only into a backup's reply. Every other method keeps its one caller. The old form was wrong |
+| `OutageReportTest`, the whole outage | `partial` exactly if a range has no voter left | As strict: the test works that out from the cluster, and the counts are still exact |
+| `OutageReportTest`, a restart | `partial` as before the restart, where 0.4.0 demanded false | **Slightly looser:** the expected value is the product's own earlier answer. The counts are as strict, and the case above pins the flag without a restart |
+| `outage.test.js` | "at least" exactly if a range has no replica left | As strict. The range page's heading is matched as a substring, as before, but its second count pins the same flag |
+| `lost-directory.test.js` | Always "at least" | As strict: its set-up puts a whole range on the dead nodes, and the counts are exact |
+| `SecurityTest` | The wait ends at neither 401 nor 5xx | Stricter than in 0.4.0 |
+| `BillingCommandsTest`, `IdleRangesTest` | One more check, one more case | Stricter. The new case has the old baseline and bound, after 10 s for load to set in |
+| `RefusedDemandTest` | Back | As strict as before its deletion: 127 is the old sample's size |
+| `RestoreChangesTest` | A second restore, with the usual clock error | Stricter than without it, and **still looser than in 0.4.0**: a named row may have any bill, and nothing here bounds how many are named |
+| `LastingFault`, `Slowness`, `Machine`, `Nemesis.callOperator` | Excuses removed | Stricter |
+| `FolderCopies`, `ForgottenHandover`, `Nemesis` | An excuse removed, and two new faults | Stricter. The new faults take only turns that had none. A handover that cannot be staged is skipped, and the planted bug shows if that becomes the rule |
+| `WrongClocks` | Any clock may jump, briefly | **A trade:** in half of the seeds whose only clock fault is a jump, no jump lasts for good any more. The other half is unchanged |
+| `quick.txt` | Two bugs go back to the simulation, and one is new | As strict. Their named tests remain, but nothing now shows that those catch them |
+| `TicketsTest`, `ResenderTest`, `BloomFilterTest`, `HugePagesTest`, `RestoreDifferentialTest` | New cases, and one more seed | Stricter |
+| The script `deposed-directory-leader-refuses-token` | Waits up to 25 s for `status` to name the directory's leader | As strict: the same trigger and right answer. It no longer stumbles on a healthy cluster that names no leader for a while |
+
+**[No way back](bugs/no-way-back.md): right, for the protocol as it is.** The survivors cannot tell the two histories apart, and going on is wrong in one.
+It does not show that no protocol could do better. The notice that it describes would shrink the window to a round trip, and was left out for its cost.
+
+**[Copies behind a refusing firewall](bugs/copies-beside-rejecting-partition.md): right, but it does not show that no fix is possible.** It shows that a majority cannot both move unaided and be safe there.
+Its first option closes the hole, at the price of a `vouch` for such moves. So lost charges are accepted here to spare an operator a step, which is a choice, and against the rule to refuse in doubt.
