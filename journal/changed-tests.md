@@ -94,7 +94,7 @@ With those below removed, 1,000 ordinary seeds and 1,200 with the faults in ques
 | A slow node's delay stays below the time to be taken for dead | No failure | Removed |
 | Clocks are set right before clean restarts | No failure | Removed |
 | Clean restarts demand nothing after a crash or an unclean stop | No failure while armed syncs are cancelled | Removed |
-| A returning node may stop beside its copy | No failure | Removed |
+| A returning node may stop beside its copy | No failure at first; then seed 66001913, one of 2,000. A node returned just as a peer accepted its copy, and stopped, which is the safe answer | Removed, and put back |
 | Only one clock is ever wrong | No failure in 510 seeds with brief jumps of any clocks | Half of the seeds that have no other fault of one clock now have those |
 | Armed sync failures are cancelled | No failure, but one seed crashed beside a dead node, which is a stated wait | Kept |
 | Clean restarts demand nothing once they find rot | 1 of 100 stalls: a damaged log beside a dead node | Kept; a stated wait |

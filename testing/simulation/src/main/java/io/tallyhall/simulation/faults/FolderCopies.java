@@ -27,6 +27,9 @@ final class FolderCopies {
   /** By then a copy has given up waiting for its seeds, and a stopped holder has been replaced. */
   private static final long TAKEOVER = 15 * SECOND;
 
+  /** A returning node learns within this that a peer was just then accepting its copy. */
+  private static final long RETURN_RACE = 3 * SECOND;
+
   /** By then a holder that is only silent would have been replaced. */
   private static final long SILENT_TAKEOVER = 45 * SECOND;
 
@@ -105,6 +108,8 @@ final class FolderCopies {
     }
     copies.values().forEach(copy -> world.after(random.between(0, SECOND), copy::start));
     runUnderLoad(random.between(3 * SECOND, TAKEOVER));
+    victim.setReplaceable(down);
+    world.after(RETURN_RACE, () -> victim.setReplaceable(false));
     victim.start();
     restartBesideItsCopy(random.pick(originals), copies);
     copies.forEach(

@@ -3,6 +3,7 @@ package io.tallyhall.simulation.world;
 import static io.tallyhall.simulation.world.World.MICRO;
 import static io.tallyhall.simulation.world.World.MILLI;
 
+import io.tallyhall.cluster.identity.DisplacedException;
 import io.tallyhall.node.Node;
 import io.tallyhall.node.NodeSettings;
 import io.tallyhall.platform.Disk;
@@ -38,6 +39,7 @@ public final class Machine {
   private MemoryDisk disk;
   private ZoneTable zones;
   private @Nullable SimulatedProcess process;
+  private boolean replaceable;
   private boolean powered = true;
   private boolean retired;
   private boolean hasHadRot;
@@ -354,6 +356,11 @@ public final class Machine {
     if (cause instanceof Violation violation) {
       throw violation;
     }
+    if (replaceable && cause instanceof DisplacedException) {
+      world.reached("returned just as its copy took its place");
+      restartAfter(cause);
+      return;
+    }
     boolean planted = cause instanceof MemoryDisk.Crash || isPlantedDiskError(cause.getCause());
     if (!planted) {
       throw new Violation("crash", name() + " stopped with " + cause, cause);
@@ -366,6 +373,11 @@ public final class Machine {
     return cause instanceof MemoryDisk.SyncFailure
         || cause instanceof FailingReads.Failure
         || (cause != null && isPlantedDiskError(cause.getCause()));
+  }
+
+  /** Whether a copy of its folder may rightly take its place, which stops this run. */
+  public void setReplaceable(boolean byACopy) {
+    replaceable = byACopy;
   }
 
   private void restartAfter(Throwable cause) {
