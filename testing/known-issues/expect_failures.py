@@ -23,7 +23,11 @@ QUICK = [
     "old-disk-with-no-witness",
 ]
 # These do not show in every run.
-RACES = {"many-ranges-slow-return", "trial-folder-passes-for-old-disk"}
+RACES = {
+    "both-of-a-pair-go-on-alone",
+    "many-ranges-slow-return",
+    "trial-folder-passes-for-old-disk",
+}
 
 
 def listed_in_readme() -> set[str]:
