@@ -16,5 +16,6 @@
 **Cost.** If the directory is a pair without a learner and the voter with the lower id is lost, only a salvage is left. So it is for a pair without a learner whose directory is lost.
 
 **What is left.** The learner keeps no record of being asked. With the directory down, two voters that both reach the learner but not each other can both go on, if the learner hears of neither's new membership before it has answered the other.
+It is enough that one of the two cannot reach the directory: that one asks only the learner, and never sees the other's claim. The known-issues case `both-of-a-pair-go-on-alone` showed that in 3 runs of 4, with the directory up.
 
 **Test.** `VouchingTest.onlyOneOfAPairGoesOnAloneThoughBothReachTheDirectory` and `onlyOneSideOfACutGoesOnAloneIfTheDirectoryIsAPairToo`.
