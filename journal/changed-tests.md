@@ -119,7 +119,7 @@ The simulation does not catch it: 0 of 300 seeds of five replicas and a spare, 5
 
 ## The second check
 
-Another model, which wrote none of these changes, read the first one's own changes and the tests that changed after it, up to 0deb4afa. It ran none of them.
+Another model, which wrote none of these changes, read the first one's own changes and the tests that changed after it, up to b5f53891. It ran none of them.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -132,8 +132,9 @@ Another model, which wrote none of these changes, read the first one's own chang
 | `BillingCommandsTest`, `IdleRangesTest` | One more check, one more case | Stricter. The new case has the old baseline and bound, after 10 s for load to set in |
 | `RefusedDemandTest` | Back | As strict as before its deletion: 127 is the old sample's size |
 | `RestoreChangesTest` | A second restore, with the usual clock error | Stricter than without it, and **still looser than in 0.4.0**: a named row may have any bill, and nothing here bounds how many are named |
-| `LastingFault`, `Slowness`, `Machine`, `Nemesis.callOperator` | Excuses removed | Stricter |
-| `FolderCopies`, `ForgottenHandover`, `Nemesis` | An excuse removed, and two new faults | Stricter. The new faults take only turns that had none. A handover that cannot be staged is skipped, and the planted bug shows if that becomes the rule |
+| `LastingFault`, `Slowness`, `Nemesis.callOperator` | Excuses removed | Stricter |
+| `FolderCopies`, `Machine` | A returning node may stop beside its copy: removed, and put back in c48921a7 when a seed failed | **Looser than in between, and as strict as 0.4.0.** It allows only that stop, of a node that was down, within 3 s of its return. No wrong answer is excused |
+| `FolderCopies`, `ForgottenHandover`, `Nemesis` | Two new faults | Stricter. The new faults take only turns that had none. A handover that cannot be staged is skipped, and the planted bug shows if that becomes the rule |
 | `WrongClocks` | Any clock may jump, briefly | **A trade:** in half of the seeds whose only clock fault is a jump, no jump lasts for good any more. The other half is unchanged |
 | `quick.txt` | Two bugs go back to the simulation, and one is new | As strict. Their named tests remain, but nothing now shows that those catch them |
 | `TicketsTest`, `ResenderTest`, `BloomFilterTest`, `HugePagesTest`, `RestoreDifferentialTest` | New cases, and one more seed | Stricter |
