@@ -24,3 +24,5 @@ The originals cannot hold back either: two of three is an ordinary majority.
 |---|---|
 | A refusal never replaces the majority | It closes the hole. But every move of a whole cluster, and every new port for one node or two, would wait for an operator |
 | A refusal counts only for a folder that was stopped cleanly | It stops snapshots of running nodes, but not copies made during an earlier stop. A cluster that crashed would need an operator to move |
+
+A model that did not write this argument has checked it. It shows only that the fix has a price: the first option closes the hole, and is still to be built.

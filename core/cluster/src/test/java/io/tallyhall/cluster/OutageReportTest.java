@@ -149,7 +149,7 @@ class OutageReportTest {
     restart(List.of(asked));
     cluster.run(5_000);
     AdminReply.Ranges listed = ranges(cluster, asked);
-    assertThat(listed.partial()).isEqualTo(before.partial());
+    assertThat(listed.partial()).as("the directory's nodes had ranges to themselves").isTrue();
     assertThat(listed.ranges())
         .hasSize(before.ranges())
         .filteredOn(range -> range.leader() == null)
@@ -158,7 +158,7 @@ class OutageReportTest {
     restart(List.of(asked));
     cluster.run(5_000);
     AdminReply.Health after = health(cluster, asked);
-    assertThat(after.partial()).isEqualTo(before.partial());
+    assertThat(after.partial()).isTrue();
     assertThat(after.nodes()).isEqualTo(size);
     assertThat(after.ranges()).isEqualTo(before.ranges());
     assertThat(after.unavailableRanges()).isGreaterThanOrEqualTo(before.unavailableRanges());
