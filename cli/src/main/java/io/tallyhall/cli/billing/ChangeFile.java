@@ -86,12 +86,21 @@ public record ChangeFile(String thousands, @Nullable ZoneId zone) {
             0,
             row.replace(),
             "");
-    return has(fields, "key") ? put.withKey(given(fields, "key")) : put;
+    return has(fields, "key") ? put.withKey(headerKey(fields)) : put;
   }
 
   private Request.DeleteLimit delete(String workspace, String name, Map<String, String> fields) {
     var delete = new Request.DeleteLimit(workspace, name, whole(fields, "if_version"), 0);
-    return has(fields, "key") ? delete.withKey(given(fields, "key")) : delete;
+    return has(fields, "key") ? delete.withKey(headerKey(fields)) : delete;
+  }
+
+  /** A node takes a header's quotes off, so with them this would be another key. */
+  private static String headerKey(Map<String, String> fields) {
+    String key = given(fields, "key");
+    if (key.startsWith("\"")) {
+      throw LimitRow.bad("key", key, "must be the Idempotency-Key without its quotes");
+    }
+    return key;
   }
 
   private @Nullable Long whole(Map<String, String> fields, String name) {

@@ -146,6 +146,23 @@ class RestoreWorkTest {
   }
 
   @Test
+  void aJobThatOutlastedItsHoldIsBilledThoughItBeganBeforeTheOldestKey() throws IOException {
+    long first = rig.nowMs();
+    source.ask(Decide.reserve("acme", "job", tokens(700), 4 * 3_600_000));
+    for (int hour = 0; hour < 5; hour++) {
+      source.cluster.clock().advanceMillis(3_600_000);
+      source.pause(10_000);
+    }
+    rig.backUp(false);
+    var folder = rig.folderWith("forgotten_through_ms", first + 3_600_000);
+    MemoryAccess copy = rig.newCluster(0);
+
+    Restore.run(copy, folder, billing(List.of(line("acme", "job", 700, first))), _ -> {});
+
+    assertThat(figures(copy, "acme", first)).containsExactly(700L, 0L, 0L);
+  }
+
+  @Test
   void anImageThatIsOlderThanTheExpiredKeysHasNotBilledLaterWork() throws IOException {
     long first = rig.nowMs();
     rig.backUp(false);

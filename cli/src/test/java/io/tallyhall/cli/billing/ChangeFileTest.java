@@ -75,6 +75,7 @@ class ChangeFileTest {
           "op": "delete", "time": 1800000001, "zone": "UTC"    | "zone" is not one of
           "op": "delete", "time": 1800000001, "sent_at": 1800000002 | must not be after time
           "op": "period", "period_start": 1800000001, "period_end": 1800000001 | must be after period_start
+          "op": "delete", "time": 1800000001, "key": "\\"k\\"" | without its quotes
           "op": "delete", "time": "1970-01-01T00:00:00Z"       | after 1970
           """)
   void aBadLineIsNamed(String fields, String cause) {

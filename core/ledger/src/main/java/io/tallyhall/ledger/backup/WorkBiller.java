@@ -40,13 +40,23 @@ record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps, Doubts doub
       missingMs = Math.max(missingMs, gaps.missingThroughMsAt(line.position()));
     }
     long earliestMs = line.timeMs() - MISDATED_MS;
-    if (earliestMs > missingMs) {
+    if (Math.max(earliestMs, expiryMs(line)) > missingMs) {
       return Fate.BILLED;
     }
     // A salvaged image may be older than keys that have expired, and so never have seen them.
     boolean seen = line.timeMs() + MISDATED_MS < gaps.imageTimeMsAt(line.position());
     boolean expired = gaps.forgottenThroughMs() > 0 && earliestMs <= gaps.forgottenThroughMs();
     return seen && expired ? Fate.OLDER_THAN_KEYS : Fate.IN_DOUBT;
+  }
+
+  /** When the line's hold expired, before which its work cannot have been recorded; or else 0. */
+  private long expiryMs(WorkLine line) {
+    RestoreItem.OfRecord own = work.recordAt(line.position());
+    return own != null
+            && own.record() instanceof KeyRecord.Unused unused
+            && unused.state() == HoldState.EXPIRED
+        ? unused.expiresAtMs()
+        : 0;
   }
 
   /**
