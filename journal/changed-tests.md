@@ -125,7 +125,7 @@ Another model, which wrote none of these changes, read the first one's own chang
 |---|---|---|
 | `ArchitectureTest` | `BackupService` may call `Zones` | Wider by one call, `edition`, which gives no rule and goes only into a backup's reply. Every other method keeps its one caller. The old form was wrong |
 | `OutageReportTest`, the whole outage | `partial` exactly if a range has no voter left | As strict: the test works that out from the cluster, and the counts are still exact |
-| `OutageReportTest`, a restart | `partial` as before the restart, where 0.4.0 demanded false | **Slightly looser:** the expected value is the product's own earlier answer. The counts are as strict, and the case above pins the flag without a restart |
+| `OutageReportTest`, a restart | `partial` as before the restart, where 0.4.0 demanded false | **Slightly looser:** the expected value is the product's own earlier answer. The counts are as strict, and the case above pins the flag without a restart. It now expects `partial` outright |
 | `outage.test.js` | "at least" exactly if a range has no replica left | As strict. The range page's heading is matched as a substring, as before, but its second count pins the same flag |
 | `lost-directory.test.js` | Always "at least" | As strict: its set-up puts a whole range on the dead nodes, and the counts are exact |
 | `SecurityTest` | The wait ends at neither 401 nor 5xx | Stricter than in 0.4.0 |
