@@ -17,6 +17,6 @@ two nodes of four can have ranges that decide.
 
 **Cost.** With credentials, a node that is cut off also refuses `status` and `/metrics` to all but `admin.token`. After a restart without the directory, callers
 wait 5 s more. Each node makes two more small calls a second. Before format 5 it fetches a peer's copy instead, and believes it. A part of the cluster that has a range's majority
-but no directory still honours its copy: it cannot tell that from a directory that is down, in which deciding must go on.
+but no directory still honours its copy, so a revocation [waits for it](cut-off-part-honours-revoked-token.md).
 
 **Tests.** `SettingsTrustTest`, on simulated nodes, and `TokensTest`. The seeded simulation has no tokens.

@@ -22,6 +22,7 @@ import io.tallyhall.cluster.operations.ClusterListings;
 import io.tallyhall.cluster.operations.DirectoryChanges;
 import io.tallyhall.cluster.operations.MoveCommand;
 import io.tallyhall.cluster.operations.PairArbiter;
+import io.tallyhall.cluster.operations.Revocations;
 import io.tallyhall.cluster.operations.SplitCommand;
 import io.tallyhall.cluster.operations.Stalls;
 import io.tallyhall.cluster.operations.SurveyedListings;
@@ -187,10 +188,12 @@ final class MemberServices {
 
   private static AdminService adminService(
       BaseServices base, ClusterListings listings, MoveRequester moveRequester, int replicas) {
+    var changes = new DirectoryChanges(base.timers, base.rpc, base.directory, base.settings);
     return new AdminService(
         listings,
         new SurveyedListings(base.book, base.rpc, base.replicas, base.routes, listings, replicas),
-        new DirectoryChanges(base.timers, base.rpc, base.directory, base.settings),
+        changes,
+        new Revocations(base.rpc, base.book, base.routes, base.settings, listings, changes),
         new SplitCommand(
             base.timers,
             base.random,

@@ -8,6 +8,7 @@ import io.tallyhall.cluster.directory.KnownSettings;
 import io.tallyhall.cluster.net.ClusterFormat;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +60,23 @@ class SettingsTrustTest {
     }
     cluster.cutOff.clear();
     awaitTrust(cluster, watchers);
+  }
+
+  @Test
+  void aNodeThatHearsButIsNotHeardSoonStopsTrustingItsCopy() {
+    TestCluster cluster = withToken(3);
+    Watcher watcher = new Watcher(cluster.node("n3"));
+    awaitTrust(cluster, List.of(watcher));
+    watcher.node.sendDelayNanos = TimeUnit.HOURS.toNanos(1);
+    cluster.run(5_000);
+
+    set(cluster, null);
+    cluster.run(15_000);
+
+    for (int second = 0; second < 30; second++) {
+      assertThat(watcher.trusts()).isFalse();
+      cluster.run(1_000);
+    }
   }
 
   @Test

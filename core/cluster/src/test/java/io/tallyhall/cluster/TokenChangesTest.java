@@ -8,6 +8,7 @@ import io.tallyhall.cluster.admin.AdminReply.Done;
 import io.tallyhall.cluster.admin.AdminReply.Failed;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.admin.TokenTerms;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -47,7 +48,8 @@ class TokenChangesTest {
     cluster.admin(leader, put("ops", "ops secret", null, 1_000), Done.class);
     cluster.run(2_000);
     cluster.cutOff.add(stale);
-    cluster.admin(leader, put("ops", null, null, 1_000), Done.class);
+    cluster.ask(leader, put("ops", null, null, 1_000));
+    cluster.await("it is revoked", 1_000, () -> leader.cluster.sharedSettings().values().isEmpty());
     assertThat(stale.cluster.sharedSettings().values()).containsKey("token/ops");
     cluster.cutOff.clear();
 
@@ -55,6 +57,38 @@ class TokenChangesTest {
 
     assertThat(failed.status()).isEqualTo(Status.UNAUTHORIZED);
     assertThat(leader.cluster.sharedSettings().values()).isEmpty();
+  }
+
+  @Test
+  void aRevocationThatIsDoneHasReachedEveryNodeThatAnswers() {
+    TestCluster large = TestCluster.ready(12);
+    large.admin(large.node("n1"), put("app", "secret", null, 1_000), Done.class);
+    large.run(5_000);
+    large.node("n12").kill();
+
+    large.admin(large.node("n1"), put("app", null, null, 1_000), Done.class);
+
+    assertThat(large.running()).allMatch(node -> node.cluster.sharedSettings().values().isEmpty());
+  }
+
+  @Test
+  void aRevocationIsNotDoneWhileARangesMajorityHasNotHeardOfIt() {
+    TestCluster large = TestCluster.ready(12);
+    TestNode asked = large.directoryLeader();
+    large.admin(asked, put("app", "secret", null, 1_000), Done.class);
+    large.run(5_000);
+    List<TestNode> rest = new ArrayList<>(large.nodes);
+    rest.removeAll(large.directoryReplicas());
+    large.cutOff.addAll(rest);
+
+    Failed failed = large.admin(asked, put("app", null, null, 1_000), Failed.class);
+    assertThat(failed.status()).isEqualTo(Status.UNKNOWN);
+    assertThat(failed.message()).contains("did not answer");
+
+    large.cutOff.clear();
+    large.run(5_000);
+    large.admin(asked, put("app", null, null, 1_000), Done.class);
+    assertThat(large.nodes).allMatch(node -> node.cluster.sharedSettings().values().isEmpty());
   }
 
   private List<AdminReply> atOnce(IntFunction<AdminRequest> request) {

@@ -155,7 +155,7 @@ public final class SettingsTrust {
       wokeMillis = now;
     }
     tickedMillis = now;
-    if (wokeMillis == now || !seesALeader()) {
+    if (wokeMillis == now || !seesALeader() || !settings.isUpToDate()) {
       doubtedMillis = now;
     }
     if (leadsDirectory()) {

@@ -24,6 +24,7 @@ public final class AdminService {
   private final ClusterListings listings;
   private final SurveyedListings surveyed;
   private final DirectoryChanges changes;
+  private final Revocations revocations;
   private final SplitCommand splits;
   private final MoveCommand moves;
   private final VouchCommand vouchCommand;
@@ -34,12 +35,14 @@ public final class AdminService {
       ClusterListings listings,
       SurveyedListings surveyed,
       DirectoryChanges changes,
+      Revocations revocations,
       SplitCommand splits,
       MoveCommand moves,
       VouchCommand vouchCommand) {
     this.listings = listings;
     this.surveyed = surveyed;
     this.changes = changes;
+    this.revocations = revocations;
     this.splits = splits;
     this.moves = moves;
     this.vouchCommand = vouchCommand;
@@ -81,7 +84,10 @@ public final class AdminService {
                       new DirectoryCommand.Remove(member.id()),
                       reply,
                       () -> reply.accept(new Done("removed " + member.name()))));
-      case AdminRequest.PutSetting put -> changes.put(put, reply);
+      case AdminRequest.PutSetting put when put.terms() != null && put.value() == null ->
+          revocations.revoke(put, reply);
+      case AdminRequest.PutSetting put ->
+          changes.put(put, reply, _ -> reply.accept(new Done("saved")));
     }
   }
 

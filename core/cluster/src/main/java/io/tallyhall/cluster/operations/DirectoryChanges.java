@@ -21,6 +21,7 @@ import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.platform.Timers;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Makes an operator's changes to the directory: drains, removals, pins and settings. */
@@ -72,10 +73,10 @@ public final class DirectoryChanges {
     }
   }
 
-  void put(AdminRequest.PutSetting put, Consumer<AdminReply> reply) {
+  /** Gives {@code saved} a version of the settings that has the change. */
+  void put(AdminRequest.PutSetting put, Consumer<AdminReply> reply, LongConsumer saved) {
     var change = new DirectoryCommand.SetSetting(put.key(), put.value());
     var proposal = new DirectoryProtocol.Proposal(change, List.of(), put.terms());
-    Runnable saved = () -> reply.accept(new Done("saved"));
     SharedSettings copy = sharedSettings.current();
     // A leader of an earlier release ignores the terms, so then this node's copy must do.
     DirectoryProtocol.Outcome refused =
@@ -88,12 +89,12 @@ public final class DirectoryChanges {
   }
 
   void change(DirectoryCommand change, Consumer<AdminReply> reply, Runnable then) {
-    propose(new DirectoryProtocol.Proposal(change), reply, then);
+    propose(new DirectoryProtocol.Proposal(change), reply, _ -> then.run());
   }
 
   /** A try that goes unanswered may have made the change, whatever a later one is told. */
   private void propose(
-      DirectoryProtocol.Proposal proposal, Consumer<AdminReply> reply, Runnable then) {
+      DirectoryProtocol.Proposal proposal, Consumer<AdminReply> reply, LongConsumer then) {
     directory.call(
         DirectoryProtocol.CHANGE,
         proposal,
@@ -114,11 +115,11 @@ public final class DirectoryChanges {
       DirectoryProtocol.@Nullable Outcome outcome,
       boolean inDoubt,
       Consumer<AdminReply> reply,
-      Runnable then) {
+      LongConsumer then) {
     if (outcome == null) {
       reply.accept(new Failed(Status.UNKNOWN, "the directory has no leader; see status"));
     } else if (outcome.refusal() == null) {
-      awaitSettings(outcome.settingsVersion(), then);
+      awaitSettings(outcome.settingsVersion(), () -> then.accept(outcome.settingsVersion()));
     } else if (inDoubt) {
       reply.accept(
           new Failed(
@@ -132,7 +133,7 @@ public final class DirectoryChanges {
   }
 
   /** So that the caller's next request to this node meets the setting that it made. */
-  private void awaitSettings(long version, Runnable then) {
+  void awaitSettings(long version, Runnable then) {
     Retry.run(
         timers,
         SETTINGS_POLL,

@@ -1,0 +1,131 @@
+package io.tallyhall.cluster.operations;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Status;
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminReply.Done;
+import io.tallyhall.cluster.admin.AdminReply.Failed;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.directory.DirectoryProtocol.ListedNode;
+import io.tallyhall.cluster.directory.SharedSettingsCache;
+import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.ClusterFormat;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.RpcEndpoint;
+import io.tallyhall.cluster.net.RpcMethod;
+import io.tallyhall.cluster.routes.RangeDescriptor;
+import io.tallyhall.cluster.routes.RouteCache;
+import io.tallyhall.replication.Groups;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Revokes tokens. Nodes that hold a range's majority go on trusting their copy without the
+ * directory, so a revocation is done only once every such majority has a node that has heard of it.
+ */
+public final class Revocations {
+  private static final long TIMEOUT_MILLIS = 1_200;
+  private static final int MAX_NAMED = 10;
+
+  private record Version(long number) {}
+
+  /** Is answered with the node's version, once that is the given one or it has given up. */
+  private static final RpcMethod<Version, Version> REACH =
+      new RpcMethod<>("settings.reach", Version.class, Version.class);
+
+  private final RpcEndpoint rpc;
+  private final AddressBook book;
+  private final RouteCache routes;
+  private final SharedSettingsCache settings;
+  private final ClusterListings listings;
+  private final DirectoryChanges changes;
+
+  public Revocations(
+      RpcEndpoint rpc,
+      AddressBook book,
+      RouteCache routes,
+      SharedSettingsCache settings,
+      ClusterListings listings,
+      DirectoryChanges changes) {
+    this.rpc = rpc;
+    this.book = book;
+    this.routes = routes;
+    this.settings = settings;
+    this.listings = listings;
+    this.changes = changes;
+    rpc.serve(
+        REACH,
+        (_, wanted, reply) ->
+            changes.awaitSettings(
+                wanted.number(), () -> reply.accept(new Version(settings.current().version()))));
+  }
+
+  void revoke(AdminRequest.PutSetting removal, Consumer<AdminReply> reply) {
+    changes.put(
+        removal,
+        reply,
+        version -> {
+          // Nodes of 0.4.0 cannot be asked.
+          if (settings.current().format() < ClusterFormat.RELEASE_0_5) {
+            reply.accept(new Done("saved"));
+          } else {
+            listings.nodes(
+                all -> tell(all.nodes().stream().map(ListedNode::member).toList(), version, reply));
+          }
+        });
+  }
+
+  private void tell(List<Member> members, long version, Consumer<AdminReply> reply) {
+    book.learn(members);
+    Set<Long> told = new HashSet<>();
+    AsyncSteps.forAll(
+        members,
+        (member, ended) ->
+            rpc.call(
+                member.id(),
+                REACH,
+                new Version(version),
+                TIMEOUT_MILLIS,
+                reached -> {
+                  if (reached != null && reached.number() >= version) {
+                    told.add(member.id());
+                  }
+                  ended.run();
+                }),
+        () ->
+            listings.ranges(
+                Bounds.ALL, ranges -> reply.accept(verdict(members, told, ranges.stale()))));
+  }
+
+  private AdminReply verdict(List<Member> members, Set<Long> told, boolean rangesAreStale) {
+    List<String> untold =
+        routes.all().stream()
+            .filter(range -> range.group() != Groups.DIRECTORY)
+            .flatMap(range -> untoldMajority(range, told).stream())
+            .distinct()
+            .limit(MAX_NAMED)
+            .map(book::nameOf)
+            .toList();
+    if (!untold.isEmpty()) {
+      return unfinished(
+          String.join(", ", untold)
+              + " did not answer, and may honour it with a range's majority;"
+              + " revoke it again once they answer, or stop them");
+    }
+    return rangesAreStale && told.size() < members.size()
+        ? unfinished("the directory cannot yet say which nodes must hear of that; revoke it again")
+        : new Done("saved");
+  }
+
+  /** Empty unless the voters that have not heard are a majority. */
+  private static List<Long> untoldMajority(RangeDescriptor range, Set<Long> told) {
+    List<Long> untold = range.voters().stream().filter(voter -> !told.contains(voter)).toList();
+    return 2 * untold.size() > range.voters().size() ? untold : List.of();
+  }
+
+  private static AdminReply unfinished(String why) {
+    return new Failed(Status.UNKNOWN, "the directory has revoked the token, but " + why);
+  }
+}
