@@ -22,8 +22,8 @@ is no worse than an old disk, which the restart rule covers.
 | Rule | Without it |
 |---|---|
 | A known identity's address changes only once the old one refuses connections, or has been silent for 30 s (`AddressClaims`) | Two runs count |
-| A connection that is accepted and closed is silence, not a refusal | A proxy's partition hands the cluster to copies |
-| Silence counts only beside a majority of voters that are not moving, or with a vouch (`SettledVoters`) | Copies take over from a majority that is cut off |
+| A connection that is accepted and closed is silence, not a refusal | A copy replaces a node that a proxy has cut off for 2 s |
+| Either counts only beside a majority of voters that are not moving, or with a vouch (`SettledVoters`) | Copies take over from a majority that is cut off, or [behind a firewall](bugs/copies-beside-refusing-firewall.md) |
 | A node that has moved keeps calling its former addresses (`Succession`) | Originals that were all left behind run as a second cluster |
 | The change is on disk before it counts | A restart brings back the old holder, which never heard what the new one promised |
 | Every frame has its sender's address, or a checksum of it | A refused run's frames pass for the holder's |
@@ -36,7 +36,7 @@ is no worse than an old disk, which the restart rule covers.
 | A group's only voter hears from all the nodes that its disk remembers, and from the seeds that are new to it (`SoleReplicaCheck`) | It decides keys again |
 | A lone node admits nobody until a seed other than itself has answered | A copy of its disk would have no witness |
 
-Only the last two, and a majority's move from silent addresses, cost anything in ordinary use. Growing from one node takes a restart with seeds, and one of two nodes cannot restart
+Only the last two, and a majority's move, cost anything in ordinary use. Growing from one node takes a restart with seeds, and one of two nodes cannot restart
 while the other is down without a `vouch`. A move takes 3 s more, 10 s if a seed is silent, and 30 s if the old address is silent too.
 
 ## Options not taken
@@ -66,8 +66,7 @@ even with a further check that a copy and its original are never both ready. Nea
 
 ## What remains
 
-- Copies that are started while *all* the originals are stopped are a cluster that has moved. If the originals start again where the others cannot
+- Copies that are started while *all* the originals are stopped are, once vouched for, a cluster that has moved. If the originals start again where the others cannot
   reach them, there are two clusters, which never mix.
 - Copies that ran on another network under the *same* addresses are [found only if they are ahead](bugs/forked-folder-put-back.md). Their folders must not be put back.
-- A firewall that refuses connections for a running majority [looks just like its move](bugs/copies-beside-rejecting-partition.md).
 - An only replica's old disk is found only if its group has since changed members.

@@ -61,8 +61,14 @@ final class DevCluster implements AutoCloseable {
 
   /** How many nodes the cluster in this folder has; 0 if there is none. */
   static int sizeOf(Path folder) throws IOException {
+    return listedPeers(folder).size();
+  }
+
+  private static List<String> listedPeers(Path folder) throws IOException {
     Path listing = folder.resolve(LISTING);
-    return Files.notExists(listing) ? 0 : JSON.readTree(listing.toFile()).path("nodes").size();
+    return Files.notExists(listing)
+        ? List.of()
+        : JSON.readTree(listing.toFile()).findValuesAsText("peer");
   }
 
   /** Returns once every node is ready. */
@@ -120,10 +126,16 @@ final class DevCluster implements AutoCloseable {
             e);
       }
     }
+    List<String> formerPeers = listedPeers(layout.folder());
     for (int node = 1; node <= layout.nodes() && !closed; node++) {
       List<String> command = layout.command(node);
+      List<String> thisStart = new ArrayList<>(command);
+      if (node <= formerPeers.size() && !formerPeers.get(node - 1).equals(layout.peer(node))) {
+        // Its last run had this very folder, which it locks.
+        thisStart.add(NodeCommand.VOUCH_FOR_MOVE);
+      }
       Process process =
-          new ProcessBuilder(command)
+          new ProcessBuilder(thisStart)
               .redirectErrorStream(true)
               .redirectOutput(ProcessBuilder.Redirect.appendTo(layout.log(node).toFile()))
               .start();

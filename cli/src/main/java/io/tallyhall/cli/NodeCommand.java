@@ -36,6 +36,8 @@ import picocli.CommandLine.Option;
     sortOptions = false,
     defaultValueProvider = SettingSources.class)
 final class NodeCommand implements Callable<Integer> {
+  static final String VOUCH_FOR_MOVE = "--vouch-for-move";
+
   private static final Logger log = LoggerFactory.getLogger(NodeCommand.class);
 
   @Option(
@@ -177,6 +179,10 @@ final class NodeCommand implements Callable<Integer> {
           "Lets callers stall ranges, cut links and skew the clock. Never for production.")
   boolean testing;
 
+  /** For `dev` alone. In a node's settings it would vouch for every copy of its folder too. */
+  @Option(names = VOUCH_FOR_MOVE, hidden = true)
+  boolean moveIsVouchedFor;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     ServerSettings settings = settings();
@@ -223,7 +229,8 @@ final class NodeCommand implements Callable<Integer> {
             testing,
             maxClockJumpHours == null
                 ? NodeSettings.defaultClockJumpMs(testing)
-                : TimeUnit.HOURS.toMillis(maxClockJumpHours));
+                : TimeUnit.HOURS.toMillis(maxClockJumpHours),
+            moveIsVouchedFor);
     return new ServerSettings(
         node,
         data,

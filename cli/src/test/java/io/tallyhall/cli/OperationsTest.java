@@ -67,6 +67,19 @@ class OperationsTest {
   }
 
   @Test
+  void aLocalClusterStartsAgainOnOtherPorts() throws Exception {
+    int port = ProcessCluster.freePorts(18);
+    String workspace;
+    try (ProcessCluster cluster = new ProcessCluster(dir, 3, port)) {
+      workspace = cluster.workspace(100);
+      cluster.http(0).charge(workspace, "k", 10).expect(200, "allowed");
+    }
+    try (ProcessCluster cluster = new ProcessCluster(dir, 3, port + 9)) {
+      cluster.http(0).charge(workspace, "k", 10).expect(200, "allowed").with("/replayed", "true");
+    }
+  }
+
+  @Test
   void aNodeThatIsCutOffPromisesNothingFalse() throws Exception {
     try (ProcessCluster cluster = ProcessCluster.start(dir, 3, "--testing")) {
       String workspace = cluster.workspace(100);

@@ -148,6 +148,9 @@ public final class Cluster implements ReplicaListener {
   /** Founds, joins or resumes. The host must report to this listener. */
   public void start(ReplicaHost host, LocalRanges ranges) {
     base.agreedClock.limitJumps(new JumpLimit(settings.maxClockJumpMs(), ranges::latestStampMs));
+    if (settings.moveIsVouchedFor()) {
+      identity.vouchForMove();
+    }
     joinService.start(
         joined -> {
           identity.enter(joined.cluster());
@@ -222,8 +225,8 @@ public final class Cluster implements ReplicaListener {
           request,
           answer ->
               reply.accept(
-                  answer instanceof AdminReply.Health health && isRestoring()
-                      ? health.restoring()
+                  answer instanceof AdminReply.Health health
+                      ? identity.explain(isRestoring() ? health.restoring() : health)
                       : answer));
     }
   }

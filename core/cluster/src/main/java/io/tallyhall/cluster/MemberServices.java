@@ -122,7 +122,7 @@ final class MemberServices {
             base.routes,
             base.directory,
             settings.bootstrap().seeds(),
-            file.content().hasMoved());
+            () -> file.content().hasMoved());
     publisher = new DescriptorPublisher(base.timers, base.routes, base.directory);
     reporter =
         new NodeReporter(

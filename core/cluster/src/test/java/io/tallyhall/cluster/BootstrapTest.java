@@ -160,7 +160,11 @@ class BootstrapTest {
     TestCluster cluster = TestCluster.ready(6);
     cluster.run(2_000);
     cluster.nodes.forEach(TestNode::kill);
-    cluster.nodes.stream().skip(1).forEach(node -> node.address = node.name + ":9");
+    for (TestNode node : cluster.nodes.subList(1, 6)) {
+      node.address = node.name + ":9";
+      node.start();
+      cluster.admin(node, new AdminRequest.Vouch(node.name), AdminReply.Vouched.class);
+    }
 
     cluster.startAll().await("the cluster is whole", 10_000, () -> cluster.isWhole(3));
   }

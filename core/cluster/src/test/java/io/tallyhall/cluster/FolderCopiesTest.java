@@ -7,6 +7,7 @@ import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.identity.DisplacedException;
 import io.tallyhall.cluster.membership.BootstrapSettings;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -146,7 +147,17 @@ class FolderCopiesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,false", "1,true", "2,false", "2,true", "3,false", "3,true", "7,false", "7,true"})
+  @CsvSource({
+    "1,false",
+    "1,true",
+    "2,false",
+    "2,true",
+    "3,false",
+    "3,true",
+    "7,false",
+    "7,true",
+    "20,false"
+  })
   void aWholeClusterMoves(int size, boolean oldAddressesAreSilent) {
     cluster = TestCluster.ready(size);
     for (String port : List.of(":8", ":9")) {
@@ -159,12 +170,10 @@ class FolderCopiesTest {
         node.address = node.name + port;
       }
       useAsSeeds(cluster.nodes, cluster.nodes);
-      if (oldAddressesAreSilent) {
-        cluster.nodes.forEach(TestNode::start);
-        cluster.run(60_000);
-        assertThat(cluster.groups()).isEmpty();
-        cluster.nodes.forEach(this::vouchFor);
-      }
+      cluster.nodes.forEach(TestNode::start);
+      cluster.run(120_000);
+      assertThat(cluster.groups()).isEmpty();
+      cluster.nodes.forEach(this::vouchFor);
       cluster.startAll().await("it is whole", 10_000, () -> cluster.isWhole(size < 3 ? 1 : 3));
     }
     cluster.run(3_000);
@@ -218,6 +227,71 @@ class FolderCopiesTest {
     assertOnlyTheOriginalsCount(copies);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1,1", "2,1", "3,2", "3,3", "6,4"})
+  void refusedConnectionsHandNoMajorityToCopies(int size, int copied) {
+    List<TestNode> copies = copiesOfANewCluster(size, copied, true);
+    cluster.firewalled = true;
+    cluster.cutOff.addAll(cluster.nodes.subList(0, copied));
+    copies.forEach(TestNode::start);
+    cluster.run(90_000);
+    assertThat(copies).allMatch(copy -> copy.cluster.replicas().led().isEmpty());
+    cluster.cutOff.clear();
+    cluster.run(15_000);
+    assertOnlyTheOriginalsCount(copies);
+  }
+
+  @Test
+  void foldersThatWereLeftBehindOneAtATimeFormNoCluster() {
+    cluster = TestCluster.ready(3);
+    List<TestNode> leftBehind = new ArrayList<>();
+    for (TestNode node : cluster.nodes) {
+      cluster.run(3_000);
+      node.kill();
+      TestNode old = copyOf(node);
+      old.address = node.address;
+      leftBehind.add(old);
+      node.address = node.name + "-moved:1";
+      cluster.startAll();
+    }
+    cluster.run(3_000);
+    cluster.nodes.forEach(TestNode::kill);
+    leftBehind.forEach(TestNode::start);
+    cluster.run(90_000);
+    assertThat(leftBehind).allMatch(old -> old.cluster.replicas().led().isEmpty());
+  }
+
+  @Test
+  void aMoveThatLosesItsMajorityHalfWayAsksForAVouch() {
+    cluster = TestCluster.ready(3);
+    cluster.run(3_000);
+    TestNode first = cluster.node("n1");
+    TestNode second = cluster.node("n2");
+    first.kill();
+    cluster.silent.add(first.address);
+    first.address = "n1-moved:1";
+    first.start();
+    cluster.run(15_000);
+    second.kill();
+    second.address = "n2-moved:1";
+    useAsSeeds(cluster.nodes, cluster.nodes);
+    second.start();
+    cluster.run(15_000);
+
+    var health =
+        cluster.admin(cluster.node("n3"), new AdminRequest.ReadStatus(), AdminReply.Health.class);
+    assertThat(health.unavailable())
+        .isNotEmpty()
+        .allMatch(wait -> wait.waitsFor().contains("n2 has started at a new address"));
+    for (TestNode node : List.of(first, second)) {
+      var refusal = cluster.admin(node, new AdminRequest.ReadStatus(), AdminReply.Failed.class);
+      assertThat(refusal.message()).contains("tallyhall vouch " + node.name);
+      vouchFor(node);
+    }
+    cluster.startAll().run(3_000);
+    assertOnlyTheOriginalsCount(List.of());
+  }
+
   @Test
   void nodesBehindProxiesMoveOneAtATimeUnaided() {
     cluster = TestCluster.ready(3);
@@ -257,9 +331,7 @@ class FolderCopiesTest {
   void aClusterThatWasLeftBehindStaysOutForGood(int size) {
     List<TestNode> moved = copiesOfANewCluster(size, size, true);
     cluster.nodes.forEach(TestNode::kill);
-    moved.forEach(TestNode::start);
-    cluster.await("it has moved", 60_000, () -> moved.stream().allMatch(TestNode::isReady));
-    cluster.run(3_000);
+    moveTo(moved, true);
     moved.forEach(TestNode::kill);
     moved.forEach(TestNode::start);
     cluster.run(5_000);
@@ -279,9 +351,7 @@ class FolderCopiesTest {
   void anOnlyReplicaThatWasLeftBehindStopsAndThenStaysOut(int size) {
     List<TestNode> moved = copiesOfANewCluster(size, size, true);
     cluster.nodes.forEach(TestNode::kill);
-    moved.forEach(TestNode::start);
-    cluster.await("it has moved", 60_000, () -> moved.stream().allMatch(TestNode::isReady));
-    cluster.run(3_000);
+    moveTo(moved, true);
     TestNode original = cluster.node("n1");
     original.start();
     assertThatThrownBy(() -> cluster.run(1_000)).isInstanceOf(DisplacedException.class);
@@ -434,10 +504,18 @@ class FolderCopiesTest {
       useAsSeeds(moved, List.of(moved.getFirst(), moved.getLast(), cluster.nodes.getLast()));
     }
     cluster.nodes.subList(0, count).forEach(TestNode::kill);
+    moveTo(moved, 2 * count > size);
+    return moved;
+  }
+
+  private void moveTo(List<TestNode> moved, boolean vouched) {
     moved.forEach(TestNode::start);
+    if (vouched) {
+      cluster.run(1_000);
+      moved.forEach(this::vouchFor);
+    }
     cluster.await("they have moved", 60_000, () -> moved.stream().allMatch(TestNode::isReady));
     cluster.run(3_000);
-    return moved;
   }
 
   private void vouchFor(TestNode node) {

@@ -209,6 +209,7 @@ class OutgrownDiskTest {
     moved.address = "moved:1";
     moved.disk = original.disk.copy();
     moved.start();
+    cluster.admin(moved, new AdminRequest.Vouch("n2"), AdminReply.Vouched.class);
     cluster.await("it has moved", 30_000, moved::isReady);
     cluster.run(2_000);
     original.start();

@@ -42,6 +42,9 @@ final class TestCluster {
   /** A proxy accepts each connection, and closes it if the node is stopped or cut off. */
   boolean proxied;
 
+  /** A firewall refuses each connection across the cut, as a stopped node does. */
+  boolean firewalled;
+
   final Map<String, String> aliases = new HashMap<>();
   final Connections connections = new Connections(this);
   long latencyNanos = 500_000;
@@ -217,7 +220,8 @@ final class TestCluster {
             return;
           }
           TestNode to = listening.get(aliases.getOrDefault(address, address));
-          if (to == null || (proxied && cutOff.contains(from) != cutOff.contains(to))) {
+          if (to == null
+              || ((proxied || firewalled) && cutOff.contains(from) != cutOff.contains(to))) {
             var loss = new Network.Loss(address, !proxied);
             from.input(() -> from.cluster.connectionLost(from.host, loss));
           } else if (!to.unplugged && cutOff.contains(from) == cutOff.contains(to)) {

@@ -122,7 +122,7 @@ final class TestNode implements Clock {
     try {
       cluster =
           new Cluster(
-              new ClusterSettings(profile, bootstrap, maxClockJumpMs, true, world.placement),
+              new ClusterSettings(profile, bootstrap, maxClockJumpMs, true, false, world.placement),
               environment);
       ranges = new FakeRanges(world.demand, environment, () -> latestStampMs);
       StorageSettings storage = StorageSettings.TINY;

@@ -23,6 +23,7 @@ import java.util.List;
  * @param replicas 3 or 5; fixed when the cluster is founded
  * @param testing whether {@code stall_ms} is accepted
  * @param maxClockJumpMs how far ahead all clocks may jump and be believed
+ * @param moveIsVouchedFor if the folder last ran at another address, that run is gone for good
  */
 public record NodeSettings(
     String name,
@@ -36,7 +37,8 @@ public record NodeSettings(
     int replicas,
     long retentionMs,
     boolean testing,
-    long maxClockJumpMs) {
+    long maxClockJumpMs,
+    boolean moveIsVouchedFor) {
   public static final long MIN_RETENTION_MS = 24 * 3_600_000L;
 
   /** Throws {@link InvalidRequestException}, naming the setting. */
@@ -49,6 +51,36 @@ public record NodeSettings(
     check(retentionMs >= MIN_RETENTION_MS, "retention must be at least 24 hours");
     check(founders >= 0, "founders cannot be negative");
     check(founders == 1 || !seeds.isEmpty(), "seeds are needed unless founders is 1");
+  }
+
+  /** With no vouch for a move. */
+  public NodeSettings(
+      String name,
+      String http,
+      String binary,
+      String peer,
+      String zone,
+      String host,
+      List<String> seeds,
+      int founders,
+      int replicas,
+      long retentionMs,
+      boolean testing,
+      long maxClockJumpMs) {
+    this(
+        name,
+        http,
+        binary,
+        peer,
+        zone,
+        host,
+        seeds,
+        founders,
+        replicas,
+        retentionMs,
+        testing,
+        maxClockJumpMs,
+        false);
   }
 
   /** With the default limit on jumps of the clocks. */
@@ -90,6 +122,7 @@ public record NodeSettings(
         new BootstrapSettings(seeds, founders, replicas, placement.rangesPerFounder()),
         maxClockJumpMs,
         testing,
+        moveIsVouchedFor,
         placement);
   }
 

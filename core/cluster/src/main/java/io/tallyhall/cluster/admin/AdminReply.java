@@ -3,6 +3,7 @@ package io.tallyhall.cluster.admin;
 import io.tallyhall.api.Status;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to an {@link AdminRequest}. In snake case, each record is its own JSON body. */
@@ -129,14 +130,18 @@ public sealed interface AdminReply {
 
     /** While a restore is unfinished. A range that waits is the graver news, and stays. */
     public Health restoring() {
-      return with(unavailable.isEmpty() ? "restoring" : state, stale, partial);
+      return with(unavailable.isEmpty() ? "restoring" : state, stale, partial, unavailable);
     }
 
     public Health unconfirmed(boolean partial) {
-      return with(state, true, partial);
+      return with(state, true, partial, unavailable);
     }
 
-    private Health with(String state, boolean stale, boolean partial) {
+    public Health withEachUnavailable(UnaryOperator<Wait> change) {
+      return with(state, stale, partial, unavailable.stream().map(change).toList());
+    }
+
+    private Health with(String state, boolean stale, boolean partial, List<Wait> unavailable) {
       return new Health(
           state,
           stale,

@@ -17,6 +17,7 @@ import io.tallyhall.replication.ReplicaView;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +31,6 @@ public final class AddressDiscovery {
       new RpcMethod<>("who-is", Ids.class, RangePage.class);
   private static final long TIMEOUT_MILLIS = 500;
   private static final long EAGER_MILLIS = 20_000;
-
-  /** Long enough for a move from an address that has gone silent. */
-  private static final long EAGER_AFTER_A_MOVE_MILLIS = 60_000;
-
   private static final long EAGER_GAP_MILLIS = 1_000;
   private static final long LAZY_GAP_MILLIS = 20_000;
 
@@ -45,7 +42,7 @@ public final class AddressDiscovery {
   private final RouteCache routes;
   private final DirectoryClient directory;
   private final List<String> seeds;
-  private final boolean mayHaveMoved;
+  private final BooleanSupplier isMoving;
   private final long startedMillis;
   private long nextSearchMillis;
   private boolean asking;
@@ -59,8 +56,8 @@ public final class AddressDiscovery {
       RouteCache routes,
       DirectoryClient directory,
       List<String> seeds,
-      boolean mayHaveMoved) {
-    this.mayHaveMoved = mayHaveMoved;
+      BooleanSupplier isMoving) {
+    this.isMoving = isMoving;
     this.timers = timers;
     this.random = random;
     this.book = book;
@@ -136,7 +133,7 @@ public final class AddressDiscovery {
           boolean needsSeed =
               directory.relays().isEmpty()
                   ? page == null || alone || starting
-                  : page == null && alone && starting && mayHaveMoved;
+                  : page == null && alone && isMoving.getAsBoolean();
           if (needsSeed && !seeds.isEmpty()) {
             String seed = seeds.get(random.nextInt(seeds.size()));
             rpc.callAddress(seed, WHO_IS, ids, TIMEOUT_MILLIS, this::learn);
@@ -144,9 +141,9 @@ public final class AddressDiscovery {
         });
   }
 
+  /** A move may wait for an operator for any time. */
   private boolean isStarting() {
-    return timers.nowMillis() - startedMillis
-        < (mayHaveMoved ? EAGER_AFTER_A_MOVE_MILLIS : EAGER_MILLIS);
+    return isMoving.getAsBoolean() || timers.nowMillis() - startedMillis < EAGER_MILLIS;
   }
 
   private void learn(@Nullable RangePage page) {

@@ -19,16 +19,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether a known identity may have a new address. Until then, nothing from the claimant
- * counts here. It may once the holder of the old address is gone, or is silent and outvoted ({@link
- * SettledVoters}). It may not if it has run beside another run of this node or of a live peer: its
- * logs may then have a history of their own.
+ * counts here. It may once the holder of the old address is unheard, and is outvoted ({@link
+ * SettledVoters}) or gone on an operator's word. It may not if it has run beside another run of
+ * this node or of a live peer: its logs may then have a history of their own.
  */
 final class AddressClaims {
   private static final Logger LOG = LoggerFactory.getLogger(AddressClaims.class);
   private static final int MAX_CLAIMS = 256;
   private static final long ROUND_MILLIS = 500;
 
-  /** A holder whose address refuses this many rounds in a row has stopped. */
+  /** A refusal shortens the wait, and no more: a firewall can refuse for a running node. */
   private static final int REFUSED_ROUNDS = 3;
 
   /** A holder that is only silent may be frozen or cut off. It gets as long as before a repair. */
@@ -145,7 +145,7 @@ final class AddressClaims {
       claim.holderAnswered();
     }
     claim.askedMillis = now;
-    if (claim.silentRounds > SILENT_ROUNDS) {
+    if (claim.refusedRounds > 0 || claim.silentRounds > SILENT_ROUNDS) {
       settledVoters.ask(id);
     }
     // The probe is for release 0.3.0, and the roll call for a holder that ignores this node.
@@ -192,7 +192,7 @@ final class AddressClaims {
     if (answer.known().stream().anyMatch(this::isRival)) {
       warn(claim, "it has run in a copy of this cluster");
     } else if (claimant.revision() > holder.revision()) {
-      acceptIfVacant(claim, claimant, rulesOutHolder(answer, holder));
+      acceptIfVacant(claim, claimant, rulesOutHolder(answer));
     }
   }
 
@@ -205,11 +205,10 @@ final class AddressClaims {
   private void acceptIfVacant(Claim claim, Member claimant, boolean holderRuledOut) {
     long silence = Math.min(book.silenceMillis(claimant.id()), timers.nowMillis() - startedMillis);
     // The holder may have come back since the last round.
-    boolean vacant =
+    boolean unheard =
         (claim.refusedRounds >= REFUSED_ROUNDS && silence >= REFUSED_ROUNDS * ROUND_MILLIS)
-            || (claim.silentRounds > SILENT_ROUNDS
-                && silence >= SILENT_MILLIS
-                && (holderRuledOut || settledVoters.outvote(claim.holder.id())));
+            || (claim.silentRounds > SILENT_ROUNDS && silence >= SILENT_MILLIS);
+    boolean vacant = unheard && (holderRuledOut || settledVoters.outvote(claim.holder.id()));
     if (vacant && isHolder(claim) && own.standing() == Standing.MEMBER) {
       file.saveContact(
           claimant,
@@ -223,11 +222,9 @@ final class AddressClaims {
   /**
    * A claimant that has been ready at its present revision has met the rule already, with others.
    */
-  private static boolean rulesOutHolder(Answer answer, Member holder) {
+  private static boolean rulesOutHolder(Answer answer) {
     RollCall.Move move = answer.move();
-    return move == null
-        ? answer.self().format() >= ClusterFormat.RELEASE_0_5
-        : move.rulesOut(holder);
+    return move == null ? answer.self().format() >= ClusterFormat.RELEASE_0_5 : move.vouched();
   }
 
   private boolean isHolder(Claim claim) {

@@ -28,8 +28,9 @@ import org.slf4j.LoggerFactory;
  * cluster while it looks for its original, and goes on looking until it is ready. A copy marks its
  * folder, so that it cannot slip in later, while the original restarts.
  *
- * <p>An original that is only silent may be running. The node then enters only if the original is
- * outvoted ({@link SettledVoters}), or on an operator's word.
+ * <p>An original that is not found may be running, since a firewall can refuse connections for it.
+ * So the node enters only if the original is outvoted ({@link SettledVoters}), or on an operator's
+ * word.
  */
 final class CopyCheck {
   private static final Logger LOG = LoggerFactory.getLogger(CopyCheck.class);
@@ -55,13 +56,11 @@ final class CopyCheck {
   private final List<String> seeds;
   private final boolean marked;
   private final Set<String> addresses = new TreeSet<>();
+  private final Set<String> homes = new TreeSet<>();
   private final Set<String> answered = new HashSet<>();
   private Standing standing = Standing.EMPTY;
   private long cluster;
   private int rounds;
-  private int refusedRounds;
-  private boolean homeRefused;
-  private boolean homeIsVacant;
   private boolean vouched;
   private boolean accepted;
   private int originalSeenInRound;
@@ -111,7 +110,7 @@ final class CopyCheck {
       standDown("an earlier run found its original running");
     } else {
       standing = Standing.CHECKING;
-      addresses.add(file.content().home());
+      lookForOriginalAt(file.content().home());
       addresses.addAll(seeds);
       others.forEach(other -> addresses.add(other.peer()));
       addresses.remove(book.self().peer());
@@ -120,9 +119,7 @@ final class CopyCheck {
   }
 
   RollCall.@Nullable Move move() {
-    return file.content().holdsItsPlace()
-        ? null
-        : new RollCall.Move(homeIsVacant ? file.content().home() : "", vouched);
+    return file.content().holdsItsPlace() ? null : new RollCall.Move(vouched);
   }
 
   /** The node is ready, so its move or return is over. */
@@ -135,20 +132,18 @@ final class CopyCheck {
     return vouched;
   }
 
-  void connectionRefused(String address) {
-    homeRefused |= address.equals(file.content().home());
-  }
-
-  /**
-   * Why the node stays out until an operator says that its original is gone; null if it does not.
-   */
+  /** Why the move waits for an operator to say that the original is gone; null if it does not. */
   @Nullable String doubt() {
-    return standing != Standing.CHECKING || rounds <= roundsNeeded() || vouched
-        ? null
-        : ("%1$s has moved from %2$s, which is silent, so it may still be running there. It waits until that"
-                + " address refuses connections, or each of its ranges has a majority of nodes that have not moved. If the original is"
-                + " gone for good, run `tallyhall vouch %1$s --url %3$s`")
-            .formatted(book.self().name(), file.content().home(), book.self().http());
+    if (standing == Standing.COPY
+        || !file.content().hasMoved()
+        || rounds <= roundsNeeded()
+        || isOriginalRuledOut()) {
+      return null;
+    }
+    return ("%1$s has moved from %2$s, and may still be running there behind a firewall. It waits until the"
+            + " directory and each of its ranges have a majority of running nodes that have not moved. If the"
+            + " original is gone for good, run `tallyhall vouch %1$s --url %3$s`")
+        .formatted(book.self().name(), String.join(" or ", homes), book.self().http());
   }
 
   /** An operator states that the other run is gone for good. */
@@ -196,15 +191,14 @@ final class CopyCheck {
     if (vouched) {
       file.saveVouch();
     }
-    refusedRounds = homeRefused ? refusedRounds + 1 : 0;
-    homeRefused = false;
-    homeIsVacant |= refusedRounds >= ROUNDS;
-    if (rounds++ >= roundsNeeded() && standing == Standing.CHECKING) {
-      enterUnlessInDoubt();
+    if (rounds++ >= roundsNeeded() && standing == Standing.CHECKING && isOriginalRuledOut()) {
+      becomeMember();
     }
-    if (standing == Standing.CHECKING) {
-      settledVoters.ask(book.selfId());
+    if (rounds % ROUNDS_PER_REMINDER == ROUNDS_WITH_A_SILENT_SEED + 1 && doubt() != null) {
+      LOG.error("{}", doubt());
     }
+    // Also after entering: each peer needs the majority when it comes to judge.
+    settledVoters.ask(book.selfId());
     for (String address : addresses) {
       rollCall.ask(
           address,
@@ -223,9 +217,6 @@ final class CopyCheck {
       return;
     }
     boolean isOriginal = there.id() == book.selfId() && !there.peer().equals(book.self().peer());
-    if (!isOriginal || answer.standing() == Standing.COPY) {
-      connectionRefused(address);
-    }
     if (answer.cluster() != cluster) {
       return;
     }
@@ -236,14 +227,19 @@ final class CopyCheck {
     } else if (isOriginal) {
       originalAnswered(there);
     } else {
-      settledVoters.learnOwnGroups(answer);
+      settledVoters.learnFrom(address, answer);
       accepted |= answer.isFromASettledMember() && answer.known().contains(book.self());
       // The original may have moved since the copy was made.
       answer.known().stream()
           .map(Member::peer)
           .filter(peer -> !peer.equals(book.self().peer()))
-          .forEach(addresses::add);
+          .forEach(this::lookForOriginalAt);
     }
+  }
+
+  private void lookForOriginalAt(String address) {
+    homes.add(address);
+    addresses.add(address);
   }
 
   /**
@@ -257,12 +253,8 @@ final class CopyCheck {
     }
   }
 
-  private void enterUnlessInDoubt() {
-    if (homeIsVacant || vouched || settledVoters.outvote(book.selfId())) {
-      becomeMember();
-    } else if (rounds % ROUNDS_PER_REMINDER == ROUNDS_WITH_A_SILENT_SEED + 1) {
-      LOG.error("{}", doubt());
-    }
+  private boolean isOriginalRuledOut() {
+    return vouched || settledVoters.outvote(book.selfId());
   }
 
   private void becomeMember() {

@@ -37,6 +37,7 @@ public final class IdentityGuard {
   private final AddressClaims claims;
   private final Succession succession;
   private final SettledVoters settledVoters;
+  private final WaitingMoves waitingMoves;
 
   /** Blocks to read the folder. */
   public IdentityGuard(
@@ -51,6 +52,7 @@ public final class IdentityGuard {
     this.timers = environment.timers();
     this.book = book;
     this.file = file;
+    waitingMoves = new WaitingMoves(timers, book);
     RollCall rollCall = new RollCall(timers, book, rpc);
     settledVoters = new SettledVoters(timers, book, rollCall, replicas, file);
     copyCheck =
@@ -62,6 +64,13 @@ public final class IdentityGuard {
     book.greetAlwaysWhile(() -> file.content().hasMoved());
     book.listenToMoves(claims::claimed, claims::reported);
     rollCall.serve(this::answer);
+  }
+
+  /** As a {@code vouch} for this node's move, if it has moved. */
+  public void vouchForMove() {
+    if (file.content().hasMoved()) {
+      copyCheck.vouch();
+    }
   }
 
   /** Lets the transport into the cluster, once this node cannot be shown to be a copy. */
@@ -87,7 +96,6 @@ public final class IdentityGuard {
 
   public void connectionRefused(String address) {
     claims.connectionRefused(address);
-    copyCheck.connectionRefused(address);
   }
 
   /**
@@ -107,9 +115,14 @@ public final class IdentityGuard {
     copyCheck.vouch();
     String done =
         "%s no longer waits for its original at %s".formatted(name, file.content().home());
-    return copyCheck.standing() == Standing.CHECKING
+    return copyCheck.standing() == Standing.CHECKING || doubt != null
         ? new AdminReply.Vouched(done, List.of(), List.of())
         : null;
+  }
+
+  /** Adds that a node which seems down has started elsewhere. */
+  public AdminReply.Health explain(AdminReply.Health health) {
+    return health.withEachUnavailable(waitingMoves::explain);
   }
 
   /** It goes no further, since the replicas here must still ask what the later run has promised. */
@@ -136,6 +149,9 @@ public final class IdentityGuard {
       faceRival(question.asker(), holder);
     }
     boolean asksAboutItself = question.ids().equals(List.of(question.asker().id()));
+    if (asksAboutItself) {
+      waitingMoves.calledBy(question.asker());
+    }
     return new Answer(
         copyCheck.cluster(),
         book.self(),
@@ -167,8 +183,8 @@ public final class IdentityGuard {
   private void askToReturn(Member holder) {
     book.revise(file.content().self());
     LOG.error(
-        "The node at {} has taken this one's place, which waits until that has stopped. If it is"
-            + " silent and gone for good, run `tallyhall vouch {} --url {}`",
+        "The node at {} has taken this one's place, which waits until that has stopped and is"
+            + " outvoted. If it is gone for good, run `tallyhall vouch {} --url {}`",
         holder.peer(),
         holder.name(),
         book.self().http());

@@ -43,14 +43,9 @@ final class RollCall {
   /**
    * What a node that has moved knows of its original, or a displaced one of its successor.
    *
-   * @param vacated its old address, if it has found that the original is not there; else empty
-   * @param vouched an operator has said that the original is gone for good
+   * @param vouched an operator has said that the other is gone for good
    */
-  record Move(String vacated, boolean vouched) {
-    boolean rulesOut(Member holder) {
-      return vouched || vacated.equals(holder.peer());
-    }
-  }
+  record Move(boolean vouched) {}
 
   enum Standing {
     /** It has not joined a cluster. */

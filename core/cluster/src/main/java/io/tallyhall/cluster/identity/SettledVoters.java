@@ -16,9 +16,9 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * When a node may be replaced although it is only silent. It may be running behind a partition, so
- * each of its groups, and the directory, needs a majority on this side, of voters that are not
- * moving themselves.
+ * When a node may be replaced unaided. It may be running behind a partition or a firewall, so each
+ * of its groups, and the directory, needs a majority on this side, of voters that are not moving
+ * themselves.
  */
 final class SettledVoters {
   private final Timers timers;
@@ -28,6 +28,9 @@ final class SettledVoters {
   private final NodeFile file;
   private final Map<Long, Long> answeredMillis = new HashMap<>();
   private final Map<Long, List<List<Long>>> ownGroupsByWitness = new HashMap<>();
+
+  /** Where the witnesses have this node's fellow voters. The book takes no move on hearsay. */
+  private final Map<Long, Member> reported = new HashMap<>();
 
   SettledVoters(
       Timers timers, AddressBook book, RollCall rollCall, LocalReplicas replicas, NodeFile file) {
@@ -47,9 +50,19 @@ final class SettledVoters {
         .toList();
   }
 
-  /** This node's disk may be older than some of its groups. */
-  void learnOwnGroups(RollCall.Answer answer) {
-    ownGroupsByWitness.put(answer.self().id(), answer.askersGroups());
+  /** This node's disk may be older than some of its groups, and than its fellow voters' moves. */
+  void learnFrom(String address, RollCall.Answer witness) {
+    ownGroupsByWitness.put(witness.self().id(), witness.askersGroups());
+    List<Long> missing = othersBeside(book.selfId()).filter(id -> !isHere(id)).toList();
+    if (!missing.isEmpty()) {
+      rollCall.ask(
+          address,
+          missing,
+          null,
+          answer ->
+              answer.known().forEach(one -> reported.merge(one.id(), one, SettledVoters::later)),
+          () -> {});
+    }
   }
 
   /** Calls the voters that {@link #outvote} counts. */
@@ -57,13 +70,7 @@ final class SettledVoters {
     answeredMillis
         .values()
         .removeIf(answered -> timers.nowMillis() - answered >= RollCall.TIMEOUT_MILLIS);
-    List<Long> others =
-        votersBeside(silent)
-            .flatMap(List::stream)
-            .distinct()
-            .filter(id -> id != silent && id != book.selfId())
-            .toList();
-    for (Member voter : book.members(others)) {
+    for (Member voter : othersBeside(silent).flatMap(this::find).toList()) {
       rollCall.ask(
           voter.peer(),
           List.of(),
@@ -86,6 +93,23 @@ final class SettledVoters {
                     > voters.size());
   }
 
+  private Stream<Member> find(long id) {
+    return Stream.concat(Stream.ofNullable(book.member(id)), Stream.ofNullable(reported.get(id)))
+        .reduce(SettledVoters::later)
+        .stream();
+  }
+
+  private static Member later(Member known, Member other) {
+    return other.revision() > known.revision() ? other : known;
+  }
+
+  private Stream<Long> othersBeside(long node) {
+    return votersBeside(node)
+        .flatMap(List::stream)
+        .distinct()
+        .filter(id -> id != node && id != book.selfId());
+  }
+
   private boolean isHere(long voter) {
     if (voter == book.selfId()) {
       return file.content().holdsItsPlace();
@@ -98,10 +122,10 @@ final class SettledVoters {
     JoinResponse admission = requireNonNull(file.content().admission());
     Stream<List<Long>> directory =
         admission.contacts().ranges().stream().map(RangeDescriptor::voters);
-    Stream<List<Long>> reported =
+    Stream<List<Long>> newer =
         node == book.selfId()
             ? ownGroupsByWitness.values().stream().flatMap(List::stream)
             : Stream.empty();
-    return Stream.concat(groupsOf(node).stream(), Stream.concat(directory, reported));
+    return Stream.concat(groupsOf(node).stream(), Stream.concat(directory, newer));
   }
 }

@@ -8,6 +8,7 @@ import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.SimulatedCluster;
+import io.tallyhall.simulation.world.SimulatedNetwork;
 import io.tallyhall.simulation.world.Violation;
 import io.tallyhall.simulation.world.World;
 import java.util.ArrayList;
@@ -129,13 +130,10 @@ final class FolderCopies {
     world.reached(moving.size() == running.size() ? "every node moved" : "some nodes moved");
     runUnderLoad(random.between(0, 2 * SECOND));
     moving.forEach(Machine::kill);
-    boolean refusing = random.chance(0.7);
-    cluster.move(moving, refusing);
+    cluster.move(moving, random.chance(0.7));
     moving.forEach(machine -> world.after(random.between(0, SECOND), machine::start));
     runUnderLoad(TAKEOVER);
-    if (!refusing) {
-      moving.forEach(this::vouchForMove);
-    }
+    moving.forEach(this::vouchForMove);
   }
 
   /** Only a node that asks for it, since a vouch also ends other waits. */
@@ -158,8 +156,10 @@ final class FolderCopies {
     List<Machine> originals = running.stream().filter(machine -> !machine.equals(victim)).toList();
     List<Machine> copies = originals.stream().map(cluster::copyOf).toList();
     List<Runnable> heal = new ArrayList<>();
-    BiFunction<Machine, Machine, Runnable> cut =
-        random.chance(0.5) ? cluster.network()::cutAtAProxy : cluster.network()::cut;
+    SimulatedNetwork network = cluster.network();
+    List<BiFunction<Machine, Machine, Runnable>> cuts =
+        List.of(network::cut, network::cutAtAProxy, network::cutAtAFirewall);
+    BiFunction<Machine, Machine, Runnable> cut = random.pick(cuts);
     for (Machine original : originals) {
       for (Machine far : Stream.concat(copies.stream(), Stream.of(victim)).toList()) {
         heal.add(cut.apply(original, far));

@@ -6,10 +6,8 @@ import static io.tallyhall.simulation.world.World.MILLI;
 import io.tallyhall.platform.Network;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** The network. Frames between two machines keep their order unless it is told to reorder. */
 public final class SimulatedNetwork {
@@ -27,7 +25,10 @@ public final class SimulatedNetwork {
   private final SeededRandom random;
   private final long latency;
   private final Map<Link, Integer> cuts = new HashMap<>();
-  private final Set<Link> closing = new HashSet<>();
+
+  /** Whether each of these cuts refuses a connection, or accepts and closes it. */
+  private final Map<Link, Boolean> closing = new HashMap<>();
+
   private final Map<Connection, Long> clearAt = new HashMap<>();
   private final Map<String, Delay> delays = new HashMap<>();
   private final List<Hold> holds = new ArrayList<>();
@@ -102,8 +103,8 @@ public final class SimulatedNetwork {
 
   void send(Machine from, Machine to, Network.Lane lane, byte[] frame) {
     Link link = new Link(from.name(), to.name());
-    if (closing.contains(link)) {
-      tell(from, to, false);
+    if (closing.containsKey(link)) {
+      tell(from, to, closing.get(link));
     }
     if (cuts.containsKey(link) || random.chance(loss)) {
       return;
@@ -133,9 +134,18 @@ public final class SimulatedNetwork {
 
   /** As {@link #cut}, but a proxy in between closes each connection that it cannot pass on. */
   public Runnable cutAtAProxy(Machine from, Machine to) {
+    return cutAndTell(from, to, false);
+  }
+
+  /** As {@link #cut}, but a firewall refuses each connection, as a stopped node would. */
+  public Runnable cutAtAFirewall(Machine from, Machine to) {
+    return cutAndTell(from, to, true);
+  }
+
+  private Runnable cutAndTell(Machine from, Machine to, boolean refused) {
     Link link = new Link(from.name(), to.name());
     Runnable heal = cut(from, to);
-    closing.add(link);
+    closing.put(link, refused);
     return () -> {
       closing.remove(link);
       heal.run();
