@@ -134,13 +134,14 @@ public final class NodeFile {
   // Other threads read the cluster's id.
   private volatile Content content;
   private boolean writing;
-  private boolean vanished;
+  private boolean wasFull;
+  private boolean lacksACopy;
 
   private NodeFile(Environment environment, Content content, boolean newIdentity) {
     this.environment = environment;
     this.content = content;
     this.newIdentity = newIdentity;
-    FileWatch.start(environment, () -> COPIES, _ -> vanished = true);
+    FileWatch.start(environment, () -> COPIES, _ -> lacksACopy = true);
   }
 
   /** Blocks. An empty folder gets a new identity. */
@@ -182,10 +183,18 @@ public final class NodeFile {
     String home = found.hasMoved() ? found.home() : before.peer();
     boolean moved = found.admission() != null && !home.equals(self.peer());
     Content now = found.with(self, found.admission(), moved ? home : "").comingFrom(before.peer());
+    NodeFile file = new NodeFile(environment, now, false);
     if (Collections.frequency(copies, now) < COPIES.size()) {
-      write(environment.disk(), now);
+      try {
+        write(environment.disk(), now);
+      } catch (Disk.FullException e) {
+        if (!now.equals(found)) {
+          throw e;
+        }
+        file.lacksACopy = true;
+      }
     }
-    return new NodeFile(environment, now, false);
+    return file;
   }
 
   /** What is durable. */
@@ -218,7 +227,7 @@ public final class NodeFile {
             content.knownSeeds(),
             content.vouched(),
             content.displaced());
-    if (!next.equals(content) || vanished) {
+    if (!next.equals(content) || lacksACopy) {
       save(next, done);
     }
   }
@@ -273,7 +282,8 @@ public final class NodeFile {
       return;
     }
     writing = true;
-    vanished = false;
+    boolean lackedACopy = lacksACopy;
+    lacksACopy = false;
     environment
         .workers()
         .submit(
@@ -281,13 +291,18 @@ public final class NodeFile {
             () -> write(environment.disk(), next),
             written -> {
               writing = false;
+              wasFull = false;
               content = written;
               done.run();
             },
             failure -> {
               DiskFailures.stopUnlessFull(failure);
               writing = false;
-              LOG.warn("Could not save the node's contacts: {}", failure.toString());
+              lacksACopy |= lackedACopy;
+              if (!wasFull) {
+                LOG.warn("Could not save the node's contacts: {}", failure.toString());
+              }
+              wasFull = true;
             });
   }
 

@@ -136,6 +136,7 @@ final class Catalog implements StoreCheck {
   @Override
   public void discard(boolean lost, Supplier<LogPosition> logSynced) throws IOException {
     this.logSynced = logSynced;
+    boolean isNew = !lost && losses.isEmpty() && lineage.saves().isEmpty();
     rubbish.addAll(tombstones);
     deleteRubbish();
     while (!files.isEmpty()) {
@@ -147,7 +148,16 @@ final class Catalog implements StoreCheck {
             lost ? List.of(new LostRecords(Bounds.ALL, LostRecords.UNDATED)) : List.of());
     forgottenThroughMs = 0;
     lineage = Lineage.NONE;
-    saveNow();
+    try {
+      saveNow();
+    } catch (Disk.FullException e) {
+      if (isNew) {
+        throw e;
+      }
+      // A start that misses this save finds a manifest that does not fit, and discards it again.
+      lineage = nextManifest().lineage();
+      whenSaved(() -> {});
+    }
   }
 
   /** The last save that is durable. */

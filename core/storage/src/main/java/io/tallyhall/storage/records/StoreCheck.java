@@ -20,7 +20,8 @@ public interface StoreCheck {
   void keep(StoreVersion needed, Supplier<LogPosition> logSynced) throws IOException;
 
   /**
-   * Blocks while it deletes every file and saves an empty store.
+   * Blocks while it deletes every file and saves an empty store. On a full disk, a store that has
+   * been used before is saved later.
    *
    * @param lost whether records were needed, which must then be fetched again
    */

@@ -113,6 +113,33 @@ class FullNodeTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"node-1", "records", "checkpoint"})
+  void aNodeWithADamagedFileStartsOnAFullDiskAndRecoversOnceItHasRoom(String file) {
+    start();
+    charge(300);
+    Machine full = cluster.machines().get(2);
+    full.kill();
+    full.disk().rot(file, 20);
+    // Whatever it frees, another program takes.
+    full.disk().setCapacity(0);
+
+    full.start();
+    world.runFor(10 * SECOND);
+
+    assertThat(status().full()).containsExactly(new AdminReply.FullNode(full.name(), "disk"));
+    full.kill();
+    full.start();
+    world.runFor(SECOND);
+    full.disk().setCapacity(Long.MAX_VALUE);
+    world.runFor(20 * SECOND);
+    assertThat(status().state()).isEqualTo("healthy");
+    assertThat(full.disk().holdsRot()).isFalse();
+    cluster.machines().get(1).kill();
+    world.runFor(5 * SECOND);
+    assertThat(charge(100)).isEqualTo(100);
+  }
+
   private void start() {
     var replication = new ReplicationSettings(16 << 10, 16 << 10, 4 << 20, 2);
     cluster =
