@@ -67,13 +67,13 @@ are now compared too.
 | `damage-is-forgotten` | `BIT_ROT` | 5 |
 | `alone-in-every-range` | `PARTITION` | 8 |
 
-## What running peers can tell
+## What peers can tell
 
 "No node can detect an old copy" was too strong: the survivor has usually seen the disk since. Peers now remember each other's last synced
-commit, and a disk that lacks it counts as damaged ([the bug](bugs/vouch-for-old-disk.md)). A learner's commit index is a bar for the vote too
+commit, and a disk that lacks it counts as damaged ([the bug](bugs/vouch-for-old-disk.md)). They [store it](bugs/old-disk-with-no-witness.md) too. A learner's commit index is a bar for the vote too
 ([the bug](bugs/vouch-ignores-learners-log.md)).
 
 ## What no node can tell
 
-- An old copy beside a lost node of three, if the survivor has restarted too, or was out of touch from before the copy was made.
+- An old copy beside a lost node of three, if the survivor was out of touch from before the first commit that the copy lacks ([the argument](bugs/old-disk-with-no-witness.md)).
 - Whether the other voter of a pair was told to go on alone too. So [a third party decides](bugs/both-go-on-alone.md).

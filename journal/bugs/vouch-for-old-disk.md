@@ -21,7 +21,7 @@ The mark now also names its last change of members, and one that is later than t
 **Cost.** About 35 bytes each way every 150 ms between nodes that share a range. Old disks on most of a range's voters now wait for a salvage, as damaged ones do,
 even if the remaining voter happens to have everything.
 
-**What is left.** The memory goes with the peer's process. A copy that is newer than the last word to every running peer cannot be told from the disk itself.
+**What is left.** The memory went with the peer's process, and [is now stored](old-disk-with-no-witness.md). A copy that is newer than the last word to every peer cannot be told from the disk itself.
 
 **Test.** `VouchTest.aDiskThatIsBehindWhatAPeerHasSeenIsNotVouchedFor`, and `aDiskThatWasOldOnceIsSoundAgainForAPeerThatMissedItsRepair` against false alarms;
 `anOldDiskIsFoundByARangeThatItHadDroppedAndWasGivenAgain`.

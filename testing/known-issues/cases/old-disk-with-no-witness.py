@@ -1,8 +1,8 @@
 """Following `status` loses no acknowledged charge.
 
-node1's disk is copied. node0 then misses some charges. All three nodes crash, node2 for good, and
-node1 comes back on the copy. No running node has seen its newer disk, so `status` advises a
-`vouch`. With CONTROL=1 node1 keeps its own disk.
+node0 is cut off, and node1's disk is copied. The other two decide more. All three nodes crash,
+node2 for good, and node1 comes back on the copy. Only node2 has seen its newer disk, so `status`
+advises a `vouch`. With CONTROL=1 node1 keeps its own disk.
 """
 
 import time
@@ -13,8 +13,8 @@ from harness import SCRATCH, require, verdict
 fleet = Fleet()
 fleet.found(range(3))
 limits()
-fleet.snapshot(1, SCRATCH / "old")
 fleet.isolate(0)
+fleet.snapshot(1, SCRATCH / "old")
 acknowledged = charge_all("late", 1)
 require(len(acknowledged) == 24, "two of three do not decide")
 fleet.kill(0, 1, 2)

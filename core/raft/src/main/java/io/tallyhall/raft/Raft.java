@@ -201,8 +201,13 @@ public interface Raft {
   /** Only if no other replica of the group, in any run, can have promised anything on this node. */
   void skipRecovery();
 
-  /** A peer has shown that the disk lacks what it once had. It counts as damaged from now on. */
-  void diskIsOld();
+  /**
+   * A peer has shown that the disk lacks what it once had. It counts as damaged from now on.
+   *
+   * @param onlyRecalled the evidence may come from a set of snapshots, so it bars only going on
+   *     without some member's answer
+   */
+  void diskIsOld(boolean onlyRecalled);
 
   /** Whether its disk has commits that the group never made. It then never ends its recovery. */
   boolean isForked();

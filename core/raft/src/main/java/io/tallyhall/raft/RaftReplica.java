@@ -263,8 +263,8 @@ final class RaftReplica implements Raft {
   }
 
   @Override
-  public void diskIsOld() {
-    recovery.diskIsOld();
+  public void diskIsOld(boolean onlyRecalled) {
+    recovery.diskIsOld(onlyRecalled);
     forcedReconfiguration.diskIsOld();
   }
 

@@ -51,6 +51,7 @@ final class RestartRecovery {
   private final LogId committedAtStart;
   private boolean forked;
   private boolean damaged;
+  private boolean onlyRecalled;
   private @Nullable Seal seal;
   private boolean sealReturned;
   private long round;
@@ -143,7 +144,8 @@ final class RestartRecovery {
   }
 
   /** Takes back whatever was concluded without every member's answer. */
-  void diskIsOld() {
+  void diskIsOld(boolean onlyRecalled) {
+    this.onlyRecalled = onlyRecalled;
     damaged = true;
     seal = null;
     if (phase == Phase.BEHIND && !(givenUp.isEmpty() && skipped.isEmpty())) {
@@ -328,7 +330,7 @@ final class RestartRecovery {
    * vote to such a voter: if all the empty ones are damaged, what was committed may be gone.
    */
   private boolean mayVoteWhileEmpty() {
-    return newestSettled.isVoter(self.node()) && !(damaged && hasEmptyVoter());
+    return newestSettled.isVoter(self.node()) && !(damaged && !onlyRecalled && hasEmptyVoter());
   }
 
   private boolean hasEmptyVoter() {
@@ -351,7 +353,8 @@ final class RestartRecovery {
   /** What a quorum of damaged voters committed may be on no disk, so they wait for a salvage. */
   private boolean othersRememberWhatWasLost() {
     return givenUp.isEmpty()
-        ? memberships().noneMatch(membership -> membership.isQuorum(node -> !isSound(node)))
+        ? onlyRecalled
+            || memberships().noneMatch(membership -> membership.isQuorum(node -> !isSound(node)))
         : hasSoundMajorityWithout(givenUp);
   }
 

@@ -156,6 +156,60 @@ class VouchTest {
     cluster.await("the repair", () -> !b.view(RANGE).damaged());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPeerRemembersADiskAcrossItsOwnRestart(boolean inCheckpoints) throws IOException {
+    cluster.add(0, 10);
+    long other = cluster.split(RANGE, 100);
+    var old = b.backUp();
+    cluster.add(10, 20);
+    cluster.run(1_000);
+    cluster.loses = packet -> packet.topic() == Peers.Topic.DISK_WORD;
+    if (inCheckpoints) {
+      cluster.add(100, 600);
+    }
+    cluster.isolate(c);
+    cluster.add(20, 30);
+    List.of(a, b, c).forEach(TestNode::cutPower);
+    cluster.run(100);
+    cluster.heal();
+    b.restore(old);
+    List.of(b, c).forEach(TestNode::start);
+    cluster.run(1_000);
+
+    assertThat(b.host().vouch(RANGE, List.of(a.id))).isEqualTo(VouchOutcome.DAMAGED);
+    restart(b);
+    cluster.run(1_000);
+    assertThat(b.host().vouch(other, List.of(a.id))).isEqualTo(VouchOutcome.DAMAGED);
+
+    a.start();
+    cluster.assertFoundersComplete();
+    cluster.await("the repair", () -> !b.view(RANGE).damaged());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void snapshotsOfDifferentInstantsStillMakeACluster(boolean restarts) throws IOException {
+    var first = a.backUp();
+    var second = b.backUp();
+    cluster.add(0, 10);
+    cluster.run(1_000);
+    List.of(a, b, c).forEach(TestNode::cutPower);
+    cluster.run(100);
+    a.restore(first);
+    b.restore(second);
+    cluster.loses = packet -> restarts && packet.isRaftOf(RANGE);
+    List.of(a, b, c).forEach(TestNode::start);
+    if (restarts) {
+      cluster.run(1_000);
+      List.of(a, b).forEach(VouchTest::restart);
+      cluster.heal();
+    }
+
+    cluster.add(10, 20);
+    cluster.assertFoundersComplete();
+  }
+
   @Test
   void anOldDiskIsFoundByARangeThatItHadDroppedAndWasGivenAgain() throws IOException {
     long busy = cluster.split(RANGE, 100);

@@ -3,7 +3,8 @@ package io.tallyhall.replication.local;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.Raft;
-import io.tallyhall.replication.local.DiskWord.Mark;
+import io.tallyhall.replication.persistence.DiskMark;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.Witnessed;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.HashSet;
@@ -16,11 +17,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds out from running peers that this node has started on an old copy of its disk.
+ * Finds out from peers that this node has started on an old copy of its disk.
  *
  * <p>Nodes that share a group keep telling each other the last commit that they have synced, and
  * what they remember of the other's. No sound disk loses a committed entry, so one that lacks what
  * a peer remembers is old, and is from then on treated as damaged.
+ *
+ * <p>A node also stores what it remembers. After its restart that proves less, since its own folder
+ * may be one of a set of snapshots, which are never of one instant.
  */
 public final class DiskWitness {
   private static final Logger LOG = LoggerFactory.getLogger(DiskWitness.class);
@@ -30,8 +34,16 @@ public final class DiskWitness {
 
   private static final int TICKS_PER_LISTING = 12 * TICKS_PER_WORD;
 
+  /** That this disk is old, from the weakest to the strongest. */
+  private enum Evidence {
+    NONE,
+    RECALLED,
+    SEEN
+  }
+
   private static final class Peer {
-    Mark remembered = Mark.NONE;
+    /** In this run. */
+    @Nullable DiskMark heard;
 
     /** What it remembers of this node has been weighed, so a new mark may replace that. */
     boolean hasTestified;
@@ -46,18 +58,23 @@ public final class DiskWitness {
   /** Those that share a group with this node, and until the next listing any that says so. */
   private final Map<Long, Peer> peers = new TreeMap<>();
 
+  /** What this node's disk has about those peers. */
+  private final Map<Long, DiskMark> stored;
+
   private final Long2LongMap lastIndexAtStart = new Long2LongOpenHashMap();
 
   /** For each tombstone, the last change of members that it knows of. */
   private final Long2LongMap droppedAtStart = new Long2LongOpenHashMap();
 
   private @Nullable LocalReplica lastToCommit;
-  private Mark synced = Mark.NONE;
+  private DiskMark synced = DiskMark.NONE;
   private boolean awaitsSync;
-  private boolean foundOld;
+  private Evidence found = Evidence.NONE;
   private long tick;
 
-  DiskWitness(HostContext host, ReplicaRegistry replicas) {
+  DiskWitness(HostContext host, ReplicaRegistry replicas, Map<Long, DiskMark> stored) {
+    this.stored = stored;
+    stored.keySet().forEach(node -> peers.put(node, new Peer()));
     this.host = host;
     this.replicas = replicas;
     this.contacts = new PeerContacts(host.environment().clock());
@@ -90,6 +107,7 @@ public final class DiskWitness {
     }
     if (tick % TICKS_PER_WORD == 0) {
       peers.forEach(this::tell);
+      peers.forEach(this::store);
     }
     markLastCommit();
   }
@@ -106,26 +124,27 @@ public final class DiskWitness {
     DiskWord word = DiskWord.decode(bytes);
     Peer peer = peers.computeIfAbsent(from, _ -> new Peer());
     contacts.heard(from);
-    if (!word.mine().equals(Mark.NONE)) {
-      peer.remembered = word.mine();
+    if (!word.mine().equals(DiskMark.NONE)) {
+      peer.heard = word.mine();
     }
-    Mark seen = word.yours();
-    if (!foundOld && seen.run() != run() && isBeyondTheDisk(seen)) {
+    DiskMark seen = word.yours();
+    Evidence evidence = word.recalled() ? Evidence.RECALLED : Evidence.SEEN;
+    if (found.compareTo(evidence) < 0 && seen.run() != run() && isBeyondTheDisk(seen)) {
       LOG.warn(
           "The data folder is an old copy, and will be rebuilt from peers: {} has seen it with entry {} of group {}",
           host.peers().nameOf(from),
           seen.index(),
           seen.group());
-      foundOld = true;
-      replicas.diskIsOld();
+      found = evidence;
+      replicas.diskIsOld(word.recalled());
       // The evidence is kept until a restart would find the verdict.
-      synced = Mark.NONE;
+      synced = DiskMark.NONE;
     }
     peer.hasTestified = true;
   }
 
   /** A group that was dropped has no log to compare, but may have been given to this node again. */
-  private boolean isBeyondTheDisk(Mark seen) {
+  private boolean isBeyondTheDisk(DiskMark seen) {
     return droppedAtStart.containsKey(seen.group())
         ? seen.membersSince() > droppedAtStart.get(seen.group())
         : seen.index() > lastIndexAtStart.get(seen.group());
@@ -138,24 +157,37 @@ public final class DiskWitness {
     }
     Raft raft = replica.raft();
     var mark =
-        new Mark(
+        new DiskMark(
             run(), replica.group(), raft.committed(), raft.appliedMembership().since().index());
-    boolean knewDiskOld = foundOld;
+    Evidence known = found;
     lastToCommit = null;
     awaitsSync = true;
     host.replicaLog()
         .whenDurable(
             () -> {
               awaitsSync = false;
-              synced = knewDiskOld == foundOld ? mark : Mark.NONE;
+              synced = known == found ? mark : DiskMark.NONE;
             });
   }
 
   private void tell(long node, Peer peer) {
     if (peer.toldTick != tick && host.peers().allRead(Peers.Topic.DISK_WORD)) {
       peer.toldTick = tick;
-      var word = new DiskWord(peer.hasTestified ? synced : Mark.NONE, peer.remembered);
+      boolean recalled = peer.heard == null;
+      DiskMark yours = peer.heard == null ? stored.getOrDefault(node, DiskMark.NONE) : peer.heard;
+      var word = new DiskWord(peer.hasTestified ? synced : DiskMark.NONE, yours, recalled);
       host.peers().send(node, Peers.Topic.DISK_WORD, word.encode());
+    }
+  }
+
+  private void store(long node, Peer peer) {
+    DiskMark heard = peer.heard;
+    if (heard != null
+        && !heard.equals(stored.get(node))
+        && host.replicaLog().hasRoom()
+        && host.peers().allRead(Peers.Topic.DISK_WORD)) {
+      stored.put(node, heard);
+      host.replicaLog().write(new Witnessed(node, heard));
     }
   }
 
@@ -170,6 +202,7 @@ public final class DiskWitness {
     for (long node : List.copyOf(peers.keySet())) {
       if (!members.contains(node)) {
         peers.remove(node);
+        stored.remove(node);
         contacts.forget(node);
       }
     }

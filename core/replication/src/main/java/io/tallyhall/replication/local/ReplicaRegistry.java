@@ -23,6 +23,7 @@ import io.tallyhall.replication.persistence.ReplicaLogRecord.SplitApplied;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Started;
 import io.tallyhall.replication.persistence.SavedReplica;
 import io.tallyhall.replication.persistence.StartupReplay;
+import io.tallyhall.replication.persistence.Testimony;
 import io.tallyhall.replication.state.AppliedState;
 import io.tallyhall.replication.state.GroupConfig;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -67,6 +68,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   private final ByteWriter scratch = new ByteWriter();
   private final SnapshotRequests snapshotRequests;
   private final DamagedGroups damage;
+  private final Testimony testimony;
   private final DiskWitness witness;
   private long lastOwner;
   private boolean forked;
@@ -83,7 +85,8 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     this.earlyMessages = new EarlyMessages(host);
     this.tombstones = replay.tombstones();
     this.damage = replay.damage();
-    this.witness = new DiskWitness(host, this);
+    this.testimony = replay.testimony();
+    this.witness = new DiskWitness(host, this, testimony.marks());
     for (RecoveredReplica replica : replay.replicas()) {
       LocalReplica started = start(replica.group(), replica.start(), replica.state());
       Seal seal = replica.seal();
@@ -144,11 +147,11 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   }
 
   /** The replicas that have recovered already count as repaired at their next step. */
-  void diskIsOld() {
-    damage.found();
-    host.replicaLog().write(new FoundOld());
+  void diskIsOld(boolean recalled) {
+    damage.found(recalled);
+    host.replicaLog().write(new FoundOld(recalled));
     for (LocalReplica replica : byGroup.values()) {
-      replica.raft().diskIsOld();
+      replica.raft().diskIsOld(damage.isOnlyRecalled());
       toStep.add(replica);
     }
   }
@@ -348,6 +351,9 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   private LocalReplica start(long group, RaftStart start, @Nullable AppliedState state) {
     RaftStart marked = damage.affects(group) ? start.onDamagedDisk() : start;
     LocalReplica replica = new LocalReplica(group, marked, state, host, this);
+    if (damage.affects(group) && damage.isOnlyRecalled()) {
+      replica.raft().diskIsOld(true);
+    }
     LocalReplica replaced = byGroup.put(group, replica);
     if (replaced != null) {
       retire(replaced);
@@ -387,7 +393,12 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
       parts.add(new Checkpoint.Part(replica.save(), image));
     }
     return new Checkpoint(
-        damage.wasEverFound(), new TreeMap<>(tombstones), parts, damage.repairedGroups());
+        damage.wasEverFound(),
+        new TreeMap<>(tombstones),
+        parts,
+        damage.repairedGroups(),
+        damage.isOnlyRecalled(),
+        testimony.copy());
   }
 
   @Override

@@ -22,12 +22,15 @@ import java.util.function.Consumer;
  * @param lostState the disk has at some time been found damaged
  * @param tombstones why each dropped replica was dropped, by group
  * @param repaired the groups that have recovered from the last damage
+ * @param onlyRecalled see {@link DamagedGroups#isOnlyRecalled}
  */
 public record Checkpoint(
     boolean lostState,
     TreeMap<Long, Membership> tombstones,
     List<Part> parts,
-    List<Long> repaired) {
+    List<Long> repaired,
+    boolean onlyRecalled,
+    Testimony testimony) {
   public static final String FILE = "checkpoint";
 
   /** One replica. An empty one has an image of no pieces. */
@@ -77,6 +80,9 @@ public record Checkpoint(
     }
     contents.list(repaired, (group, out) -> out.fixed64(group));
     stamp.store().write(contents.fixed64(stamp.owner()).fixed64(stamp.logStart().run()));
+    if (onlyRecalled || !testimony.isEmpty()) {
+      testimony.write(contents.bool(onlyRecalled));
+    }
     file.accept(contents.toArray());
   }
 
@@ -88,28 +94,34 @@ public record Checkpoint(
   private static Stored decode(List<byte[]> pieces) {
     ByteReader contents = new ByteReader(pieces.getLast());
     long logStart = contents.varint();
-    var checkpoint =
-        new Checkpoint(contents.bool(), new TreeMap<>(), new ArrayList<>(), new ArrayList<>());
+    boolean lostState = contents.bool();
+    var tombstones = new TreeMap<Long, Membership>();
+    List<Part> parts = new ArrayList<>();
     for (int left = contents.count(); left > 0; left--) {
-      checkpoint.tombstones.put(contents.fixed64(), Membership.read(contents));
+      tombstones.put(contents.fixed64(), Membership.read(contents));
     }
     int from = 0;
     for (int left = contents.count(); left > 0; left--) {
       List<byte[]> image = pieces.subList(from, from + contents.upTo(pieces.size()));
-      checkpoint.parts.add(new Part(SavedReplica.read(contents), image::forEach));
+      parts.add(new Part(SavedReplica.read(contents), image::forEach));
       from += image.size();
     }
+    List<Long> repaired = List.of();
+    var position = new LogPosition(LogPosition.VERSION_1_RUN, logStart);
+    var stamp = new Stamp(0, position, StoreVersion.UNNUMBERED);
     // Version 1 ends here.
-    if (contents.remaining() == 0) {
-      var position = new LogPosition(LogPosition.VERSION_1_RUN, logStart);
-      return new Stored(checkpoint, new Stamp(0, position, StoreVersion.UNNUMBERED));
+    if (contents.remaining() > 0) {
+      repaired = contents.list(ByteReader::fixed64);
+      stamp =
+          new Stamp(
+              contents.fixed64(),
+              new LogPosition(contents.fixed64(), logStart),
+              StoreVersion.read(contents));
     }
-    checkpoint.repaired.addAll(contents.list(ByteReader::fixed64));
+    // Before cluster format 5, it ends here.
+    boolean onlyRecalled = contents.remaining() > 0 && contents.bool();
+    Testimony testimony = contents.remaining() > 0 ? Testimony.read(contents) : new Testimony();
     return new Stored(
-        checkpoint,
-        new Stamp(
-            contents.fixed64(),
-            new LogPosition(contents.fixed64(), logStart),
-            StoreVersion.read(contents)));
+        new Checkpoint(lostState, tombstones, parts, repaired, onlyRecalled, testimony), stamp);
   }
 }

@@ -22,14 +22,21 @@ public final class DamagedGroups {
 
   private final Set<Long> repaired = new TreeSet<>();
   private boolean everFound;
+  private boolean onlyRecalled;
 
-  void load(boolean everFound, Collection<Long> repaired) {
+  void load(boolean everFound, boolean onlyRecalled, Collection<Long> repaired) {
+    this.onlyRecalled = onlyRecalled;
     this.everFound = everFound;
     this.repaired.addAll(repaired);
   }
 
-  /** Earlier repairs may be among what was lost. */
-  public void found() {
+  /**
+   * Earlier repairs may be among what was lost.
+   *
+   * @param recalled the evidence is only that a restarted peer's disk tells of a newer one here
+   */
+  public void found(boolean recalled) {
+    onlyRecalled = recalled && (onlyRecalled || !everFound);
     everFound = true;
     repaired.clear();
     givenUp.clear();
@@ -55,6 +62,11 @@ public final class DamagedGroups {
 
   public boolean affects(long group) {
     return everFound && !repaired.contains(group);
+  }
+
+  /** Whether that is true of all the damage that was ever found. */
+  public boolean isOnlyRecalled() {
+    return onlyRecalled;
   }
 
   public boolean wasEverFound() {

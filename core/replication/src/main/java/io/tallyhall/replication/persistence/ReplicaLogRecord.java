@@ -40,8 +40,16 @@ public sealed interface ReplicaLogRecord {
   /** The replica has recovered from its peers since the disk was last found damaged. */
   record Repaired(long group) implements ReplicaLogRecord {}
 
-  /** A peer showed that the disk was an old copy. It is of no one group. */
-  record FoundOld() implements ReplicaLogRecord {
+  /** What a peer has said of its disk. It is of no one group. */
+  record Witnessed(long node, DiskMark mark) implements ReplicaLogRecord {
+    @Override
+    public long group() {
+      return Groups.DIRECTORY;
+    }
+  }
+
+  /** A peer showed that the disk was an old copy; see {@link DamagedGroups#found}. */
+  record FoundOld(boolean recalled) implements ReplicaLogRecord {
     @Override
     public long group() {
       return Groups.DIRECTORY;
@@ -75,7 +83,8 @@ public sealed interface ReplicaLogRecord {
       case StoreSaved r -> r.version().write(out.u8(7));
       case Sealed r -> r.seal().write(out.u8(8).fixed64(group()));
       case FoundForked _ -> out.u8(10).fixed64(group());
-      case FoundOld _ -> out.u8(9).fixed64(group());
+      case FoundOld r -> out.u8(9).fixed64(group()).bool(r.recalled());
+      case Witnessed r -> r.mark().write(out.u8(11).fixed64(r.node()));
     }
   }
 
@@ -95,8 +104,9 @@ public sealed interface ReplicaLogRecord {
       case 6 -> new Repaired(id);
       case 7 -> new StoreSaved(new StoreVersion(id, in.varint()));
       case 8 -> new Sealed(id, Seal.read(in));
-      case 9 -> new FoundOld();
+      case 9 -> new FoundOld(in.bool());
       case 10 -> new FoundForked(id);
+      case 11 -> new Witnessed(id, DiskMark.read(in));
       default -> throw new MalformedException("no log record has the tag " + tag);
     };
   }

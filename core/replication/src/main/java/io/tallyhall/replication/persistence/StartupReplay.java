@@ -20,6 +20,7 @@ import io.tallyhall.replication.persistence.ReplicaLogRecord.SplitApplied;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Started;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.StoreSaved;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Voted;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.Witnessed;
 import io.tallyhall.replication.state.AppliedState;
 import io.tallyhall.replication.state.GroupConfig;
 import io.tallyhall.replication.state.StateMachineFactories;
@@ -60,6 +61,7 @@ public final class StartupReplay {
   private final TreeMap<Long, RecoveredReplica> replicas = new TreeMap<>();
   private final TreeMap<Long, Membership> tombstones = new TreeMap<>();
   private final DamagedGroups damage = new DamagedGroups();
+  private final Testimony testimony = new Testimony();
 
   /** The damage found in this start. */
   private final List<String> findings = new ArrayList<>();
@@ -146,6 +148,10 @@ public final class StartupReplay {
     return damage;
   }
 
+  public Testimony testimony() {
+    return testimony;
+  }
+
   /** Whether this start found that replicas may be missing or behind. */
   public boolean lostState() {
     return lostState;
@@ -216,7 +222,8 @@ public final class StartupReplay {
     Checkpoint checkpoint = stored.checkpoint();
     hasCheckpoint = true;
     storeNeeded = stored.stamp().store();
-    damage.load(checkpoint.lostState(), checkpoint.repaired());
+    damage.load(checkpoint.lostState(), checkpoint.onlyRecalled(), checkpoint.repaired());
+    testimony.addAll(checkpoint.testimony());
     tombstones.putAll(checkpoint.tombstones());
     for (Checkpoint.Part part : checkpoint.parts()) {
       SavedReplica saved = part.replica();
@@ -249,7 +256,8 @@ public final class StartupReplay {
       case Sealed r -> replica(group).sealed(r.seal());
       case Started r -> start(r);
       case FoundForked _ -> forkedGroup = group;
-      case FoundOld _ -> damage.found();
+      case FoundOld r -> damage.found(r.recalled());
+      case Witnessed r -> testimony.marks().put(r.node(), r.mark());
       case Repaired _ -> {
         // The record may be older than the damage that this replay has found.
         if (!lostState) {
@@ -311,6 +319,6 @@ public final class StartupReplay {
   private void noteDamage(String what) {
     findings.add(what);
     lostState = true;
-    damage.found();
+    damage.found(false);
   }
 }
