@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,6 +70,7 @@ final class AddressClaims {
   private final CopyCheck own;
   private final SettledVoters settledVoters;
   private final Supplier<Set<Long>> peers;
+  private final Consumer<Member> outranked;
   private final long startedMillis;
   private final Map<Place, Claim> claims = new LinkedHashMap<>();
 
@@ -80,7 +82,8 @@ final class AddressClaims {
       NodeFile file,
       CopyCheck own,
       SettledVoters settledVoters,
-      Supplier<Set<Long>> peers) {
+      Supplier<Set<Long>> peers,
+      Consumer<Member> outranked) {
     this.timers = timers;
     this.book = book;
     this.rpc = rpc;
@@ -89,6 +92,7 @@ final class AddressClaims {
     this.own = own;
     this.settledVoters = settledVoters;
     this.peers = peers;
+    this.outranked = outranked;
     this.startedMillis = timers.nowMillis();
   }
 
@@ -171,7 +175,7 @@ final class AddressClaims {
 
   private void askClaimant(Claim claim) {
     List<Long> live = new ArrayList<>(List.of(book.selfId()));
-    peers.get().stream().filter(this::isLive).forEach(live::add);
+    peers.get().stream().filter(id -> id != claim.holder.id() && isLive(id)).forEach(live::add);
     rollCall.ask(
         claim.claimant.peer(),
         live,
@@ -189,11 +193,19 @@ final class AddressClaims {
         || !claimant.peer().equals(claim.claimant.peer())) {
       return;
     }
-    if (answer.known().stream().anyMatch(this::isRival)) {
+    List<Member> rivals = answer.known().stream().filter(this::isRival).toList();
+    if (answer.isFromASettledMember() && isOwnSuccessor(rivals)) {
+      outranked.accept(rivals.getFirst());
+    } else if (!rivals.isEmpty()) {
       warn(claim, "it has run in a copy of this cluster");
     } else if (claimant.revision() > holder.revision()) {
       acceptIfVacant(claim, claimant, rulesOutHolder(answer));
     }
+  }
+
+  /** A disk from before all its peers moved has none at a known address to tell it so. */
+  private boolean isOwnSuccessor(List<Member> rivals) {
+    return rivals.size() == 1 && rivals.getFirst().id() == book.selfId() && !book.hasHeardAnybody();
   }
 
   private boolean isRival(Member theirs) {

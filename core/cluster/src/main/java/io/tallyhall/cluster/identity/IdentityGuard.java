@@ -60,7 +60,15 @@ public final class IdentityGuard {
     succession = new Succession(timers, book, rpc, replicas, file, copyCheck);
     claims =
         new AddressClaims(
-            timers, book, rpc, rollCall, file, copyCheck, settledVoters, replicas::peers);
+            timers,
+            book,
+            rpc,
+            rollCall,
+            file,
+            copyCheck,
+            settledVoters,
+            replicas::peers,
+            this::followOn);
     book.greetAlwaysWhile(() -> file.content().hasMoved());
     book.listenToMoves(claims::claimed, claims::reported);
     rollCall.serve(this::answer);
@@ -175,9 +183,12 @@ public final class IdentityGuard {
       throw new DisplacedException(witness, holder);
     }
     if (holder.supersedes(book.self())) {
-      file.saveAsDisplaced(
-          holder.revision() + Member.REVISIONS_PER_MOVE, () -> askToReturn(holder));
+      followOn(holder);
     }
+  }
+
+  private void followOn(Member holder) {
+    file.saveAsDisplaced(holder.revision() + Member.REVISIONS_PER_MOVE, () -> askToReturn(holder));
   }
 
   private void askToReturn(Member holder) {

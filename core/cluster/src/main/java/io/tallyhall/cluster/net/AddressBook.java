@@ -85,6 +85,10 @@ public final class AddressBook {
     return contact == null ? 0 : contact.ownRevisionWhenFirstHeard;
   }
 
+  public boolean hasHeardAnybody() {
+    return contacts.values().stream().anyMatch(contact -> contact.heardMillis != NEVER);
+  }
+
   public long selfId() {
     return self.id();
   }
