@@ -122,7 +122,8 @@ final class CsvRows {
 
   private Map<String, String> fields(String line, List<String> cells) {
     for (int i = 0; i + 1 < cells.size() && header.separator().equals(","); i++) {
-      if (header.columns().isAmount(column(i), header.names())) {
+      if (header.columns().isAmount(column(i), header.names())
+          && !isQuotedApart(line, cells.get(i), cells.get(i + 1))) {
         checkAmountIsOneCell(cells, i + 1);
       }
     }
@@ -162,6 +163,12 @@ final class CsvRows {
     return Pattern.compile(Pattern.quote(cell) + " +(" + Pattern.quote(header.separator()) + "|$)")
         .matcher(line)
         .find();
+  }
+
+  private static boolean isQuotedApart(String line, String cell, String next) {
+    return line.contains(cell + "\"," + next)
+        || line.contains(cell + ",\"" + next)
+        || line.contains(cell + "\",\"" + next);
   }
 
   /** An unquoted 5,000 is two cells, and a meter or a note would accept the second. */
