@@ -58,7 +58,7 @@ The clock error could not default to 5 minutes: then no cut with a commit in the
 A clock that is further off, and contradicts nothing, gives the log of another possible history, and no program can tell. The same holds for a missing last change, and for a hold that is in no log.
 
 `RestoreDifferentialTest` runs random histories through two restores in a row. It fails if an unnamed row differs, and also if a history with full logs and no race has a period named.
-A resent commit's `shortfall` is not reproduced where holds overlapped, since no log has the order of commits.
+A resent commit's `shortfall` must be the first one if the log has it. [Nothing else determines it](bugs/restore-changes-shortfall.md).
 
 `--limits` has no times. Of all the times that fit the work, it takes one that bills no overage and leaves the least of the new plan free, and names the period if another time would bill otherwise.
 

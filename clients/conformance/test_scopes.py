@@ -1,8 +1,10 @@
 """What every client's scoped reservations must do, on a real cluster."""
 
 import hashlib
+import json
 import signal
 import time
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -215,6 +217,35 @@ def test_late_work_is_recorded_on_the_meters_that_still_have_a_limit(
     gate.open()
     assert (client.receive()["status"], deleted.is_success) == ("returned", True)
     assert cluster.figures(workspace) == (1, 0)
+
+
+@pytest.mark.parametrize(
+    ("steps", "calls"),
+    [
+        (["use", "wait"], [("commit", 1, {})]),
+        (["wait"], [("release", 10, None), ("record", 10, {"tokens": 7})]),
+        (["use", "close", "wait", "use", "use"], [("commit", 1, {}), ("record", 2, {})]),
+    ],
+    ids=["committed", "lapsed", "went on"],
+)
+def test_a_scope_logs_each_call_as_the_cluster_has_it(
+    client: Driver, cluster: Cluster, workspace: str, gate: Gate, steps: list[str], calls: list[Any]
+) -> None:
+    key = 'a "clé" \\'
+    cluster.post("/v1/charge", workspace=workspace, key="other", amounts={"tokens": 90})
+    # A timeout of its own gets a client of its own.
+    gate.start(client, workspace, steps, key=key, logs=True, timeout_ms=28_000 + len(steps))
+    if calls[0][0] == "release":
+        cluster.post("/v1/release", workspace=workspace, key=key)
+        cluster.post("/v1/charge", workspace=workspace, key="more", amounts={"tokens": 7})
+    gate.open()
+    answer = client.receive()
+    lines = [json.loads(line) for line in answer["log"]]
+    assert [(it["op"], it["amounts"]["tokens"], it.get("shortfall")) for it in lines] == calls
+    for line in [*lines, lines[-1] | {"decided_at": answer["decided_at"]}]:
+        found = cluster.post("/v1/lookup", workspace=line["workspace"], key=line["key"])
+        times = {datetime.fromisoformat(each["decided_at"]) for each in (line, found)}
+        assert len(times) == 1
 
 
 def test_a_scope_cannot_take_a_record_key(client: Driver, workspace: str) -> None:

@@ -10,4 +10,4 @@
 
 **Cost.** A salvage into a folder with a bad sector needs that file deleted first, as its message says.
 
-**Test.** `BackupCompletenessTest.aSalvageDoesNotTakeAFailedReadForALostFile`, and `FolderDiskTest`.
+**Test.** `SalvageSourcesTest.aSalvageDoesNotTakeAFailedReadForALostFile`, and `FolderDiskTest`.

@@ -1,11 +1,18 @@
-# A restore bills a lapsed scope in its reserve's period
+# A restore billed a lapsed scope in its reserve's period
 
-**Found by** a model, the tester "b-restore". 0.4.0 has it too. Not fixed yet.
+**Found by** a model, the tester "b-restore". 0.4.0 has it too.
 
 **How it showed.** A worker was frozen over the end of a day, so its hold expired and its work was recorded in the new day. The restore put it in the old one, with exit 0.
 
-**Cause.** The manual says to log a scope's `decided_at`, which all clients take from the reserve.
+**Cause.** The manual said to log a scope's `decided_at`, which all clients took from the reserve.
 
-**To try.** Have a scope that was recorded give the record's time, in all three clients and the shared scenarios.
+**Fix.** `decided_at` is that of the scope's last bill. That alone is not enough: a scope that is settled and goes on has two bills, perhaps in two periods, and no one time is right.
+So a scope also gives a line for each call. `restore` names a line that has its hold's time though the backup shows a later record, and one that may be a commit or a record under different limits.
 
-**Case.** `testing/known-issues/cases/restore-moves-lapsed-scope.py`.
+**Not taken.** Naming such a record only if a period ended before the newest line. The record can be later than every line, and the plan has no clock.
+
+**What no restore can see.** If the backup has nothing of the key, one line for two bills, or with an older client's time, is the very log of a scope that committed once.
+
+**Cost.** A log of an older client can stop a restore, if a hold had ended in the backup and its record had not been made.
+
+**Test.** `test_a_scope_logs_each_call_as_the_cluster_has_it` for each client, and `RestoreDoubtsTest`.

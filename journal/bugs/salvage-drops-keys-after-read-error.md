@@ -10,4 +10,4 @@
 
 **Cost.** About 12 s for each run of damaged ranges on a node.
 
-**Test.** `BackupCompletenessTest.aSalvageWaitsForKeysThatCannotBeReadForAWhile`.
+**Test.** `SalvageSourcesTest.aSalvageWaitsForKeysThatCannotBeReadForAWhile`.

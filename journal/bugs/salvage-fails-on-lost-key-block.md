@@ -8,4 +8,4 @@
 
 **Fix.** The inventory says which replicas have lost keys. If all have, the range is taken as a `damaged_survivor`.
 
-**Test.** `BackupCompletenessTest.aSalvageCopiesARangeThatHasALeaderAndNoReplicaWithAllItsKeys`.
+**Test.** `SalvageSourcesTest.aSalvageCopiesARangeThatHasALeaderAndNoReplicaWithAllItsKeys`.

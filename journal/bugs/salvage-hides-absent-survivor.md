@@ -8,4 +8,4 @@
 
 **Fix.** The command remembers what each node had, and waits for it or fails. A node that was silent when any range was salvaged stays named.
 
-**Test.** `BackupCompletenessTest.aSalvageWaitsForASurvivorThatIsAwayForSomeSeconds`.
+**Test.** `SalvageSourcesTest.aSalvageWaitsForASurvivorThatIsAwayForSomeSeconds`.

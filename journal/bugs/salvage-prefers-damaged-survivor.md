@@ -8,4 +8,4 @@
 
 **Fix.** It goes to a replica with all its keys, and then to one with a sound log.
 
-**Test.** `BackupCompletenessTest.ofSurvivorsWithEqualLogsASoundOneIsTaken`.
+**Test.** `SalvageSourcesTest.ofSurvivorsWithEqualLogsASoundOneIsTaken`.

@@ -8,4 +8,4 @@
 
 **Fix.** Only the replicas with the longest log are read, those with all their keys first. A failure is tried again, and in the end fails the salvage.
 
-**Test.** `BackupCompletenessTest.aFailedCallDoesNotSendASalvageToAShorterLog`.
+**Test.** `SalvageSourcesTest.aFailedCallDoesNotSendASalvageToAShorterLog`.

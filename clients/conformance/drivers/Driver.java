@@ -97,6 +97,10 @@ final class Driver {
                   return work(client, hold, fields, result);
                 });
         remaining.add(remaining(ended));
+      } else if (fields.has("logs")) {
+        Reservation ended =
+            client.withReservation(reserve, hold -> work(client, hold, fields, result));
+        result.putPOJO("log", ended.logLines()).put("decided_at", ended.decidedAt().toString());
       } else if (fields.has("streams")) {
         client.withStreamReservation(reserve, hold -> work(client, hold, fields, result));
       } else {

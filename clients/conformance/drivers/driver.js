@@ -43,6 +43,9 @@ async function scope(client, fields) {
       }
       return [hold, remaining(hold)];
     });
+    if (fields.logs) {
+      Object.assign(result, { log: hold.logLines, decided_at: hold.decidedAt });
+    }
     return { ...result, remaining: includeUsage && [before, remaining(hold)] };
   } catch (error) {
     if (error instanceof RefusedError) {

@@ -64,6 +64,7 @@ async def scope(
     gate: str = "",
     cancel_after_ms: int = 0,
     streams: bool = False,
+    logs: bool = False,
     **fields: Any,
 ) -> object:
     result: dict[str, object] = {"status": "returned", "ran": False}
@@ -101,6 +102,8 @@ async def scope(
         return result | {"status": "failed"}
     except (asyncio.CancelledError, KeyboardInterrupt):
         return result | {"status": "cancelled"}
+    if logs:
+        result |= {"log": hold.log_lines, "decided_at": hold.decided_at.isoformat()}
     return result if before is None else result | {"remaining": [before, remaining(hold)]}
 
 

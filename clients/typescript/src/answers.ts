@@ -69,6 +69,8 @@ export interface Denied {
 
 export interface Committed {
   status: "committed";
+  /** Only for a record. */
+  decided_at?: string;
   amounts: Amounts;
   shortfall?: Amounts;
 }

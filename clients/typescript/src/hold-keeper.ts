@@ -31,7 +31,6 @@ export class HoldKeeper {
   /** What closing made it give up on. */
   readonly unbilled: Bill[] = [];
   key = "";
-  decidedAt = new Date(0);
   expiresAt = new Date(0);
   usage?: Usage[];
   settlement?: Settled;
@@ -123,7 +122,7 @@ export class HoldKeeper {
     this.key = this.tally.key = answer.key;
     this.usage = answer.usage;
     if (answer.status === "allowed") {
-      this.decidedAt = new Date(answer.decided_at);
+      this.tally.log.admittedAt = new Date(answer.decided_at);
       this.expiresAt = new Date(`${answer.expires_at}`);
     }
     for (let tries = 0; tries < MAX_CONFIRMATIONS && this.#mayHaveExpired(answer); tries++) {

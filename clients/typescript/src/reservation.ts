@@ -61,9 +61,14 @@ export class Reservation {
     return this.#keeper.key;
   }
 
-  /** When the hold was admitted, which names the period that its commit is billed in. */
+  /** Names the period of the last bill: when the hold was admitted, or the work recorded. */
   get decidedAt(): Date {
-    return this.#keeper.decidedAt;
+    return this.#keeper.tally.log.decidedAt;
+  }
+
+  /** After the work: a line of JSON for each call, to keep for `tallyhall restore --work`. */
+  get logLines(): string[] {
+    return this.#keeper.tally.logLines();
   }
 
   get expiresAt(): Date {

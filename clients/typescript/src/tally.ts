@@ -1,4 +1,5 @@
 import type { Amounts, Recording, Settlement } from "./answers.js";
+import { ScopeLog } from "./scope-log.js";
 import { type Bill, hasWork } from "./unbilled.js";
 
 export const RECORD_PREFIX = "record:";
@@ -18,6 +19,7 @@ export function isBilled(answer: Settled | undefined): boolean {
 /** What a scope's work has used, and the bills for it, one at a time. */
 export class Tally {
   readonly used = new Map<string, number>();
+  readonly log: ScopeLog;
   key = "";
   hasBegun = false;
   /** Undefined until the work ends. */
@@ -36,6 +38,11 @@ export class Tally {
     readonly reserved: Amounts,
   ) {
     this.#workspace = workspace;
+    this.log = new ScopeLog(reserved);
+  }
+
+  logLines(): string[] {
+    return this.log.lines(this.underWay ? this.#rest() : {});
   }
 
   hasRest(): boolean {
@@ -51,7 +58,7 @@ export class Tally {
 
   /** Puts all that is due into a bill. */
   begin(): void {
-    this.underWay = this.#whole = this.#billForRest(this.#billed && this.#takeKey());
+    this.#whole = this.#send(this.#billForRest(this.#billed && this.#takeKey()));
     this.#billed = this.#due();
   }
 
@@ -62,16 +69,18 @@ export class Tally {
       await this.#stockKeys();
     }
     if (sent.call === "commit" && findsHoldGone(answer)) {
-      this.underWay = this.#whole = { ...sent, call: "record", key: this.#takeKey() };
+      this.log.billedNothing(sent.key);
+      this.#whole = this.#send({ ...sent, call: "record", key: this.#takeKey() });
       return undefined;
     }
     const capped = withoutUncappedMeter(sent.amounts, answer);
     if (sent.call === "record" && hasWork(capped)) {
       // Under the same key, so that at most one of the two is ever billed.
-      this.underWay = { ...sent, amounts: capped };
+      this.#send({ ...sent, amounts: capped });
       return undefined;
     }
     this.underWay = this.#whole = undefined;
+    this.log.answered(sent.key, answer);
     if (isBilled(answer)) {
       const amounts = only(whole.amounts, (meter) => !Object.hasOwn(sent.amounts, meter));
       return hasWork(amounts) ? { ...whole, key: this.#takeKey(), amounts } : undefined;
@@ -88,6 +97,12 @@ export class Tally {
     const spareKey = this.#spareKeys[this.#whole?.call === "commit" ? 1 : 0];
     const next = this.#billForRest(this.#billed && spareKey);
     return [this.#whole ?? [], next].flat().filter(({ amounts }) => hasWork(amounts));
+  }
+
+  #send(bill: Bill): Bill {
+    this.underWay = bill;
+    this.log.sent(bill);
+    return bill;
   }
 
   /** Without a record key, it is the hold's commit. */

@@ -165,6 +165,7 @@ class HoldKeeper(Generic[Event]):
             sent = time.monotonic()
             answer = yield from self._confirm(answer)
         self.reserved, self.usage, self.expires_at = answer, answer.usage, answer.expires_at
+        self.tally.log.admitted_at = answer.decided_at
         self.started.set()
         if answer.status == "unknown" and self._follows_up:
             answer = yield from self._resend(self._reserve.finish_only(), answer, self._ttl)

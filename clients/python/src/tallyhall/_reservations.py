@@ -30,8 +30,14 @@ class _Hold(Generic[Result]):
 
     @property
     def decided_at(self) -> datetime | None:
-        """When the hold was admitted, which names the period that its commit is billed in."""
-        return self._keeper.reserved.decided_at
+        """Names the period of the last bill: when the hold was admitted, or the work recorded."""
+        with self._keeper.tally.lock:
+            return self._keeper.tally.log.decided_at
+
+    @property
+    def log_lines(self) -> list[str]:
+        """After the block: a line of JSON for each call, to keep for `tallyhall restore --work`."""
+        return self._keeper.tally.log_lines()
 
     @property
     def expires_at(self) -> datetime | None:

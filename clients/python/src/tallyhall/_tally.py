@@ -7,6 +7,7 @@ from dataclasses import dataclass, replace
 from tallyhall._answers import Amounts, Answer, Bill
 from tallyhall._call import Call
 from tallyhall._calls import CallBuilder
+from tallyhall._scope_log import ScopeLog
 
 RECORD_PREFIX = "record:"
 _CALLS = CallBuilder()
@@ -41,6 +42,7 @@ class Tally:
         self.key: str = reserve.body["key"]
         self.reserved: Amounts = reserve.body["amounts"]
         self.used: Amounts = {}
+        self.log = ScopeLog(self.workspace, self.reserved)
         self.has_begun = False
         self.succeeded: bool | None = None
         # Reentrant, since the garbage collector can end a generator's scope on any thread.
@@ -59,6 +61,10 @@ class Tally:
             self.next_call()
             bill = self._books.bill
             return bill if bill and any(bill.amounts.values()) else None
+
+    def log_lines(self) -> list[str]:
+        with self.lock:
+            return self.log.lines(self._rest(self._due()) if self.under_way else {})
 
     def owes(self) -> bool:
         return self.under_way is not None or any(self._rest(self._due()).values())
@@ -84,12 +90,14 @@ class Tally:
                 return None
             sent = call.body.get("amounts", {})
             if call.op == "commit" and _finds_hold_gone(answer):
+                self.log.found_hold_gone(call)
                 self._begin(replace(bill, call="record", key=record_key(bill.key)), books.billed)
                 return None
             if call.op == "record" and (capped := _without_uncapped_meter(sent, answer)):
                 # Under the same key, so that at most one of the two is ever billed.
-                self._books = replace(books, call=self._call_for(replace(bill, amounts=capped)))
+                self._books = replace(books, call=self._log_call(replace(bill, amounts=capped)))
                 return None
+            self.log.answered(call, answer)
             if answer:
                 left_out = {meter: n for meter, n in bill.amounts.items() if meter not in sent}
                 bill = Bill("record", self.workspace, record_key(bill.key), left_out)
@@ -102,7 +110,12 @@ class Tally:
             return bill if is_lost else None
 
     def _begin(self, bill: Bill, billed: Amounts) -> None:
-        self._books = _Books(billed, bill.key, bill, self._call_for(bill))
+        self._books = _Books(billed, bill.key, bill, self._log_call(bill))
+
+    def _log_call(self, bill: Bill) -> Call:
+        call = self._call_for(bill)
+        self.log.sent(call)
+        return call
 
     def _call_for(self, bill: Bill) -> Call:
         usage = self._include_usage

@@ -81,7 +81,9 @@ final class LogJson {
 
   /** A name that was written as 5e6 has lost its spelling, and an amount has no fraction. */
   private static String text(CsvColumns columns, String name, JsonNode value) {
-    if (value.isTextual()
+    if (value.isObject() && name.equals(WorkColumns.SHORTFALL)) {
+      return value.toString();
+    } else if (value.isTextual()
         || value.isNull()
         || value.isIntegralNumber()
         || (value.isBoolean() && name.equals("replace"))) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WorkColumns implements CsvColumns {
   static final String PER_METER = "amounts.";
+  static final String SHORTFALL = "shortfall";
 
   private static final List<String> REQUIRED = List.of("workspace", "key", "time");
   private static final Set<String> FIXED =
@@ -23,6 +24,12 @@ final class WorkColumns implements CsvColumns {
     }
     boolean other = !name.isEmpty() && !FIXED.contains(name) && !LimitRow.NOTES.contains(name);
     return other && all.stream().noneMatch(WorkColumns::isPlainlyAmount) ? name : null;
+  }
+
+  /** Where every other field is a meter, so is one of that name. */
+  static boolean isShortfall(String name, Collection<String> all) {
+    return (name.equals(SHORTFALL) || name.startsWith(SHORTFALL + "."))
+        && meterOf(name, all) == null;
   }
 
   private static boolean isPlainlyAmount(String name) {
@@ -55,7 +62,7 @@ final class WorkColumns implements CsvColumns {
 
   @Override
   public boolean isRead(String name, List<String> header) {
-    return FIXED.contains(name) || meterOf(name, header) != null;
+    return FIXED.contains(name) || isShortfall(name, header) || meterOf(name, header) != null;
   }
 
   @Override
@@ -70,7 +77,7 @@ final class WorkColumns implements CsvColumns {
 
   @Override
   public boolean isAmount(String name, List<String> header) {
-    return name.equals("amount") || meterOf(name, header) != null;
+    return name.equals("amount") || isShortfall(name, header) || meterOf(name, header) != null;
   }
 
   @Override

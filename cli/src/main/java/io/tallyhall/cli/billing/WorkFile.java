@@ -45,14 +45,47 @@ public record WorkFile(String thousands, @Nullable ZoneId zone) {
               throw LimitRow.bad(
                   "op", given(fields, "op"), "must be charge, commit or record, or release");
         };
+    Amounts amounts = amounts(fields);
     return new WorkLine(
         place,
         given(fields, "workspace"),
         given(fields, "key"),
-        amounts(fields),
+        amounts,
         log.timeMs(time, given(fields, time)),
         op,
-        !fields.getOrDefault("op", "").isEmpty());
+        !fields.getOrDefault("op", "").isEmpty(),
+        shortfall(fields, amounts));
+  }
+
+  /** An answer leaves out the meters that fitted, so a line that has any shortfall has all. */
+  private Amounts shortfall(Map<String, String> fields, Amounts amounts) {
+    Map<String, String> written = new HashMap<>(fields);
+    written
+        .entrySet()
+        .removeIf(
+            it ->
+                it.getValue().isEmpty() || !WorkColumns.isShortfall(it.getKey(), fields.keySet()));
+    if (written.isEmpty() || amounts.isEmpty()) {
+      return Amounts.NONE;
+    }
+    String whole = written.remove(WorkColumns.SHORTFALL);
+    if (whole != null && whole.startsWith("{")) {
+      written.putAll(LogJson.amounts(whole));
+    } else if (whole != null && (amounts.size() == 1 || whole.equals("0"))) {
+      written.put(WorkColumns.PER_METER + amounts.meter(0), whole);
+    } else if (whole != null) {
+      throw LimitRow.bad("shortfall", whole, "must name its meters, as {\"tokens\": 400}");
+    }
+    Map<String, Long> byMeter = amounts.toMap();
+    byMeter.replaceAll((_, _) -> 0L);
+    written.forEach(
+        (name, text) -> {
+          long amount = WrittenAmount.parse("shortfall", text, thousands);
+          if (amount > 0) {
+            byMeter.put(name.substring(name.indexOf('.') + 1), amount);
+          }
+        });
+    return Amounts.of(byMeter);
   }
 
   private Amounts amounts(Map<String, String> written) {

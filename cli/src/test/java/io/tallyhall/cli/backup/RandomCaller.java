@@ -207,7 +207,9 @@ final class RandomCaller {
       var usage = (Answer.Usage) cluster.ask(new Request.ReadUsage(workspace, null));
       usage.limits().stream()
           .filter(row -> row.name().equals(put.name()))
-          .forEach(row -> line.put("period_limit", row.limit()));
+          .forEach(
+              row ->
+                  line.put("period_limit", row.limit()).put("period_start", row.periodStartMs()));
     }
   }
 
@@ -279,6 +281,9 @@ final class RandomCaller {
     ObjectNode line = workLine(call, decidedAtMs);
     if (style.ops) {
       line.put("op", call.op().name().toLowerCase(Locale.ROOT));
+      if (answer instanceof Answer.Committed committed) {
+        committed.shortfall().toMap().forEach(line.putObject("shortfall")::put);
+      }
     }
     work.add(new Call(call, answer, line));
   }

@@ -251,6 +251,7 @@ class RestoreDifferentialTest {
       case Answer.Committed first when again instanceof Answer.Committed it -> {
         count(it.amounts().equals(first.amounts()) ? "shortfalls alike" : "shortfalls different");
         yield it.replayed()
+            && (!logsOps || it.amounts().equals(first.amounts()))
             && resend.amounts().toMap().entrySet().stream()
                 .allMatch(
                     work ->

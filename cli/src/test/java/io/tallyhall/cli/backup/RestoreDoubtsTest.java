@@ -9,6 +9,7 @@ import static io.tallyhall.cli.backup.RestoreRig.line;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
@@ -28,6 +29,8 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a backup alone cannot tell: it is taken from the logs, or else named. */
 class RestoreDoubtsTest {
@@ -76,7 +79,7 @@ class RestoreDoubtsTest {
     rig.source.ask(put("w", METER, PeriodKind.LIFETIME, 10_000));
     rig.backUp(false);
     long now = rig.nowMs();
-    WorkLine job = new WorkLine("", "w", "job", tokens(700), now, Op.RECORD, false);
+    WorkLine job = new WorkLine("", "w", "job", tokens(700), now, Op.RECORD, false, Amounts.NONE);
     WorkLine recorded = line("w", Reservation.recordKey("job"), 700, now);
     WorkLine expired = new WorkLine("", "w", "job", tokens(900), now, Op.RELEASE);
 
@@ -87,6 +90,44 @@ class RestoreDoubtsTest {
     MemoryAccess copy = rig.newCluster(0);
     rig.restore(copy, billing(List.of(job, recorded, expired)));
     assertThat(figures(copy, "w", now)).containsExactly(700L, 0L, 0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRecordThatHasTheTimeOfItsHoldIsNamed(boolean committedFirst) throws IOException {
+    rig.source.ask(put("w", METER, PeriodKind.HOUR, 10_000));
+    Answer held = rig.source.ask(Decide.reserve("w", "job", tokens(900), 1_000));
+    long heldAtMs = ((Answer.Allowed) held).decidedAtMs();
+    if (committedFirst) {
+      rig.source.ask(Decide.commit("w", "job", tokens(200)));
+    }
+    rig.source.pause(3_000);
+    rig.backUp(false);
+
+    assertThat(doubts(billing(List.of(line("w", "job", 700, heldAtMs)))))
+        .singleElement()
+        .asString()
+        .contains("was recorded, after its hold");
+    MemoryAccess copy = rig.newCluster(2 * HOUR_MS);
+    rig.restore(copy, billing(List.of(line("w", "job", 700, heldAtMs + HOUR_MS))));
+    assertThat(figures(copy, "w", heldAtMs + HOUR_MS))
+        .containsExactly(committedFirst ? 500L : 700L, 0L, 0L);
+  }
+
+  @Test
+  void workThatMayHaveOutlastedItsHoldAndItsLimitIsNamed() throws IOException {
+    rig.source.ask(put("w", METER, PeriodKind.LIFETIME, 1_000));
+    rig.source.ask(Decide.reserve("w", "job", tokens(900), 60_000));
+    rig.backUp(false);
+    skipTenMinutes();
+    List<ChangeLine> changes = new ArrayList<>();
+    var yearly = LimitSpec.of(METER, PeriodKind.YEAR);
+    change(new Request.PutLimit("w", METER, yearly, 5_000, null, 0).replacing(), changes);
+    skipTenMinutes();
+
+    assertThat(doubts(billing(List.of(line("w", "job", 700, rig.nowMs()))).withChanges(changes)))
+        .isNotEmpty()
+        .allMatch(it -> it.contains("changed while it was held"));
   }
 
   @Test

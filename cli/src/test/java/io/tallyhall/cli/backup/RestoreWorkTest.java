@@ -157,8 +157,9 @@ class RestoreWorkTest {
     var folder = rig.folderWith("forgotten_through_ms", first + 3_600_000);
     MemoryAccess copy = rig.newCluster(0);
 
-    Restore.run(copy, folder, billing(List.of(line("acme", "job", 700, first))), _ -> {});
+    var work = billing(List.of(line("acme", "job", 700, first))).guessing();
 
+    assertThat(Restore.run(copy, folder, work, _ -> {}).undetermined()).hasSize(1);
     assertThat(figures(copy, "acme", first)).containsExactly(700L, 0L, 0L);
   }
 

@@ -38,6 +38,29 @@ class WorkFileTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{`workspace`:`w`,`key`:`k`,`amounts`:{`t`:700},`shortfall`:{`t`:300},`time`:1801439400}",
+        "workspace,key,meter,amount,shortfall,time\nw,k,t,700,300,1801439400",
+        "workspace,key,amounts.t,shortfall.t,shortfall.u,time\nw,k,700,300,0,1801439400"
+      })
+  void everyFormGivesTheSameShortfall(String text) {
+    String log = text.replace('`', '"');
+    assertThat(PLAIN.parse("log", log).getFirst().shortfall()).isEqualTo(Amounts.of("t", 300));
+    assertThatThrownBy(() -> PLAIN.parse("log", log.replace("300", "701")))
+        .hasMessageContaining("which is all its work");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"`6`,`007`", "6,`007`", "`6`,007"})
+  void quotedCellsWereNotSplitAtAComma(String cells) {
+    String log = "workspace,tokens,key,time\nacme,%s,1801439400".formatted(cells.replace('`', '"'));
+    assertThat(PLAIN.parse("log", log))
+        .extracting(WorkLine::key, WorkLine::amounts)
+        .containsExactly(tuple("007", Amounts.of("tokens", 6)));
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       textBlock =

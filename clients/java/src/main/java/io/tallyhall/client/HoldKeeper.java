@@ -34,6 +34,7 @@ final class HoldKeeper {
   final CompletableFuture<Decision> reserved = new CompletableFuture<>();
   final CompletableFuture<Void> workEnded = new CompletableFuture<>();
   final HoldExtender extender;
+  final ScopeLog log;
   volatile Answer.@Nullable Usage usage;
   volatile @Nullable Decision settlement;
 
@@ -76,6 +77,7 @@ final class HoldKeeper {
     this.reserve = reserve;
     this.withUsage = withUsage;
     this.extender = new HoldExtender(client, reserve);
+    this.log = new ScopeLog(reserve);
     this.patienceMs = Math.max(reserve.ttlMs(), minIdleMs);
     this.tally = new WorkTally(reserve.amounts());
     this.lastKey = reserve.key();
@@ -109,6 +111,9 @@ final class HoldKeeper {
             decision -> {
               usage = decision.usage();
               extender.noteExpiry(decision);
+              if (decision.answer() instanceof Answer.Allowed allowed) {
+                log.admitted(allowed.decidedAtMs());
+              }
               reserved.complete(decision);
               return decision.status() == Status.UNKNOWN && pursues
                   ? resend(client, reserve.asFinishOnly(), decision, nowMs() + reserve.ttlMs())
@@ -200,6 +205,10 @@ final class HoldKeeper {
     }
   }
 
+  synchronized List<String> logLines() {
+    return log.lines(underWay == null ? Amounts.NONE : tally.rest());
+  }
+
   /** What closing made it give up on since the last call. */
   synchronized List<Request.Decide> unbilled() {
     List<Request.Decide> bills = List.copyOf(givenUpByClosing);
@@ -253,7 +262,7 @@ final class HoldKeeper {
         .thenCompose(decision -> findsHoldGone(decision) ? record(client, due) : done());
   }
 
-  private static boolean findsHoldGone(Decision decision) {
+  static boolean findsHoldGone(Decision decision) {
     return decision.status() == Status.EXPIRED
         || (decision.answer() instanceof Answer.Conflict conflict
             && conflict.hold() == HoldState.RELEASED);
@@ -348,6 +357,7 @@ final class HoldKeeper {
   /** Each try has the same key, so that at most one is ever billed. */
   private CompletableFuture<Decision> sendForCappedMeters(
       TallyhallClient via, Request.Decide bill) {
+    log.sent(bill);
     return send(via, bill)
         .thenCompose(
             decision -> {
@@ -395,6 +405,7 @@ final class HoldKeeper {
   private synchronized Decision concluded(Amounts sent, Decision decision) {
     Request.Decide bill = requireNonNull(underWay);
     underWay = null;
+    log.answered(bill.key(), decision);
     if (isBilled(decision)) {
       Amounts leftOut = WorkTally.without(bill.amounts(), sent.toMap().keySet());
       if (WorkTally.hasWork(leftOut)) {
@@ -428,7 +439,7 @@ final class HoldKeeper {
         .thenCompose(next -> resend(via, request, next, deadlineMs));
   }
 
-  private static boolean isUndecided(Decision decision) {
+  static boolean isUndecided(Decision decision) {
     return decision.answer() instanceof Answer.Retry;
   }
 

@@ -11,6 +11,7 @@ import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -49,9 +50,14 @@ public final class Reservation {
     return keeper.reserve.key();
   }
 
-  /** When the hold was admitted, which names the period that its commit is billed in. */
+  /** Names the period of the last bill: when the hold was admitted, or the work recorded. */
   public Instant decidedAt() {
-    return Instant.ofEpochMilli(((Answer.Allowed) keeper.reserved.join().answer()).decidedAtMs());
+    return keeper.log.decidedAt();
+  }
+
+  /** After the work: a line of JSON for each call, to keep for {@code tallyhall restore --work}. */
+  public List<String> logLines() {
+    return keeper.logLines();
   }
 
   public Instant expiresAt() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.budget.PastChange;
@@ -62,6 +63,19 @@ final class ChangeKeys {
   void addGrant(TimedChange change, Period period) {
     long amount = ((Request.Grant) change.line().request()).amount();
     put(change, new PastChange(0, new Answer.Granted(amount, period.startMs(), true)));
+  }
+
+  /**
+   * The backup's record of that grant's key, if it is too old to have been made during the backup.
+   */
+  @Nullable KnownGrant oldGrant(TimedChange grant, long imageMs) {
+    RestoreItem.OfRecord found = backup.recordAt(positionOf(grant));
+    return found != null
+            && found.record() instanceof KeyRecord.LimitChange(long atMs, PastChange past, long _)
+            && past.answer() instanceof Answer.Granted granted
+            && atMs + WorkBiller.MISDATED_MS < imageMs
+        ? new KnownGrant(granted.amount(), granted.periodStartMs(), atMs + Rules.MAX_TTL_MS)
+        : null;
   }
 
   /** Those that an account remembers beyond the retention, oldest first. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param sentAtMs when it was first sent
  * @param timeMs when it was answered; {@link #UNDATED} for one that only says how a limit ended
  * @param version that a PUT or DELETE gave the limit; 0 if its answer was not logged
- * @param periodStartMs of a grant, if its answer was logged
+ * @param periodStartMs from a grant's answer, or from the row that has the {@code periodLimit}
  * @param periodLimit the current period's limit once a PUT was answered, if that was read
  */
 public record ChangeLine(
@@ -27,6 +27,9 @@ public record ChangeLine(
     @Nullable Long periodLimit)
     implements LoggedChange {
   private static final long UNDATED = 0;
+
+  /** A log may give a period's start in whole seconds. */
+  static final long ROUNDING_MS = 1_000;
 
   /** One that was answered at once. */
   public ChangeLine(
@@ -42,17 +45,19 @@ public record ChangeLine(
     return new ChangeLine(place, change, UNDATED, 0, null);
   }
 
+  static boolean isSameStart(long oneMs, long otherMs) {
+    return Math.abs(oneMs - otherMs) < ROUNDING_MS;
+  }
+
   @Override
   public void write(ByteWriter out) {
     out.string(request.workspace()).string(name()).varint(sentAtMs).varint(timeMs).varint(version);
     out.fixed64(PastChange.idOf(request)).varint(periodLimit == null ? 0 : periodLimit + 1);
+    long startMs = periodStartMs == null ? timeMs : periodStartMs;
     switch (request) {
-      case Request.PutLimit put -> put.spec().write(out.u8(0).varint(put.size()));
+      case Request.PutLimit put -> put.spec().write(out.u8(0).varint(put.size()).varint(startMs));
       case Request.Grant grant ->
-          out.u8(1)
-              .string(grant.key())
-              .varint(grant.amount())
-              .varint(periodStartMs == null ? timeMs : periodStartMs);
+          out.u8(1).string(grant.key()).varint(grant.amount()).varint(startMs);
       default -> out.u8(2);
     }
   }
@@ -92,7 +97,7 @@ public record ChangeLine(
         Math.min(sentAtMs, other.sentAtMs),
         timeMs,
         version,
-        periodStartMs != null ? periodStartMs : other.periodStartMs,
+        periodStartMs != null || !isGrant() ? periodStartMs : other.periodStartMs,
         periodLimit);
   }
 
@@ -100,9 +105,10 @@ public record ChangeLine(
   boolean repeats(ChangeLine first) {
     boolean otherAnswer =
         (version > 0 && first.version > 0 && version != first.version)
-            || (periodStartMs != null
+            || (isGrant()
+                && periodStartMs != null
                 && first.periodStartMs != null
-                && !periodStartMs.equals(first.periodStartMs));
+                && !isSameStart(periodStartMs, first.periodStartMs));
     return (isGrant() ? timeMs - first.timeMs < Rules.MAX_TTL_MS : hasKey())
         && request.equals(first.request)
         && !otherAnswer;

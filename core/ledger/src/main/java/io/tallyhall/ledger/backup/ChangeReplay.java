@@ -41,7 +41,7 @@ final class ChangeReplay {
   void replay(List<LoggedChange> log, MissingChanges.Clocks clocks, ChangeDates dates) {
     List<ChangeLine> lines =
         log.stream().filter(ChangeLine.class::isInstance).map(ChangeLine.class::cast).toList();
-    MissingChanges sorted = MissingChanges.of(lines, budgets, clocks, doubts, report);
+    MissingChanges sorted = MissingChanges.of(lines, budgets, keys, clocks, doubts, report);
     List<TimedChange> missing = new ArrayList<>(sorted.missing);
     missing.addAll(dates.ofUndated(lines, sorted.missing, doubts, report));
     missing.sort(Comparator.comparingLong(TimedChange::atMs));
@@ -132,10 +132,14 @@ final class ChangeReplay {
     }
     long startMs = requireNonNull(grant.line().periodStartMs());
     List<Limit> candidates = new ArrayList<>(met);
-    candidates.addAll(budgets.limitSet().namesakes(name));
+    // A lifetime's start is known only roughly, so another limit's may seem to match better.
+    if (met.getFirst().lifetime() == null || grant.mayBeAt(met.getFirst().createdAtMs())) {
+      candidates.addAll(budgets.limitSet().namesakes(name));
+    }
     for (Limit limit : candidates) {
-      if (budgets.periodAround(limit.id(), startMs).startMs() == startMs) {
-        return budgets.at(limit.id(), startMs);
+      Period period = budgets.periodAround(limit.id(), startMs + ChangeLine.ROUNDING_MS);
+      if (ChangeLine.isSameStart(period.startMs(), startMs)) {
+        return budgets.at(limit.id(), period.startMs());
       }
     }
     // The old cluster's zone rules may have put that start a little earlier or later.

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Position;
-import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
@@ -33,19 +32,6 @@ import org.jspecify.annotations.Nullable;
  * only usage and open holds are trusted, and what is free is worked out from them.
  */
 final class MergedBudgets {
-  /**
-   * @param periodStartMs null if the grant's answer was not logged
-   */
-  record Granted(long amount, @Nullable Long periodStartMs) {
-    /** Whether the other has another period, and was made when this may have been forgotten. */
-    boolean isLongBefore(Granted other, long otherMs) {
-      return periodStartMs != null
-          && other.periodStartMs != null
-          && !periodStartMs.equals(other.periodStartMs)
-          && periodStartMs + Rules.MAX_TTL_MS < otherMs;
-    }
-  }
-
   /**
    * @param granted null for a PUT
    */
@@ -115,15 +101,14 @@ final class MergedBudgets {
   }
 
   /** Those on the limits of that name, by key. */
-  Map<String, Granted> imagedGrants(String name) {
-    Map<String, Granted> grants = new HashMap<>();
+  Map<String, KnownGrant> imagedGrants(String name) {
+    Map<String, KnownGrant> grants = new HashMap<>();
     for (Account home : homes) {
       for (Limit limit : home.limitSet().namesakes(name)) {
         for (Allotment each : home.periods(limit.id()).unpacked()) {
-          long startMs = each.period().startMs();
           each.pool()
               .grants()
-              .forEach((key, amount) -> grants.put(key, new Granted(amount, startMs)));
+              .forEach((key, amount) -> grants.put(key, KnownGrant.in(each.period(), amount)));
         }
       }
     }

@@ -37,6 +37,7 @@ final class MissingChanges {
   final List<TimedChange> superseded = new ArrayList<>();
 
   private final MergedBudgets budgets;
+  private final ChangeKeys keys;
   private final Clocks clocks;
   private final Doubts doubts;
   private final MergeReport report;
@@ -53,12 +54,14 @@ final class MissingChanges {
   private MissingChanges(
       List<ChangeLine> log,
       MergedBudgets budgets,
+      ChangeKeys keys,
       Clocks clocks,
       long mutualErrorMs,
       Doubts doubts,
       MergeReport report) {
     this.mutualErrorMs = mutualErrorMs;
     this.budgets = budgets;
+    this.keys = keys;
     this.clocks = clocks;
     this.doubts = doubts;
     this.report = report;
@@ -79,16 +82,19 @@ final class MissingChanges {
   static MissingChanges of(
       List<ChangeLine> log,
       MergedBudgets budgets,
+      ChangeKeys keys,
       Clocks clocks,
       Doubts doubts,
       MergeReport report) {
     var trial =
-        new MissingChanges(log, budgets, clocks, clocks.errorMs, new Doubts(), new MergeReport());
+        new MissingChanges(
+            log, budgets, keys, clocks, clocks.errorMs, new Doubts(), new MergeReport());
     long wrongMs = Math.max(clocks.errorMs, WRONG_CLOCK_MS);
     long errorMs = trial.clockIsWrong || trial.timesAreCrossed ? wrongMs : clocks.errorMs;
     return new MissingChanges(
         log,
         budgets,
+        keys,
         new Clocks(errorMs, clocks.imageMs, clocks.restoredAtMs),
         trial.timesAreCrossed ? wrongMs : clocks.errorMs,
         doubts,
@@ -119,7 +125,7 @@ final class MissingChanges {
   }
 
   private void addName(String name, List<TimedChange> lines) {
-    Map<String, MergedBudgets.Granted> granted = budgets.imagedGrants(name);
+    Map<String, KnownGrant> granted = budgets.imagedGrants(name);
     LimitSet home = budgets.homesLimits();
     List<TimedChange> sizes = inVersionOrder(lines);
     var image =
@@ -164,18 +170,24 @@ final class MissingChanges {
 
   /** A key is free again once the old cluster has forgotten it, and then names another period. */
   private Queue<TimedChange> missingGrants(
-      List<TimedChange> lines, Map<String, MergedBudgets.Granted> imaged) {
-    Map<String, MergedBudgets.Granted> granted = new HashMap<>(imaged);
+      List<TimedChange> lines, Map<String, KnownGrant> imaged) {
+    Map<String, KnownGrant> granted = new HashMap<>(imaged);
     Queue<TimedChange> grants = new ArrayDeque<>();
     for (TimedChange each : lines) {
       // An older one's key is unknown only because its period has been dropped.
       if (each.line().request() instanceof Request.Grant grant
           && each.throughMs() + WorkBiller.MISDATED_MS > budgets.homeTimeMs()) {
-        var logged = new MergedBudgets.Granted(grant.amount(), each.line().periodStartMs());
-        MergedBudgets.Granted known = granted.get(grant.key());
-        if (known == null || known.isLongBefore(logged, each.fromMs())) {
-          granted.put(grant.key(), logged);
+        KnownGrant known = granted.getOrDefault(grant.key(), keys.oldGrant(each, clocks.imageMs));
+        if (known == null || known.isFollowedBy(each)) {
+          granted.put(grant.key(), KnownGrant.of(each));
           grants.add(each);
+        } else if (known.mayBeFollowedBy(each)) {
+          doubts.add(
+              grant.name(),
+              each.fromMs(),
+              each.throughMs(),
+              "the period_start of each grant with the key of %s, which may have been forgotten"
+                  .formatted(each.line().place()));
         } else if (known.amount() != grant.amount()) {
           report.refuse(each.line().place(), "this key already granted " + known.amount());
         }

@@ -4,8 +4,10 @@ import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.budget.Pool;
+import io.tallyhall.ledger.limits.Period;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -76,13 +78,13 @@ final class PeriodLimit {
       most = Math.min(most, budget.mostTakenAt(change));
       lastCutMs = change.atMs();
       lacking =
-          "the period_limit of %s, a cut that may have stopped at holds or at work that raced it"
+          "the period_limit of %s with its period_start, a cut that may have stopped at holds or at work that raced it"
               .formatted(change.line().place());
     }
     least = Math.max(least, target);
     most = Math.max(most, least);
     size = newSize;
-    Long read = change.line().periodLimit();
+    Long read = periodLimitOf(change.line(), newSize, budget.period);
     if (read != null && target <= read && read <= uncut) {
       least = read;
       most = read;
@@ -90,6 +92,16 @@ final class PeriodLimit {
       contradiction = "a change that explains the period_limit of " + change.line().place();
     }
     since.put(change.atMs(), new Bounds(least, most));
+  }
+
+  /** Null if it may have been read in a later period, whose limit is just the size. */
+  private static @Nullable Long periodLimitOf(ChangeLine put, long size, Period period) {
+    Long startMs = put.periodStartMs();
+    boolean isOfPeriod =
+        startMs == null
+            ? !Objects.equals(put.periodLimit(), size)
+            : Math.abs(startMs - period.startMs()) < period.middleMs() - period.startMs();
+    return isOfPeriod || period.isEndless() ? put.periodLimit() : null;
   }
 
   /** For a PUT before the period began. */

@@ -2,8 +2,10 @@ package io.tallyhall.ledger.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.api.Amounts;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.api.Op;
 import io.tallyhall.ledger.Fit;
 import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.KeyRecord;
@@ -15,8 +17,10 @@ import io.tallyhall.ledger.limits.LimitSet;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Bills one workspace's lines of work, each unless the backup has done so or may have. */
@@ -72,6 +76,7 @@ record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps, Doubts doub
             : limitsMetBy(line);
     requireNonNull(asked, "a meter that has had a limit has an index");
     boolean held = hold != null || line.mayHaveHeld();
+    doubtItsCall(line, hold);
     List<MergedBudget> met = new ArrayList<>();
     for (int limit : limits) {
       MergedBudget budget = budgets.at(limit, line.timeMs());
@@ -94,6 +99,41 @@ record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps, Doubts doub
     return met;
   }
 
+  /** A commit counts under the limits and periods of its hold, and a record under its own. */
+  private void doubtItsCall(WorkLine line, @Nullable Hold hold) {
+    boolean undated = hold == null && work.lacksItsRecordsTime(line);
+    for (Limit limit : budgets.limitSet().limits()) {
+      if (line.amounts().get(limit.spec().meter()) == 0) {
+        continue;
+      }
+      if (undated && !isAlikeSince(limit, line.timeMs())) {
+        doubts.add(
+            limit.name(),
+            line.timeMs(),
+            Doubts.FROM_THEN_ON,
+            "the time at which the work of " + line.place() + " was recorded, after its hold");
+      } else if (hold != null
+          && line.op() != Op.COMMIT
+          && line.timeMs() > hold.decidedAtMs()
+          && limit.wasLiveAt(line.timeMs())
+              != IntStream.of(hold.limits()).anyMatch(id -> id == limit.id())) {
+        doubt(
+            limit.id(),
+            line.timeMs(),
+            "the op of " + line.place() + ", whose limits changed while it was held");
+      }
+    }
+  }
+
+  /** Whether work counts the same on that limit, whenever since then it was billed. */
+  private static boolean isAlikeSince(Limit limit, long timeMs) {
+    long switchedMs =
+        limit.pauses().spans().stream()
+            .mapToLong(pause -> pause.isEndless() ? pause.startMs() : pause.endMs())
+            .reduce(limit.createdAtMs(), Math::max);
+    return switchedMs <= timeMs && (limit.lifetime() != null || !limit.live());
+  }
+
   /** The record of a billed line's key. Once all lines are billed, and in their order. */
   RestoreItem.OfRecord answer(WorkLine line, @Nullable Hold hold, List<MergedBudget> countedIn) {
     LimitSet limitSet = budgets.limitSet();
@@ -105,7 +145,24 @@ record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps, Doubts doub
       long fits = budget.answer(amount, budgets.limitOf(budget).capAt(line.timeMs()));
       fit = fit.within(limitSet.limit(budget.limit), Math.max(fits, held));
     }
+    fit = line.shortfall().isEmpty() ? fit : asLogged(line, fit, countedIn);
     return hold == null ? recordOf(line, asked, fit) : commitOf(line, hold, asked, fit);
+  }
+
+  /** The passed limit is named only where the reckoning was right, or it can be no other. */
+  private Fit asLogged(WorkLine line, Fit reckoned, List<MergedBudget> countedIn) {
+    LimitSet limitSet = budgets.limitSet();
+    Map<String, Long> byMeter = limitSet.amountsOf(reckoned.charged()).toMap();
+    int passed = Fit.NO_LIMIT;
+    for (Map.Entry<String, Long> lacked : line.shortfall().toMap().entrySet()) {
+      String meter = lacked.getKey();
+      byMeter.put(meter, line.amounts().get(meter) - lacked.getValue());
+      List<Limit> met =
+          countedIn.stream().map(each -> limitSet.limit(each.limit)).filter(on(meter)).toList();
+      passed = lacked.getValue() > 0 && met.size() == 1 ? met.getFirst().id() : passed;
+    }
+    Cost charged = requireNonNull(limitSet.costOf(Amounts.of(byMeter)));
+    return charged.equals(reckoned.charged()) ? reckoned : new Fit(charged, passed);
   }
 
   /** Notes a hold that billed nothing, and returns its key's record unless that needs none. */

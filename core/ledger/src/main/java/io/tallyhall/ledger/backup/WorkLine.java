@@ -13,6 +13,7 @@ import io.tallyhall.api.Rules;
  * @param op {@code CHARGE}, {@code COMMIT} or {@code RECORD}: the call whose resend is to replay,
  *     if the backup lacks the key. For {@code RELEASE}, the amounts are those that were held.
  * @param namesItsCall false if the log has no op, so that {@code RECORD} stands for any call
+ * @param shortfall that the call was answered with, on each meter for which the log says so
  */
 public record WorkLine(
     String place,
@@ -21,9 +22,10 @@ public record WorkLine(
     Amounts amounts,
     long timeMs,
     Op op,
-    boolean namesItsCall) {
+    boolean namesItsCall,
+    Amounts shortfall) {
   public WorkLine(String place, String workspace, String key, Amounts amounts, long timeMs, Op op) {
-    this(place, workspace, key, amounts, timeMs, op, true);
+    this(place, workspace, key, amounts, timeMs, op, true, Amounts.NONE);
   }
 
   public WorkLine {
@@ -34,10 +36,21 @@ public record WorkLine(
     } else if (timeMs <= 0) {
       throw new InvalidRequestException("time must be after 1970");
     }
+    shortfall
+        .toMap()
+        .forEach(
+            (meter, amount) -> {
+              if (amount > (op == Op.CHARGE ? 0 : amounts.get(meter))) {
+                throw new InvalidRequestException(
+                    "the shortfall on %s must be a part of a commit's or record's amount, which is all its work"
+                        .formatted(meter));
+              }
+            });
   }
 
   WorkLine as(String otherKey, Amounts otherAmounts) {
-    return new WorkLine(place, workspace, otherKey, otherAmounts, timeMs, op, namesItsCall);
+    return new WorkLine(
+        place, workspace, otherKey, otherAmounts, timeMs, op, namesItsCall, Amounts.NONE);
   }
 
   boolean mayHaveHeld() {

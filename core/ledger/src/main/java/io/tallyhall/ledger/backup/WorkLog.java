@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -42,6 +43,9 @@ public final class WorkLog {
   private final List<String> problems = new ArrayList<>();
   private final Set<Position> wanted = new HashSet<>();
   private final Map<Position, RestoreItem.OfRecord> records = new HashMap<>();
+
+  /** The rests of scopes whose one line has the time of the call before. */
+  private final Set<Position> undatedRests = new HashSet<>();
 
   /**
    * @param recordKey gives the key under which the clients record a key's work once its hold ended
@@ -82,7 +86,7 @@ public final class WorkLog {
 
   /** Makes {@link #note} keep the record of a logged change's key too. */
   public void want(ChangeLine change) {
-    if (change.hasKey()) {
+    if (change.hasKey() || change.isGrant()) {
       wanted.add(requireNonNull(PastChange.positionOf(change.request())));
     }
   }
@@ -107,6 +111,7 @@ public final class WorkLog {
       for (WorkLine line : lines) {
         ByteWriter out = new ByteWriter().string(line.workspace()).string(line.key());
         line.amounts().write(out.varint(line.timeMs()).u8(line.op().ordinal()));
+        line.shortfall().write(out);
         pieces.accept(out.bool(line.namesItsCall()).toArray());
       }
     }
@@ -131,6 +136,15 @@ public final class WorkLog {
   /** Whether the line of its record key may be this same work, and nothing says. */
   boolean mayBeLoggedTwice(WorkLine line) {
     return !line.namesItsCall() && !hasEnded(line) && hasOwnLine(recordPosition(line));
+  }
+
+  /** Whether a line that the backup lacks is a record, and has the time of an earlier call. */
+  boolean lacksItsRecordsTime(WorkLine line) {
+    RestoreItem.OfRecord own = recordAt(line.position());
+    return undatedRests.contains(line.position())
+        || (own != null
+            && own.record() instanceof KeyRecord.Unused hold
+            && line.timeMs() <= hold.decidedAtMs());
   }
 
   /**
@@ -183,8 +197,17 @@ public final class WorkLog {
       return whole;
     } else if (!hasOwnLine(Position.of(whole.workspace(), restKey))) {
       to.add(whole.as(restKey, Amounts.of(rest)));
+      if (whole.timeMs() <= timeOf(Position.of(whole.workspace(), settledKey))) {
+        undatedRests.add(to.getLast().position());
+      }
     }
     return whole.as(whole.key(), Amounts.of(first));
+  }
+
+  /** Of a call that the backup or the log has. */
+  private long timeOf(Position call) {
+    KeyRecord billed = billedAt(call);
+    return billed == null ? requireNonNull(byKey.get(call)).timeMs() : billed.decidedAtMs();
   }
 
   private @Nullable Amounts amountsAt(Position position, LimitSet limits) {
@@ -233,26 +256,33 @@ public final class WorkLog {
 
   /** A key may be logged again by a resend, or once for each meter. */
   private WorkLine join(WorkLine one, WorkLine other) {
-    Map<String, Long> amounts = one.amounts().toMap();
-    other
-        .amounts()
-        .toMap()
-        .forEach(
-            (meter, amount) -> {
-              Long before = amounts.putIfAbsent(meter, amount);
-              if (before != null && !before.equals(amount)) {
-                problems.add(
-                    "%s: the key has %d %s here, and %d at %s; keep the line with its total"
-                        .formatted(other.place(), amount, meter, before, one.place()));
-              }
-            });
     return new WorkLine(
         one.place(),
         one.workspace(),
         one.key(),
-        Amounts.of(amounts),
+        join(one, other, WorkLine::amounts, ""),
         Math.min(one.timeMs(), other.timeMs()),
         one.op().compareTo(other.op()) <= 0 ? one.op() : other.op(),
-        one.namesItsCall() || other.namesItsCall());
+        one.namesItsCall() || other.namesItsCall(),
+        join(one, other, WorkLine::shortfall, "a shortfall of "));
+  }
+
+  private Amounts join(
+      WorkLine one, WorkLine other, Function<WorkLine, Amounts> field, String what) {
+    Map<String, Long> amounts = field.apply(one).toMap();
+    field
+        .apply(other)
+        .toMap()
+        .forEach(
+            (meter, amount) -> {
+              long before = amounts.getOrDefault(meter, amount);
+              amounts.put(meter, Math.max(before, amount));
+              if (before != amount) {
+                problems.add(
+                    "%s: the key has %s%d %s here, and %d at %s; keep the line with its total"
+                        .formatted(other.place(), what, amount, meter, before, one.place()));
+              }
+            });
+    return amounts.isEmpty() ? Amounts.NONE : Amounts.of(amounts);
   }
 }
