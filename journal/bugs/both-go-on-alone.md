@@ -15,7 +15,17 @@
 
 **Cost.** If the directory is a pair without a learner and the voter with the lower id is lost, only a salvage is left. So it is for a pair without a learner whose directory is lost.
 
-**What is left.** The learner keeps no record of being asked. With the directory down, two voters that both reach the learner but not each other can both go on, if the learner hears of neither's new membership before it has answered the other.
-It is enough that one of the two cannot reach the directory: that one asks only the learner, and never sees the other's claim. The known-issues case `both-of-a-pair-go-on-alone` showed that in 3 runs of 4, with the directory up.
+**That fix had two holes.** There were two third parties. A voter that could not reach the directory asked only the learner, which kept no record of being asked, so it never saw the other's claim:
+the known-issues case `both-of-a-pair-go-on-alone` forked the range in 3 runs of 4. And the claim came before the checks, so a refused `vouch` left it standing against the other voter.
 
-**Test.** `VouchingTest.onlyOneOfAPairGoesOnAloneThoughBothReachTheDirectory` and `onlyOneSideOfACutGoesOnAloneIfTheDirectoryIsAPairToo`.
+**Second fix.**
+- The learner gives a promise, to one voter, and syncs it first (`VouchHandler.promiseAlone`). Every claimant needs the promise of each learner that it knows of.
+  The directory is asked only by one that cannot be sure that the other knows of a learner. So any two claimants meet at one arbiter, and the choice does not depend on who answers.
+- A promise ends when the other voter shows a *commit* of a later term. A later entry would not do: a successor can log one in a term that the first voter forgot in a crash.
+- The claim is the last step, after the members have been asked (`Arbiter`).
+
+A claim can still outlast its command, if the arbiter's answer is lost. The other voter cannot tell that from a claim that was used. The command can be repeated, and the pair's next leader ends the claim.
+Withdrawing it was not built: a late copy of the claim and a late withdrawal could together cancel a later attempt's.
+
+**Test.** `VouchingTest.onlyOneOfAPairGoesOnAloneThoughBothReachTheDirectory`, `onlyOneSideOfACutGoesOnAloneIfTheDirectoryIsAPairToo`, `onlyOneOfAPairGoesOnAloneThoughBothReachTheirLearner`
+and `aRefusalToGoOnAloneClaimsNothingAgainstTheOtherVoter`; `VouchTest.aLearnersPromiseOutlastsItsRestartAndEndsWithALaterCommit`.

@@ -16,6 +16,7 @@ import io.tallyhall.cluster.admin.AdminRequest.Vouch;
 import io.tallyhall.cluster.admin.AdminRequest.VouchAlone;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.platform.fake.MemoryDisk;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -261,6 +262,56 @@ class VouchingTest {
     assertThat(cluster.groups())
         .map(RangeDescriptor::group)
         .containsExactlyInAnyOrderElementsOf(ranges);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onlyOneOfAPairGoesOnAloneThoughBothReachTheirLearner(boolean isDirectory) {
+    TestCluster cluster = TestCluster.ready(3);
+    List<TestNode> pair = List.of(cluster.directoryLeader(), cluster.node("n2"));
+    long range = isDirectory ? 0 : pair.getLast().cluster.replicas().led().getFirst().group();
+    shrinkToAPairWithALearner(cluster, range, pair, cluster.node("n3").id());
+    cluster.severed.add(pair.stream().map(node -> node.address).toList());
+    cluster.run(3_000);
+    // Neither's new membership reaches the learner before the other has decided.
+    cluster.latencyNanos = 100_000_000;
+    cluster.run(3_000);
+
+    List<List<AdminReply>> replies = new ArrayList<>();
+    for (TestNode node : pair.reversed()) {
+      replies.add(cluster.ask(node, new VouchAlone(node.name, range)));
+    }
+    cluster.run(8_000);
+
+    assertThat(replies).map(List::getFirst).filteredOn(Vouched.class::isInstance).hasSize(1);
+    assertThat(cluster.groups()).filteredOn(group -> group.group() == range).hasSize(1);
+  }
+
+  @Test
+  void aRefusalToGoOnAloneClaimsNothingAgainstTheOtherVoter() {
+    TestCluster cluster = TestCluster.ready(3);
+    TestNode arbiter = cluster.directoryLeader();
+    List<TestNode> pair = cluster.nodes.stream().filter(node -> !node.equals(arbiter)).toList();
+    long range = pair.getFirst().cluster.replicas().led().getFirst().group();
+    long silentLearner = 4_242;
+    shrinkToAPairWithALearner(cluster, range, pair, silentLearner);
+    cluster.severed.add(pair.stream().map(node -> node.address).toList());
+    cluster.run(3_000);
+
+    for (TestNode node : pair) {
+      assertRefused(cluster, node, new VouchAlone(node.name, range), "silent or damaged learner");
+    }
+  }
+
+  private static void shrinkToAPairWithALearner(
+      TestCluster cluster, long range, List<TestNode> pair, long learner) {
+    shrinkTo(cluster, range, pair);
+    pair.forEach(node -> node.input(() -> node.host.addLearner(range, learner)));
+    cluster.await(
+        "a learner",
+        100,
+        () ->
+            pair.stream().allMatch(n -> !requireNonNull(n.host.view(range)).learners().isEmpty()));
   }
 
   private static void shrinkTo(TestCluster cluster, long range, List<TestNode> pair) {

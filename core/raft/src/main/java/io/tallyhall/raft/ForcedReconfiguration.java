@@ -3,9 +3,11 @@ package io.tallyhall.raft;
 import io.tallyhall.raft.Message.Question;
 import io.tallyhall.raft.Message.Report;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets one of two voters go on alone, on an operator's word that the other is lost for good.
@@ -17,6 +19,9 @@ import java.util.random.RandomGenerator;
  *
  * <p>If the change that made the pair may be uncommitted, the other can have gone on with the voter
  * that it removed. That one must then answer too, from a sound disk and with no better log.
+ *
+ * <p>Last it asks its {@link Arbiter}, and goes on listening to the members until that has
+ * answered.
  */
 final class ForcedReconfiguration {
   private final ReplicaId self;
@@ -34,6 +39,20 @@ final class ForcedReconfiguration {
 
   private VouchOutcome outcome = VouchOutcome.NOT_WAITING;
   private int ticksLeft;
+  private @Nullable Attempt attempt;
+
+  /** A late verdict on an earlier attempt changes only that one. */
+  private static final class Attempt {
+    final Arbiter arbiter;
+    final List<Long> learners;
+    Arbiter.@Nullable Claim claim;
+    VouchOutcome verdict = VouchOutcome.ASKING;
+
+    Attempt(Arbiter arbiter, List<Long> learners) {
+      this.arbiter = arbiter;
+      this.learners = learners;
+    }
+  }
 
   ForcedReconfiguration(
       ReplicaId self, RaftLog log, Durability durability, RandomGenerator random) {
@@ -47,7 +66,7 @@ final class ForcedReconfiguration {
     return outcome;
   }
 
-  void begin(boolean hasLeader) {
+  void begin(boolean hasLeader, Arbiter arbiter) {
     if (hasLeader) {
       outcome = VouchOutcome.NOT_WAITING;
     } else if (!isOneOfTwo()) {
@@ -60,6 +79,7 @@ final class ForcedReconfiguration {
       unheardLearners.addAll(log.settledMembership().learners());
       unheardLearners.addAll(log.membership().learners());
       unheardLearners.removeAll(log.membership().voters());
+      attempt = new Attempt(arbiter, List.copyOf(unheardLearners));
       unheardFormerVoters.clear();
       unheardFormerVoters.addAll(log.settledMembership().voters());
       unheardFormerVoters.removeAll(log.membership().voters());
@@ -114,14 +134,33 @@ final class ForcedReconfiguration {
     } else if (!isOneOfTwo()) {
       outcome = VouchOutcome.NOT_A_PAIR;
     } else {
-      outcome = unheardLearners.isEmpty() ? VouchOutcome.ACCEPTED : VouchOutcome.LEARNER_IN_DOUBT;
+      outcome = unheardLearners.isEmpty() ? arbitrate() : VouchOutcome.LEARNER_IN_DOUBT;
     }
     return outcome == VouchOutcome.ACCEPTED;
   }
 
+  private VouchOutcome arbitrate() {
+    Attempt current = Objects.requireNonNull(attempt);
+    if (current.claim == null) {
+      boolean sharesALearner =
+          log.settledMembership().learners().stream()
+              .anyMatch(log.membership().learners()::contains);
+      long committedTerm = log.idAt(log.committed()).term();
+      current.claim =
+          new Arbiter.Claim(highestTerm(), committedTerm, current.learners, sharesALearner);
+      current.arbiter.decide(current.claim, verdict -> current.verdict = verdict);
+    }
+    // An election meanwhile may have ended the claim.
+    return current.claim.term() == highestTerm() ? current.verdict : VouchOutcome.PEER_ANSWERS;
+  }
+
+  private long highestTerm() {
+    return Math.max(durability.term(), highestTermHeard);
+  }
+
   /** In a term of its own, which nobody else can win without this replica's vote. */
   void dropTheOther() {
-    long term = Terms.nextElection(Math.max(durability.term(), highestTermHeard));
+    long term = Terms.nextElection(highestTerm());
     var id = new LogId(term, log.lastIndex() + 1);
     durability.vote(term, self.node());
     durability.append(

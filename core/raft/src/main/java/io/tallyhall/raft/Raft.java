@@ -227,10 +227,10 @@ public interface Raft {
 
   /**
    * An operator states that, if this replica is one of two voters and has no leader, the other is
-   * lost for good. Within a second it becomes the only voter, unless {@link #aloneOutcome} says why
-   * not.
+   * lost for good. In about a second it becomes the only voter, unless {@link #aloneOutcome} says
+   * why not. The arbiter is asked last, so that a refusal for another reason claims nothing.
    */
-  void goOnAlone();
+  void goOnAlone(Arbiter arbiter);
 
   /** Of the last {@link #goOnAlone}. */
   VouchOutcome aloneOutcome();

@@ -317,8 +317,8 @@ final class RaftReplica implements Raft {
   }
 
   @Override
-  public void goOnAlone() {
-    forcedReconfiguration.begin(leader() != NOBODY);
+  public void goOnAlone(Arbiter arbiter) {
+    forcedReconfiguration.begin(leader() != NOBODY, arbiter);
   }
 
   @Override

@@ -291,7 +291,7 @@ class LostVoterTest {
     pair.node(1).crash();
     pair.node(2).restartFrom(oldCopy);
 
-    pair.node(2).act(Raft::goOnAlone);
+    pair.node(2).act(MembershipTest.GO_ON_ALONE);
     pair.run(2_000);
 
     assertThat(pair.raft(2).aloneOutcome()).isEqualTo(VouchOutcome.LACKS_COMMITS);

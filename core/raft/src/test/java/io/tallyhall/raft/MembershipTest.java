@@ -6,9 +6,13 @@ import static io.tallyhall.raft.Membership.Change.REMOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class MembershipTest {
+  static final Consumer<Raft> GO_ON_ALONE =
+      raft -> raft.goOnAlone((_, verdict) -> verdict.accept(VouchOutcome.ACCEPTED));
+
   private final TestGroup group = new TestGroup(3);
 
   @Test
@@ -107,7 +111,7 @@ class MembershipTest {
     pair.run(2_000);
     assertThat(pair.leader()).isEmpty();
 
-    pair.node(2).act(Raft::goOnAlone);
+    pair.node(2).act(GO_ON_ALONE);
 
     assertThat(pair.awaitLeader().applied).containsExactly("a");
     pair.node(1).restart();
@@ -120,7 +124,7 @@ class MembershipTest {
     pair.isolate(1);
     pair.run(2_000);
 
-    pair.node(2).act(Raft::goOnAlone);
+    pair.node(2).act(GO_ON_ALONE);
     pair.heal();
     pair.run(2_000);
 
@@ -137,7 +141,7 @@ class MembershipTest {
     pair.change(1, PROMOTE, 3);
     pair.node(2).restartFrom(pair.node(2).disk);
 
-    pair.node(2).act(Raft::goOnAlone);
+    pair.node(2).act(GO_ON_ALONE);
     pair.run(2_000);
 
     assertThat(pair.raft(2).aloneOutcome()).isEqualTo(VouchOutcome.LEARNER_IN_DOUBT);
@@ -158,7 +162,7 @@ class MembershipTest {
     pair.run(2_000);
     pair.heal();
 
-    pair.node(2).act(Raft::goOnAlone);
+    pair.node(2).act(GO_ON_ALONE);
     pair.run(2_000);
 
     assertThat(pair.raft(2).aloneOutcome()).isEqualTo(VouchOutcome.LEARNER_IN_DOUBT);
@@ -178,7 +182,7 @@ class MembershipTest {
     pair.run(2_000);
     pair.heal();
 
-    pair.node(2).act(Raft::goOnAlone);
+    pair.node(2).act(GO_ON_ALONE);
     pair.run(2_000);
     assertThat(pair.leader()).isEmpty();
 
@@ -196,12 +200,12 @@ class MembershipTest {
     assertThat(group.raft(1).changeMembership(REMOVE, 3)).isTrue();
     group.run(2_000);
 
-    group.node(1).act(Raft::goOnAlone);
+    group.node(1).act(GO_ON_ALONE);
     group.run(2_000);
     assertThat(group.raft(1).aloneOutcome()).isEqualTo(VouchOutcome.FORMER_VOTER_IN_DOUBT);
 
     group.node(3).restart();
-    group.node(1).act(Raft::goOnAlone);
+    group.node(1).act(GO_ON_ALONE);
     assertThat(group.awaitLeader().applied).containsExactly("not on 3");
     assertThat(group.raft(1).membership().voters()).containsExactly(1L);
   }
@@ -216,7 +220,7 @@ class MembershipTest {
     group.node(3).restartFrom(group.node(3).disk);
     group.heal();
 
-    group.node(1).act(Raft::goOnAlone);
+    group.node(1).act(GO_ON_ALONE);
     group.run(2_000);
     assertThat(group.raft(1).aloneOutcome()).isEqualTo(VouchOutcome.NEWER_MEMBERS);
 
@@ -235,7 +239,7 @@ class MembershipTest {
     sole.run(2_000);
     assertThat(sole.leader()).isEmpty();
 
-    sole.node(1).act(Raft::goOnAlone);
+    sole.node(1).act(GO_ON_ALONE);
 
     assertThat(sole.awaitLeader().applied).containsExactly("a");
   }
@@ -245,7 +249,7 @@ class MembershipTest {
     group.isolate(3);
     group.run(2_000);
 
-    group.node(3).act(Raft::goOnAlone);
+    group.node(3).act(GO_ON_ALONE);
     group.run(2_000);
 
     assertThat(group.raft(3).membership().voters()).hasSize(3);

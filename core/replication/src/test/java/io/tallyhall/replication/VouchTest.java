@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.platform.Peers;
+import io.tallyhall.raft.Arbiter;
 import io.tallyhall.raft.VouchOutcome;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -16,6 +17,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class VouchTest {
+  private static final Arbiter AGREES = (_, verdict) -> verdict.accept(VouchOutcome.ACCEPTED);
+
   private final TestCluster cluster = new TestCluster();
   private final TestNode a = cluster.node(1);
   private final TestNode b = cluster.node(2);
@@ -294,11 +297,31 @@ class VouchTest {
     cluster.run(3_000);
 
     assertThat(goOnAlone(b, other)).isEqualTo(VouchOutcome.LEARNER_IN_DOUBT);
-    b.host().views().forEach(view -> b.host().goOnAlone(view.group(), _ -> {}));
+    b.host().views().forEach(view -> b.host().goOnAlone(view.group(), AGREES, _ -> {}));
     cluster.run(3_000);
 
     assertThat(b.view(other).serving()).isFalse();
     assertThat(a.view(other).serving()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500})
+  void aLearnersPromiseOutlastsItsRestartAndEndsWithALaterCommit(int keysAfterwards) {
+    assertThat(promise(a, 64, 32)).isEqualTo(VouchOutcome.ACCEPTED);
+    assertThat(promise(a, 32, 32)).isEqualTo(VouchOutcome.ACCEPTED);
+    cluster.add(0, keysAfterwards);
+    restart(c);
+
+    assertThat(promise(b, 96, 64)).isEqualTo(VouchOutcome.OTHERS_RIGHT);
+    assertThat(promise(b, 96, 96)).isEqualTo(VouchOutcome.ACCEPTED);
+    assertThat(promise(a, 96, 96)).isEqualTo(VouchOutcome.OTHERS_RIGHT);
+  }
+
+  private VouchOutcome promise(TestNode to, long term, long committedTerm) {
+    List<VouchOutcome> outcomes = new ArrayList<>();
+    c.host().promiseAlone(RANGE, to.id, term, committedTerm, outcomes::add);
+    cluster.await("the outcome", () -> !outcomes.isEmpty());
+    return outcomes.getFirst();
   }
 
   private long splitAndLeaveBothToAAndB() {
@@ -311,7 +334,7 @@ class VouchTest {
 
   private VouchOutcome goOnAlone(TestNode node, long group) {
     List<VouchOutcome> outcomes = new ArrayList<>();
-    node.host().goOnAlone(group, outcomes::add);
+    node.host().goOnAlone(group, AGREES, outcomes::add);
     cluster.await("the outcome", () -> !outcomes.isEmpty());
     return outcomes.getFirst();
   }

@@ -75,6 +75,7 @@ public final class VouchService {
   }
 
   public void serve() {
+    arbiter.serve();
     rpc.serve(PREPARE, this::peers);
     rpc.serve(VOUCH, (_, statement, reply) -> apply(statement, reply));
   }

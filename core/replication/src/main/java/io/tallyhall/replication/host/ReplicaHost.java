@@ -6,6 +6,7 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Peers;
+import io.tallyhall.raft.Arbiter;
 import io.tallyhall.raft.Entry;
 import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.Pulse;
@@ -96,7 +97,7 @@ public final class ReplicaHost {
     orders = new SnapshotOrders(host, replicas, requests, sender);
     receiver = new SnapshotReceiver(host, replicas, snapshotFiles, repair, memory);
     maintenance = new ReplicaMaintenance(host, replicas, repair, handovers);
-    vouches = new VouchHandler(host, replicas);
+    vouches = new VouchHandler(host, replicas, replay.testimony().promises());
   }
 
   /** Recovers every replica from the disk, blocking. The caller has opened the record store. */
@@ -377,13 +378,14 @@ public final class ReplicaHost {
    * An operator states that the other of the group's two voters is lost for good; see {@link
    * Raft#goOnAlone}. The outcome comes once it is durable.
    */
-  public void goOnAlone(long group, Consumer<VouchOutcome> done) {
-    vouches.goOnAlone(group, done);
+  public void goOnAlone(long group, Arbiter arbiter, Consumer<VouchOutcome> done) {
+    vouches.goOnAlone(group, arbiter, done);
   }
 
-  /** See {@link VouchHandler#keepsALearner}. */
-  public boolean keepsALearner(long group) {
-    return vouches.keepsALearner(group);
+  /** See {@link VouchHandler#promiseAlone}. */
+  public void promiseAlone(
+      long group, long voter, long term, long committedTerm, Consumer<VouchOutcome> done) {
+    vouches.promiseAlone(group, voter, term, committedTerm, done);
   }
 
   /**

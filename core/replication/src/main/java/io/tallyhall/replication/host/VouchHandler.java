@@ -1,19 +1,26 @@
 package io.tallyhall.replication.host;
 
+import io.tallyhall.raft.Arbiter;
 import io.tallyhall.raft.Raft;
 import io.tallyhall.raft.VouchOutcome;
 import io.tallyhall.replication.local.HostContext;
 import io.tallyhall.replication.local.LocalReplica;
 import io.tallyhall.replication.local.ReplicaRegistry;
+import io.tallyhall.replication.persistence.AlonePromise;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.Promised;
 import java.util.Collection;
+import java.util.Map;
 import java.util.function.Consumer;
 
-/** Passes a {@code vouch} command to one replica. */
+/** Passes a {@code vouch} command to one replica, and answers for this node as a learner. */
 public final class VouchHandler {
   private final HostContext host;
   private final ReplicaRegistry replicas;
+  private final Map<Long, AlonePromise> promises;
 
-  public VouchHandler(HostContext host, ReplicaRegistry replicas) {
+  public VouchHandler(
+      HostContext host, ReplicaRegistry replicas, Map<Long, AlonePromise> promises) {
+    this.promises = promises;
     this.host = host;
     this.replicas = replicas;
   }
@@ -27,7 +34,7 @@ public final class VouchHandler {
     return replicas.damage().affects(group) ? VouchOutcome.DAMAGED : VouchOutcome.NOT_WAITING;
   }
 
-  public void goOnAlone(long group, Consumer<VouchOutcome> done) {
+  public void goOnAlone(long group, Arbiter arbiter, Consumer<VouchOutcome> done) {
     LocalReplica replica = replicas.get(group);
     if (replicas.damage().affects(group)) {
       done.accept(VouchOutcome.DAMAGED);
@@ -35,17 +42,33 @@ public final class VouchHandler {
       done.accept(VouchOutcome.NOT_A_PAIR);
     } else {
       replicas.ticks().tickOutOfTurn(replica);
-      replica.drive().goOnAlone();
+      // The arbiter may use other replicas here, so it must not run within this one's tick.
+      replica
+          .drive()
+          .goOnAlone(
+              (claim, verdict) ->
+                  host.environment().timers().after(0, () -> arbiter.decide(claim, verdict)));
       awaitOutcome(replica, done);
     }
   }
 
-  /** One that was added for certain and is not being removed, so the other voter knows of it. */
-  public boolean keepsALearner(long group) {
-    LocalReplica replica = replicas.get(group);
-    return replica != null
-        && replica.raft().appliedMembership().learners().stream()
-            .anyMatch(replica.raft().membership().learners()::contains);
+  /**
+   * As a pair's learner, lets one voter go on alone. The other is refused until it shows a commit
+   * of a later term than the claim's: the first took part in that, so it did not go on.
+   */
+  public void promiseAlone(
+      long group, long voter, long term, long committedTerm, Consumer<VouchOutcome> done) {
+    AlonePromise standing = promises.get(group);
+    if (standing != null && standing.voter() != voter && committedTerm <= standing.term()) {
+      done.accept(VouchOutcome.OTHERS_RIGHT);
+    } else if (!host.replicaLog().hasRoom()) {
+      done.accept(VouchOutcome.LEARNER_IN_DOUBT);
+    } else {
+      var promise = new AlonePromise(voter, Math.max(term, standing == null ? 0 : standing.term()));
+      promises.put(group, promise);
+      host.replicaLog().write(new Promised(group, promise));
+      host.replicaLog().whenDurable(() -> done.accept(VouchOutcome.ACCEPTED));
+    }
   }
 
   private void awaitOutcome(LocalReplica replica, Consumer<VouchOutcome> done) {

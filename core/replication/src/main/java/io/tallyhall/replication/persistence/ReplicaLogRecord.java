@@ -59,6 +59,8 @@ public sealed interface ReplicaLogRecord {
   /** The replica had commits that its group never made, so the folder must not run again. */
   record FoundForked(long group) implements ReplicaLogRecord {}
 
+  record Promised(long group, AlonePromise promise) implements ReplicaLogRecord {}
+
   /** The replica stopped cleanly. */
   record Sealed(long group, Seal seal) implements ReplicaLogRecord {}
 
@@ -84,6 +86,7 @@ public sealed interface ReplicaLogRecord {
       case Sealed r -> r.seal().write(out.u8(8).fixed64(group()));
       case FoundForked _ -> out.u8(10).fixed64(group());
       case FoundOld r -> out.u8(9).fixed64(group()).bool(r.recalled());
+      case Promised r -> r.promise().write(out.u8(12).fixed64(group()));
       case Witnessed r -> r.mark().write(out.u8(11).fixed64(r.node()));
     }
   }
@@ -107,6 +110,7 @@ public sealed interface ReplicaLogRecord {
       case 9 -> new FoundOld(in.bool());
       case 10 -> new FoundForked(id);
       case 11 -> new Witnessed(id, DiskMark.read(in));
+      case 12 -> new Promised(id, AlonePromise.read(in));
       default -> throw new MalformedException("no log record has the tag " + tag);
     };
   }

@@ -14,6 +14,7 @@ import io.tallyhall.replication.persistence.ReplicaLogRecord.Committed;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Dropped;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.FoundForked;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.FoundOld;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.Promised;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Repaired;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Sealed;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.SplitApplied;
@@ -257,6 +258,7 @@ public final class StartupReplay {
       case Started r -> start(r);
       case FoundForked _ -> forkedGroup = group;
       case FoundOld r -> damage.found(r.recalled());
+      case Promised r -> testimony.promises().put(group, r.promise());
       case Witnessed r -> testimony.marks().put(r.node(), r.mark());
       case Repaired _ -> {
         // The record may be older than the damage that this replay has found.

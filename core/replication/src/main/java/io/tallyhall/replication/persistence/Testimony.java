@@ -8,10 +8,11 @@ import java.util.TreeMap;
  * What this node keeps on its disk about other nodes. It is empty before format 5.
  *
  * @param marks by node, for those that share a group with this one
+ * @param promises by group, the last that this node gave as its learner
  */
-public record Testimony(TreeMap<Long, DiskMark> marks) {
+public record Testimony(TreeMap<Long, DiskMark> marks, TreeMap<Long, AlonePromise> promises) {
   Testimony() {
-    this(new TreeMap<>());
+    this(new TreeMap<>(), new TreeMap<>());
   }
 
   public Testimony copy() {
@@ -22,20 +23,25 @@ public record Testimony(TreeMap<Long, DiskMark> marks) {
 
   void addAll(Testimony other) {
     marks.putAll(other.marks);
+    promises.putAll(other.promises);
   }
 
   boolean isEmpty() {
-    return marks.isEmpty();
+    return marks.isEmpty() && promises.isEmpty();
   }
 
   void write(ByteWriter out) {
     out.list(marks.entrySet(), (mark, to) -> mark.getValue().write(to.fixed64(mark.getKey())));
+    out.list(promises.entrySet(), (one, to) -> one.getValue().write(to.fixed64(one.getKey())));
   }
 
   static Testimony read(ByteReader in) {
     var testimony = new Testimony();
     for (int left = in.count(); left > 0; left--) {
       testimony.marks.put(in.fixed64(), DiskMark.read(in));
+    }
+    for (int left = in.count(); left > 0; left--) {
+      testimony.promises.put(in.fixed64(), AlonePromise.read(in));
     }
     return testimony;
   }
