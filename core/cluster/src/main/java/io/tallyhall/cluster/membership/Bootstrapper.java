@@ -77,6 +77,10 @@ final class Bootstrapper {
     return !responses.isEmpty() || writing;
   }
 
+  boolean hasFoundedAlone() {
+    return responses.size() == 1;
+  }
+
   int applicants() {
     return applicants.size();
   }

@@ -91,6 +91,7 @@ public final class JoinService {
     long startedMillis = environment.clock().monotonicMillis();
     this.seeds = bootstrap.seeds().isEmpty() ? List.of(self.peer()) : bootstrap.seeds();
     this.isSeed = seeds.contains(self.peer());
+    requireWitnessOfGrowth();
     this.seedSelector =
         new SeedSelector(seeds, bootstrap.founders(), environment.random(), startedMillis);
     rpc.serveGuests(APPLY, (_, application, reply) -> receive(application, reply));
@@ -126,6 +127,17 @@ public final class JoinService {
           Retry.Policy.backingOff(firstPause, PAUSE_GROWTH, LONGEST_PAUSE_MILLIS),
           this::apply);
       environment.timers().after(WARNING_MILLIS, this::warnUnlessJoined);
+    }
+  }
+
+  /** A copy of this folder from when it was alone knows no other node, so the settings must. */
+  private void requireWitnessOfGrowth() throws IOException {
+    List<Member> others = file.content().others();
+    if (bootstrapper.hasFoundedAlone() && !others.isEmpty() && seeds.equals(List.of(self.peer()))) {
+      throw new IOException(
+          ("the cluster has grown from this node, so its seeds must name another: only then can a"
+                  + " disk from when it was alone find out that it is old. Start it with seeds=%s,%s")
+              .formatted(self.peer(), others.getFirst().peer()));
     }
   }
 

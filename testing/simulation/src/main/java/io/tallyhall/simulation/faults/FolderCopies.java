@@ -98,7 +98,8 @@ final class FolderCopies {
     }
     Map<Machine, Machine> copies = new LinkedHashMap<>();
     originals.forEach(original -> copies.put(original, cluster.copyOf(original)));
-    if (random.chance(0.7)) {
+    // A lone founder would not even start as its own only seed.
+    if (random.chance(0.7) && (copies.size() > 1 || victim.settings().founders() != 1)) {
       List<String> seeds = copies.values().stream().map(copy -> copy.settings().peer()).toList();
       copies.values().forEach(copy -> copy.setSeeds(seeds));
     }

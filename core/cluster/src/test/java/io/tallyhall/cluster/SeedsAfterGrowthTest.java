@@ -1,0 +1,45 @@
+package io.tallyhall.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallyhall.cluster.membership.BootstrapSettings;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Only its seeds can tell a disk from when a node was alone that it is old. */
+class SeedsAfterGrowthTest {
+  private final TestCluster cluster = new TestCluster();
+
+  @Test
+  void aNodeThatWasFoundedAloneDoesNotStartWithoutAnotherSeedOnceItHasPeers() {
+    TestNode first = cluster.plan(1).startAll().node("n1");
+    stopAndSetSeeds(first, "n1:1", "n2:1");
+    cluster.plan(2).startAll().run(20_000);
+
+    stopAndSetSeeds(first);
+    assertThatThrownBy(first::start).hasMessageContaining("Start it with seeds=n1:1,n");
+    first.bootstrap = seeds("n1:1");
+    assertThatThrownBy(first::start).hasMessageContaining("its seeds must name another");
+
+    first.bootstrap = seeds("n3:1");
+    assertThat(cluster.startAll().listedNodes()).hasSize(3);
+  }
+
+  @Test
+  void oneOfSeveralFoundersNeedsNoSeed() {
+    TestNode first = cluster.plan(3).startAll().node("n1");
+    stopAndSetSeeds(first);
+
+    assertThat(cluster.startAll().listedNodes()).hasSize(3);
+  }
+
+  private static void stopAndSetSeeds(TestNode node, String... seeds) {
+    node.kill();
+    node.bootstrap = seeds(seeds);
+  }
+
+  private static BootstrapSettings seeds(String... seeds) {
+    return new BootstrapSettings(List.of(seeds), 0, 3, 4);
+  }
+}
