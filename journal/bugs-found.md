@@ -255,7 +255,7 @@ The [design](restore.md) has the fixes. The tests of restores compared a copy wi
 | The console said "Charged once: 0 tokens" of work that the month had counted | It showed `committed`, which is what fitted the tightest limit. Its tests had one limit on a meter, and no work beyond it. |
 
 The passed limit is stored in the key's record. Working it out at the look-up would fail: a rate limit's period is forgotten
-long before the key, and freed room turns overage into usage. A limit that is deleted and put again still has empty rows for the time between.
+long before the key, and freed room turns overage into usage. A limit that is deleted and put again had [empty rows for the time between](bugs/rows-while-deleted.md).
 
 ## Backups that succeeded without their keys
 

@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 from itertools import pairwise
 
 from ..history import Attempt, Json
+from .faults import CLOCK_SECONDS
 from .keys import Span
 from .marks import Causes
 from .periods import FOREVER, Calendar
@@ -44,6 +45,16 @@ class Limit:
 
     def states(self, span: Span) -> set[str]:
         return {change.op for change in self.during(span)}
+
+    def may_be_absent(self, start: float, end: float) -> bool:
+        """Whether it can have been not yet made, or deleted, through all of that period."""
+        first, last = start + CLOCK_SECONDS, end - CLOCK_SECONDS
+        puts = [change.span for change in self.changes if change.op == "put"]
+        return self.changes[0].span.latest >= last or (
+            self.states(Span(first, first)) != {"put"}
+            and not any(first < put.earliest and put.latest < last for put in puts)
+            and self.states(Span(last, last)) != {"put"}
+        )
 
 
 def judge(attempts: list[Attempt], found: Causes, report: Report) -> list[Limit]:

@@ -3,7 +3,6 @@
 from dataclasses import replace
 
 from ..history import Attempt, seconds
-from .faults import CLOCK_SECONDS
 from .keys import Span
 from .ledger import Ledger, Ledgers
 from .periods import FOREVER
@@ -46,8 +45,8 @@ def _judge_window(ledgers: Ledgers, read: Attempt, report: Report) -> None:
         live = limit.states(Span(read.sent, read.ended)) == {"put"}
         ledger = ledgers.at(limit, first - 0.001)
         while ledger.end < last:
-            made = limit.changes[0].span.latest + CLOCK_SECONDS < ledger.end
-            if (live and made) or (
+            present = not limit.may_be_absent(ledger.start, ledger.end)
+            if (live and present) or (
                 "include_deleted" in read.request and ledger.least_work(read.sent)
             ):
                 report.count("windows", None if live else "of a replaced limit")

@@ -89,10 +89,10 @@ def _judge_live(ledgers: Ledgers, attempt: Attempt, report: Report) -> None:
         report.expect(promise, right, f"{ledger.limit.name} is listed, but gone", attempt)
     for name in {limit.name for limit in ledgers.limits} - names:
         right = any(
-            "delete" in it.states(span)
-            or ledgers.at(it, _moments(attempt)[0]).end < it.changes[0].span.latest + CLOCK_SECONDS
+            "delete" in it.states(span) or it.may_be_absent(asked.start, asked.end)
             for it in ledgers.limits
             if it.name == name
+            for asked in [ledgers.at(it, _moments(attempt)[0])]
         )
         report.expect(promise, right, f"{name} is left out", attempt)
 

@@ -11,6 +11,8 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.UsageWindow;
+import io.tallyhall.ledger.limits.Pauses;
+import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -56,7 +58,9 @@ class AcrossPeriodsTest {
     final long lengthMs;
     final TreeMap<Long, Long> sizeFrom = new TreeMap<>();
     final Map<Long, Counter> periods = new HashMap<>();
+    final List<Period> pauses = new ArrayList<>();
     long createdAtMs;
+    long deletedAtMs;
 
     Limit(PeriodKind kind, long lengthMs) {
       this.kind = kind;
@@ -65,6 +69,15 @@ class AcrossPeriodsTest {
 
     long startOf(long timeMs) {
       return timeMs - timeMs % lengthMs;
+    }
+
+    boolean isKnownAbsent(long startMs, long endMs) {
+      return createdAtMs >= endMs
+          || pauses.reversed().stream()
+              .limit(Pauses.MAX_SPANS - 1)
+              // One that begins with the limit stands for a deletion at an unknown time.
+              .filter(pause -> pause.startMs() > createdAtMs)
+              .anyMatch(pause -> pause.startMs() <= startMs && endMs <= pause.endMs());
     }
 
     Counter at(long timeMs) {
@@ -176,10 +189,13 @@ class AcrossPeriodsTest {
 
   private void put(Limit limit) {
     long size = 20 + random.nextInt(150);
-    live = limit;
+    live.deletedAtMs = rig.millis();
     if (limit.sizeFrom.putIfAbsent(0L, size) == null) {
       limit.createdAtMs = rig.millis();
+    } else if (!limit.equals(live)) {
+      limit.pauses.add(new Period(limit.deletedAtMs, rig.millis()));
     }
+    live = limit;
     Counter counter = now();
     boolean cut = size < limit.sizeFrom.lastEntry().getValue();
     counter.limit =
@@ -225,7 +241,7 @@ class AcrossPeriodsTest {
     }
     Counter c = limit.at(startMs);
     long endMs = startMs + limit.lengthMs;
-    if ((limit.equals(live) && limit.createdAtMs < endMs) || c.work + c.held > 0) {
+    if ((limit.equals(live) && !limit.isKnownAbsent(startMs, endMs)) || c.work + c.held > 0) {
       boolean closed = endMs <= rig.millis() && c.held == 0;
       rows.add(List.of(startMs, endMs, c.limit, c.used(), c.held, c.work - c.used(), closed));
     }

@@ -12,6 +12,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.UsageWindow;
+import io.tallyhall.ledger.limits.Pauses;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -116,6 +117,48 @@ class EndedPeriodsTest {
         .containsExactly(tuple("tokens", 3L, true));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aLimitHasNoRowInAPeriodThroughWhichItWasDeleted(int ways) {
+    Rig rig = rigWith(PeriodKind.MONTH, "UTC", ways);
+    rig.charge(rig.keyIn(ways - 1), 3);
+    rig.skipTo(ms("2027-02-10"));
+    deleteUntil(rig, PeriodKind.MONTH, "2027-05-10");
+    rig.skipTo(ms("2027-06-10"));
+
+    assertThat(rows(rig, "2027-01-01", "2027-06-03"))
+        .extracting(LimitUsage::periodStartMs, LimitUsage::used)
+        .containsExactly(
+            tuple(ms("2027-01-01"), 3L), tuple(ms("2027-02-01"), 0L), tuple(ms("2027-05-01"), 0L));
+    assertThat(rowsAt(rig, "2027-03-15")).isEmpty();
+    assertThat(rowsAt(rig, "2027-05-01")).hasSize(1);
+  }
+
+  @Test
+  void aRateLimitThatIsPutAgainDoesNotFailAWindowInWhichItWasDeleted() {
+    Rig rig = rigWith(PeriodKind.MINUTE, "UTC", 1);
+    rig.skipTo(ms("2027-01-20"));
+    deleteUntil(rig, PeriodKind.MINUTE, "2027-03-10");
+
+    assertThat(rows(rig, "2027-02-03", "2027-03-03")).isEmpty();
+    assertThat(read(rig, "2027-01-18", "2027-03-03", "").status()).isEqualTo(Status.INVALID);
+    rig.skipTo(ms("2027-03-12"));
+    assertThat(read(rig, "2027-02-03", "2027-03-11", "").status()).isEqualTo(Status.INVALID);
+  }
+
+  @Test
+  void deletionsThatAreNoLongerKnownApartHideNoRow() {
+    Rig rig = rigWith(PeriodKind.MONTH, "UTC", 1);
+    rig.skipTo(ms("2027-01-20"));
+    deleteUntil(rig, PeriodKind.MONTH, "2027-01-21");
+    for (int day = 1; day <= Pauses.MAX_SPANS; day++) {
+      rig.skipTo(ms("2027-03-0" + day));
+      deleteUntil(rig, PeriodKind.MONTH, "2027-03-0" + (day + 1));
+    }
+
+    assertThat(rowsAt(rig, "2027-02-15")).hasSize(1);
+  }
+
   @Test
   void aNewRateLimitDoesNotFailAnEarlierWindow() {
     Rig rig = rigWith(PeriodKind.MINUTE, "UTC", 1);
@@ -148,6 +191,13 @@ class EndedPeriodsTest {
       rig.settle();
     }
     return rig;
+  }
+
+  private static void deleteUntil(Rig rig, PeriodKind period, String date) {
+    rig.ask(new Request.DeleteLimit(SHOP, "tokens", null, 0));
+    rig.skipTo(ms(date));
+    LimitSpec spec = new LimitSpec("tokens", period, "UTC", null);
+    rig.ask(new Request.PutLimit(SHOP, "tokens", spec, 100, null, 0));
   }
 
   private static void changeToMonthly(Rig rig) {

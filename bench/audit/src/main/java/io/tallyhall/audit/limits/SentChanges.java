@@ -1,5 +1,7 @@
 package io.tallyhall.audit.limits;
 
+import static io.tallyhall.audit.history.AuditSettings.NEVER;
+
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -17,6 +19,11 @@ public final class SentChanges {
 
   boolean wasPutBy(long instant) {
     return !all.isEmpty() && all.getFirst().acknowledgedAt <= instant;
+  }
+
+  /** Whether one deletion can have lasted from the one instant to the other. */
+  boolean mayBeDeletedThroughout(long from, long to) {
+    return all.stream().anyMatch(c -> c.deletes && c.sentAt <= from && mayBeInForce(c, to, NEVER));
   }
 
   /** Whether the change can have been the latest at some instant of the interval. */

@@ -30,7 +30,7 @@ public record WorkspaceRead(AuditedWorkspace workspace, Exchange read, boolean l
           long live = rows(name).stream().filter(row -> !row.deleted()).count();
           boolean excused =
               (leftOut && mayAskOutsideKeptPeriods(name, settings))
-                  || (live == 0 && mayAskBeforeFirstPut(name, settings));
+                  || (live == 0 && mayAskWhileAbsent(name, settings));
           if (!excused) {
             checkCount(name, live, findings);
           }
@@ -98,15 +98,20 @@ public record WorkspaceRead(AuditedWorkspace workspace, Exchange read, boolean l
     return false;
   }
 
-  private boolean mayAskBeforeFirstPut(String name, AuditSettings settings) {
+  private boolean mayAskWhileAbsent(String name, AuditSettings settings) {
     Long atMs = request().atMs();
     return atMs != null
         && workspace.named(name).stream()
             .filter(limit -> limit.changes().mayExist(read.start(), read.end()))
             .filter(limit -> !limit.periodAt(atMs).isLifetime())
-            .anyMatch(
-                limit ->
-                    !limit.changes().wasPutBy(settings.earliestAt(limit.periodAt(atMs).endMs())));
+            .anyMatch(limit -> mayBeAbsentIn(limit.periodAt(atMs), limit.changes(), settings));
+  }
+
+  private static boolean mayBeAbsentIn(
+      AuditedPeriod period, SentChanges changes, AuditSettings settings) {
+    long end = settings.earliestAt(period.endMs());
+    return !changes.wasPutBy(end)
+        || changes.mayBeDeletedThroughout(settings.latestAt(period.startMs()), end);
   }
 
   private boolean mayBeAsPut(Answer.Limit listed) {

@@ -40,9 +40,20 @@ public record Limit(
         : null;
   }
 
-  /** Whether it is live, and was first put before that period ended. */
+  /** Whether it is live, and may have been so at some instant of that period. */
   public boolean isLiveIn(Period period) {
-    return live && createdAtMs < period.endMs();
+    return live && mayBeLiveFrom(period.startMs()) < period.endMs();
+  }
+
+  /** The first instant from that one on at which it is not known to have been absent. */
+  public long mayBeLiveFrom(long timeMs) {
+    long fromMs = Math.max(timeMs, createdAtMs);
+    for (Period pause : pauses.exactSpans(createdAtMs)) {
+      if (pause.startMs() <= fromMs && fromMs < pause.endMs()) {
+        fromMs = pause.endMs();
+      }
+    }
+    return fromMs;
   }
 
   /** Whether work that was decided at that instant was counted here; false if that is unknown. */

@@ -30,6 +30,13 @@ public record Pauses(List<Period> spans) {
     return spans.stream().anyMatch(span -> span.startMs() <= timeMs && timeMs < span.endMs());
   }
 
+  /** Without an oldest span that may be two joined ones, or whose start was not known. */
+  List<Period> exactSpans(long earliestMs) {
+    boolean oldestIsVague =
+        spans.size() == MAX_SPANS || (!isEmpty() && spans.getFirst().startMs() == earliestMs);
+    return oldestIsVague ? spans.subList(1, spans.size()) : spans;
+  }
+
   Pauses begun(long nowMs) {
     List<Period> next = new ArrayList<>(spans);
     next.add(new Period(nowMs, Answer.NEVER));

@@ -11,6 +11,7 @@ import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.range.escrow.CensusWaiter.PeriodRef;
 import io.tallyhall.range.leader.PeriodOpener;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -63,10 +64,18 @@ final class EndedPeriods {
   }
 
   private void addLive(Limit limit) {
-    // Work can be stamped before the limit was made, by a holder whose time lags or by a restore.
+    int first = periodRefs.size();
+    // Work can be stamped when the limit was absent, by a holder whose time lags or by a restore.
     addStored(
         limit, storedPeriods(limit).stream().filter(period -> !limit.isLiveIn(period)).toList());
-    long firstMs = Math.max(window.fromMs() - 1, limit.createdAtMs());
+    addWhileLive(limit);
+    periodRefs.subList(first, periodRefs.size()).sort(Comparator.comparingLong(PeriodRef::timeMs));
+  }
+
+  private void addWhileLive(Limit limit) {
+    long fromMs = Math.max(window.fromMs() - 1, limit.createdAtMs());
+    Period earliest = periods.find(account, limit.id(), fromMs);
+    long firstMs = limit.mayBeLiveFrom(earliest == null ? fromMs : earliest.startMs());
     for (long timeMs = firstMs; ; ) {
       Period period = periods.find(account, limit.id(), timeMs);
       if (period == null) {
@@ -84,7 +93,7 @@ final class EndedPeriods {
         return;
       }
       periodRefs.add(new PeriodRef(limit.id(), timeMs));
-      timeMs = period.endMs();
+      timeMs = limit.mayBeLiveFrom(period.endMs());
     }
   }
 
