@@ -421,7 +421,8 @@ test("counts no more ranges short of replicas than there are", async () => {
 test("shows an outage as one, in every view", async () => {
   signal("SIGKILL", 2);
   await open("nodes");
-  await see("Unavailable: no range can decide");
+  await see("Unavailable through this node");
+  await see("If it is cut off, those that it counts as down may be deciding");
   const ranges = await figure("ranges");
   assert.ok(Number(ranges) > 128);
   assert.equal(await figure("unavailable"), ranges);

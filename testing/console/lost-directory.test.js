@@ -58,6 +58,7 @@ test("an outage does not shrink when the serving node restarts without the direc
   assert.doesNotMatch(await shown(), /\b0 ranges/);
   await screenshot("unknown-workspace");
   await open("nodes");
-  await see("no range that this node knows of can decide");
+  await see("Unavailable through this node");
+  await see("More may be down than is counted.");
   await screenshot("partial-nodes");
 });

@@ -6,6 +6,8 @@ import { count, element, filtered, heading, note, table, tiles, unconfirmed } fr
 
 const MAX_NAMED = 3;
 const PARTIAL = "Only part of the cluster could be asked. More may be down than is counted.";
+const CUT_OFF =
+  "This node reaches no majority. If it is cut off, those that it counts as down may be deciding: ask one of them.";
 
 /** @type {Record<string, string>} */
 const STATES = {
@@ -44,6 +46,7 @@ export const nodesView = () => {
       health,
       element("p", { className: `verdict ${status.state}` }, stateText(status)),
       ...(status.stale ? [unconfirmed()] : []),
+      ...(mayBeCutOff(status) ? [element("p", { className: "warning" }, CUT_OFF)] : []),
       ...(status.partial ? [element("p", { className: "warning" }, PARTIAL)] : []),
       tiles({
         "nodes up": `${count(up)} of ${count(status.nodes)}${status.partial ? "+" : ""}`,
@@ -74,8 +77,19 @@ export const nodesView = () => {
   return { root: element("section", {}, health, list.root), refresh };
 };
 
-/** @param {{state: string, partial: boolean}} status */
-function stateText({ state, partial }) {
+/** @typedef {{state: string, stale: boolean, partial: boolean, nodes: number, nodes_up: number}} Status */
+
+/** @param {Status} status */
+function mayBeCutOff({ stale, nodes, nodes_up }) {
+  return stale && 2 * nodes_up <= nodes;
+}
+
+/** @param {Status} status */
+function stateText(status) {
+  const { state, partial } = status;
+  if (state === "unavailable" && mayBeCutOff(status)) {
+    return "Unavailable through this node";
+  }
   return partial && state === "unavailable"
     ? "Unavailable: no range that this node knows of can decide"
     : (STATES[state] ?? state);

@@ -36,15 +36,24 @@ public final class ClusterCommands {
 
     @Override
     void show(JsonNode health, PrintWriter out) {
+      boolean mayBeCutOff =
+          health.path("stale").asBoolean()
+              && 2 * health.path("nodes_up").asInt() <= health.path("nodes").asInt();
       out.println(
           switch (health.path("state").asText()) {
             case "healthy" -> "healthy";
             case "degraded" -> "degraded, but every range decides";
             case "restoring" -> "restoring: " + RestoreMark.UNFINISHED + ", so no range decides";
-            case "unavailable" -> "unavailable: no range can decide";
+            case "unavailable" ->
+                mayBeCutOff ? "unavailable through this node" : "unavailable: no range can decide";
             default -> "unavailable in part";
           });
       out.printf("nodes:      %s of %s up%n", health.path("nodes_up"), health.path("nodes"));
+      if (mayBeCutOff) {
+        out.println(
+            "This node reaches no majority. If it is cut off, those that it counts as down may be"
+                + " deciding: ask one of them.");
+      }
       for (JsonNode slow : health.path("slow")) {
         out.printf(
             "slow:       %s (%s), which hands over its leadership%n",
