@@ -43,7 +43,7 @@ public record ReplicaView(
     PEERS,
     /** It restarted and lacks the best log that it heard of. */
     BEST_LOG,
-    /** No leader is known. */
+    /** No leader is known, or none that can commit. */
     LEADER
   }
 }

@@ -202,6 +202,19 @@ class LyingDiskTest {
   }
 
   @Test
+  void aReplicaThatKeepsWinningButCannotCommitSaysThatItWaitsUntilTheThirdReturns() {
+    aLeaderWithLostRecordsResignsIfItsMajorityNeedsASnapshot();
+    for (int look = 0; look < 100; look++) {
+      cluster.run(100);
+      assertThat(a.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.LEADER);
+    }
+
+    b.start();
+    cluster.add(500, 510);
+    cluster.await("the wait's end", () -> a.view(RANGE).waitsFor() == ReplicaView.Wait.NOTHING);
+  }
+
+  @Test
   void aChildWithLostRecordsAndAnEmptyVoterWaitsForTheThirdAndLosesNothing() {
     cluster.isolate(c);
     cluster.add(0, 500);

@@ -139,7 +139,7 @@ public final class ReplicaMaintenance {
       observed.roundsLedDamaged = 0;
     } else if (replica.raft().needsSnapshotsToCommit()) {
       // It cannot give them.
-      replica.drive().resign();
+      replica.resignAsStranded();
     } else if (++observed.roundsLedDamaged > QUICK_HANDOVER_ROUNDS) {
       handovers.beginPatiently(replica);
     } else {

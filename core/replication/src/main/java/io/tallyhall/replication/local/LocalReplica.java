@@ -103,6 +103,9 @@ public final class LocalReplica implements Replica, RaftHost {
   /** Commits through here tell {@link DiskWitness} nothing new. */
   long markedIndex;
 
+  /** What it had applied when it last resigned for want of records to send. */
+  private long strandedAtIndex = -1;
+
   /** The last view that {@link ReplicaViews} reported. */
   @Nullable ReplicaView reported;
 
@@ -130,6 +133,16 @@ public final class LocalReplica implements Replica, RaftHost {
   public Raft drive() {
     owner.wake(this);
     return raft;
+  }
+
+  /** It may win election after election, so it counts as leaderless until something commits. */
+  public void resignAsStranded() {
+    strandedAtIndex = raft.applied().index();
+    drive().resign();
+  }
+
+  boolean hasUsableLeader() {
+    return raft.leader() != Raft.NOBODY && raft.applied().index() != strandedAtIndex;
   }
 
   public @Nullable AppliedState state() {

@@ -39,7 +39,7 @@ public final class ReplicaViews {
         members.learners(),
         (state != null && raft.leader() == Raft.NOBODY ? raft.membership() : members).voters(),
         replica.isServing(),
-        waitsFor(wait, raft.leader()),
+        waitsFor(wait, replica.hasUsableLeader()),
         wait == null ? List.of() : wait.nodes(),
         damage.affects(replica.group()) || raft.lacksCommits());
   }
@@ -63,9 +63,9 @@ public final class ReplicaViews {
     }
   }
 
-  private static ReplicaView.Wait waitsFor(@Nullable RecoveryWait wait, long leader) {
+  private static ReplicaView.Wait waitsFor(@Nullable RecoveryWait wait, boolean isLed) {
     if (wait == null) {
-      return leader == Raft.NOBODY ? ReplicaView.Wait.LEADER : ReplicaView.Wait.NOTHING;
+      return isLed ? ReplicaView.Wait.NOTHING : ReplicaView.Wait.LEADER;
     }
     return switch (wait.reason()) {
       case SNAPSHOT -> ReplicaView.Wait.SNAPSHOT;
