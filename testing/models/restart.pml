@@ -17,6 +17,7 @@
  * ALONE: one of two voters is lost for good, and the other drops it. No disk is old.
  * With three voters at first, the removal that made the pair may be uncommitted.
  * With ALONE=2 nobody is lost, each of the two may be told that the other is, and the directory decides.
+ * With ALONE=3 a learner decides instead, which hears of nothing but the claims.
  *
  * These let lost and old disks together be a majority, where a running node can know.
  * DAMAGE: every disk that restarts is known to have lost something.

@@ -1,6 +1,6 @@
 """An old copy of a disk is not trusted without a `vouch` of its own.
 
-node2 is down when node1 stops cleanly and its disk is copied. node0, which holds the seals, is cut
+node2 is silent when node1 stops cleanly and its disk is copied. node0, which holds the seals, is cut
 off and taken for lost. The other two start, are vouched for, and acknowledge charges. Both crash,
 the cut heals, and node1 comes back on the copy. With CONTROL=1 the copy is made while node1 runs,
 so it has no seal.
@@ -15,7 +15,8 @@ from harness import SCRATCH, require, verdict
 fleet = Fleet()
 fleet.found(range(3))
 limits()
-fleet.kill(2)
+fleet.pause(2)
+time.sleep(2)
 require(len(charge_all("early")) == 24, "node0 and node1 do not decide")
 if CONTROL:
     fleet.snapshot(1, SCRATCH / "old")
@@ -23,6 +24,7 @@ fleet.stop(1)
 if not CONTROL:
     shutil.copytree(fleet.data(1), SCRATCH / "old")
 fleet.isolate(0)
+fleet.kill(2)
 for node in (1, 2):
     fleet.start(node)
 fleet.wait_live(1, 2)

@@ -182,12 +182,18 @@ inline remove(n, p) {
 #else
 #define TERM_HEARD(n) node[n].term
 #endif
+#ifndef BROKEN_PROMISE_ENDS_WITH_A_TERM
+#define TERM_SHOWN(n) entry[LAST_COMMIT(node[n].last)].term
+#else
+#define TERM_SHOWN(n) node[n].term
+#endif
 #ifndef BROKEN_ALONE_WITHOUT_THE_DIRECTORY
-#define IS_UNCONTESTED(n) ((claimant & ~BIT(n)) == 0 && !HAS(unlisted, n))
+#define IS_UNCONTESTED(n) (((claimant & ~BIT(n)) == 0 && !HAS(unlisted, n)) \
+  || (ALONE == 3 && TERM_SHOWN(n) > claimTerm))
 #else
 #define IS_UNCONTESTED(n) true
 #endif
-#define MAY_CLAIM(n) (ALONE == 2 && node[n].role != LEADER && IS_UNCONTESTED(n))
+#define MAY_CLAIM(n) (ALONE >= 2 && node[n].role != LEADER && IS_UNCONTESTED(n))
 
 inline claim(n) {
   claimTerm = (claimant == BIT(n) -> MAX(claimTerm, node[n].term) : node[n].term);
@@ -206,7 +212,7 @@ inline publish(n) {
 #endif
 }
 
-#define HAS_THE_WORD(n) (ALONE == 2 -> HAS(granted, n) && VOTERS_OF(n) == 3 \
+#define HAS_THE_WORD(n) (ALONE >= 2 -> HAS(granted, n) && VOTERS_OF(n) == 3 \
   : ALONE && lost != 0 && VOTERS_OF(n) == (BIT(n) | lost))
 #define MAY_GO_ALONE(n) (HAS_THE_WORD(n) \
   && (HAS(committed, entry[node[n].last].change) \

@@ -72,7 +72,7 @@ byte damaged, told;
 #define HIGHEST(set) ((set) >= 8 -> 3 : ((set) >= 4 -> 2 : ((set) >= 2 -> 1 : 0)))
 #define LAST_COMMIT(e) HIGHEST(entry[e].path & committed)
 
-/* The directory's part in going on alone, and the voters whose claims it has granted. */
+/* The arbiter's part in going on alone, and the voters whose claims it has granted. */
 byte claimant, claimTerm, unlisted, granted;
 
 /* A lost node takes no step and answers nothing, but its last requests may still arrive. */
