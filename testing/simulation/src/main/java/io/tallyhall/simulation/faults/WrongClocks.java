@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * Makes one machine's clocks wrong, since most clocks are the time, or any machines' briefly. Each
+ * Makes one machine's clocks wrong, since most clocks are the time, and others' briefly. Each
  * method returns the end.
  */
 final class WrongClocks {
@@ -37,16 +37,20 @@ final class WrongClocks {
             && random.chance(0.5);
   }
 
-  /** The time of day may stay wrong for good, if only one clock is ever wrong. */
+  /** The time of day may stay wrong for good. In some runs another machine's jumps too, briefly. */
   Runnable jump() {
-    if (jumpsAnyClock) {
-      world.reached("any clock may jump");
-      Machine any = random.pick(cluster.machines());
-      any.setClockJump(anyError());
-      return () -> any.setClockJump(0);
-    }
     machine.setClockJump(anyError());
-    return random.chance(0.3) ? () -> {} : () -> machine.setClockJump(0);
+    Runnable end = random.chance(0.3) ? () -> {} : () -> machine.setClockJump(0);
+    Machine other = random.pick(cluster.machines());
+    if (!jumpsAnyClock || other.equals(machine)) {
+      return end;
+    }
+    world.reached("any clock may jump");
+    other.setClockJump(anyError());
+    return () -> {
+      other.setClockJump(0);
+      end.run();
+    };
   }
 
   Runnable leap() {
