@@ -109,6 +109,20 @@ On a busy machine, 400 seeds took 326 s of CPU with no backups, 381 s with a sha
 A new cluster is spared one fault. With every clock a year ahead before its first stamp, it believed them, as a founder does, and the
 restored keys were at once too old. Not covered: tokens, `--limits`, `--skip-damaged-keys`, and nodes of 0.2.0.
 
+## Status and readiness
+
+`StatusCheck` reads every replica five times a second, and notes each trouble with its start: a node down, a voter behind, keys missing, a range that applies nothing.
+In half of the seeds it also asks any node for `status` about once a second. The rest do not, since asking refreshes routes and could hide a fault.
+
+| It demands | Of a trouble that is older than a report |
+|---|---|
+| The state is not `healthy` | Any |
+| The counts are no smaller, unless they are `partial` | Nodes down, and ranges that apply nothing |
+| The node is not ready | It has no agreed time, or none of its ranges has a leader |
+
+A report's age is 5 s and four times the longest trip of any frame meanwhile. It begins anew at the range's elections. Nothing is judged while a folder's copy runs or a monotonic clock stands still.
+A node's first readiness must also come with every entry that was applied before it started, in each group that it has heard of. [What it found](bugs/status-healthy-with-a-replica-behind.md).
+
 ## Are the exemptions too wide?
 
 A model that had not written them checked each against the promises, and planted a bug inside it.

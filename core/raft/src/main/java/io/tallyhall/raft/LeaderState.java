@@ -30,6 +30,8 @@ final class LeaderState {
 
   private long committedAtLastBeat;
   private long committedAtBeatBefore;
+  private long committedAtLastTick;
+  private long ticksWithoutCommit;
   private int ticksLed;
 
   /** A member that is removed and added again still echoes the highest round of this term. */
@@ -169,6 +171,17 @@ final class LeaderState {
         && !log.membership().isQuorum(voter -> voter == self || takesEntries(voter));
   }
 
+  List<Long> votersBehind() {
+    return followers.stream()
+        .filter(follower -> follower.isBehind() && log.membership().isVoter(follower.node()))
+        .map(Progress::node)
+        .toList();
+  }
+
+  boolean isStalled() {
+    return ticksWithoutCommit >= Math.max(Timeouts.STALLED, quorumTimeout.ticks());
+  }
+
   boolean hears(long node) {
     Progress follower = find(node);
     return follower != null && follower.answeredWithin(quorumTimeout.ticks());
@@ -217,6 +230,9 @@ final class LeaderState {
 
   /** Returns false if this leader has lost its quorum. */
   boolean tick(boolean heartbeat) {
+    boolean waits = log.committed() == committedAtLastTick && log.committed() < log.lastIndex();
+    ticksWithoutCommit = waits ? ticksWithoutCommit + 1 : 0;
+    committedAtLastTick = log.committed();
     followers.forEach(Progress::tick);
     boolean quiet = isQuiet() && host.peerNodes().allowSleep();
     idleTicks = quiet ? Math.min(idleTicks + 1, Timeouts.IDLE) : 0;

@@ -51,6 +51,11 @@ final class Progress {
   private long snapshotIndex;
   private int catchUpTicksLeft;
 
+  /** What was committed at that tick of the node, which goes on while the leader sleeps. */
+  private long owed;
+
+  private long owedSinceTick;
+
   Progress(long node, long term, RaftLog log, RaftHost host, long assumedMatch, long firstRound) {
     this.node = node;
     this.term = term;
@@ -205,7 +210,16 @@ final class Progress {
     presence.lost();
   }
 
+  boolean isBehind() {
+    return needsSnapshot
+        || (countedIndex() < owed && host.peerNodes().tick() - owedSinceTick >= Timeouts.BEHIND);
+  }
+
   void tick() {
+    if (countedIndex() >= owed) {
+      owed = log.committed();
+      owedSinceTick = host.peerNodes().tick();
+    }
     presence.tick();
     catchUpTicksLeft = Math.max(catchUpTicksLeft - 1, 0);
   }

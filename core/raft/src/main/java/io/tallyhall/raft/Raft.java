@@ -145,6 +145,12 @@ public interface Raft {
    */
   boolean isCaughtUp(long node);
 
+  /** On a leader: the voters that have lacked a committed entry for two seconds. */
+  List<Long> votersBehind();
+
+  /** On a leader: it has entries to commit, and has committed none for seconds. */
+  boolean isStalled();
+
   /** On a leader: a quorum answers, leaving out those that are about to stop. */
   boolean hasAvailableQuorum();
 

@@ -217,6 +217,18 @@ final class RaftReplica implements Raft {
   }
 
   @Override
+  public List<Long> votersBehind() {
+    LeaderState leadership = role.leadership();
+    return leadership == null ? List.of() : leadership.votersBehind();
+  }
+
+  @Override
+  public boolean isStalled() {
+    LeaderState leadership = role.leadership();
+    return leadership != null && leadership.isStalled();
+  }
+
+  @Override
   public boolean hasAvailableQuorum() {
     LeaderState leadership = role.leadership();
     return leadership != null && leadership.hasAvailableQuorum(log.membership());

@@ -53,5 +53,11 @@ final class Timeouts {
   /** How long the log is kept for a follower that has just been sent a snapshot. */
   static final int CATCH_UP = 600;
 
+  /** A voter that lacks a committed entry for this long is reported as behind. */
+  static final int BEHIND = 40;
+
+  /** A leader that commits nothing for this long is reported as stalled; later over slow links. */
+  static final int STALLED = 60;
+
   private Timeouts() {}
 }

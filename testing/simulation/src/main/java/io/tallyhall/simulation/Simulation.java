@@ -13,6 +13,7 @@ import io.tallyhall.simulation.watch.ReplicaWatch;
 import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.SimulatedCluster;
+import io.tallyhall.simulation.world.StatusCheck;
 import io.tallyhall.simulation.world.StrandedRanges;
 import io.tallyhall.simulation.world.Violation;
 import io.tallyhall.simulation.world.World;
@@ -83,6 +84,7 @@ final class Simulation {
   }
 
   private void run() {
+    StatusCheck.start(world, cluster);
     cluster.machines().forEach(m -> world.after(random.between(0, 300 * MILLI), m::start));
     if (random.chance(0.15)) {
       nemesis.startBeforeFounding((int) random.between(1, 10), SECOND);

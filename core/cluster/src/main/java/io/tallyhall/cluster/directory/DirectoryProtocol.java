@@ -10,6 +10,7 @@ import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RangePage;
+import io.tallyhall.replication.Arrears;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.storage.Shortage;
 import java.util.ArrayList;
@@ -56,6 +57,7 @@ public final class DirectoryProtocol {
    * @param silent peers that it does not hear
    * @param shortage null while it has room for key records
    * @param lackingRecords the groups for which it has lost key records, or cannot read them
+   * @param arrears of the groups that it leads; null from a node of 0.4.0
    */
   public record Report(
       Member member,
@@ -66,7 +68,8 @@ public final class DirectoryProtocol {
       List<Long> silent,
       boolean knowsTime,
       @Nullable Shortage shortage,
-      List<Long> lackingRecords) {
+      List<Long> lackingRecords,
+      @Nullable Arrears arrears) {
 
     /** The same, with every stuck replica in {@code stuck}. */
     Report spelledOut() {
@@ -75,7 +78,7 @@ public final class DirectoryProtocol {
         alike.groups().forEach(group -> all.add(alike.pattern().inBriefAs(group)));
       }
       return new Report(
-          member, load, led, all, List.of(), silent, knowsTime, shortage, lackingRecords);
+          member, load, led, all, List.of(), silent, knowsTime, shortage, lackingRecords, arrears);
     }
   }
 

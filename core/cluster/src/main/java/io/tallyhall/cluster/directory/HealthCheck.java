@@ -3,17 +3,20 @@ package io.tallyhall.cluster.directory;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
 
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
 import io.tallyhall.cluster.directory.DirectoryProtocol.StuckReplica;
 import io.tallyhall.cluster.load.SlowResource;
 import io.tallyhall.cluster.routes.RangeDescriptor;
+import io.tallyhall.replication.Arrears;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +26,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,14 +38,15 @@ public final class HealthCheck {
 
   private final LongFunction<String> names;
   private final Set<Long> up = new HashSet<>();
-  private final Set<Long> reporting = new HashSet<>();
+  private final Map<Long, Integer> rangesLedByReporter = new HashMap<>();
   private final Set<String> upNames = new HashSet<>();
   private final List<AdminReply.SlowNode> slow = new ArrayList<>();
   private final Set<Long> withoutTime = new HashSet<>();
   private final Map<Long, List<StuckOn>> stuckByGroup = new TreeMap<>();
   private final Map<Long, List<Long>> lackingRecordsByGroup = new TreeMap<>();
 
-  private boolean isDirectoryDown;
+  private final Map<Long, List<Long>> behindByGroup = new TreeMap<>();
+  private final Map<Long, Long> stalledLeaders = new TreeMap<>();
 
   /** The one of the directory's two voters that may go on alone if they have no learner. */
   public static long tieBreaker(List<Long> pair) {
@@ -59,7 +64,7 @@ public final class HealthCheck {
     if (report == null) {
       return;
     }
-    reporting.add(node);
+    rangesLedByReporter.put(node, report.load().leaders());
     SlowResource slowResource = report.load().slow();
     if (slowResource != null && slow.size() < MAX_WAITS) {
       slow.add(new AdminReply.SlowNode(report.member().name(), slowResource.label()));
@@ -69,6 +74,15 @@ public final class HealthCheck {
     }
     for (long group : report.lackingRecords()) {
       lackingRecordsByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(node);
+    }
+    Arrears arrears = report.arrears();
+    if (arrears != null) {
+      arrears.stalled().forEach(group -> stalledLeaders.put(group, node));
+      for (Arrears.Voter voter : arrears.behind()) {
+        for (long group : voter.groups()) {
+          behindByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(voter.node());
+        }
+      }
     }
     for (StuckReplica each : report.stuck()) {
       stuckByGroup
@@ -105,16 +119,15 @@ public final class HealthCheck {
     int unavailable = 0;
     List<AdminReply.Wait> waits = new ArrayList<>();
     List<AdminReply.Wait> recovering = new ArrayList<>();
+    Set<Long> stopped = withoutMajority(groups);
     for (RangeDescriptor group : groups) {
-      int live = 0;
-      for (long voter : group.voters()) {
-        live += up.contains(voter) ? 1 : 0;
-      }
+      int live = liveVoters(group);
       List<StuckOn> stuck = stuckAmong(group, group.voters());
       boolean isRange = group.group() != Groups.DIRECTORY;
       List<Long> lacking = votersLackingRecords(group);
       long missing =
-          Stream.concat(lacking.stream(), nodesOf(stuck, HealthCheck::isRecovering).stream())
+          Stream.of(lacking, nodesOf(stuck, HealthCheck::isRecovering), liveVotersBehind(group))
+              .flatMap(List::stream)
               .distinct()
               .count();
       boolean isShort = live - missing < Math.max(wantedReplicas, group.voters().size());
@@ -122,16 +135,11 @@ public final class HealthCheck {
       underReplicated += isRange && isShort ? 1 : 0;
       directoryUnderReplicated |= !isRange && isShort;
       moving += group.learners().isEmpty() ? 0 : 1;
-      boolean noMajority = 2 * (live - unable(group, stuck)) <= group.voters().size();
-      isDirectoryDown |= !isRange && noMajority;
-      boolean noRecords = live > 0 && lacking.size() == live;
-      if (noMajority || noRecords || (isRange && withoutTime.contains(group.leader()))) {
+      Supplier<AdminReply.Wait> wait = whyUnavailable(group, stopped);
+      if (wait != null) {
         unavailable += isRange ? 1 : 0;
         if (waits.size() < MAX_WAITS) {
-          waits.add(
-              noMajority
-                  ? explain(group, stuck)
-                  : noRecords ? waitForRecords(group, lacking) : waitForTime(group));
+          waits.add(wait.get());
         }
       } else if (recovering.size() < MAX_WAITS) {
         waitForSilentNode(group, awaitingMembers(group, stuck)).ifPresent(recovering::add);
@@ -151,11 +159,71 @@ public final class HealthCheck {
         slow);
   }
 
+  /** Null if it decides. Only the first waits are put into words. */
+  private @Nullable Supplier<AdminReply.Wait> whyUnavailable(
+      RangeDescriptor group, Set<Long> withoutMajority) {
+    List<Long> lacking = votersLackingRecords(group);
+    Long stalledLeader = stalledLeaders.get(group.group());
+    if (withoutMajority.contains(group.group())) {
+      boolean isDirectoryDown = withoutMajority.contains(Groups.DIRECTORY);
+      return () -> explain(group, stuckAmong(group, group.voters()), isDirectoryDown);
+    } else if (!lacking.isEmpty() && lacking.size() == liveVoters(group)) {
+      return () -> waitForRecords(group, lacking);
+    } else if (group.group() != Groups.DIRECTORY && withoutTime.contains(group.leader())) {
+      return () -> waitForTime(group);
+    } else if (stalledLeader != null) {
+      String text =
+          "a majority to store what %s has logged: its replicas are being copied, or their disks are slow or full";
+      return () -> waitOf(group, List.of(stalledLeader), text);
+    }
+    return null;
+  }
+
   /** A leader without a majority steps down within a second, so its own report outweighs theirs. */
-  private int unable(RangeDescriptor group, List<StuckOn> stuck) {
-    boolean isLed =
-        reporting.contains(group.leader()) && !nodesOf(stuck, _ -> true).contains(group.leader());
-    return isLed ? nodesOf(stuck, HealthCheck::isRecovering).size() : stuck.size();
+  private Set<Long> withoutMajority(List<RangeDescriptor> groups) {
+    Set<Long> led = led(groups);
+    Set<Long> without = new HashSet<>();
+    for (RangeDescriptor group : groups) {
+      List<StuckOn> stuck = stuckAmong(group, group.voters());
+      int unable =
+          led.contains(group.group())
+              ? nodesOf(stuck, HealthCheck::isRecovering).size()
+              : stuck.size();
+      if (2 * (liveVoters(group) - unable) <= group.voters().size()) {
+        without.add(group.group());
+      }
+    }
+    return without;
+  }
+
+  /**
+   * The groups whose listed leaders report no trouble with them. One that has lost a replica is
+   * silent about it too, so a node that leads fewer ranges than are listed is not believed.
+   */
+  private Set<Long> led(List<RangeDescriptor> groups) {
+    List<RangeDescriptor> untroubled =
+        groups.stream()
+            .filter(group -> rangesLedByReporter.containsKey(group.leader()))
+            .filter(group -> stuckAmong(group, List.of(group.leader())).isEmpty())
+            .toList();
+    Map<Long, Integer> spare = new HashMap<>(rangesLedByReporter);
+    untroubled.stream()
+        .filter(group -> group.group() != Groups.DIRECTORY)
+        .forEach(range -> spare.merge(range.leader(), -1, Integer::sum));
+    return untroubled.stream()
+        .filter(group -> spare.getOrDefault(group.leader(), 0) >= 0)
+        .map(RangeDescriptor::group)
+        .collect(toSet());
+  }
+
+  private int liveVoters(RangeDescriptor group) {
+    return group.voters().size() - downAmong(group.voters()).size();
+  }
+
+  private List<Long> liveVotersBehind(RangeDescriptor group) {
+    return behindByGroup.getOrDefault(group.group(), List.of()).stream()
+        .filter(node -> up.contains(node) && group.voters().contains(node))
+        .toList();
   }
 
   private static boolean isRecovering(StuckReplica stuck) {
@@ -188,11 +256,12 @@ public final class HealthCheck {
         "an agreed time: most of the clocks around %s disagree, are silent or have jumped ahead");
   }
 
-  private AdminReply.Wait explain(RangeDescriptor group, List<StuckOn> stuck) {
+  private AdminReply.Wait explain(
+      RangeDescriptor group, List<StuckOn> stuck, boolean isDirectoryDown) {
     List<Long> down = downAmong(group.voters());
     if (group.voters().size() == 2 && down.size() == 1) {
       long survivor = group.voters().stream().filter(up::contains).findAny().orElseThrow();
-      return explainPair(group, down, survivor);
+      return explainPair(group, down, survivor, isDirectoryDown);
     }
     if (2 * down.size() >= group.voters().size()) {
       return waitOf(group, down, "a majority of its replicas: %3$s");
@@ -212,7 +281,7 @@ public final class HealthCheck {
     return waitForSilentNode(group, stuck)
         // A learner's vote is needed if its promotion is in the logs but not yet committed.
         .or(() -> waitForSilentNode(group, stuckAmong(group, group.learners())))
-        .or(() -> explainUncommittedPair(group, stuck))
+        .or(() -> explainUncommittedPair(group, stuck, isDirectoryDown))
         .orElseGet(
             () ->
                 down.isEmpty() || nodesOf(stuck, StuckReplica::damaged).isEmpty()
@@ -250,17 +319,18 @@ public final class HealthCheck {
    * A change of voters counts from when it is logged, and the descriptor has only those applied.
    */
   private Optional<AdminReply.Wait> explainUncommittedPair(
-      RangeDescriptor group, List<StuckOn> stuck) {
+      RangeDescriptor group, List<StuckOn> stuck, boolean isDirectoryDown) {
     for (StuckOn each : stuck) {
       List<Long> pair = each.stuck().electors();
       if (pair.size() == 2 && pair.contains(each.node()) && !downAmong(pair).isEmpty()) {
-        return Optional.of(explainPair(group, downAmong(pair), each.node()));
+        return Optional.of(explainPair(group, downAmong(pair), each.node(), isDirectoryDown));
       }
     }
     return Optional.empty();
   }
 
-  private AdminReply.Wait explainPair(RangeDescriptor group, List<Long> down, long survivor) {
+  private AdminReply.Wait explainPair(
+      RangeDescriptor group, List<Long> down, long survivor, boolean isDirectoryDown) {
     if (!nodesOf(stuckAmong(group, group.nodes()), StuckReplica::damaged).isEmpty()) {
       return waitOf(group, down, "its other replica, since a disk was damaged or old: %3$s");
     }

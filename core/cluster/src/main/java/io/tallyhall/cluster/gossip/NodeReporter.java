@@ -196,7 +196,8 @@ public final class NodeReporter {
         silent,
         agreedClock.isKnown(),
         host.room().reportedShortage(),
-        host.groupsLackingRecords());
+        host.groupsLackingRecords(),
+        host.arrears());
   }
 
   private void receive(@Nullable ReportReply reply) {

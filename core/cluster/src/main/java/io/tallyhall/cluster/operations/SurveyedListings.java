@@ -143,7 +143,10 @@ public final class SurveyedListings {
           RoomCheck roomCheck = new RoomCheck();
           survey.reports().forEach(roomCheck::up);
           List<RangeDescriptor> known = healthCheck.withReported(knownGroups());
-          int nodes = Math.max(members.size(), survey.reports().size());
+          // A replica of the directory that does not lead may be old, and lack members.
+          boolean isConfirmed = listed != null && listed.directoryLeader() != null;
+          int nodes =
+              Math.max(members.size(), isConfirmed ? survey.reports().size() : survey.size());
           boolean whole =
               routes.isWhole()
                   && members.stream().allMatch(member -> survey.asked(member.id()))
@@ -161,7 +164,7 @@ public final class SurveyedListings {
           boolean partial =
               !whole
                   || mayMissRanges(survey)
-                  || (listed == null && nodes < listings.lastCountOfMembers());
+                  || (!isConfirmed && nodes < listings.lastCountOfMembers());
           reply.accept(
               roomCheck.addTo(whole ? found : worseOf(found, listed), judged).unconfirmed(partial));
         });

@@ -11,8 +11,11 @@ import io.tallyhall.cluster.directory.DirectoryProtocol.StuckReplica;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.routes.RangeDescriptor;
+import io.tallyhall.replication.Arrears;
+import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Node 1 is down in every case. */
@@ -126,12 +129,75 @@ class DiagnosisTest {
   void followersThatLackALeaderDoNotOutweighOneThatStillLeads() {
     var led =
         List.of(new RangeDescriptor(RANGE, Bounds.ALL, 1, 1, 2, List.of(2L, 3L, 4L), List.of()));
-    up(2, List.of(), List.of());
+    leading(2, 1, null);
     List.of(3, 4).forEach(node -> up(node, LEADERLESS));
     assertThat(healthCheck.health(5, led, 3, "n2").unavailable()).isEmpty();
 
     up(2, LEADERLESS);
     assertThat(healthCheck.health(5, led, 3, "n2").unavailable()).hasSize(1);
+  }
+
+  @Test
+  void aListedLeaderThatHasLostItsReplicaDoesNotHideAnOutage() {
+    leading(2, 0, null);
+    up(3, LEADERLESS);
+
+    assertThat(healthLedBy2().unavailableRanges()).isEqualTo(1);
+  }
+
+  @Test
+  void aVoterThatOnlyItsLeaderKnowsToBeBehindIsMissing() {
+    leading(2, 1, new Arrears(List.of(new Arrears.Voter(4, List.of(RANGE))), List.of()));
+    List.of(3, 4).forEach(node -> healthCheck.up(node, null));
+
+    assertThat(healthLedBy2().state()).isEqualTo("degraded");
+    assertThat(healthLedBy2().underReplicated()).isEqualTo(1);
+  }
+
+  @Test
+  void aRangeWhoseLeaderCommitsNothingIsUnavailable() {
+    leading(2, 1, new Arrears(List.of(), List.of(RANGE)));
+    List.of(3, 4).forEach(node -> healthCheck.up(node, null));
+
+    assertThat(healthLedBy2().unavailable()).map(Wait::nodes).containsExactly(List.of("n2"));
+  }
+
+  @Test
+  void nobodyIsAdvisedToGoOnAloneWithoutTheDirectoryWhereverThatIsListed() {
+    up(2, LEADERLESS);
+    var pair = new RangeDescriptor(RANGE, Bounds.ALL, 1, 1, 0, List.of(1L, 2L), List.of());
+    var directory =
+        new RangeDescriptor(Groups.DIRECTORY, Bounds.ALL, 1, 1, 0, List.of(1L, 3L, 4L), List.of());
+
+    Health health = healthCheck.health(4, List.of(pair, directory), 3, null);
+
+    assertThat(health.unavailable()).hasSize(2).allMatch(wait -> wait.vouch() == null);
+  }
+
+  private void leading(long node, int ranges, @Nullable Arrears arrears) {
+    var load = new Load(0, 0, 0, 0, ranges, ranges, true, 1, false, null);
+    healthCheck.up(
+        node,
+        new Report(
+            member(node),
+            load,
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            true,
+            null,
+            List.of(),
+            arrears));
+  }
+
+  private Health healthLedBy2() {
+    var range = new RangeDescriptor(RANGE, Bounds.ALL, 1, 1, 2, List.of(2L, 3L, 4L), List.of());
+    return healthCheck.health(3, List.of(range), 3, "n2");
+  }
+
+  private static Member member(long node) {
+    return new Member(node, 1, "n" + node, "", "", "", "", "", 0, 0);
   }
 
   private static StuckReplica stuck(ReplicaView.Wait wait, boolean damaged, Long... unheard) {
@@ -143,11 +209,19 @@ class DiagnosisTest {
   }
 
   private void up(long node, List<StuckReplica> stuck, List<Long> lackingRecords) {
-    var member = new Member(node, 1, "n" + node, "", "", "", "", "", 0, 0);
     healthCheck.up(
         node,
         new Report(
-            member, Load.NONE, List.of(), stuck, List.of(), List.of(), true, null, lackingRecords));
+            member(node),
+            Load.NONE,
+            List.of(),
+            stuck,
+            List.of(),
+            List.of(),
+            true,
+            null,
+            lackingRecords,
+            null));
   }
 
   private Health health(List<Long> voters, List<Long> learners) {

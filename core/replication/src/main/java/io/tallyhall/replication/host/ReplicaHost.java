@@ -13,6 +13,7 @@ import io.tallyhall.raft.Pulse;
 import io.tallyhall.raft.Raft;
 import io.tallyhall.raft.RaftClock;
 import io.tallyhall.raft.VouchOutcome;
+import io.tallyhall.replication.Arrears;
 import io.tallyhall.replication.PastRuns;
 import io.tallyhall.replication.ReplicaListener;
 import io.tallyhall.replication.ReplicaProgress;
@@ -268,6 +269,10 @@ public final class ReplicaHost {
         : List.of();
   }
 
+  public Arrears arrears() {
+    return ArrearsCheck.of(replicas.all());
+  }
+
   /** The group's state here, if any. A snapshot replaces it, so do not keep it across turns. */
   public @Nullable StateMachine machine(long group) {
     LocalReplica replica = replicas.get(group);
@@ -429,8 +434,8 @@ public final class ReplicaHost {
   }
 
   /** After damage or a missed split, an empty replica may be a voter that does not know it yet. */
-  private boolean isRebuilding(LocalReplica replica) {
-    return replica.state() == null && replica.raft().leader() != Raft.NOBODY;
+  private static boolean isRebuilding(LocalReplica replica) {
+    return replica.state() == null;
   }
 
   private boolean ifServing(long group, Predicate<LocalReplica> action) {

@@ -81,6 +81,7 @@ public final class LastingFault {
   }
 
   private Demand slowBesideDead(Fault fault) {
+    running.forEach(machine -> requireNonNull(machine.process()).makeRoomForSlowCalls());
     Machine slow = takeOne();
     Runnable end = fault == Fault.STEADY_DELAY ? slowness.delay(slow) : slowness.starve(slow);
     load(random.between(0, 2 * SECOND));

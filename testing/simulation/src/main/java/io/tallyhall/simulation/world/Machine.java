@@ -310,8 +310,8 @@ public final class Machine {
     return usualClockErrorMs + clockJumpMs + world.everyClockAheadMs();
   }
 
-  long diskDelay(SeededRandom chance) {
-    return chance.between(50 * MICRO, 600 * MICRO) * diskSlowdown;
+  long diskDelay(SeededRandom chance, boolean mayBeSlow) {
+    return chance.between(50 * MICRO, 600 * MICRO) * (mayBeSlow ? diskSlowdown : 1);
   }
 
   void replicaChanged(ReplicaView now) {

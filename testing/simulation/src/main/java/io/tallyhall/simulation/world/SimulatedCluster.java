@@ -223,6 +223,10 @@ public final class SimulatedCluster {
     return text.toString();
   }
 
+  boolean hasACopyRunning() {
+    return byAddress.values().stream().anyMatch(m -> m.process() != null && !machines.contains(m));
+  }
+
   void reached(FaultPoint point, Machine machine) {
     world.reached("point " + point);
     onFaultPoint.accept(point, machine);

@@ -21,6 +21,8 @@ public final class SimulatedNetwork {
 
   private record Hold(Machine from, long until, List<Runnable> arrivals) {}
 
+  private record Trip(long end, long nanos) {}
+
   private final World world;
   private final SeededRandom random;
   private final long latency;
@@ -32,6 +34,10 @@ public final class SimulatedNetwork {
   private final Map<Connection, Long> clearAt = new HashMap<>();
   private final Map<String, Delay> delays = new HashMap<>();
   private final List<Hold> holds = new ArrayList<>();
+
+  /** Each is longer than every later trip. */
+  private final List<Trip> longestTrips = new ArrayList<>();
+
   private double loss;
   private double duplication;
   private double reordering;
@@ -102,6 +108,7 @@ public final class SimulatedNetwork {
   }
 
   void send(Machine from, Machine to, Network.Lane lane, byte[] frame) {
+    long sentAt = world.elapsed();
     Link link = new Link(from.name(), to.name());
     if (closing.containsKey(link)) {
       tell(from, to, closing.get(link));
@@ -111,7 +118,7 @@ public final class SimulatedNetwork {
     }
     for (Hold hold : holds) {
       if (hold.from().equals(from) && world.elapsed() < hold.until()) {
-        hold.arrivals().add(() -> arrive(from, to, frame));
+        hold.arrivals().add(() -> arrive(from, to, frame, sentAt));
         return;
       }
     }
@@ -122,9 +129,10 @@ public final class SimulatedNetwork {
     long delay = clearAt.merge(new Connection(link, lane), arrival, Math::max) - world.elapsed();
     if (random.chance(duplication)) {
       byte[] copy = frame.clone();
-      world.after(delay + random.scaleBetween(MICRO, 2_000 * MILLI), () -> arrive(from, to, copy));
+      world.after(
+          delay + random.scaleBetween(MICRO, 2_000 * MILLI), () -> arrive(from, to, copy, sentAt));
     }
-    world.after(delay + detour(), () -> arrive(from, to, frame));
+    world.after(delay + detour(), () -> arrive(from, to, frame, sentAt));
   }
 
   /** Tells one machine that its connection to another was reset. */
@@ -166,12 +174,32 @@ public final class SimulatedNetwork {
                 node -> node.connectionLost(new Network.Loss(other.settings().peer(), refused))));
   }
 
-  private void arrive(Machine from, Machine to, byte[] frame) {
+  private void arrive(Machine from, Machine to, byte[] frame, long sentAt) {
     if (to.refusesConnections()) {
       report(from, to, true);
     } else {
-      to.input(node -> node.receive(frame));
+      to.input(
+          node -> {
+            noteTrip(world.elapsed() - sentAt);
+            node.receive(frame);
+          });
     }
+  }
+
+  /** The longest time from sending to reading, among the frames read since that time. */
+  long longestTripSince(long elapsed) {
+    return longestTrips.stream()
+        .filter(t -> t.end() >= elapsed)
+        .findFirst()
+        .map(Trip::nanos)
+        .orElse(0L);
+  }
+
+  private void noteTrip(long nanos) {
+    while (!longestTrips.isEmpty() && longestTrips.getLast().nanos() <= nanos) {
+      longestTrips.removeLast();
+    }
+    longestTrips.add(new Trip(world.elapsed(), nanos));
   }
 
   private long detour() {

@@ -31,20 +31,24 @@ import org.jspecify.annotations.Nullable;
 /** One run of a node's process: the driver loop, the worker threads and the monotonic clock. */
 public final class SimulatedProcess implements Workers, Clock {
   private static final long NEVER = Long.MAX_VALUE;
+  private static final long LONGEST_SLOWNESS = 10 * World.SECOND;
+  private static final int LEAST_REAL_ROOM = 256;
 
   private final World world;
   private final Machine machine;
   private final SeededRandom random;
-  private final ConcurrencyLimiter limiter;
+  private final ConcurrencyLimiter decisionsLimiter;
 
   private final long[] laneClearAt = new long[Lane.values().length];
   private final Queue<Runnable> whilePaused = new ArrayDeque<>();
   private final Map<Position, Long> firstProbes = new HashMap<>();
   private final List<Runnable> onExit = new ArrayList<>();
   private final List<Runnable> onDeath = new ArrayList<>();
+  private ConcurrencyLimiter otherCallsLimiter;
   private @Nullable Node node;
   private boolean alive = true;
   private boolean paused;
+  private int pauses;
   private long nanosOrigin;
   private long asleepSince = NEVER;
   private boolean wallClockSleeps;
@@ -58,7 +62,16 @@ public final class SimulatedProcess implements Workers, Clock {
     this.nanosOrigin = random.between(0, 1L << 50);
     // A few hundred requests must fill the limiter, and the callers' windows.
     int room = random.pickInt(2, 8, ConcurrencyLimiter.MOST_ROOM);
-    this.limiter = new ConcurrencyLimiter(nanos(), Math.max(room, machine.leastRoom), () -> 0);
+    decisionsLimiter = new ConcurrencyLimiter(nanos(), Math.max(room, machine.leastRoom), () -> 0);
+    otherCallsLimiter = decisionsLimiter;
+  }
+
+  /**
+   * Gives reads and changes the least room that a real node has. The tiny one takes one at a time,
+   * so where each takes many seconds, the resends of one shut out all the others.
+   */
+  public void makeRoomForSlowCalls() {
+    otherCallsLimiter = new ConcurrencyLimiter(nanos(), LEAST_REAL_ROOM, () -> 0);
   }
 
   void open(Network network, Tuning tuning) {
@@ -97,13 +110,15 @@ public final class SimulatedProcess implements Workers, Clock {
   }
 
   public FlowController flow() {
-    return limiter.flow();
+    return decisionsLimiter.flow();
   }
 
   /** From within {@link #input}: an attempt passes the limiter, or is refused. */
   public void attempt(Request request, long timeoutMs, Consumer<Answer> caller) {
     int workspace = ConcurrencyLimiter.hashOf(request);
     int weight = ConcurrencyLimiter.weightOf(request);
+    ConcurrencyLimiter limiter =
+        weight == ConcurrencyLimiter.DECISION_WEIGHT ? decisionsLimiter : otherCallsLimiter;
     limiter.adapt(nanos());
     if (!limiter.admits(workspace, weight, timeoutMs, request.settles())) {
       node().noteRefusals(request instanceof Request.OnWorkspace named ? named.workspace() : "", 1);
@@ -173,8 +188,10 @@ public final class SimulatedProcess implements Workers, Clock {
       Lane lane, Job<T> job, Consumer<T> done, Consumer<IOException> failed) {
     long start =
         Math.max(world.elapsed(), lane.runsSeveralAtOnce() ? 0 : laneClearAt[lane.ordinal()]);
-    long work = start + machine.diskDelay(random) / 2;
-    long end = work + machine.diskDelay(random) / 2 + (lane == Lane.MERGE ? 5 * MILLI : 0);
+    // No disk stays slow for longer, so a job that begins then is quick.
+    boolean slow = start - world.elapsed() < LONGEST_SLOWNESS;
+    long work = start + machine.diskDelay(random, slow) / 2;
+    long end = work + machine.diskDelay(random, slow) / 2 + (lane == Lane.MERGE ? 5 * MILLI : 0);
     laneClearAt[lane.ordinal()] = end;
     Runnable[] callback = new Runnable[1];
     world.after(work - world.elapsed(), () -> run(() -> callback[0] = work(job, done, failed)));
@@ -196,6 +213,15 @@ public final class SimulatedProcess implements Workers, Clock {
 
   void pause() {
     paused = true;
+    pauses++;
+  }
+
+  int pauses() {
+    return pauses;
+  }
+
+  boolean isAsleep() {
+    return asleepSince != NEVER;
   }
 
   boolean isPaused() {

@@ -1,0 +1,13 @@
+package io.tallyhall.replication;
+
+import java.util.List;
+
+/**
+ * What only a leader can tell of its groups: a replica may not know that it is behind, or exist.
+ *
+ * @param stalled the groups whose entries have long waited for a majority
+ */
+public record Arrears(List<Voter> behind, List<Long> stalled) {
+  /** A node that has long lacked committed entries of these groups. */
+  public record Voter(long node, List<Long> groups) {}
+}
