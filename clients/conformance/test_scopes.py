@@ -271,6 +271,23 @@ def test_a_change_that_was_given_up_cannot_undo_a_later_one(
     assert cluster.usage(workspace)["tokens"]["limit"] == 5_000
 
 
+def test_an_admin_change_with_an_overtaken_ticket_changes_nothing(cluster: Cluster) -> None:
+    def revoke(ticket: str) -> Any:
+        headers = {"Tallyhall-Ticket": ticket}
+        return cluster.http.delete("/v1/admin/tokens/rotated", headers=headers).json()
+
+    def names() -> list[str]:
+        return [token["name"] for token in cluster.http.get("/v1/admin/tokens").json()["tokens"]]
+
+    ticket = revoke("none")["ticket"]
+    made = cluster.http.post("/v1/admin/tokens", json={"name": "rotated", "scopes": ["read"]})
+    assert made.json()["status"] == "ok"
+    assert revoke(ticket)["status"] == "busy"
+    assert "rotated" in names()
+    assert revoke(revoke("none")["ticket"])["status"] == "ok"
+    assert "rotated" not in names()
+
+
 def test_a_change_with_an_overtaken_ticket_changes_nothing(
     client: Driver, cluster: Cluster, workspace: str
 ) -> None:

@@ -116,14 +116,14 @@ final class Api {
   }
 
   /**
-   * Makes a change.
+   * Makes a change, with a ticket if the node gives one for it.
    *
    * @param repeatable whether it may be resent when its outcome is in doubt
    */
   JsonNode send(String method, String path, @Nullable JsonNode body, boolean repeatable)
       throws IOException {
     Call.Kind kind = repeatable ? Call.Kind.CHANGE : Call.Kind.UNREPEATABLE;
-    return run(new Call(kind, method, path, Map.of(), body));
+    return run(new Call(kind, method, path, Map.of(), body).withTicket("none"));
   }
 
   /** If so, an answer that says "done already" may refer to an attempt of this command. */

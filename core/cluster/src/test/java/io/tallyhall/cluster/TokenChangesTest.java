@@ -10,10 +10,13 @@ import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.admin.TokenTerms;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The directory judges each change of a token, whatever the asking node believes. */
 class TokenChangesTest {
@@ -43,8 +46,7 @@ class TokenChangesTest {
   @Test
   void aRevokedTokenMakesNoOtherThroughANodeThatHasNotHeard() {
     TestNode leader = cluster.directoryLeader();
-    TestNode stale =
-        cluster.nodes.stream().filter(node -> node != leader).findFirst().orElseThrow();
+    TestNode stale = aFollower();
     cluster.admin(leader, put("ops", "ops secret", null, 1_000), Done.class);
     cluster.run(2_000);
     cluster.cutOff.add(stale);
@@ -89,6 +91,64 @@ class TokenChangesTest {
     large.run(5_000);
     large.admin(asked, put("app", null, null, 1_000), Done.class);
     assertThat(large.nodes).allMatch(node -> node.cluster.sharedSettings().values().isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTryThatWasHeldUpCannotUndoALaterChange(boolean makes) {
+    TestNode leader = cluster.directoryLeader();
+    TestNode asked = aFollower();
+    if (!makes) {
+      cluster.admin(leader, put("app", "old", null, 1_000), Done.class);
+    }
+    // The first frames are held up for longer and longer, so that one case delays each leg.
+    for (int quickMillis = 0; quickMillis < 6; quickMillis++) {
+      List<AdminReply> replies = cluster.ask(asked, put("app", makes ? "old" : null, null, 1_000));
+      cluster.run(quickMillis);
+      asked.sendDelayNanos = TimeUnit.SECONDS.toNanos(10);
+      cluster.run(10);
+      asked.sendDelayNanos = 0;
+      cluster.await("its answer", 8_000, () -> !replies.isEmpty());
+      assertThat(replies).singleElement().isInstanceOf(Done.class);
+      cluster.admin(leader, put("app", makes ? null : "new", null, 1_000), Done.class);
+
+      cluster.run(15_000);
+
+      assertThat(leader.cluster.sharedSettings().values().get("token/app"))
+          .isEqualTo(makes ? null : "new");
+    }
+  }
+
+  @Test
+  void aChangeWhoseCallerHasGoneIsNotMade() {
+    var change = new AdminRequest.PutSetting("token/app", "secret");
+
+    cluster.admin(
+        aFollower(),
+        new AdminRequest.FromCaller(change, (_, waits) -> waits.accept(false)),
+        Failed.class);
+
+    cluster.run(2_000);
+    assertThat(cluster.directoryLeader().cluster.sharedSettings().values()).isEmpty();
+  }
+
+  @Test
+  void everyNodeCanChangeATokenWhileItsLinkToTheDirectorysLeaderIsCut() {
+    for (TestNode asked : cluster.nodes) {
+      TestNode leader = cluster.directoryLeader();
+      if (asked != leader) {
+        cluster.severed.add(List.of(asked.address, leader.address));
+        cluster.run(3_000);
+        cluster.admin(asked, put(asked.address, "secret", null, 1_000), Done.class);
+        cluster.severed.clear();
+        cluster.run(3_000);
+      }
+    }
+  }
+
+  private TestNode aFollower() {
+    TestNode leader = cluster.directoryLeader();
+    return cluster.nodes.stream().filter(node -> node != leader).findFirst().orElseThrow();
   }
 
   private List<AdminReply> atOnce(IntFunction<AdminRequest> request) {

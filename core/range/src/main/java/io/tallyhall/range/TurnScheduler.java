@@ -2,10 +2,10 @@ package io.tallyhall.range;
 
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Environment;
-import io.tallyhall.range.leader.ChangeTickets;
 import io.tallyhall.range.leader.LeaderContext;
 import io.tallyhall.range.leader.ProposalPipeline;
 import io.tallyhall.range.periods.NodeCalendar;
+import io.tallyhall.replication.ChangeTickets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

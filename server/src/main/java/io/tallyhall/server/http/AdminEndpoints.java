@@ -64,7 +64,13 @@ final class AdminEndpoints {
     routes.add(
         "POST /v1/admin/" + path,
         Routes.Guard.of(Scope.ADMIN),
-        call -> relay(call, parse.apply(call.body())));
+        call ->
+            AdminChanges.make(
+                node,
+                call,
+                parse.apply(call.body()),
+                reply ->
+                    HttpCall.OFF_THREAD.execute(() -> call.replyFromAnyThread(response(reply)))));
   }
 
   private void relay(HttpCall call, AdminRequest request) {

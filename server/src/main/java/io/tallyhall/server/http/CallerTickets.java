@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /**
- * Lets an HTTP caller hold the ticket of its limit change itself. Then nothing between it and this
- * node, such as a proxy that keeps a hang-up back, can make the change come after a later one.
+ * Lets an HTTP caller hold the ticket of its change itself. Then nothing between it and this node,
+ * such as a proxy that keeps a hang-up back, can make the change come after a later one.
  */
 final class CallerTickets {
   private static final String HEADER = "Tallyhall-Ticket";
@@ -23,16 +23,27 @@ final class CallerTickets {
   private CallerTickets() {}
 
   static void change(HttpCall call, Request.LimitChange change) {
-    List<String> given = call.headers().getAll(HEADER);
-    if (given.isEmpty()) {
-      call.relay(change);
-    } else if (given.equals(List.of(WANTED))) {
+    if (isWanted(call)) {
       call.ask(new Request.TakeTicket(change.workspace()), answer -> taken(call, change, answer));
-    } else if (given.size() == 1 && NUMBER.matcher(given.getFirst()).matches()) {
-      call.relay(change.withTicket(Long.parseUnsignedLong(given.getFirst())));
     } else {
+      call.relay(change.withTicket(brought(call)));
+    }
+  }
+
+  static boolean isWanted(HttpCall call) {
+    return call.headers().getAll(HEADER).equals(List.of(WANTED));
+  }
+
+  /** 0 if the caller has none. */
+  static long brought(HttpCall call) {
+    List<String> given = call.headers().getAll(HEADER);
+    if (given.isEmpty() || isWanted(call)) {
+      return 0;
+    }
+    if (given.size() > 1 || !NUMBER.matcher(given.getFirst()).matches()) {
       throw new InvalidRequestException(HEADER + " must be given once, as none or a ticket");
     }
+    return Long.parseUnsignedLong(given.getFirst());
   }
 
   private static void taken(HttpCall call, Request.LimitChange change, Answer answer) {
@@ -46,7 +57,7 @@ final class CallerTickets {
     }
   }
 
-  private static FullHttpResponse resendWith(long ticket) {
+  static FullHttpResponse resendWith(long ticket) {
     return Responses.of(
         RESEND,
         json -> {

@@ -26,10 +26,10 @@ final class ForwardedCalls {
   /** Calls that find no room try again this often, until {@link Responses#REFUSAL_DELAY_MS}. */
   static final long RETRY_MS = 25;
 
-  private static final Answer CALLER_GONE =
+  static final Answer CALLER_GONE =
       new Answer.Refused(
           Status.INVALID,
-          "a limit is changed only while the caller keeps both sides of its connection open");
+          "a change is made only while the caller keeps both sides of its connection open");
 
   interface Timer {
     void after(long delayMs, Runnable task);
@@ -51,6 +51,7 @@ final class ForwardedCalls {
   private final List<Consumer<Answer>> listeners = new ArrayList<>(1);
 
   private final Queue<Waiting> waiting = new ArrayDeque<>(0);
+  private final List<Consumer<Boolean>> awaitingHangUp = new ArrayList<>(0);
   private long waitingSinceNanos;
   private final BitSet resentItems = new BitSet();
   private long heldBytes;
@@ -76,11 +77,29 @@ final class ForwardedCalls {
   /** {@code item} is the call's place in its batch, or 0. */
   void send(Request request, int item, Consumer<Answer> listener) {
     if (request instanceof Request.LimitChange) {
-      // It may have lain unread here, or in the kernel of a caller who has long since hung up.
-      timer.after(promptHangUp.getAsLong(), () -> sendOrWait(request, item, listener));
+      whetherCallerWaits(_ -> sendOrWait(request, item, listener));
     } else {
       sendOrWait(request, item, listener);
     }
+  }
+
+  /**
+   * A request may have lain unread here, or in the kernel of a caller who has long hung up. Answers
+   * exactly once, also if the exchange ends first.
+   */
+  void whetherCallerWaits(Consumer<Boolean> waits) {
+    if (ended) {
+      waits.accept(false);
+      return;
+    }
+    awaitingHangUp.add(waits);
+    timer.after(
+        promptHangUp.getAsLong(),
+        () -> {
+          if (awaitingHangUp.remove(waits)) {
+            waits.accept(callerWaits.getAsBoolean());
+          }
+        });
   }
 
   /** A caller that has hung up may have made a later change, which this one must not undo. */
@@ -160,6 +179,9 @@ final class ForwardedCalls {
     ended = true;
     listeners.clear();
     waiting.clear();
+    while (!awaitingHangUp.isEmpty()) {
+      awaitingHangUp.removeLast().accept(false);
+    }
     if (heldBytes > 0) {
       memory.giveBack(heldBytes);
       heldBytes = 0;

@@ -103,9 +103,10 @@ final class TokenEndpoints {
   private void store(
       HttpCall call, String name, @Nullable String value, int mostTokens, Object success) {
     var terms = new TokenTerms(tokens.authorOf(call.token()), mostTokens);
-    node.admin(
+    AdminChanges.make(
+        node,
+        call,
         new AdminRequest.PutSetting(StoredToken.settingKey(name), value, terms),
-        call.thread(),
         reply ->
             call.reply(
                 reply instanceof AdminReply.Failed

@@ -97,6 +97,11 @@ public final class RunningNode {
         () -> node.admin(request, result -> replyOn.execute(() -> reply.accept(result))));
   }
 
+  /** Runs a callback of the node's on the decision thread. */
+  public void execute(Runnable callback) {
+    thread.execute(callback);
+  }
+
   public void backup(BackupRequest request, Executor replyOn, Consumer<BackupReply> reply) {
     thread.execute(
         () -> node.backup(request, result -> replyOn.execute(() -> reply.accept(result))));

@@ -70,6 +70,16 @@ class ForwardedCallsTest {
     assertThat(delaysMs).containsExactly(ROUND_TRIP_MS);
   }
 
+  @Test
+  void whoAsksWhetherTheCallerWaitsHearsOnceAlsoIfTheExchangeEnds() {
+    List<Boolean> heard = new ArrayList<>();
+    calls.whetherCallerWaits(heard::add);
+    calls.end();
+    calls.whetherCallerWaits(heard::add);
+    runTimers();
+    assertThat(heard).containsExactly(false, false);
+  }
+
   private void runTimers() {
     while (!delayed.isEmpty()) {
       delayed.removeFirst().run();

@@ -13,6 +13,11 @@ public sealed interface AdminRequest {
   int MAX_STALL_MS = 60_000;
   int MAX_SETTING_LENGTH = 1_024;
 
+  /** By itself, it is one of {@link AdminCaller#LOCAL}. */
+  sealed interface DirectoryChange extends AdminRequest {}
+
+  record FromCaller(DirectoryChange change, AdminCaller caller) implements AdminRequest {}
+
   /**
    * Gives a workspace at least {@code ways} ranges of its own; answered by its {@link
    * AdminReply.Ranges}.
@@ -94,14 +99,14 @@ public sealed interface AdminRequest {
   record VouchAlone(String node, @Nullable Long range) implements AdminRequest {}
 
   /** Starts moving everything off a node, or with {@code undo} lets it take replicas again. */
-  record Drain(String node, boolean undo) implements AdminRequest {
+  record Drain(String node, boolean undo) implements DirectoryChange {
     public Drain {
       Rules.checkText("node", given("node", node));
     }
   }
 
   /** Forgets a node that is drained or dead; its identity can never return. */
-  record Remove(String node) implements AdminRequest {
+  record Remove(String node) implements DirectoryChange {
     public Remove {
       Rules.checkText("node", given("node", node));
     }
@@ -109,7 +114,7 @@ public sealed interface AdminRequest {
 
   /** Sets, or with a null {@code value} deletes, a setting that every node keeps a copy of. */
   record PutSetting(String key, @Nullable String value, @Nullable TokenTerms terms)
-      implements AdminRequest {
+      implements DirectoryChange {
     public PutSetting(String key, @Nullable String value) {
       this(key, value, null);
     }

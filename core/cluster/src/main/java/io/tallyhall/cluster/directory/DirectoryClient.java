@@ -40,7 +40,8 @@ public final class DirectoryClient {
   enum From {
     ANY_REPLICA,
     /** Or, while there is none, a replica that stands in for it. */
-    LEADER
+    LEADER,
+    ONLY_LEADER
   }
 
   /** What a node without a replica does with a call that has made some hops. */
@@ -173,6 +174,9 @@ public final class DirectoryClient {
         (caller, question, reply) -> {
           if (!hasReplica()) {
             forwarder.pass(question, caller.hops(), reply);
+          } else if (from == From.ONLY_LEADER && caller.hops() == 0 && !reachesLeader()) {
+            // Only this node's link to the leader may be cut.
+            passTo(otherVoter(), method, question, caller.hops(), reply);
           } else if (from == From.ANY_REPLICA
               || actingLeader() == book.selfId()
               || caller.hops() >= MAX_HOPS) {
@@ -187,12 +191,31 @@ public final class DirectoryClient {
     if (hops >= MAX_HOPS) {
       reply.accept(null);
     } else {
-      // Each hop gives up before its caller does, or the caller would mark the hop as unreachable.
-      long timeout = TIMEOUT_MILLIS - HOP_MILLIS * (hops + 1);
       // Not through this node's own relay, which may be the caller.
-      rpc.pass(
-          hasReplica() ? actingLeader() : nextHop(), hops + 1, method, question, timeout, reply);
+      passTo(hasReplica() ? actingLeader() : nextHop(), method, question, hops, reply);
     }
+  }
+
+  private <Q, R> void passTo(
+      long node, RpcMethod<Q, R> method, Q question, int hops, Consumer<@Nullable R> reply) {
+    // Each hop gives up before its caller does, or the caller would mark the hop as unreachable.
+    long timeout = TIMEOUT_MILLIS - HOP_MILLIS * (hops + 1);
+    rpc.pass(node, hops + 1, method, question, timeout, reply);
+  }
+
+  private boolean reachesLeader() {
+    ReplicaView view = replicas.view(Groups.DIRECTORY);
+    return view != null && book.isReachable(view.leader());
+  }
+
+  /** This node, if no other answers. */
+  private long otherVoter() {
+    ReplicaView view = replicas.view(Groups.DIRECTORY);
+    return (view == null ? List.<Long>of() : view.voters())
+        .stream()
+            .filter(voter -> voter != book.selfId() && book.isReachable(voter))
+            .findFirst()
+            .orElse(book.selfId());
   }
 
   private boolean mayBypassRelays() {

@@ -37,6 +37,7 @@ public final class DirectoryService {
   private final DirectoryClient client;
   private final NodeLiveness liveness;
   private final CurrentVersion currentVersion = new CurrentVersion();
+  private final ChangeOrder order = new ChangeOrder();
   private final int replicasWanted;
 
   /** Drains that are proposed and not applied yet, by node. */
@@ -65,8 +66,13 @@ public final class DirectoryService {
     Relay relay = new Relay(environment.timers(), random, book, rpc, routes, client);
     client.serve(DirectoryProtocol.REPORT, From.LEADER, this::receive);
     client.serve(
-        CurrentVersion.METHOD, From.LEADER, (_, reply) -> currentVersion.ask(state(), reply));
-    client.serve(DirectoryProtocol.CHANGE, From.LEADER, this::change, relay::change);
+        CurrentVersion.METHOD, From.ONLY_LEADER, (_, reply) -> currentVersion.ask(state(), reply));
+    client.serve(DirectoryProtocol.CHANGE, From.ONLY_LEADER, this::change, relay::change);
+    client.serve(
+        ChangeOrder.TAKE_TICKET,
+        From.ONLY_LEADER,
+        (_, reply) -> reply.accept(isLeading() ? order.next() : null));
+    client.serve(ChangeOrder.CHANGE, From.ONLY_LEADER, this::changeInOrder);
     client.serve(
         DirectoryProtocol.FIND_RANGES,
         From.ANY_REPLICA,
@@ -97,6 +103,9 @@ public final class DirectoryService {
     if (state != null) {
       // A leader's copy counts as current.
       settings.adopt(state.settings());
+    }
+    if (view.group() == Groups.DIRECTORY) {
+      order.inTerm(view.term());
     }
     if (view.group() == Groups.DIRECTORY && view.leader() != leader) {
       leader = view.leader();
@@ -196,6 +205,19 @@ public final class DirectoryService {
       return MemberStatus.REMOVED;
     }
     return isNameTaken(state, member) ? MemberStatus.NAME_TAKEN : MemberStatus.UNLISTED;
+  }
+
+  private boolean isLeading() {
+    DirectoryState state = state();
+    return state != null && state.isLeading();
+  }
+
+  private void changeInOrder(ChangeOrder.Ticketed asked, Consumer<@Nullable Outcome> reply) {
+    if (isLeading() && !order.admits(asked)) {
+      reply.accept(ChangeOrder.OVERTAKEN);
+    } else {
+      change(asked.proposal(), reply);
+    }
   }
 
   private void change(DirectoryProtocol.Proposal asked, Consumer<@Nullable Outcome> reply) {

@@ -3,11 +3,11 @@ package io.tallyhall.cluster.operations;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Status;
+import io.tallyhall.cluster.admin.AdminCaller;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminReply.Done;
 import io.tallyhall.cluster.admin.AdminReply.Failed;
 import io.tallyhall.cluster.admin.AdminRequest;
-import io.tallyhall.cluster.directory.DirectoryCommand;
 import io.tallyhall.cluster.directory.DirectoryProtocol.ListedNode;
 import io.tallyhall.cluster.operations.VouchService.Scope;
 import java.util.HashMap;
@@ -72,22 +72,23 @@ public final class AdminService {
       case AdminRequest.Vouch vouch -> vouch(vouch.node(), new Scope(vouch.range(), false), reply);
       case AdminRequest.VouchAlone alone ->
           vouch(alone.node(), new Scope(alone.range(), true), reply);
+      case AdminRequest.DirectoryChange change -> change(change, AdminCaller.LOCAL, reply);
+      case AdminRequest.FromCaller from -> change(from.change(), from.caller(), reply);
+    }
+  }
+
+  private void change(
+      AdminRequest.DirectoryChange change, AdminCaller caller, Consumer<AdminReply> reply) {
+    switch (change) {
       case AdminRequest.Drain drain ->
           listings.named(
-              drain.node(), reply, member -> changes.drain(member, !drain.undo(), reply));
+              drain.node(), reply, member -> changes.drain(member, !drain.undo(), caller, reply));
       case AdminRequest.Remove remove ->
-          listings.named(
-              remove.node(),
-              reply,
-              member ->
-                  changes.change(
-                      new DirectoryCommand.Remove(member.id()),
-                      reply,
-                      () -> reply.accept(new Done("removed " + member.name()))));
+          listings.named(remove.node(), reply, member -> changes.remove(member, caller, reply));
       case AdminRequest.PutSetting put when put.terms() != null && put.value() == null ->
-          revocations.revoke(put, reply);
+          revocations.revoke(put, caller, reply);
       case AdminRequest.PutSetting put ->
-          changes.put(put, reply, _ -> reply.accept(new Done("saved")));
+          changes.put(put, caller, reply, _ -> reply.accept(new Done("saved")));
     }
   }
 

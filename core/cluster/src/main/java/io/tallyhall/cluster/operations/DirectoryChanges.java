@@ -1,15 +1,13 @@
 package io.tallyhall.cluster.operations;
 
 import io.tallyhall.api.Position;
-import io.tallyhall.api.Status;
+import io.tallyhall.cluster.admin.AdminCaller;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminReply.Done;
-import io.tallyhall.cluster.admin.AdminReply.Failed;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.directory.DirectoryClient;
 import io.tallyhall.cluster.directory.DirectoryCommand;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
-import io.tallyhall.cluster.directory.SharedSettings;
 import io.tallyhall.cluster.directory.SharedSettingsCache;
 import io.tallyhall.cluster.directory.TokenCheck;
 import io.tallyhall.cluster.gossip.NodeReporter;
@@ -22,11 +20,10 @@ import io.tallyhall.platform.Timers;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** Makes an operator's changes to the directory: drains, removals, pins and settings. */
 public final class DirectoryChanges {
-  private static final long CHANGE_TIMEOUT_MILLIS = 5_000;
+  private static final long REPORT_TIMEOUT_MILLIS = 5_000;
   private static final Retry.Policy SETTINGS_POLL = Retry.Policy.every(10).within(1_000);
 
   private final Timers timers;
@@ -45,16 +42,17 @@ public final class DirectoryChanges {
     this.sharedSettings = sharedSettings;
   }
 
-  void drain(Member member, boolean draining, Consumer<AdminReply> reply) {
+  void drain(Member member, boolean draining, AdminCaller caller, Consumer<AdminReply> reply) {
     change(
         new DirectoryCommand.SetDraining(member.id(), draining),
+        caller,
         reply,
         () -> {
           rpc.call(
               member.id(),
               NodeReporter.REPORT_NOW,
               RpcMethod.NOTHING,
-              CHANGE_TIMEOUT_MILLIS,
+              REPORT_TIMEOUT_MILLIS,
               _ -> {});
           reply.accept(
               new Done(member.name() + (draining ? " is draining" : " takes replicas again")));
@@ -69,67 +67,62 @@ public final class DirectoryChanges {
     if (pin == null || pin == pinned) {
       then.run();
     } else {
-      change(new DirectoryCommand.SetSetting(key, pin ? split.workspace() : null), reply, then);
+      change(
+          new DirectoryCommand.SetSetting(key, pin ? split.workspace() : null),
+          AdminCaller.LOCAL,
+          reply,
+          then);
     }
+  }
+
+  void remove(Member member, AdminCaller caller, Consumer<AdminReply> reply) {
+    change(
+        new DirectoryCommand.Remove(member.id()),
+        caller,
+        reply,
+        () -> reply.accept(new Done("removed " + member.name())));
   }
 
   /** Gives {@code saved} a version of the settings that has the change. */
-  void put(AdminRequest.PutSetting put, Consumer<AdminReply> reply, LongConsumer saved) {
+  void put(
+      AdminRequest.PutSetting put,
+      AdminCaller caller,
+      Consumer<AdminReply> reply,
+      LongConsumer saved) {
     var change = new DirectoryCommand.SetSetting(put.key(), put.value());
     var proposal = new DirectoryProtocol.Proposal(change, List.of(), put.terms());
-    SharedSettings copy = sharedSettings.current();
+    ChangeSender sender = senderOf(proposal, caller, reply, saved);
     // A leader of an earlier release ignores the terms, so then this node's copy must do.
     DirectoryProtocol.Outcome refused =
-        copy.format() < ClusterFormat.RELEASE_0_5 ? TokenCheck.refuse(proposal, copy) : null;
+        isUpgrading() ? TokenCheck.refuse(proposal, sharedSettings.current()) : null;
     if (refused != null) {
-      conclude(refused, false, reply, saved);
+      sender.conclude(refused);
     } else {
-      propose(proposal, reply, saved);
+      sender.start(timers);
     }
   }
 
-  void change(DirectoryCommand change, Consumer<AdminReply> reply, Runnable then) {
-    propose(new DirectoryProtocol.Proposal(change), reply, _ -> then.run());
+  boolean isUpgrading() {
+    return sharedSettings.current().format() < ClusterFormat.RELEASE_0_5;
   }
 
-  /** A try that goes unanswered may have made the change, whatever a later one is told. */
-  private void propose(
-      DirectoryProtocol.Proposal proposal, Consumer<AdminReply> reply, LongConsumer then) {
-    directory.call(
-        DirectoryProtocol.CHANGE,
-        proposal,
-        first -> {
-          if (first != null) {
-            conclude(first, false, reply, then);
-          } else {
-            directory.callUntilAnswered(
-                DirectoryProtocol.CHANGE,
-                proposal,
-                CHANGE_TIMEOUT_MILLIS,
-                later -> conclude(later, true, reply, then));
-          }
-        });
+  private void change(
+      DirectoryCommand change, AdminCaller caller, Consumer<AdminReply> reply, Runnable then) {
+    senderOf(new DirectoryProtocol.Proposal(change), caller, reply, _ -> then.run()).start(timers);
   }
 
-  private void conclude(
-      DirectoryProtocol.@Nullable Outcome outcome,
-      boolean inDoubt,
+  private ChangeSender senderOf(
+      DirectoryProtocol.Proposal proposal,
+      AdminCaller caller,
       Consumer<AdminReply> reply,
       LongConsumer then) {
-    if (outcome == null) {
-      reply.accept(new Failed(Status.UNKNOWN, "the directory has no leader; see status"));
-    } else if (outcome.refusal() == null) {
-      awaitSettings(outcome.settingsVersion(), () -> then.accept(outcome.settingsVersion()));
-    } else if (inDoubt) {
-      reply.accept(
-          new Failed(
-              Status.UNKNOWN,
-              "an earlier try may have taken effect, though a later one was refused: "
-                  + outcome.refusal()));
-    } else {
-      Status status = outcome.unauthorized() ? Status.UNAUTHORIZED : Status.CONFLICT;
-      reply.accept(new Failed(status, outcome.refusal()));
-    }
+    return new ChangeSender(
+        directory,
+        proposal,
+        caller,
+        !isUpgrading(),
+        reply,
+        version -> awaitSettings(version, () -> then.accept(version)));
   }
 
   /** So that the caller's next request to this node meets the setting that it made. */

@@ -2,6 +2,7 @@ package io.tallyhall.cluster.operations;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Status;
+import io.tallyhall.cluster.admin.AdminCaller;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminReply.Done;
 import io.tallyhall.cluster.admin.AdminReply.Failed;
@@ -9,7 +10,6 @@ import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.directory.DirectoryProtocol.ListedNode;
 import io.tallyhall.cluster.directory.SharedSettingsCache;
 import io.tallyhall.cluster.net.AddressBook;
-import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
@@ -38,7 +38,6 @@ public final class Revocations {
   private final RpcEndpoint rpc;
   private final AddressBook book;
   private final RouteCache routes;
-  private final SharedSettingsCache settings;
   private final ClusterListings listings;
   private final DirectoryChanges changes;
 
@@ -52,7 +51,6 @@ public final class Revocations {
     this.rpc = rpc;
     this.book = book;
     this.routes = routes;
-    this.settings = settings;
     this.listings = listings;
     this.changes = changes;
     rpc.serve(
@@ -62,13 +60,14 @@ public final class Revocations {
                 wanted.number(), () -> reply.accept(new Version(settings.current().version()))));
   }
 
-  void revoke(AdminRequest.PutSetting removal, Consumer<AdminReply> reply) {
+  void revoke(AdminRequest.PutSetting removal, AdminCaller caller, Consumer<AdminReply> reply) {
     changes.put(
         removal,
+        caller,
         reply,
         version -> {
           // Nodes of 0.4.0 cannot be asked.
-          if (settings.current().format() < ClusterFormat.RELEASE_0_5) {
+          if (changes.isUpgrading()) {
             reply.accept(new Done("saved"));
           } else {
             listings.nodes(
@@ -114,7 +113,8 @@ public final class Revocations {
               + " did not answer, and may honour it with a range's majority;"
               + " revoke it again once they answer, or stop them");
     }
-    return rangesAreStale && told.size() < members.size()
+    // One node is the majority only of a range of one, and those are among the routes.
+    return rangesAreStale && members.size() - told.size() > 1
         ? unfinished("the directory cannot yet say which nodes must hear of that; revoke it again")
         : new Done("saved");
   }

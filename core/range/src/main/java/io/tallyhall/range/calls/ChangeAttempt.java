@@ -133,8 +133,7 @@ final class ChangeAttempt extends AttemptStep implements KeyRecords.Lookup {
       refuse(RangeRefusals.EXPIRING);
       return;
     }
-    if (request instanceof Request.LimitChange change
-        && !term.node().tickets().use(change, term.firstTicket())) {
+    if (request instanceof Request.LimitChange change && !useTicket(change)) {
       refuse("busy: a later change of this limit, or a new leader, came first");
       return;
     }
@@ -226,5 +225,10 @@ final class ChangeAttempt extends AttemptStep implements KeyRecords.Lookup {
     protected void evict() {
       giveUp();
     }
+  }
+
+  private boolean useTicket(Request.LimitChange change) {
+    long limit = Position.of(change.workspace(), change.name()).keyLow();
+    return term.node().tickets().use(limit, change.ticket(), term.firstTicket());
   }
 }

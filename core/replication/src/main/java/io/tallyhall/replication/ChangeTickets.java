@@ -1,0 +1,46 @@
+package io.tallyhall.replication;
+
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+
+/**
+ * Orders the changes that reach one node, so that a late one cannot undo a later one. It lies in
+ * memory alone: a ticket is good only with the leader that gave it, for the rest of its term.
+ */
+public final class ChangeTickets {
+  private static final int MOST_SUBJECTS = 16_384;
+
+  /** By subject, the longest unchanged first. */
+  private final Long2LongLinkedOpenHashMap lastUsed = new Long2LongLinkedOpenHashMap();
+
+  private long lastGiven;
+  private long lastForgotten;
+
+  /** {@code origin} must be far from that of any other giver, as a random one is. */
+  public ChangeTickets(long origin) {
+    lastGiven = origin >>> 2;
+  }
+
+  public long next() {
+    return ++lastGiven;
+  }
+
+  /**
+   * Whether the change may be logged next. If so, none with an earlier ticket may follow it on that
+   * subject. One with ticket 0 counts as the latest.
+   *
+   * @param subject a hash of what is changed
+   * @param termBegan a ticket that was taken when the leader began its term
+   */
+  public boolean use(long subject, long given, long termBegan) {
+    long ticket = given == 0 ? next() : given;
+    long earliest = Math.max(termBegan, Math.max(lastForgotten, lastUsed.get(subject)));
+    if (ticket < earliest || ticket > lastGiven) {
+      return false;
+    }
+    lastUsed.putAndMoveToLast(subject, ticket);
+    if (lastUsed.size() > MOST_SUBJECTS) {
+      lastForgotten = Math.max(lastForgotten, lastUsed.removeFirstLong());
+    }
+    return true;
+  }
+}

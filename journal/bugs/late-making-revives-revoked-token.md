@@ -1,0 +1,23 @@
+# A late copy of a token's making or revoking undid a later change
+
+**Found by** a model, the tester of the clients, in two forms.
+
+- The link to the directory's leader stalled for 2 s. A token was made and then revoked, both with `ok`. When the link healed, it worked again for good, in 8 rounds of 8.
+- Behind nginx with a node paused, `tokens revoke` and `tokens create` both succeeded. The node woke, ran the first DELETE, and removed the new token.
+
+**Cause.** Limit changes had been [fenced](held-up-change-undoes-later.md), and changes of the directory had not. A node resent them by another way while the first copy was still on its way,
+and ran whatever it read from a socket. Drains, pins and a restore's marks went the same way.
+
+**Fix.** The same rule, with the same `ChangeTickets`. `ChangeSender` takes a ticket from the directory's leader, checks that the caller still waits, and only then sends.
+The command line holds the ticket itself. No admin change, a `vouch` included, is started for a caller who has hung up.
+
+**Beside it,** a voter of the directory whose one link to the leader was cut answered every change `unknown`, since it stood in for the leader itself. It now asks through another voter.
+
+**Rejected.** A change that names the settings' version: any other change would refuse it, and a drain has no version.
+
+**A slip.** The exchange's timer does not run once its caller has gone, so each such caller would have kept one of the node's 1,024 places for admin calls. `whetherCallerWaits` now always answers.
+
+**Cost.** One more round trip for each change, and two from the command line. A change that could not be sent at all is now `busy`, where it was `unknown`.
+
+**Tests.** `TokenChangesTest`: `aTryThatWasHeldUpCannotUndoALaterChange`, `aChangeWhoseCallerHasGoneIsNotMade` and `everyNodeCanChangeATokenWhileItsLinkToTheDirectorysLeaderIsCut`.
+The conformance scenario `test_an_admin_change_with_an_overtaken_ticket_changes_nothing`.
