@@ -68,5 +68,5 @@ even with a further check that a copy and its original are never both ready. Nea
 
 - Copies that are started while *all* the originals are stopped are, once vouched for, a cluster that has moved. If the originals start again where the others cannot
   reach them, there are two clusters, which never mix.
-- Copies that ran on another network under the *same* addresses are [found only if they are ahead](bugs/forked-folder-put-back.md). Their folders must not be put back.
+- Copies that ran on another network under the *same* addresses are refused if they are put back, unless the trial [left no trace that differs](bugs/trial-folder-passes-for-old-disk.md).
 - An only replica's old disk is found only if its group has since changed members.

@@ -5,6 +5,9 @@ import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.Raft;
 import io.tallyhall.replication.persistence.DiskMark;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Witnessed;
+import io.tallyhall.replication.persistence.RunHistory.Stamp;
+import io.tallyhall.replication.persistence.RunHistory.Verdict;
+import io.tallyhall.replication.persistence.Testimony;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.HashSet;
@@ -48,12 +51,16 @@ public final class DiskWitness {
     /** What it remembers of this node has been weighed, so a new mark may replace that. */
     boolean hasTestified;
 
+    /** The stamp that it last said it remembers of this node. */
+    Stamp recalls = Stamp.NONE;
+
     long toldTick = -1;
   }
 
   private final HostContext host;
   private final ReplicaRegistry replicas;
   private final PeerContacts contacts;
+  private final ForkWatch forks;
 
   /** Those that share a group with this node, and until the next listing any that says so. */
   private final Map<Long, Peer> peers = new TreeMap<>();
@@ -72,8 +79,9 @@ public final class DiskWitness {
   private Evidence found = Evidence.NONE;
   private long tick;
 
-  DiskWitness(HostContext host, ReplicaRegistry replicas, Map<Long, DiskMark> stored) {
-    this.stored = stored;
+  DiskWitness(HostContext host, ReplicaRegistry replicas, Testimony testimony) {
+    this.stored = testimony.marks();
+    this.forks = new ForkWatch(host, replicas, testimony.runs());
     stored.keySet().forEach(node -> peers.put(node, new Peer()));
     this.host = host;
     this.replicas = replicas;
@@ -94,6 +102,10 @@ public final class DiskWitness {
     if (replica.raft().committed() > replica.markedIndex) {
       replica.markedIndex = replica.raft().committed();
       lastToCommit = replica;
+      if (replica.markedIndex > lastIndexAtStart.get(replica.group())
+          && replica.raft().recoveryWait() == null) {
+        forks.committedSomethingNew();
+      }
     }
   }
 
@@ -109,7 +121,13 @@ public final class DiskWitness {
       peers.forEach(this::tell);
       peers.forEach(this::store);
     }
+    forks.tick();
     markLastCommit();
+  }
+
+  /** Not before that peer has shown that this folder has the cluster's history, or may have. */
+  boolean mayRecoverWith(long node) {
+    return forks.hasHeard(node) ? !forks.isAccusedBy(node) : !stored.containsKey(node);
   }
 
   /** A node that asks may have restarted, and must have the word before any answer. */
@@ -124,9 +142,32 @@ public final class DiskWitness {
     DiskWord word = DiskWord.decode(bytes);
     Peer peer = peers.computeIfAbsent(from, _ -> new Peer());
     contacts.heard(from);
-    if (!word.mine().equals(DiskMark.NONE)) {
+    peer.recalls = word.yours().stamp();
+    Stamp remembered = remembered(from, peer).stamp();
+    boolean isAnswer = remembered.equals(Stamp.NONE) || word.weighedRun() == remembered.run();
+    Verdict theirs = isAnswer && !remembered.equals(Stamp.NONE) ? word.verdict() : Verdict.HAD;
+    Verdict ours = forks.weigh(peer.recalls);
+    if (isAnswer) {
+      forks.hear(from, peer.recalls, theirs);
+    } else if (!forks.hasHeard(from) || ours.lacksTheRun()) {
+      return;
+    }
+    // A folder from a copy of the cluster remembers that copy.
+    if (!word.recalled() || !ForkWatch.disowns(ours, theirs)) {
+      weigh(from, word);
+    }
+    // What the two remember of each other is the evidence of a fork, so an accuser's is kept.
+    peer.hasTestified = !forks.isAccusedBy(from);
+    if (peer.hasTestified && !word.mine().equals(DiskMark.NONE)) {
       peer.heard = word.mine();
     }
+  }
+
+  private DiskMark remembered(long node, Peer peer) {
+    return peer.heard == null ? stored.getOrDefault(node, DiskMark.NONE) : peer.heard;
+  }
+
+  private void weigh(long from, DiskWord word) {
     DiskMark seen = word.yours();
     Evidence evidence = word.recalled() ? Evidence.RECALLED : Evidence.SEEN;
     if (found.compareTo(evidence) < 0 && seen.run() != run() && isBeyondTheDisk(seen)) {
@@ -140,7 +181,6 @@ public final class DiskWitness {
       // The evidence is kept until a restart would find the verdict.
       synced = DiskMark.NONE;
     }
-    peer.hasTestified = true;
   }
 
   /** A group that was dropped has no log to compare, but may have been given to this node again. */
@@ -158,7 +198,11 @@ public final class DiskWitness {
     Raft raft = replica.raft();
     var mark =
         new DiskMark(
-            run(), replica.group(), raft.committed(), raft.appliedMembership().since().index());
+            run(),
+            replica.group(),
+            raft.committed(),
+            raft.appliedMembership().since().index(),
+            forks.synced());
     Evidence known = found;
     lastToCommit = null;
     awaitsSync = true;
@@ -173,9 +217,14 @@ public final class DiskWitness {
   private void tell(long node, Peer peer) {
     if (peer.toldTick != tick && host.peers().allRead(Peers.Topic.DISK_WORD)) {
       peer.toldTick = tick;
-      boolean recalled = peer.heard == null;
-      DiskMark yours = peer.heard == null ? stored.getOrDefault(node, DiskMark.NONE) : peer.heard;
-      var word = new DiskWord(peer.hasTestified ? synced : DiskMark.NONE, yours, recalled);
+      boolean hasMark = peer.hasTestified && !synced.equals(DiskMark.NONE);
+      var word =
+          new DiskWord(
+              hasMark ? synced.with(forks.synced()) : DiskMark.NONE,
+              remembered(node, peer),
+              peer.heard == null,
+              peer.recalls.run(),
+              forks.weigh(peer.recalls));
       host.peers().send(node, Peers.Topic.DISK_WORD, word.encode());
     }
   }
@@ -206,6 +255,7 @@ public final class DiskWitness {
         contacts.forget(node);
       }
     }
+    forks.keepOnly(members);
   }
 
   private long run() {

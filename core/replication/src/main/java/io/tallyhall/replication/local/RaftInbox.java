@@ -37,6 +37,10 @@ public final class RaftInbox implements Peers.Listener {
     if (message instanceof Message.Question) {
       replicas.witness().askedBy(from);
     }
+    if ((message instanceof Message.Question || message instanceof Message.Report)
+        && !replicas.witness().mayRecoverWith(from)) {
+      return;
+    }
     LocalReplica replica = replicas.get(envelope.group());
     if (message.unwrapped() instanceof Message.Append append
         && !append.entries().isEmpty()

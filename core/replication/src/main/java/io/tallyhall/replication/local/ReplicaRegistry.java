@@ -86,7 +86,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     this.tombstones = replay.tombstones();
     this.damage = replay.damage();
     this.testimony = replay.testimony();
-    this.witness = new DiskWitness(host, this, testimony.marks());
+    this.witness = new DiskWitness(host, this, testimony);
     for (RecoveredReplica replica : replay.replicas()) {
       LocalReplica started = start(replica.group(), replica.start(), replica.state());
       Seal seal = replica.seal();
@@ -204,8 +204,8 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     }
     ticks.stepped(replica);
     witness.stepped(replica);
-    if (replica.raft().isForked() && !forked) {
-      stopForGood(replica.group());
+    if (replica.raft().isForked()) {
+      stopAsForked(replica.group());
     }
     Membership removedBy = replica.raft().removedBy();
     if (endsTurn && removedBy != null && (replica.state() == null || !replica.hasUnapplied())) {
@@ -236,7 +236,10 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   }
 
   /** The next elections erase the evidence, so a restart must find the verdict. */
-  private void stopForGood(long group) {
+  void stopAsForked(long group) {
+    if (forked) {
+      return;
+    }
     forked = true;
     if (host.peers().allRead(Peers.Topic.DISK_WORD)) {
       host.replicaLog().write(new FoundForked(group));

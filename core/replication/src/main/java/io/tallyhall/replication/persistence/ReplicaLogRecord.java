@@ -48,6 +48,14 @@ public sealed interface ReplicaLogRecord {
     }
   }
 
+  /** See {@link RunHistory#add}. It is of no one group. */
+  record Stamped(RunHistory.Stamp stamp, long excusedThrough) implements ReplicaLogRecord {
+    @Override
+    public long group() {
+      return Groups.DIRECTORY;
+    }
+  }
+
   /** A peer showed that the disk was an old copy; see {@link DamagedGroups#found}. */
   record FoundOld(boolean recalled) implements ReplicaLogRecord {
     @Override
@@ -87,6 +95,7 @@ public sealed interface ReplicaLogRecord {
       case FoundForked _ -> out.u8(10).fixed64(group());
       case FoundOld r -> out.u8(9).fixed64(group()).bool(r.recalled());
       case Promised r -> r.promise().write(out.u8(12).fixed64(group()));
+      case Stamped r -> r.stamp().write(out.u8(13).fixed64(r.excusedThrough()));
       case Witnessed r -> r.mark().write(out.u8(11).fixed64(r.node()));
     }
   }
@@ -111,6 +120,7 @@ public sealed interface ReplicaLogRecord {
       case 10 -> new FoundForked(id);
       case 11 -> new Witnessed(id, DiskMark.read(in));
       case 12 -> new Promised(id, AlonePromise.read(in));
+      case 13 -> new Stamped(RunHistory.Stamp.read(in), id);
       default -> throw new MalformedException("no log record has the tag " + tag);
     };
   }

@@ -18,6 +18,7 @@ import io.tallyhall.replication.persistence.ReplicaLogRecord.Promised;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Repaired;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Sealed;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.SplitApplied;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.Stamped;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Started;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.StoreSaved;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Voted;
@@ -133,7 +134,7 @@ public final class StartupReplay {
 
   public static DamagedException forked(long group) {
     return new DamagedException(
-        "the data folder has decisions in range %d that most of its replicas never made, as a copy has that ran on another network; move it away, and start with an empty one"
+        "the data folder has a history that most of the replicas of range %d never had, as a copy has that ran on another network; move it away, and start with an empty one"
             .formatted(group));
   }
 
@@ -259,6 +260,7 @@ public final class StartupReplay {
       case FoundForked _ -> forkedGroup = group;
       case FoundOld r -> damage.found(r.recalled());
       case Promised r -> testimony.promises().put(group, r.promise());
+      case Stamped r -> testimony.runs().add(r.stamp(), r.excusedThrough());
       case Witnessed r -> testimony.marks().put(r.node(), r.mark());
       case Repaired _ -> {
         // The record may be older than the damage that this replay has found.

@@ -5,14 +5,17 @@ import io.tallyhall.api.bytes.ByteWriter;
 import java.util.TreeMap;
 
 /**
- * What this node keeps on its disk about other nodes. It is empty before format 5.
+ * What this node keeps on its disk about other nodes, and to answer them. It is empty before format
+ * 5.
  *
  * @param marks by node, for those that share a group with this one
  * @param promises by group, the last that this node gave as its learner
+ * @param runs its own, against which it weighs what they remember
  */
-public record Testimony(TreeMap<Long, DiskMark> marks, TreeMap<Long, AlonePromise> promises) {
+public record Testimony(
+    TreeMap<Long, DiskMark> marks, TreeMap<Long, AlonePromise> promises, RunHistory runs) {
   Testimony() {
-    this(new TreeMap<>(), new TreeMap<>());
+    this(new TreeMap<>(), new TreeMap<>(), new RunHistory());
   }
 
   public Testimony copy() {
@@ -24,15 +27,17 @@ public record Testimony(TreeMap<Long, DiskMark> marks, TreeMap<Long, AlonePromis
   void addAll(Testimony other) {
     marks.putAll(other.marks);
     promises.putAll(other.promises);
+    runs.addAll(other.runs);
   }
 
   boolean isEmpty() {
-    return marks.isEmpty() && promises.isEmpty();
+    return marks.isEmpty() && promises.isEmpty() && runs.isEmpty();
   }
 
   void write(ByteWriter out) {
     out.list(marks.entrySet(), (mark, to) -> mark.getValue().write(to.fixed64(mark.getKey())));
     out.list(promises.entrySet(), (one, to) -> one.getValue().write(to.fixed64(one.getKey())));
+    runs.write(out);
   }
 
   static Testimony read(ByteReader in) {
@@ -43,6 +48,7 @@ public record Testimony(TreeMap<Long, DiskMark> marks, TreeMap<Long, AlonePromis
     for (int left = in.count(); left > 0; left--) {
       testimony.promises.put(in.fixed64(), AlonePromise.read(in));
     }
+    testimony.runs.read(in);
     return testimony;
   }
 }

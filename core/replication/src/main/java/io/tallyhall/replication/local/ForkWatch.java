@@ -1,0 +1,171 @@
+package io.tallyhall.replication.local;
+
+import io.tallyhall.platform.Peers;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.Stamped;
+import io.tallyhall.replication.persistence.RunHistory;
+import io.tallyhall.replication.persistence.RunHistory.Stamp;
+import io.tallyhall.replication.persistence.RunHistory.Verdict;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongPredicate;
+
+/**
+ * Finds out that this folder has run in a copy of the cluster. Its entries then have the cluster's
+ * terms and indexes, so Raft cannot tell.
+ *
+ * <p>Of two disks with one history, at most one remembers something of the other that the other
+ * lacks. Here a peer <b>outranks</b> this disk if it is not merely older, and <b>disowns</b> it if
+ * it also never had the run that this disk remembers. That shows a fork, and a quorum of peers that
+ * outrank this disk shows which side is the cluster.
+ */
+final class ForkWatch {
+  private static final long STAMP_NANOS = 1_000_000_000;
+
+  private final HostContext host;
+  private final ReplicaRegistry replicas;
+  private final RunHistory history;
+
+  /**
+   * By each peer's first answer in this run, before either has replaced its memory of the other.
+   */
+  private final Map<Long, Boolean> outranking = new HashMap<>();
+
+  /** Peers that disown this disk, and may yet be joined by a quorum. */
+  private final Set<Long> accusers = new HashSet<>();
+
+  private Stamp synced;
+  private boolean hasNewCommits;
+  private long nextStampNanos = Long.MIN_VALUE;
+
+  /** The latest stamp that this disk has lost by being an old copy. */
+  private long lostThrough;
+
+  ForkWatch(HostContext host, ReplicaRegistry replicas, RunHistory history) {
+    this.host = host;
+    this.replicas = replicas;
+    this.history = history;
+    this.synced = history.last();
+  }
+
+  Stamp synced() {
+    return synced;
+  }
+
+  Verdict weigh(Stamp remembered) {
+    return history.weigh(remembered);
+  }
+
+  /** Only a recovered replica's commit is stamped, or starting an old disk would make it newer. */
+  void committedSomethingNew() {
+    hasNewCommits = true;
+  }
+
+  void tick() {
+    if (hasNewCommits && !awaitsExcuse() && host.nanos() >= nextStampNanos && mayWrite()) {
+      hasNewCommits = false;
+      nextStampNanos = host.nanos() + STAMP_NANOS;
+      long run = replicas.peerNodes().ownRun();
+      Stamp stamp = history.next(run, host.environment().clock().wallMillis());
+      save(stamp, 0);
+      host.replicaLog().whenDurable(() -> synced = stamp);
+    }
+  }
+
+  boolean hasHeard(long node) {
+    return outranking.containsKey(node);
+  }
+
+  boolean isAccusedBy(long node) {
+    return accusers.contains(node);
+  }
+
+  /**
+   * Whether one side disowns the other, given each one's verdict on what the other remembers of it.
+   */
+  static boolean disowns(Verdict own, Verdict others) {
+    return own.lacksTheRun() && outranks(own, others);
+  }
+
+  private static boolean outranks(Verdict own, Verdict others) {
+    return own == Verdict.BYPASSED || others != Verdict.HAD;
+  }
+
+  /**
+   * @param remembered what that peer remembers of this disk
+   * @param theirs its verdict on what this disk remembers of it
+   */
+  void hear(long node, Stamp remembered, Verdict theirs) {
+    if (hasHeard(node)) {
+      return;
+    }
+    Verdict ours = history.weigh(remembered);
+    outranking.put(node, outranks(theirs, ours));
+    if (disowns(theirs, ours)) {
+      accusers.add(node);
+    }
+    if (ours != Verdict.HAD && !disowns(ours, theirs)) {
+      lostThrough = Math.max(lostThrough, remembered.time());
+    }
+    judge();
+  }
+
+  /** Call it whenever the members may have changed. */
+  void keepOnly(Set<Long> members) {
+    outranking.keySet().retainAll(members);
+    accusers.retainAll(members);
+    judge();
+  }
+
+  private void judge() {
+    if (!accusers.isEmpty()) {
+      groupWith(accusers::contains, this::outranksThisDisk).ifPresent(replicas::stopAsForked);
+    }
+    accusers.removeIf(accuser -> groupWith(node -> node == accuser, this::mayOutrank).isEmpty());
+    // Or a peer's older disk could later take the lost runs for a fork of its own.
+    if (awaitsExcuse()
+        && mayWrite()
+        && groupWith(node -> isUnheard(node) || isAccusedBy(node), this::mayOutrank).isEmpty()) {
+      save(history.last(), lostThrough);
+    }
+  }
+
+  private Optional<Long> groupWith(LongPredicate someVoter, LongPredicate mostVoters) {
+    for (LocalReplica replica : replicas.all()) {
+      List<Long> voters = replica.raft().membership().voters();
+      if (voters.stream().anyMatch(someVoter::test)
+          && 2 * voters.stream().filter(mostVoters::test).count() > voters.size()) {
+        return Optional.of(replica.group());
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean outranksThisDisk(long node) {
+    return outranking.getOrDefault(node, false);
+  }
+
+  private boolean mayOutrank(long node) {
+    return isUnheard(node) || outranksThisDisk(node);
+  }
+
+  private boolean isUnheard(long node) {
+    return node != host.self() && !hasHeard(node);
+  }
+
+  private boolean awaitsExcuse() {
+    return lostThrough > history.excusedThrough();
+  }
+
+  private boolean mayWrite() {
+    return host.replicaLog().hasRoom() && host.peers().allRead(Peers.Topic.DISK_WORD);
+  }
+
+  private void save(Stamp stamp, long excusedThrough) {
+    history.add(stamp, excusedThrough);
+    host.replicaLog().write(new Stamped(stamp, excusedThrough));
+  }
+}

@@ -1,0 +1,154 @@
+package io.tallyhall.replication;
+
+import static io.tallyhall.replication.TestCluster.RANGE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallyhall.platform.Peers;
+import io.tallyhall.raft.VouchOutcome;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A folder that has run in a copy of the cluster, and old disks that must not pass for one. */
+class TrialFolderTest {
+  private static final String VERDICT = "ran on another network";
+
+  private final TestCluster cluster = new TestCluster();
+  private final TestNode a = cluster.node(1);
+  private final TestNode b = cluster.node(2);
+  private final TestNode c = cluster.node(3);
+
+  @ParameterizedTest
+  @CsvSource({"5,0", "5,1", "5,2", "200,0", "200,1", "200,2"})
+  void itStopsWhetherAheadOrBehindAndWhoeverRestartsWithIt(int trialKeys, int restartedPeers)
+      throws IOException {
+    Map<String, byte[]> trial = tryOutSnapshots(trialKeys);
+    decideAndRest(10, 50);
+    List<TestNode> restarted = List.of(a, c).subList(0, restartedPeers);
+    restarted.forEach(TestNode::kill);
+    putBack(b, trial);
+    restarted.forEach(TestNode::start);
+
+    assertThatItStopsAndTheOthersGoOn(restarted);
+  }
+
+  @Test
+  void itStopsEvenIfItsNodeNeverRanAgainAfterTheSnapshot() throws IOException {
+    decideAndRest(0, 10);
+    b.kill();
+    Map<String, byte[]> trial = tryOutSnapshots(5);
+    decideAndRest(10, 50);
+    List.of(a, c).forEach(TestNode::kill);
+    putBack(b, trial);
+    List.of(a, c).forEach(TestNode::start);
+
+    assertThatItStopsAndTheOthersGoOn(List.of(a, c));
+  }
+
+  @Test
+  void itIsNotElectedBeforeTheVerdictAndOutlastsNoneByRestarting() throws IOException {
+    Map<String, byte[]> trial = tryOutSnapshots(200);
+    decideAndRest(10, 50);
+    a.kill();
+    cluster.loses = packet -> packet.topic() == Peers.Topic.DISK_WORD && packet.touches(a);
+    putBack(b, trial);
+    a.start();
+    for (int start = 0; start < 2; start++) {
+      cluster.run(10_000);
+      assertThat(cluster.serving(RANGE).orElse(a)).isNotSameAs(b);
+      b.kill();
+      b.start();
+    }
+    cluster.heal();
+
+    assertThatItStopsAndTheOthersGoOn(List.of(a));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void snapshotsWithRestartsBetweenThemAreNoFork(boolean newestStartsLate) throws IOException {
+    decideAndRest(0, 10);
+    Map<String, byte[]> ofA = a.backUp();
+    Map<String, byte[]> ofC = c.backUp();
+    restartAll(10);
+    b.kill();
+    putBack(a, ofA);
+    putBack(c, ofC);
+    for (int start = 0; newestStartsLate && start < 3; start++) {
+      cluster.run(5_000);
+      List.of(a, c).forEach(TestNode::kill);
+      List.of(a, c).forEach(TestNode::start);
+    }
+    b.start();
+
+    decideAndRest(100, 110);
+    cluster.assertFoundersComplete();
+  }
+
+  @Test
+  void disksThatAreRolledBackOneAfterAnotherAreNoFork() throws IOException {
+    decideAndRest(0, 10);
+    Map<String, byte[]> ofA = a.backUp();
+    Map<String, byte[]> ofC = c.backUp();
+    restartAll(10);
+    Map<String, byte[]> ofB = b.backUp();
+    restartAll(20);
+
+    putBack(a, ofA);
+    decideAndRest(100, 110);
+    putBack(c, ofC);
+    decideAndRest(110, 120);
+    putBack(b, ofB);
+    decideAndRest(120, 130);
+    cluster.assertFoundersComplete();
+  }
+
+  private void assertThatItStopsAndTheOthersGoOn(List<TestNode> restarted) {
+    assertThatThrownBy(() -> cluster.run(5_000)).hasMessageContaining(VERDICT);
+    b.cutPower();
+    assertThatThrownBy(b::start).hasMessageContaining(VERDICT);
+    cluster.run(2_000);
+    for (TestNode node : restarted) {
+      assertThat(node.host().vouch(RANGE, List.of(b.id))).isEqualTo(VouchOutcome.ACCEPTED);
+    }
+    cluster.add(50, 60);
+    List.of(a, c).forEach(cluster::assertComplete);
+  }
+
+  /** Returns the second node's folder from the trial. Time passes for the real cluster too. */
+  private Map<String, byte[]> tryOutSnapshots(int keys) throws IOException {
+    decideAndRest(1_000, 1_010);
+    var trial = new TestCluster(2, ReplicationSettings.TINY);
+    trial.run(10_000);
+    for (TestNode node : trial.founders()) {
+      putBack(node, cluster.node(node.id).backUp());
+    }
+    trial.add(2_000, 2_000 + keys);
+    trial.run(2_000);
+    cluster.run(20_000);
+    return trial.node(b.id).backUp();
+  }
+
+  private void restartAll(long nextKey) {
+    cluster.founders().forEach(TestNode::kill);
+    cluster.founders().forEach(TestNode::start);
+    decideAndRest(nextKey, nextKey + 10);
+  }
+
+  private void decideAndRest(long first, long end) {
+    cluster.run(2_000);
+    cluster.add(first, end);
+    cluster.run(2_000);
+  }
+
+  private static void putBack(TestNode node, Map<String, byte[]> files) throws IOException {
+    node.kill();
+    node.restore(files);
+    node.start();
+  }
+}

@@ -1,0 +1,40 @@
+# A folder from a trial passed for an old disk
+
+**Found by** models, the testers "identity" and "b-ident", in what [an earlier fix](forked-folder-put-back.md) had left.
+
+**How it showed.** Snapshots were tried out under the same addresses, and one of those folders later replaced a real node's.
+If it was ahead in no range and all three nodes restarted, 18 and 20 of 144 charges were gone. If it was ahead and a second node restarted with it, it was elected.
+Beside running peers it was "rebuilt", and kept 24 of 24 keys that only the trial had charged.
+
+**Cause.** Two histories reuse the same terms and indexes, so Raft took the trial's entries for the cluster's. The guard compared only how far the logs reached, and only with voters that had recovered.
+
+**Fix.** Each disk lists its runs, and how far each got (`RunHistory`). A recovered replica's commit adds a stamp, at most once a second. Peers keep each other's last stamp with their [marks](vouch-for-old-disk.md).
+After a start each says whether it ever had what the other remembers of it (`ForkWatch`):
+
+| The peer | And this disk | Means |
+|---|---|---|
+| Has it | Has it, or lacks it | One history; this disk may be old |
+| Lacks it, and ends earlier | Has it | One history; the peer's disk is old |
+| Never had that run | Lacks it | A fork |
+| Never had that run, and has a later stamp | Has it | A fork |
+
+One such peer shows a fork. A folder is the wrong side of it if most of some range's voters are not merely older than it. It then exits and refuses to start, as before.
+Until then it neither asks nor answers an accusing peer in the restart rule, so it cannot be elected, and neither replaces its memory of the other.
+A disk that turns out to be merely old notes the stamp that it lost, and counts all before it as had. Otherwise old disks on two nodes, one after the other, would look like a fork.
+
+**A fix that failed.** Any commit made a stamp. An old disk followed its leader before the first answers had come, so it seemed to have bypassed its own lost runs, and the next old disk was condemned.
+
+| Not taken | Why not |
+|---|---|
+| Condemn a disk whose memories most peers lack | The newest of a set of snapshots looks like that, and is the only one with everything |
+| Empty the folder and rebuild it | If most of the nodes got trial folders, that erases the only real one |
+| Random terms, or a checksum of each log | Logs are cut at checkpoints, and every entry or snapshot would change its format |
+
+**Cost.** A peer that restarted together with the folder waits for a `vouch`, as beside any lost disk. A restart waits for one more word from each peer, which comes every 150 ms.
+A busy node writes 26 more bytes a second, and each word is 37 bytes longer. The list has 256 runs.
+
+**What cannot be told.**
+- A trial that ended within a second of its first commit, or ran before format 5, has left no stamps with the peers.
+- A cluster that has committed nothing since the snapshot is an older state of the trial. So is, to these rules, one whose last commit is older than the trial's, if that node never ran again either.
+
+**Test.** `TrialFolderTest`. The simulation does not have this fault, since its checks follow one history. Its old and damaged disks would show a false verdict.
