@@ -8,12 +8,21 @@ the copy came back, and the holder gave it the seal: 24 of 24 charges were gone 
 **Cause.** The holder spends a seal when a later run asks. A run that is vouched for does not ask, and the holder took that for no run at all.
 
 **Fix.** A holder gives no seal back if, since granting it, it has heard a voter fall silent for a second, and the silent voters are a quorum with the stopped one (`HeldSeals`, `PeerContacts`).
-A voter whose connections were reset has died and is not counted, and neither is one that was silent before the stop.
+A voter whose connections were reset had died and was not counted, and neither is one that was silent before the stop.
 
-**What is left, and why.** The third node is dead when the seal is made, or dies after; it returns where the holder cannot hear it; and the rest goes as above.
-The holder then sees exactly what it sees in a clean restart beside a dead node, which must not need an operator, and all who know better are down.
+**Narrowed later.** Three ways round that rule were closed.
+- The third node was dead at the seal, and returned while the holder was cut off. Its machine had refused the holder's connections several times a second, and the cut ended that too.
+  So a refusal is now a sign like a word, and 3 s without either is silence. 1 s would match the probe, but a stopped node must also start, and a short pause of the holder should not call for an operator.
+- A proxy that closed connections passed for a death. Only a refusal does now.
+- Only the link to the holder was cut, so the holder heard the third all along. A `vouch` now asks the other members, and gives up on no node that one of them hears.
+
+**What is left, and why.** The third node's machine is silent from before the seal, or a firewall refuses for it; it returns where the holder cannot hear it; and the rest goes as above.
+The holder then sees exactly what it sees when one machine is rebooted beside a dead one, which is promised to need no operator, and all who know better are down.
 A lease on seals would close that only if every `vouch` waited for as long as the longest restart may take.
+Asking the stopped node's own address for refusals would not: a reboot or a rescheduled container is silent too.
 
 **Cost.** If a machine falls silent while another node is stopped, the stopped one needs a `vouch` or that machine's return.
+A node that one member cannot reach and another can has to be stopped before a `vouch`.
 
-**Test.** `CleanRestartTest.aHolderThatWasCutOffGivesNoSealBack`, and `aHolderThatSawTheThirdDieStillGivesTheSealBack` for the other side.
+**Test.** `CleanRestartTest.aHolderThatWasCutOffGivesNoSealBack`, and `aHolderThatSawTheThirdDieStillGivesTheSealBack` for the other side;
+`aHolderThatWasCutOffWhileTheThirdWasDownGivesNoSealBack` and `VouchingTest.aNodeThatAnotherMemberHearsIsNotTakenForLost`. The known-issues case `seal-outlives-wrong-vouch` shows what is left.

@@ -211,6 +211,9 @@ public final class Cluster implements ReplicaListener {
     for (long peer : base.book.idsAt(peerAddress)) {
       base.book.suspect(peer);
       host.peerLost(peer);
+      if (loss.refused()) {
+        host.peerRefused(peer);
+      }
     }
   }
 

@@ -114,6 +114,18 @@ class VouchingTest {
   }
 
   @Test
+  void aNodeThatAnotherMemberHearsIsNotTakenForLost() {
+    TestCluster cluster = TestCluster.ready(3);
+    TestNode restarted = cluster.node("n2");
+    cluster.severed.add(List.of(restarted.address, cluster.node("n3").address));
+    restarted.kill();
+    restarted.start();
+    cluster.run(5_000);
+
+    assertRefused(cluster, restarted, new Vouch("n2"), "waits for a node that is running");
+  }
+
+  @Test
   void aNodeThatHearsNoMajorityRefuses() {
     TestCluster cluster = withN3DeadAndN2Restarted();
     cluster.node("n1").kill();
@@ -332,8 +344,27 @@ class VouchingTest {
 
     assertThat(waits(cluster, cluster.node("n1")))
         .hasSize(GROUPS)
-        .allMatch(wait -> wait.waitsFor().contains("put back the former disk of n3 or"))
+        .allMatch(
+            wait ->
+                wait.waitsFor()
+                    .contains(
+                        "put back the former disk of n3 (not a copy; keep the new folder too) or"))
         .allMatch(wait -> new Advice("n2", false).equals(wait.vouch()));
+  }
+
+  @Test
+  void statusAsksForNoCopiesOfALostMajority() {
+    TestCluster cluster = TestCluster.ready(3);
+    List<TestNode> emptied = List.of(cluster.node("n2"), cluster.node("n3"));
+    emptied.forEach(TestNode::wipe);
+    emptied.forEach(TestNode::start);
+    cluster.run(10_000);
+
+    assertThat(waits(cluster, cluster.node("n1")))
+        .hasSize(GROUPS)
+        .map(Wait::waitsFor)
+        .allMatch(
+            text -> text.contains("(not a copy;") && text.endsWith("if lost for good, salvage"));
   }
 
   private static boolean isServed(TestCluster cluster, long range) {

@@ -26,6 +26,6 @@ public interface Contacts {
 
   boolean isHeard(long node);
 
-  /** Whether it was heard after that time, and then not for a while, with no sign that it died. */
+  /** Whether it spoke or refused a connection after that time, and then did neither for a while. */
   boolean fellSilentAfter(long node, long time);
 }

@@ -155,13 +155,32 @@ class CleanRestartTest {
   }
 
   @Test
+  void aHolderThatWasCutOffWhileTheThirdWasDownGivesNoSealBack() throws IOException {
+    c.kill();
+    refuseConnections(c, 2_000);
+    Map<String, byte[]> sealed = stopAndCopy();
+    refuseConnections(c, 300);
+    cluster.isolate(a);
+    List.of(b, c).forEach(TestNode::start);
+    cluster.run(3_000);
+    for (TestNode node : List.of(b, c)) {
+      assertThat(node.host().vouch(RANGE, List.of(a.id))).isEqualTo(VouchOutcome.ACCEPTED);
+    }
+    cluster.add(0, 5);
+    c.cutPower();
+    restore(sealed);
+    cluster.heal();
+
+    assertWaitsFor(c);
+  }
+
+  @Test
   void aHolderThatSawTheThirdDieStillGivesTheSealBack() {
     b.stopCleanly();
     cluster.add(0, 5);
     cluster.run(1_000);
     c.kill();
-    a.host().peerLost(c.id);
-    cluster.run(5_000);
+    refuseConnections(c, 5_000);
 
     b.start();
 
@@ -188,6 +207,15 @@ class CleanRestartTest {
     restore(sealed);
 
     assertWaitsFor(c);
+  }
+
+  /** As the machine of a stopped node does, whenever the holder sends to it. */
+  private void refuseConnections(TestNode stopped, int millis) {
+    for (int passed = 0; passed < millis; passed += 150) {
+      a.host().peerLost(stopped.id);
+      a.host().peerRefused(stopped.id);
+      cluster.run(150);
+    }
   }
 
   private Map<String, byte[]> stopAndCopy() throws IOException {

@@ -264,7 +264,7 @@ public final class HealthCheck {
       return explainPair(group, down, survivor, isDirectoryDown);
     }
     if (2 * down.size() >= group.voters().size()) {
-      return waitOf(group, down, "a majority of its replicas: %3$s");
+      return waitOf(group, down, "a majority of its replicas: %3$s or, if lost for good, salvage");
     }
     List<Long> cut =
         nodesOf(stuck, each -> each.damaged() && each.waitsFor() != ReplicaView.Wait.BEST_LOG);
@@ -393,12 +393,15 @@ public final class HealthCheck {
     return nodes.stream()
         .collect(
             groupingBy(
-                node -> isReplaced(node) ? "put back " : "start ",
+                node ->
+                    isReplaced(node)
+                        ? "put back %s (not a copy; keep the new folder too)"
+                        : "start %s",
                 TreeMap::new,
                 mapping(this::describe, joining(", "))))
         .entrySet()
         .stream()
-        .map(same -> same.getKey() + same.getValue())
+        .map(same -> same.getKey().formatted(same.getValue()))
         .collect(joining(", "));
   }
 

@@ -6,6 +6,7 @@ import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
+import io.tallyhall.cluster.operations.VouchService.Nodes;
 import io.tallyhall.cluster.operations.VouchService.Prepared;
 import io.tallyhall.cluster.operations.VouchService.Scope;
 import io.tallyhall.cluster.operations.VouchService.Statement;
@@ -16,7 +17,7 @@ import java.util.stream.Stream;
 
 /**
  * Carries an operator's vouch to each node's {@link VouchService}. It first calls that node's peers
- * itself, so that none which still answers is taken for lost.
+ * itself, so that none which still answers, or which another of them hears, is taken for lost.
  */
 public final class VouchCommand {
   private static final long TIMEOUT_MILLIS = 1_000;
@@ -100,7 +101,34 @@ public final class VouchCommand {
                   }
                   next.run();
                 }),
-        () -> done.accept(new Statement(peers.run(), scope, silent)));
+        () -> {
+          Runnable state = () -> done.accept(new Statement(peers.run(), scope, silent));
+          if (silent.isEmpty() || scope.alone()) {
+            // A pair has its arbiter, and no majority that could go on past a cut link.
+            state.run();
+          } else {
+            dropThoseHeard(peers.ids(), silent, state);
+          }
+        });
+  }
+
+  private void dropThoseHeard(List<Long> peers, List<Long> silent, Runnable done) {
+    var question = new Nodes(List.copyOf(silent));
+    AsyncSteps.forAll(
+        peers.stream().filter(id -> !silent.contains(id)).toList(),
+        (id, next) ->
+            rpc.call(
+                id,
+                VouchService.HEARD,
+                question,
+                TIMEOUT_MILLIS,
+                heard -> {
+                  if (heard != null) {
+                    silent.removeAll(heard.ids());
+                  }
+                  next.run();
+                }),
+        done);
   }
 
   private void deliver(Member member, Statement statement, VouchReport report, Runnable done) {

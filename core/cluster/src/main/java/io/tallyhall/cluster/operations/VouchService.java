@@ -33,7 +33,9 @@ public final class VouchService {
   /** The other members of the replicas in scope, and where to reach those that are known. */
   record Prepared(long run, List<Long> ids, List<Member> members) {}
 
-  /** {@code silent} has the peers that did not answer the node that the operator called. */
+  record Nodes(List<Long> ids) {}
+
+  /** {@code silent} has the peers that the node which the operator called takes for lost. */
   record Statement(long run, Scope scope, List<Long> silent) {}
 
   /** {@code detail} says what changed, or else why the replica refused. */
@@ -46,6 +48,13 @@ public final class VouchService {
       new RpcMethod<>("vouch.prepare", Scope.class, Prepared.class);
   static final RpcMethod<Statement, Results> VOUCH =
       new RpcMethod<>("vouch", Statement.class, Results.class);
+
+  /** Which of these nodes the receiver is in touch with. */
+  static final RpcMethod<Nodes, Nodes> HEARD =
+      new RpcMethod<>("vouch.heard", Nodes.class, Nodes.class);
+
+  /** Nodes that share a range speak several times in this long. */
+  private static final long HEARD_MILLIS = 500;
 
   private static final Logger LOG = LoggerFactory.getLogger(VouchService.class);
 
@@ -77,12 +86,20 @@ public final class VouchService {
   public void serve() {
     arbiter.serve();
     rpc.serve(PREPARE, this::peers);
+    rpc.serve(HEARD, this::heard);
     rpc.serve(VOUCH, (_, statement, reply) -> apply(statement, reply));
   }
 
   private Prepared peers(Scope scope) {
     List<Long> ids = within(scope).stream().flatMap(this::others).distinct().toList();
     return new Prepared(run, ids, book.members(ids));
+  }
+
+  private Nodes heard(Nodes asked) {
+    return new Nodes(
+        asked.ids().stream()
+            .filter(id -> book.isReachable(id) && book.silenceMillis(id) < HEARD_MILLIS)
+            .toList());
   }
 
   private void apply(Statement statement, Consumer<@Nullable Results> reply) {

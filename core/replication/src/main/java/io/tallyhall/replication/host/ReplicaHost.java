@@ -245,6 +245,10 @@ public final class ReplicaHost {
   /** The connection to that node was reset or refused, so its followers may elect at once. */
   public void peerLost(long node) {
     replicas.ticks().peerLost(node);
+  }
+
+  /** Its address refused a connection, so it is not running there. */
+  public void peerRefused(long node) {
     replicas.witness().peerLost(node);
   }
 

@@ -6,15 +6,21 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Notes the gaps in each peer's {@link DiskWord}s, which come several times a second. */
+/**
+ * Notes when a peer may have run unheard. One that runs sends {@link DiskWord}s several times a
+ * second, and the machine of one that does not refuses ours as often.
+ */
 final class PeerContacts implements Contacts {
   /** No vouch can pass over a node that was silent for less: its probe takes this long. */
   private static final long SILENCE_MILLIS = 1_000;
 
+  /** One that was stopped has to start up as well. */
+  private static final long SILENCE_AFTER_STOP_MILLIS = 3_000;
+
   private static final class Contact {
-    long heardMillis;
-    long heardBeforeSilenceMillis = Long.MIN_VALUE;
-    boolean died;
+    long signMillis;
+    long signBeforeSilenceMillis = Long.MIN_VALUE;
+    boolean runs;
   }
 
   private final Clock clock;
@@ -25,21 +31,11 @@ final class PeerContacts implements Contacts {
   }
 
   void heard(long node) {
-    Contact contact = current(node);
-    if (contact == null) {
-      contact = new Contact();
-      byNode.put(node, contact);
-    }
-    contact.heardMillis = now();
-    contact.died = false;
+    noteSign(node, true);
   }
 
-  /** Its connection was reset or refused. */
   void died(long node) {
-    Contact contact = current(node);
-    if (contact != null) {
-      contact.died = true;
-    }
+    noteSign(node, false);
   }
 
   void forget(long node) {
@@ -54,19 +50,34 @@ final class PeerContacts implements Contacts {
   @Override
   public boolean isHeard(long node) {
     Contact contact = byNode.get(node);
-    return contact != null && now() - contact.heardMillis < SILENCE_MILLIS;
+    return contact != null && contact.runs && !isSilent(contact);
   }
 
   @Override
   public boolean fellSilentAfter(long node, long time) {
     Contact contact = current(node);
-    return contact != null && contact.heardBeforeSilenceMillis > time;
+    return contact != null && contact.signBeforeSilenceMillis > time;
+  }
+
+  private void noteSign(long node, boolean runs) {
+    Contact contact = current(node);
+    if (contact == null) {
+      contact = new Contact();
+      byNode.put(node, contact);
+    }
+    contact.signMillis = now();
+    contact.runs = runs;
+  }
+
+  private boolean isSilent(Contact contact) {
+    return now() - contact.signMillis
+        >= (contact.runs ? SILENCE_MILLIS : SILENCE_AFTER_STOP_MILLIS);
   }
 
   private @Nullable Contact current(long node) {
     Contact contact = byNode.get(node);
-    if (contact != null && !contact.died && !isHeard(node)) {
-      contact.heardBeforeSilenceMillis = contact.heardMillis;
+    if (contact != null && isSilent(contact)) {
+      contact.signBeforeSilenceMillis = contact.signMillis;
     }
     return contact;
   }
