@@ -216,6 +216,25 @@ class SplitTest {
   }
 
   @Test
+  void aLeaderThatAppliesItsOwnSplitLateStillStandsInForAVoterThatDies() {
+    cluster.loses = packet -> packet.to() == a.id;
+    assertThat(a.host().split(RANGE, List.of(Tally.position(100)))).isTrue();
+    cluster.await("the others split", () -> cluster.groupAt(100).isPresent());
+    long child = cluster.groupAt(100).orElseThrow();
+    cluster.loses = p -> p.touches(a) && (p.isRaftOf(RANGE) || p.topic() == Peers.Topic.SNAPSHOT);
+    cluster.await("an empty child", () -> a.host().view(child) != null);
+    c.cutPower();
+    cluster.loses =
+        p ->
+            p.topic() == Peers.Topic.SNAPSHOT && SnapshotMessage.decode(p.bytes()).group() == child;
+    cluster.await("its own split", () -> a.view(child).bounds() != null);
+    cluster.heal();
+
+    cluster.add(110, 120);
+    cluster.assertComplete(a);
+  }
+
+  @Test
   void aChildFromBeforeARestartStillWaitsForEveryVoter() {
     c.kill();
     long child = cluster.split(RANGE, 100);

@@ -318,7 +318,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
       return;
     }
     LocalReplica filled = start(group, start.filling(voteIn(group)), child.state());
-    if (start.mode() == RaftStart.Mode.FOLLOWING && !wasDropped) {
+    if (start.mode() != RaftStart.Mode.RECOVERING && !wasDropped) {
       // A new child's only promise is the empty replica's vote, which it has taken over.
       host.replicaLog().whenDurable(() -> filled.drive().skipRecovery());
     }
