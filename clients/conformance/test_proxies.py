@@ -52,6 +52,21 @@ def test_names_refusals_and_limits_pass_unchanged(
     assert cluster.figures(quote(workspace, safe="")) == (5, 0)
 
 
+@pytest.mark.parametrize("language", ["python", "typescript"])
+def test_a_name_that_climbs_above_the_root_passes_nginx(
+    language: str, urls: dict[str, str], cluster: Cluster
+) -> None:
+    client, workspace = Driver(language, cluster, via=urls["nginx"]), f"../../../{language} +&"
+    answers = [
+        client("put_limit", workspace, name="tokens", limit=5, period="lifetime"),
+        client("grant", workspace, name="tokens", amount=2, key="top-up"),
+        client("usage", workspace, include_deleted=True),
+    ]
+    client.stop()
+    assert [answer["status"] for answer in answers] == ["ok", "granted", "ok"]
+    assert cluster.usage(quote(workspace, safe=""))["tokens"]["limit"] == 7
+
+
 def test_nginx_resends_no_put_or_delete() -> None:
     settings = (ROOT / "deploy" / "nginx.conf").read_text()
     [pattern] = re.findall(r"location ~ (\S+) {[^}]*proxy_next_upstream off;", settings)

@@ -12,6 +12,6 @@ TypeScript waited longer only while no node responded to anything, so a quick an
 **Not taken.** A longer time for each node: a paused node would then hold calls for longest in a failover. A longer first try has the same cost.
 
 **Cost.** Every such call first spends 4.5 s on two tries, so the default timeout is enough for answers that take up to about 5.4 s. A call that meets three silent nodes in a row
-spends the rest of the default timeout on the third, and so do the calls in its batch.
+spends the rest of the default timeout on the third. So did the calls in its batch, until such calls got [batches of their own](slow-call-holds-its-batch.md).
 
 **Test.** `test_a_call_that_nodes_take_and_do_not_answer_in_time_gets_longer`, and "a call that keeps timing out gets longer" in TypeScript.

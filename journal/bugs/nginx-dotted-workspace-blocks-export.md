@@ -6,13 +6,11 @@
 
 **Cause.** nginx decodes `%2F`, and answers 400 to a path that climbs above the root. It does so as it reads the request line, before it picks a `location`.
 
-**Fix.** A path may have `-` for the workspace, with the name in `?workspace=`. The command line sends names with a `..` segment that way, and
-falls back to the path if a node of 0.4.0 refuses the parameter.
+**Fix.** A path may have `-` for the workspace, with the name in `?workspace=`. The command line, the console and the Python and TypeScript clients send names with a `..` segment that way, and
+fall back to the path if a node of 0.4.0 refuses the parameter.
 
 **Not taken.** Refusing such names, which may exist already. Setting the customer aside, who would then never be invoiced through the proxy.
 
-**Left.** The Python and TypeScript clients and the console still put the name in the path. Behind nginx, that one customer's limits and usage cannot be reached from them. Decisions can.
-
 **Cost.** None.
 
-**Test.** `ApiTest.aNameThatAProxyWouldTakeForAWayUpIsSentInTheQuery`, `RoutesTest`.
+**Test.** `ApiTest.aNameThatAProxyWouldTakeForAWayUpIsSentInTheQuery`, `RoutesTest`, `test_a_name_that_climbs_above_the_root_passes_nginx`, and the console's tests.

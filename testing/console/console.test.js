@@ -101,6 +101,14 @@ test("does not guess at another workspace, or doubt a key that cannot exist", as
   await see("No such key can exist");
 });
 
+test("keeps a name that climbs above the root out of the path", async () => {
+  await putLimit("../../..");
+  await page.route(/workspaces\/\.\./, (route) => route.fulfill({ status: 400, body: "nginx" }));
+  await open("workspace?workspace=../../..");
+  await see("Allotments by range");
+  await page.unrouteAll({ behavior: "wait" });
+});
+
 test("lets a name of one space be clicked, and rounds no hold up to the whole limit", async () => {
   await putLimit(" ");
   const hold = { workspace: " ", key: "most", amounts: { tokens: 99_999 }, ttl_ms: 3_600_000 };

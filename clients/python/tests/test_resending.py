@@ -1,10 +1,18 @@
 """Histories that a real cluster cannot be made to produce on demand."""
 
+import json
+import math
+from concurrent.futures import Future
 from typing import Any
 
 import httpx
 import pytest
-from script import ALLOWED, BUSY, LOST, ONE, UNKNOWN, Script, refusal
+from script import ALLOWED, BUSY, LOST, ONE, UNKNOWN, URLS, Script, refusal
+from tallyhall import Answer
+from tallyhall._batching.batcher import Batcher
+from tallyhall._batching.entry import Attempt
+from tallyhall._call import Call
+from tallyhall._nodes import Nodes
 
 LIMIT = {
     "status": "ok",
@@ -170,3 +178,25 @@ def test_a_call_that_nodes_take_and_do_not_answer_in_time_gets_longer(
     assert client.charge("w", ONE)
     assert client.charge("w", ONE)
     assert [request.extensions["timeout"]["read"] for request in script.requests] == seconds
+
+
+def test_a_call_that_gets_longer_takes_no_other_along() -> None:
+    batcher = Batcher(Nodes(URLS))
+    for key, timeouts in (("slow", 2), ("new", 0)):
+        call = Call("charge", "POST", (), {"workspace": "w", "key": key})
+        attempt = Attempt(call, json.dumps(call.body), {}, math.inf, math.inf, False, timeouts)
+        attempt.waiter = Future[Answer]()
+        batcher.add(attempt)
+    batches = iter(batcher.take, None)
+    seconds = {each.call.key: batch.timeout for batch in batches for each in batch.entries}
+    assert seconds == {"slow": 6.75, "new": 2.25}
+
+
+def test_a_dotted_workspace_goes_in_the_query_unless_the_node_is_too_old() -> None:
+    too_old = refusal("invalid") | {"message": "workspace is not a query parameter of this call"}
+    script = Script((400, too_old), {"status": "ok", "usage": []})
+    assert script.client().usage("../..")
+    assert [request.url.raw_path for request in script.requests] == [
+        b"/v1/workspaces/-/usage?workspace=..%2F..",
+        b"/v1/workspaces/..%2F../usage",
+    ]

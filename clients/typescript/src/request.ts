@@ -119,8 +119,16 @@ export function pathOf({ op, segments, query = {} }: Call): string {
   return `/v1/workspaces/${segments.map(encodeURIComponent).join("/")}${search && `?${search}`}`;
 }
 
+/** nginx decodes a path's slashes, and then lets no `..` climb above the root. */
+export function safeForProxies(call: Call): Call {
+  const [workspace, ...rest] = call.segments ?? [];
+  return workspace?.split("/").includes("..")
+    ? { ...call, segments: ["-", ...rest], query: { ...call.query, workspace } }
+    : call;
+}
+
 export function workspaceOf(call: Call): unknown {
-  return call.segments?.[0] ?? call.body?.workspace;
+  return call.query?.workspace ?? call.segments?.[0] ?? call.body?.workspace;
 }
 
 export function isRead({ method, op }: Call): boolean {

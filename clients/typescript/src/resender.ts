@@ -3,7 +3,7 @@ import type { Attempt } from "./batching/entry.js";
 import { Nodes } from "./nodes.js";
 import type { ClientOptions } from "./options.js";
 import { type AnyAnswer, isUndecided, undecided } from "./replies.js";
-import { type Call, isRead } from "./request.js";
+import { type Call, isRead, safeForProxies } from "./request.js";
 
 const OPTIONS = ["token", "timeoutMs", "fetch"];
 
@@ -14,6 +14,9 @@ const MAX_PAUSE_MS = 500;
 const MIN_ATTEMPT_MS = 50;
 /** For the same reason an attempt waits in the client for only this share of its time. */
 const MAX_SHARE_UNSENT = 0.9;
+
+/** From a node of 0.4.0, which takes a workspace only in the path. */
+const NO_WORKSPACE_IN_QUERY = "workspace is not a query parameter of this call";
 
 /** These apply to one attempt only. An earlier attempt may still take effect. */
 const REFUSALS = new Set([
@@ -68,12 +71,13 @@ export class Resender {
     let leftMs = timeoutMs;
     let timeouts = 0;
     let ticket: string | undefined;
+    let sent = safeForProxies(call);
     for (let backoffMs = FIRST_PAUSE_MS; ; ) {
       const sendBy = deadline - Math.min(leftMs, 3_600_000) * (1 - MAX_SHARE_UNSENT);
       let attempt!: Attempt;
       const answer = await new Promise<AnyAnswer>((end) => {
         attempt = {
-          call,
+          call: sent,
           content,
           ticket,
           sendBy,
@@ -88,6 +92,10 @@ export class Resender {
       });
       timeouts = attempt.timeouts;
       inDoubt = attempt.inDoubt || answer.status === "unknown";
+      if (sent !== call && answer.message === NO_WORKSPACE_IN_QUERY) {
+        sent = call;
+        continue;
+      }
       ticket = ticket === undefined ? answer.ticket : undefined;
       if (!isUndecided(answer)) {
         return inDoubt && !resolvesDoubt(answer, call) ? stillInDoubt(answer) : answer;

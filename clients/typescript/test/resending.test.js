@@ -149,6 +149,37 @@ test("a call that keeps timing out gets longer, though the nodes answer others",
   assert.deepEqual(allowedMs, [2_250, 2_250, 2_250, 6_750, 6_750, 20_000, 20_000, 2_250]);
 });
 
+test("a call that gets longer takes no other along", async (t) => {
+  const slow = new DOMException("too slow", "TimeoutError");
+  const { sent, client } = scripted(600_000, slow, slow, ALLOWED);
+  const realTimeout = setTimeout;
+  let other;
+  // The other call is made as the slow one's second pause ends.
+  t.mock.method(globalThis, "setTimeout", (task, ms) =>
+    realTimeout(() => {
+      task();
+      if (sent.length === 2) {
+        other ??= client.charge("w", ONE, { key: "new" });
+      }
+    }, ms),
+  );
+  await client.charge("w", ONE, { key: "slow" });
+  await other;
+  const keys = sent.slice(2).map(({ body }) => body.key);
+  assert.deepEqual(keys.sort(), ["new", "slow"]);
+});
+
+test("a dotted workspace goes in the query, unless the node is too old", async () => {
+  const tooOld = { status: "invalid", message: "workspace is not a query parameter of this call" };
+  const usage = { status: "ok", workspace: "../..", usage: [] };
+  const { sent, client } = scripted(60_000, withCode(400, tooOld), usage);
+  assert.equal((await client.usage("../..")).status, "ok");
+  assert.deepEqual(
+    sent.map(({ url }) => url.split("/v1/")[1]),
+    ["workspaces/-/usage?workspace=..%2F..", "workspaces/..%2F../usage"],
+  );
+});
+
 test("only a call turned away unread may lack its echo", async () => {
   for (const [code, body, status] of [
     [200, ALLOWED, "unknown"],

@@ -70,6 +70,15 @@ class Call:
             return "the key of a change must be printable ASCII, without spaces or quotes"
         return None
 
+    def safe_for_proxies(self) -> "Call":
+        """nginx decodes a path's slashes, and then lets no `..` climb above the root."""
+        if not self.segments or ".." not in self.segments[0].split("/"):
+            return self
+        query = (self.query or {}) | {"workspace": self.workspace}
+        moved = Call(self.op, self.method, ("-", *self.segments[1:]), self.body, query, self.key)
+        moved.workspace = self.workspace
+        return moved
+
     def finish_only(self) -> "Call":
         return Call(self.op, self.method, self.segments, self.body | {"finish_only": True})
 

@@ -19,6 +19,9 @@ _MIN_ATTEMPT_SECONDS = 0.05
 # For the same reason an attempt waits in the client for only this share of its time.
 _MAX_SHARE_UNSENT = 0.9
 
+# From a node of 0.4.0, which takes a workspace only in the path.
+_NO_WORKSPACE_IN_QUERY = "workspace is not a query parameter of this call"
+
 _encode = json.JSONEncoder(separators=(",", ":")).encode
 
 # Yields an attempt and is sent its answer, or yields seconds to sleep. Returns the call's answer.
@@ -47,13 +50,17 @@ def _resend(call: Call, seconds: float, *, in_doubt: bool) -> Steps:
     ticket = None
     backoff = _FIRST_PAUSE_SECONDS
     timeouts = 0
+    sent = call.safe_for_proxies()
     while True:
         send_by = deadline - min(seconds, 3_600) * (1 - _MAX_SHARE_UNSENT)
         headers = _headers(call, ticket)
-        attempt = Attempt(call, content, headers, send_by, deadline, in_doubt, timeouts)
+        attempt = Attempt(sent, content, headers, send_by, deadline, in_doubt, timeouts)
         answer: Answer = yield attempt
         timeouts = attempt.timeouts
         in_doubt = attempt.in_doubt or answer.status == "unknown"
+        if sent is not call and answer.message == _NO_WORKSPACE_IN_QUERY:
+            sent = call
+            continue
         if answer.status not in UNDECIDED:
             if not in_doubt or _resolves_doubt(answer, call):
                 return answer

@@ -3,7 +3,7 @@ import type { AnyAnswer } from "../replies.js";
 import { isFinishOnly, joinKeyOf } from "../request.js";
 import { Batch, type Http } from "./batch.js";
 import { type Attempt, drop, Entry } from "./entry.js";
-import { Patience } from "./patience.js";
+import { getsLonger, Patience } from "./patience.js";
 import { Window } from "./window.js";
 
 const MAX_BATCH_SIZE = 500;
@@ -22,6 +22,9 @@ export class Batcher {
   readonly #patience: Patience;
   readonly #batched = new Window(MAX_BATCH_SIZE, (entry) => this.#forget(entry));
   readonly #single = new Window(1, (entry) => this.#forget(entry));
+  /** For calls that get longer, so that no other waits as long on a silent node. */
+  readonly #patient = new Window(MAX_BATCH_SIZE, (entry) => this.#forget(entry));
+  readonly #windows = [this.#batched, this.#patient, this.#single];
   /** The latest entry under each key. Of two different requests with one key, one can be joined. */
   readonly #joinable = new Map<string, Entry>();
   readonly #underWay = new Set<Batch>();
@@ -58,12 +61,13 @@ export class Batcher {
       } else if (joinKey !== undefined && !isFinishOnly(call)) {
         this.#joinable.set(joinKey, entry);
       }
-      (call.segments ? this.#single : this.#batched).add(entry);
+      const window = getsLonger(attempt.timeouts) ? this.#patient : this.#batched;
+      (call.segments ? this.#single : window).add(entry);
     }
   };
 
   get #unsent(): number {
-    return this.#batched.unsent + this.#single.unsent;
+    return this.#batched.unsent + this.#patient.unsent + this.#single.unsent;
   }
 
   /** After the running code, so that calls made together leave together. */
@@ -80,7 +84,7 @@ export class Batcher {
     if (now >= Math.max(this.#sweepAt, this.#noSweepBefore)) {
       this.#sweep(now);
     }
-    for (const window of [this.#batched, this.#single]) {
+    for (const window of this.#windows) {
       for (let entries = window.take(now); entries; entries = window.take(now)) {
         void this.#send(window, entries);
       }
@@ -88,6 +92,7 @@ export class Batcher {
     const needsSweep = this.#unsent > 0 || [...this.#underWay].some((batch) => batch.isShared);
     const wakeAt = Math.min(
       this.#batched.dueAt,
+      this.#patient.dueAt,
       needsSweep ? Math.max(this.#sweepAt, this.#noSweepBefore) : Number.POSITIVE_INFINITY,
     );
     clearTimeout(this.#timer);
@@ -144,7 +149,7 @@ export class Batcher {
   }
 
   #sweep(now: number): void {
-    let next = Math.min(this.#batched.expire(now), this.#single.expire(now));
+    let next = Math.min(...this.#windows.map((window) => window.expire(now)));
     for (const batch of this.#underWay) {
       for (const entry of batch.unanswered) {
         const isAwaited = entry?.attempts.length;

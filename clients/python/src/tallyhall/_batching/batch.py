@@ -21,6 +21,10 @@ _GROWTH = (1, 1, 3, 9)
 Answers = Iterator[tuple[Entry, Answer]]
 
 
+def growth_after(timeouts: int) -> int:
+    return _GROWTH[min(timeouts, len(_GROWTH) - 1)]
+
+
 class Batch:
     def __init__(
         self, window: Window, entries: list[Entry], node: str, login: dict[str, str], now: float
@@ -31,8 +35,7 @@ class Batch:
         self.unanswered_by_workspace = Counter(entry.workspace for entry in entries)
         self.deadline = max(attempt.deadline for entry in entries for attempt in entry.attempts)
         timeouts = max(attempt.timeouts for entry in entries for attempt in entry.attempts)
-        growth = _GROWTH[min(timeouts, len(_GROWTH) - 1)]
-        self.timeout = min(self.deadline - now, _MAX_SECONDS * growth)
+        self.timeout = min(self.deadline - now, _MAX_SECONDS * growth_after(timeouts))
         if len(entries) == 1:
             [entry] = entries
             self.method, self.path = entry.call.method, entry.call.path

@@ -4,7 +4,7 @@ import math
 import time
 
 from tallyhall._answers import Answer
-from tallyhall._batching.batch import Batch
+from tallyhall._batching.batch import Batch, growth_after
 from tallyhall._batching.entry import Attempt, Entry
 from tallyhall._batching.window import Window
 from tallyhall._nodes import Nodes
@@ -24,6 +24,9 @@ class Batcher:
     def __init__(self, nodes: Nodes) -> None:
         self._nodes = nodes
         self._batched, self._single = Window(MAX_BATCH_SIZE), Window(1)
+        # For calls that get longer, so that no other waits as long on a silent node.
+        self._patient = Window(MAX_BATCH_SIZE)
+        self._windows = (self._batched, self._patient, self._single)
         self._joinable: dict[object, Entry] = {}
         self._under_way: set[Batch] = set()
         self._sweep_at = math.inf
@@ -31,7 +34,7 @@ class Batcher:
 
     @property
     def unsent(self) -> int:
-        return self._batched.unsent + self._single.unsent
+        return self._batched.unsent + self._patient.unsent + self._single.unsent
 
     def add(self, attempt: Attempt) -> None:
         call = attempt.call
@@ -56,7 +59,8 @@ class Batcher:
             twin.attempts = []
         elif join_key and not call.is_finish_only:
             self._joinable[join_key] = entry
-        (self._single if call.segments else self._batched).add(entry)
+        window = self._patient if growth_after(attempt.timeouts) > 1 else self._batched
+        (self._single if call.segments else window).add(entry)
 
     def wake_at(self) -> float:
         # An attempt that travels alone is ended by its request's own timeout.
@@ -65,7 +69,7 @@ class Batcher:
             for batch in self._under_way
         )
         sweep_at = max(self._sweep_at, self._no_sweep_before) if needs_sweep else math.inf
-        return min(self._batched.due_at(), self._single.due_at(), sweep_at)
+        return min(sweep_at, *(window.due_at() for window in self._windows))
 
     def take(self) -> Batch | None:
         now = time.monotonic()
@@ -73,7 +77,7 @@ class Batcher:
         if now >= max(self._sweep_at, self._no_sweep_before):
             self._sweep(now, expired)
         batch = None
-        for window in (self._batched, self._single):
+        for window in self._windows:
             if entries := window.take(now, expired):
                 node = self._nodes.current
                 batch = Batch(window, entries, node, self._nodes.headers[node], now)
@@ -132,7 +136,7 @@ class Batcher:
 
     def _sweep(self, now: float, expired: list[Entry]) -> None:
         times = [math.inf]
-        for window in (self._batched, self._single):
+        for window in self._windows:
             window.expire(now, expired)
             times += [each.send_by for entry in window.unsent_entries() for each in entry.attempts]
         for batch in self._under_way:

@@ -8,9 +8,23 @@ import { clickEnded } from "./patch.js";
 /** The server's message for these speaks of charging, which misleads about a read. */
 const UNDECIDED = ["busy", "moving", "unknown"];
 
+/** From a node of 0.4.0, to which a proxy may pass a call. */
+const NO_WORKSPACE_IN_QUERY = "workspace is not a query parameter of this call";
+
 /** @param {string} token */
 export function useToken(token) {
   sessionStorage.setItem("token", token);
+}
+
+/**
+ * nginx decodes a path's slashes, and then lets no ".." climb above the root.
+ * @param {string} path
+ */
+function safeForProxies(path) {
+  const [, name = "", rest = ""] = path.match(/^workspaces\/([^/?]+)(.*)/) ?? [];
+  return name.split("%2F").includes("..")
+    ? `workspaces/-${rest}${rest.includes("?") ? "&" : "?"}workspace=${name}`
+    : path;
 }
 
 /**
@@ -24,17 +38,23 @@ export async function call(path, { body, tolerated = [] } = {}) {
   if (token && /[^!-~]/.test(token)) {
     throw new Error("That is not a token: a token has only ASCII letters, digits and signs.");
   }
-  const answer = await fetch(`/v1/${path}`, {
-    method: body ? "POST" : "GET",
-    headers: {
-      "content-type": "application/json",
-      ...(token ? { authorization: `Bearer ${token}` } : {}),
-    },
-    body: body && JSON.stringify(body),
-    signal: AbortSignal.timeout(15_000),
-  })
-    .then(async (response) => ({ ...(await response.json()), ok: response.ok }))
-    .catch(() => Promise.reject(new Error("This node is not answering.")));
+  /** @param {string} to */
+  const send = (to) =>
+    fetch(`/v1/${to}`, {
+      method: body ? "POST" : "GET",
+      headers: {
+        "content-type": "application/json",
+        ...(token ? { authorization: `Bearer ${token}` } : {}),
+      },
+      body: body && JSON.stringify(body),
+      signal: AbortSignal.timeout(15_000),
+    })
+      .then(async (response) => ({ ...(await response.json()), ok: response.ok }))
+      .catch(() => Promise.reject(new Error("This node is not answering.")));
+  let answer = await send(safeForProxies(path));
+  if (answer.message === NO_WORKSPACE_IN_QUERY) {
+    answer = await send(path);
+  }
   await clickEnded();
   if (!answer.ok && !tolerated.includes(answer.status)) {
     throw new Error(

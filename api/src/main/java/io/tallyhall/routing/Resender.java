@@ -1,5 +1,6 @@
 package io.tallyhall.routing;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -46,8 +47,8 @@ public final class Resender {
 
   private static final int MAX_BACKOFF_DOUBLINGS = 5;
 
-  /** Calls that lack a route may be for any ranges, so they share no gate. */
-  private static final long NO_RANGE = -1;
+  /** With its end, since a parent's route has the number that one of its children keeps. */
+  private record RangeKey(long range, Position last) {}
 
   /** Hears how a forwarded call ends. */
   public interface Listener {
@@ -66,7 +67,7 @@ public final class Resender {
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final int maxCalls;
-  private final Map<Long, Gate> gates = new HashMap<>();
+  private final Map<RangeKey, Gate> gates = new HashMap<>();
   private int calls;
   private long resends;
   private long callsTurnedAway;
@@ -168,21 +169,17 @@ public final class Resender {
     return Math.max(MILLISECONDS.toNanos(retry.retryAfterMs()), jittered);
   }
 
-  private Gate newGate(long range, Answer.Retry refusal) {
+  private Gate newGate(RangeKey range, Answer.Retry refusal) {
     Gate gate = new Gate(range, refusal);
     gates.put(range, gate);
     scheduler.after(Router.SWEEP_NANOS, gate::sweep);
     return gate;
   }
 
-  /** With its end, since a parent's route has the number that one of its children keeps. */
-  private long rangeOf(Call call) {
+  /** Calls that lack a route may be for any ranges, so they share no gate. */
+  private @Nullable RangeKey rangeOf(Call call) {
     Route route = router.route(call.position);
-    if (route == null) {
-      return NO_RANGE;
-    }
-    Position last = route.bounds().last();
-    return (route.range() ^ last.workspace() ^ last.keyHigh()) & Long.MAX_VALUE;
+    return route == null ? null : new RangeKey(route.range(), route.bounds().last());
   }
 
   private long remainingMs(Call call) {
@@ -326,8 +323,8 @@ public final class Resender {
         return;
       }
       call.turnedAway(retry);
-      long range = rangeOf(call);
-      if (retry.status() == Status.BUSY || range == NO_RANGE) {
+      RangeKey range = rangeOf(call);
+      if (retry.status() == Status.BUSY || range == null) {
         long waitMs = retry.retryAfterMs();
         // Only a caller that took its own ticket can take another.
         if ((call.request instanceof Request.LimitChange change && change.ticket() != 0)
@@ -363,7 +360,7 @@ public final class Resender {
       public void answered(Answer answer) {
         if (answer instanceof Answer.Ticket ticket) {
           scheduler.afterReadingSockets(() -> sendIfWanted(ticket.number()));
-        } else if (answer.status() == Status.INVALID) {
+        } else if (Refusals.lacksTheRequest(answer)) {
           // A node of 0.4.0 gives no tickets.
           scheduler.afterReadingSockets(() -> sendIfWanted(0));
         } else {
@@ -385,7 +382,7 @@ public final class Resender {
   /** The calls that wait for one moving range. */
   private final class Gate {
     final ArrayDeque<Call> held = new ArrayDeque<>();
-    private final long range;
+    private final RangeKey range;
     private Answer.Retry refusal;
     private int pauses;
     private boolean open;
@@ -393,7 +390,7 @@ public final class Resender {
     private boolean releasing;
     private long sortedAt = router.timesLearned();
 
-    Gate(long range, Answer.Retry refusal) {
+    Gate(RangeKey range, Answer.Retry refusal) {
       this.range = range;
       this.refusal = refusal;
     }
@@ -469,11 +466,12 @@ public final class Resender {
     private void passOnStrays() {
       List<Call> strays = new ArrayList<>();
       held.removeIf(
-          call -> rangeOf(call) != range && rangeOf(call) != NO_RANGE && strays.add(call));
+          call -> rangeOf(call) != null && !range.equals(rangeOf(call)) && strays.add(call));
       for (Call call : strays) {
-        Gate owner = gates.get(rangeOf(call));
+        RangeKey own = requireNonNull(rangeOf(call));
+        Gate owner = gates.get(own);
         if (owner == null) {
-          Gate probing = newGate(rangeOf(call), refusal);
+          Gate probing = newGate(own, refusal);
           scheduler.after(0, () -> probing.release(1));
           owner = probing;
         }

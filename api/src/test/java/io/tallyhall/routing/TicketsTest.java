@@ -100,6 +100,15 @@ class TicketsTest implements Resender.Listener {
     assertThat(stage.sent).extracting(RoutingFixture.Sent::request).containsExactly(CHANGE);
   }
 
+  @Test
+  void noOtherRefusalOfATicketLetsTheChangeGoWithoutOne() {
+    stage.answerNext(new Answer.Refused(Status.INVALID, "the frame is malformed"));
+    stage.pass(0);
+
+    assertThat(stage.sent).isEmpty();
+    assertThat(stage.statuses()).containsExactly(Status.INVALID);
+  }
+
   @Override
   public void ended(Answer answer, boolean resent) {
     stage.answers.add(answer);
