@@ -38,6 +38,23 @@ def check_voided_key_is_no_repeat(chat: str, cluster: Cluster, workspace: str) -
     assert (reply.status_code, "voided" in reply.text) == (503, True)
 
 
+def check_expired_key_is_no_repeat(chat: str, cluster: Cluster, workspace: str) -> None:
+    """For both examples, unless a stream under that key has been recorded."""
+    call = {"workspace": workspace, "amounts": {"tokens": 10}}
+    cluster.post("/v1/reserve", **call, key="chat:k", ttl_ms=1)
+    eventually(lambda: cluster.figures(workspace) == (0, 0))
+
+    def ask() -> int:
+        query = {"workspace": workspace, "prompt": "word", "max_tokens": "10"}
+        return httpx.get(
+            chat, params=query, headers={"Idempotency-Key": "k"}, timeout=60
+        ).status_code
+
+    assert ask() == 503
+    cluster.post("/v1/record", **call, key=f"record:{hashlib.sha256(b'chat:k').hexdigest()}")
+    assert ask() == 409
+
+
 class _Model(BaseHTTPRequestHandler):
     """Streams the whole prompt, whatever `max_tokens` says. Two words make it fail."""
 

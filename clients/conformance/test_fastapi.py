@@ -11,7 +11,11 @@ import httpx
 import pytest
 from cluster import ROOT, Cluster, eventually
 from conftest import INSTALLED
-from gateway import check_record_key_is_safe, check_voided_key_is_no_repeat
+from gateway import (
+    check_expired_key_is_no_repeat,
+    check_record_key_is_safe,
+    check_voided_key_is_no_repeat,
+)
 
 
 @dataclass
@@ -73,6 +77,10 @@ def test_a_caller_cannot_take_the_record_key_of_its_stream(
     service: Service, cluster: Cluster, workspace: str
 ) -> None:
     check_record_key_is_safe(str(service.http.base_url.join("/chat")), cluster, workspace)
+
+
+def test_an_expired_key_is_no_repeat(service: Service, cluster: Cluster, workspace: str) -> None:
+    check_expired_key_is_no_repeat(str(service.http.base_url.join("/chat")), cluster, workspace)
 
 
 def test_a_voided_key_is_no_repeat(service: Service, cluster: Cluster, workspace: str) -> None:

@@ -11,7 +11,12 @@ from pathlib import Path
 import httpx
 import pytest
 from cluster import Cluster, eventually
-from gateway import Gateway, check_record_key_is_safe, check_voided_key_is_no_repeat
+from gateway import (
+    Gateway,
+    check_expired_key_is_no_repeat,
+    check_record_key_is_safe,
+    check_voided_key_is_no_repeat,
+)
 
 
 @pytest.fixture
@@ -140,6 +145,10 @@ def test_a_caller_cannot_take_the_record_key_of_its_stream(
     chat: str, cluster: Cluster, workspace: str
 ) -> None:
     check_record_key_is_safe(chat, cluster, workspace)
+
+
+def test_an_expired_key_is_no_repeat(chat: str, cluster: Cluster, workspace: str) -> None:
+    check_expired_key_is_no_repeat(chat, cluster, workspace)
 
 
 def test_a_voided_key_is_no_repeat(chat: str, cluster: Cluster, workspace: str) -> None:

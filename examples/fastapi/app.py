@@ -1,6 +1,7 @@
 """A FastAPI service that meters a plain call and a streamed one. See README.md."""
 
 import asyncio
+import logging
 import os
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
@@ -8,7 +9,7 @@ from typing import Annotated
 
 from fastapi import Depends, FastAPI, Header, Query, Request
 from fastapi.responses import JSONResponse, StreamingResponse
-from tallyhall import AsyncClient, AsyncReservation, Refused
+from tallyhall import AsyncClient, AsyncReservation, Refused, record_key
 
 # Short, so that a worker that dies frees its holds soon. The client keeps extending them.
 HOLD_SECONDS = 3
@@ -36,6 +37,10 @@ app = FastAPI(lifespan=lifespan)
 @app.exception_handler(Refused)
 async def refuse(request: Request, refusal: Refused) -> JSONResponse:
     status = refusal.answer.status
+    if refusal.answer.hold == "expired":
+        # An outage can expire a first request's hold too. Then no stream was recorded.
+        workspace, key = request.query_params["workspace"], record_key(str(refusal.answer.key))
+        status = "conflict" if await tallyhall.lookup(workspace, key) else "expired"
     is_repeat = status in KEY_IS_USED and "idempotency-key" in request.headers
     return JSONResponse({"status": status}, 409 if is_repeat else CODES.get(status, 503))
 
@@ -67,10 +72,17 @@ async def hold_tokens(
     """
     # The prefix keeps a caller from taking a key that a bill will need.
     key = idempotency_key and f"chat:{idempotency_key}"
-    async with tallyhall.stream_reservation(
-        workspace, {"tokens": max_tokens}, ttl=HOLD_SECONDS, key=key
-    ) as hold:
-        yield hold
+    hold = None
+    try:
+        async with tallyhall.stream_reservation(
+            workspace, {"tokens": max_tokens}, ttl=HOLD_SECONDS, key=key
+        ) as hold:
+            yield hold
+    except Refused as refusal:
+        if hold is None:
+            raise
+        # The response has been sent. The client goes on resending the bill, or has logged it.
+        logging.getLogger(__name__).warning("%s", refusal)
 
 
 @app.get("/chat")

@@ -1,5 +1,5 @@
 import { createServer } from "node:http";
-import { RefusedError } from "tallyhall";
+import { RefusedError, recordKey } from "tallyhall";
 
 /** Short, so that a gateway that dies frees its holds soon. The client keeps extending them. */
 const HOLD_MS = 3_000;
@@ -63,8 +63,9 @@ export function createGateway(tallyhall, modelUrl, log) {
       );
       response.end();
     } catch (error) {
+      const refusal = await refusalOf(tallyhall, workspace, error);
       // If the whole reply was delivered, end it normally even though settling failed.
-      isWhole ? response.end() : fail(response, error, given);
+      isWhole ? response.end() : fail(response, refusal, given);
     }
     if (stream?.settlement.status === "committed") {
       log?.billed(workspace, stream.key);
@@ -105,11 +106,21 @@ function deliver(response, text, signal) {
   });
 }
 
-function fail(response, error, givenKey) {
+/** Tallyhall's status, if that is what failed. */
+async function refusalOf(tallyhall, workspace, error) {
+  const answer = error instanceof RefusedError ? error.answer : {};
+  if (answer.hold !== "expired") {
+    return answer.status;
+  }
+  // An outage can expire a first request's hold too. Then no stream was recorded.
+  const record = await tallyhall.lookup(workspace, await recordKey(answer.key));
+  return record.status === "found" ? "conflict" : "expired";
+}
+
+function fail(response, status, givenKey) {
   if (response.headersSent) {
     response.destroy();
-  } else if (error instanceof RefusedError) {
-    const { status } = error.answer;
+  } else if (status) {
     refuse(
       response,
       givenKey && KEY_IS_USED.includes(status) ? 409 : (CODES[status] ?? 503),

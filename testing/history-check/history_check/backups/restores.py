@@ -82,7 +82,8 @@ class Restores:
                 if suffix == "csv":
                     rows.writerow((*key.values(), METER, job.work, job.decided_at))
                 else:
-                    line = {"op": job.opening.op, "amounts": {METER: job.work}}
+                    op = "commit" if job.opening.op == "reserve" else job.opening.op
+                    line = {"op": op, "amounts": {METER: job.work}}
                     print(json.dumps(key | line | {"time": job.decided_at}), file=out)
         return file
 

@@ -4,9 +4,7 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.cli.backup.BackupManifest.Part;
 import io.tallyhall.cli.backup.BackupManifest.Source;
-import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.platform.Disk;
-import io.tallyhall.server.security.StoredToken;
 import io.tallyhall.storage.DamagedException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -111,7 +109,10 @@ public final class Backup {
         copied.stream().mapToLong(StretchCopier::forgottenThroughMs).max().orElseThrow();
     // The tokens must be no older than the time that the backup is complete until.
     map.refresh();
-    BackupReply.Inventory overview = map.overview();
+    ClusterFacts facts = ClusterFacts.of(map, options.salvage() ? 0 : completeUntilMs(parts));
+    if (options.salvage() && before.isPresent()) {
+      facts = facts.noOlderThan(before.get(), out);
+    }
     if (parts.stream().anyMatch(part -> part.source() == Source.EARLIER_BACKUP)) {
       forgottenThroughMs = Math.max(forgottenThroughMs, before.orElseThrow().forgottenThroughMs());
     }
@@ -119,14 +120,15 @@ public final class Backup {
         new BackupManifest(
             BackupManifest.FORMAT,
             id,
-            overview.cluster(),
+            map.overview().cluster(),
             completeUntilMs(parts),
-            map.retentionMs(),
+            facts.retentionMs(),
             forgottenThroughMs,
             parts,
             Slice.byFile(records),
-            StoredToken.valuesByName(overview.settings()),
-            map.zoneRules());
+            facts.tokens(),
+            facts.zoneRules(),
+            facts.tokensAge());
     folder.commit(manifest, before, options.keepMs());
     Set<String> silent = new TreeSet<>(map.silentNodes());
     copied.forEach(each -> silent.addAll(each.passedOver()));

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param parts tile the keyspace, in order
  * @param tokens by name, as the cluster stores them
  * @param zoneRules the editions of the nodes' time zone tables; null before format 4
+ * @param tokensAge null before format 4
  */
 record BackupManifest(
     int format,
@@ -35,8 +36,15 @@ record BackupManifest(
     List<Part> parts,
     List<RecordsFile> records,
     Map<String, String> tokens,
-    @Nullable List<String> zoneRules) {
+    @Nullable List<String> zoneRules,
+    @Nullable TokensAge tokensAge) {
   static final int FORMAT = 4;
+
+  /**
+   * @param settingsVersion of the shared settings that had the tokens
+   * @param completeUntilMs they lack no earlier revocation; 0 if that is not known
+   */
+  record TokensAge(long settingsVersion, long completeUntilMs) {}
 
   /** Where a part came from. */
   enum Source {
@@ -166,7 +174,16 @@ record BackupManifest(
         parts,
         records.stream().map(RecordsFile::fromFormat1).toList(),
         tokens,
-        zoneRules);
+        zoneRules,
+        tokensAge);
+  }
+
+  /** A salvage of an earlier format took the tokens of any survivor. */
+  long tokensCompleteUntilMs() {
+    if (tokensAge != null) {
+      return tokensAge.completeUntilMs;
+    }
+    return salvagedParts().isEmpty() ? beganAtMs : 0;
   }
 
   List<String> files() {

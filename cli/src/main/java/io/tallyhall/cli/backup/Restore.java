@@ -41,6 +41,7 @@ public final class Restore {
    * @param changes those of limits are made at their times, unless the backup has them
    * @param clockErrorMs how far the clock of that log may be from the cluster's
    * @param guesses whether to go on though the logs leave some bill undetermined
+   * @param nowMs the latest that a change without a time can have been made; 0 if the logs tell
    */
   public record Options(
       List<WorkLine> work,
@@ -50,12 +51,13 @@ public final class Restore {
       @Nullable Instant before,
       List<? extends LoggedChange> changes,
       long clockErrorMs,
-      boolean guesses) {
+      boolean guesses,
+      long nowMs) {
     public static final long CLOCK_ERROR_MS = 500;
 
     public Options(
         List<WorkLine> work, List<LimitRow> limits, boolean skipDamagedKeys, Zones zones) {
-      this(work, limits, skipDamagedKeys, zones, null, List.of(), CLOCK_ERROR_MS, false);
+      this(work, limits, skipDamagedKeys, zones, null, List.of(), CLOCK_ERROR_MS, false, 0);
     }
 
     public Options withChanges(List<? extends LoggedChange> log) {
@@ -63,16 +65,23 @@ public final class Restore {
     }
 
     public Options withChanges(List<? extends LoggedChange> log, long errorMs) {
-      return new Options(work, limits, skipDamagedKeys, zones, before, log, errorMs, guesses);
+      return new Options(
+          work, limits, skipDamagedKeys, zones, before, log, errorMs, guesses, nowMs);
     }
 
     public Options endingBefore(@Nullable Instant time) {
       return new Options(
-          work, limits, skipDamagedKeys, zones, time, changes, clockErrorMs, guesses);
+          work, limits, skipDamagedKeys, zones, time, changes, clockErrorMs, guesses, nowMs);
     }
 
     public Options guessing() {
-      return new Options(work, limits, skipDamagedKeys, zones, before, changes, clockErrorMs, true);
+      return new Options(
+          work, limits, skipDamagedKeys, zones, before, changes, clockErrorMs, true, nowMs);
+    }
+
+    public Options runAt(long timeMs) {
+      return new Options(
+          work, limits, skipDamagedKeys, zones, before, changes, clockErrorMs, guesses, timeMs);
     }
 
     <T extends LoggedChange> Stream<T> changesOf(Class<T> kind) {
@@ -142,7 +151,8 @@ public final class Restore {
     plan = RestorePlan.of(backup, options);
     options
         .changesOf(LoggedChange.Revocation.class)
-        .filter(it -> it.mayFollow(backup.manifest().beganAtMs(), options.clockErrorMs()))
+        .filter(
+            it -> it.mayFollow(backup.manifest().tokensCompleteUntilMs(), options.clockErrorMs()))
         .map(LoggedChange.Revocation::name)
         .filter(backup.manifest().tokens()::containsKey)
         .forEach(revoked::add);

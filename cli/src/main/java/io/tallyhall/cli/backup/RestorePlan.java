@@ -52,7 +52,8 @@ record RestorePlan(long id, MergeInput input, MergeReport report) {
             options.clockErrorMs(),
             requireNonNullElse(manifest.zoneRules(), List.<String>of()).stream()
                 .filter(edition -> !edition.equals(options.zones().edition()))
-                .toList());
+                .toList(),
+            options.nowMs());
     ImageMerger trial = new ImageMerger(input);
     backup.merge(trial, "checked", _ -> {});
     requireNone(trial.report().problems());

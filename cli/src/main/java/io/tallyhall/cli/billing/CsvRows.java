@@ -64,7 +64,10 @@ final class CsvRows {
   /** A key or a note may well begin with the mark. Returns the next line's index. */
   private int passComment(String line, int index, List<FileEntry> entries) {
     String first = column(0);
-    boolean takesAnyText = first.equals("key") || !header.columns().isRead(first, header.names());
+    boolean takesAnyText =
+        first.equals("key")
+            || LimitRow.NOTES.contains(first)
+            || !header.columns().isRead(first, header.names());
     int cells = line.split(Pattern.quote(header.separator()), -1).length;
     if (takesAnyText && cells >= header.columns().required().size()) {
       entries.add(

@@ -22,8 +22,13 @@ final class WorkColumns implements CsvColumns {
     if (name.startsWith(PER_METER)) {
       return name.substring(PER_METER.length());
     }
-    boolean other = !name.isEmpty() && !FIXED.contains(name) && !LimitRow.NOTES.contains(name);
+    boolean other = !name.isEmpty() && !FIXED.contains(name) && !name.equals("notes");
     return other && all.stream().noneMatch(WorkColumns::isPlainlyAmount) ? name : null;
+  }
+
+  /** Other names for notes are likely meters too, so the cell must tell. */
+  static boolean isNote(String name, String cell) {
+    return LimitRow.NOTES.contains(name) && !cell.matches("(?U)\\P{L}*\\d([eE]\\+)?\\P{L}*");
   }
 
   /** Where every other field is a meter, so is one of that name. */

@@ -38,7 +38,7 @@ public record WorkFile(String thousands, @Nullable ZoneId zone) {
     Op op =
         switch (fields.getOrDefault("op", "").toLowerCase(Locale.ROOT)) {
           case "charge" -> Op.CHARGE;
-          case "reserve", "commit" -> Op.COMMIT;
+          case "commit" -> Op.COMMIT;
           case "release" -> Op.RELEASE;
           case "record", "" -> Op.RECORD;
           default ->
@@ -100,7 +100,7 @@ public record WorkFile(String thousands, @Nullable ZoneId zone) {
               name.equals("amount") && !text.isEmpty()
                   ? given(fields, "meter")
                   : WorkColumns.meterOf(name, fields.keySet());
-          if (meter != null && !text.isEmpty()) {
+          if (meter != null && !text.isEmpty() && !WorkColumns.isNote(name, text)) {
             Rules.checkName("the meter " + LimitRow.quoted(meter), meter);
             if (byMeter.put(meter, WrittenAmount.parse(meter, text, thousands)) != null) {
               throw new InvalidRequestException("two fields give the amount of " + meter);

@@ -120,7 +120,8 @@ public final class RestoreCommand extends RemoteCommand {
             .flatMap(file -> new ChangeFile(thousands, zone).read(file).stream())
             .toList(),
         clockErrorMs,
-        acceptGuesses);
+        acceptGuesses,
+        System.currentTimeMillis());
   }
 
   @Override

@@ -215,6 +215,18 @@ class RestoreChangesTest extends LoggedCluster {
   }
 
   @Test
+  void aRaiseWithoutATimeMayBeOfAnyPeriodUntilTheRestore() throws IOException {
+    change(put(PeriodKind.DAY, 100));
+    rig.backUp(false);
+    var row = new LimitRow("", "acme", METER, 1_000, put(PeriodKind.DAY, 0).spec(), false);
+    var options = new Restore.Options(work, List.of(row), false, Zones.UTC_ONLY);
+
+    assertUndetermined(options.runAt(rig.nowMs() + 86_400_000), "raced the end of a period");
+    assertThat(bills(restore(options.runAt(rig.nowMs())), rig.nowMs()))
+        .containsExactly(List.of(1_000L, 0L, 0L));
+  }
+
+  @Test
   void workThatRacedAReplacementIsNamed() throws IOException {
     change(put(PeriodKind.DAY, 1_000));
     rig.backUp(false);

@@ -74,7 +74,7 @@ final class RestoreRig {
                 .forEach(part -> ((ObjectNode) part).remove("later")));
   }
 
-  private MemoryDisk folderWith(Consumer<ObjectNode> edit) throws IOException {
+  MemoryDisk folderWith(Consumer<ObjectNode> edit) throws IOException {
     JsonMapper json = new JsonMapper();
     var manifest = (ObjectNode) json.readTree(PieceFile.readExisting(folder, "backup").getFirst());
     edit.accept(manifest);

@@ -230,7 +230,7 @@ class RestoreTargetTest {
         : List.of();
   }
 
-  private static void makeToken(MemoryAccess cluster, String name, String secret) {
+  static void makeToken(MemoryAccess cluster, String name, String secret) {
     var access = new Access.Granted(List.of(Scope.READ), null);
     String value = new StoredToken(name, StoredToken.hash(secret), access).settingValue();
     cluster.admin(new AdminRequest.PutSetting(StoredToken.settingKey(name), value));

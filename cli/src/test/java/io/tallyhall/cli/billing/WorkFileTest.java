@@ -2,6 +2,7 @@ package io.tallyhall.cli.billing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.entry;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.tallyhall.api.Amounts;
@@ -49,6 +50,20 @@ class WorkFileTest {
     assertThat(PLAIN.parse("log", log).getFirst().shortfall()).isEqualTo(Amounts.of("t", 300));
     assertThatThrownBy(() -> PLAIN.parse("log", log.replace("300", "701")))
         .hasMessageContaining("which is all its work");
+  }
+
+  @Test
+  void aNumberUnderAnotherNameForNotesIsAMeter() {
+    String log = "workspace,key,posts,comments,remark,notes,time\nw,k,1,40,2nd try,7,1801439400";
+    assertThat(PLAIN.parse("log", log).getFirst().amounts().toMap())
+        .containsOnly(entry("posts", 1L), entry("comments", 40L));
+  }
+
+  @Test
+  void aReserveIsNoFinishedWork() {
+    String log = "workspace,key,op,tokens,time\nw,k,reserve,500,1801439400";
+    assertThatThrownBy(() -> PLAIN.parse("log", log))
+        .hasMessageContaining("must be charge, commit");
   }
 
   @ParameterizedTest

@@ -28,14 +28,17 @@ final class ChangeReplay {
   private final ChangeKeys keys;
   private final Doubts doubts;
   private final MergeReport report;
+  private final long nowMs;
   private final List<Made> made = new ArrayList<>();
 
-  ChangeReplay(MergedBudgets budgets, ChangeKeys keys, Doubts doubts, MergeReport report) {
+  ChangeReplay(
+      MergedBudgets budgets, ChangeKeys keys, Doubts doubts, MergeReport report, long nowMs) {
     this.budgets = budgets;
     this.history = budgets.history();
     this.keys = keys;
     this.doubts = doubts;
     this.report = report;
+    this.nowMs = nowMs;
   }
 
   void replay(List<LoggedChange> log, MissingChanges.Clocks clocks, ChangeDates dates) {
@@ -108,10 +111,11 @@ final class ChangeReplay {
 
   private void doubtPeriod(int limit, TimedChange change, String missing) {
     Period first = budgets.periodAround(limit, change.fromMs());
-    if (!first.contains(change.throughMs())) {
+    long throughMs = Math.max(change.throughMs(), change.line().isDated() ? 0 : nowMs);
+    if (!first.contains(throughMs)) {
       doubts.add(
           limit,
-          first.spanning(budgets.periodAround(limit, change.throughMs())),
+          first.spanning(budgets.periodAround(limit, throughMs)),
           missing.formatted(change.line().place()));
     }
   }

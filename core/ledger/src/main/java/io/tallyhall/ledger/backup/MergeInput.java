@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeMs no image, change or line of work is later
  * @param clockErrorMs how far the clock of the log of changes may be from the cluster's
  * @param otherZoneRules the editions of the old nodes' zone rules that differ from the calendar's
+ * @param nowMs when the restore runs. It only names periods, so that a repeat loads the same items.
  */
 public record MergeInput(
     WorkLog work,
@@ -23,7 +24,8 @@ public record MergeInput(
     long timeMs,
     Calendar calendar,
     long clockErrorMs,
-    List<String> otherZoneRules) {
+    List<String> otherZoneRules,
+    long nowMs) {
   /** Merging runs in the command line and never in apply, so it may use that machine's zones. */
   public interface Calendar {
     /** Fits a period into the gap between the stored ones. Null if the zone is unknown. */

@@ -140,7 +140,7 @@ final class WorkspaceMerger {
     long firstMs = work.isEmpty() ? input.timeMs() : work.getFirst().line.timeMs();
     long imageMs = Math.max(budgets.homeTimeMs(), gaps.imageTimeMsAt(Position.home(name)));
     ChangeKeys keys = new ChangeKeys(input.work(), gaps.forgottenThroughMs());
-    new ChangeReplay(budgets, keys, doubts, report)
+    new ChangeReplay(budgets, keys, doubts, report, input.nowMs())
         .replay(
             changes,
             new MissingChanges.Clocks(input.clockErrorMs(), imageMs, gaps.restoredAtMs()),

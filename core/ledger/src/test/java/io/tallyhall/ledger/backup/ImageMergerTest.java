@@ -114,7 +114,8 @@ class ImageMergerTest {
         new RestoreItem.OfRecord(line.position(), NOW_MS, new KeyRecord.Charged(NOW_MS, cost)));
     var merger =
         new ImageMerger(
-            new MergeInput(work, List.of(), List.of(), 0, NOW_MS, (_, _, _) -> null, 0, List.of()));
+            new MergeInput(
+                work, List.of(), List.of(), 0, NOW_MS, (_, _, _) -> null, 0, List.of(), 0));
     List<byte[]> pieces = new ArrayList<>();
     image.freeze().encode(pieces::add);
 
@@ -143,7 +144,7 @@ class ImageMergerTest {
       List<WorkLine> lines, long nowMs, MergeInput.Calendar calendar) {
     WorkLog work = new WorkLog(lines, key -> "record of " + key);
     return new ImageMerger(
-        new MergeInput(work, List.of(), List.of(), 0, nowMs, calendar, 0, List.of()));
+        new MergeInput(work, List.of(), List.of(), 0, nowMs, calendar, 0, List.of(), 0));
   }
 
   private static List<byte[]> piecesOf(Ledger range) {
