@@ -19,14 +19,11 @@ const dead = [];
 useCluster(5);
 
 /** Kills nodes, and waits until the page counts every range that has lost its majority. */
-async function lose(...indexes) {
+async function lose(indexes, atLeast) {
   const { ranges } = await api("GET", "admin/ranges");
   signal("SIGKILL", ...indexes);
   dead.push(...indexes.map((index) => `node${index + 1}`));
   const lost = ranges.filter((it) => it.replicas.filter((name) => dead.includes(name)).length > 1);
-  // A range with no replica left may have been split unheard.
-  const gone = ranges.some((it) => it.replicas.every((name) => dead.includes(name)));
-  const atLeast = gone ? "at least " : "";
   await open("nodes");
   await see(`${5 - dead.length} of 5`);
   await see(new RegExp(`^${atLeast}${lost.length}unavailable$`));
@@ -36,8 +33,9 @@ async function lose(...indexes) {
 
 test("an outage grows with each dead node, though the directory is lost too", async () => {
   await api("POST", "admin/split", { workspace: "wide", ways: 10, pin: true });
-  const two = await lose(1, 3);
-  const three = await lose(2);
+  const two = await lose([1, 3], "");
+  // With the directory gone too, a range without a majority may have been split unheard.
+  const three = await lose([2], "at least ");
   assert.ok(three.lost > two.lost && three.ranges === two.ranges);
   await see("could not confirm");
   assert.equal(await page.locator("tbody .down").count(), 3);

@@ -112,7 +112,7 @@ class OutageReportTest {
     boolean mayHaveSplitUnheard =
         all.stream()
             .filter(group -> group.group() != Groups.DIRECTORY)
-            .anyMatch(group -> group.voters().stream().noneMatch(up::contains));
+            .anyMatch(group -> group.voters().stream().filter(up::contains).count() < 2);
 
     List<Long> led = cluster.groups().stream().map(RangeDescriptor::group).toList();
     for (TestNode asked : cluster.running()) {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -70,22 +71,33 @@ final class Survey {
   }
 
   /**
-   * Whether these can be all the ranges. One with no replica left to ask may have been split, and
-   * one that is led here but not among them has been.
+   * Whether these can be all the ranges. One without a majority to ask may have been split, and one
+   * that is led here but not among them has been.
    */
   boolean accountsFor(List<RangeDescriptor> groups) {
     Set<Long> ids = groups.stream().map(RangeDescriptor::group).collect(Collectors.toSet());
     return ids.containsAll(leads.keySet())
         && groups.stream()
             .filter(group -> group.group() != Groups.DIRECTORY)
-            .allMatch(group -> group.voters().stream().anyMatch(reports::containsKey));
+            .allMatch(group -> heardFromMostOf(group, report -> !isDamagedIn(report, group)));
   }
 
-  /** With a majority, the directory has heard of splits as they happened. */
-  boolean heardFromMostOf(@Nullable RangeDescriptor directory) {
+  /** Whether the directory has a leader and a majority, and so hears of splits as they happen. */
+  boolean heardFromWorking(@Nullable RangeDescriptor directory) {
     return directory != null
-        && 2 * directory.voters().stream().filter(reports::containsKey).count()
-            > directory.voters().size();
+        && heardFromMostOf(
+            directory,
+            report ->
+                report.stuck().stream().noneMatch(stuck -> stuck.group() == Groups.DIRECTORY));
+  }
+
+  private boolean heardFromMostOf(RangeDescriptor group, Predicate<Report> counts) {
+    return 2
+            * group.voters().stream()
+                .map(reports::get)
+                .filter(report -> report != null && counts.test(report))
+                .count()
+        > group.voters().size();
   }
 
   ListedNode correct(ListedNode listed) {
@@ -110,6 +122,11 @@ final class Survey {
       return range.ledBy(lead.node(), lead.load().rate(), lead.load().bytes());
     }
     return askedNames.contains(range.leader()) ? range.ledBy(null, 0, range.bytes()) : range;
+  }
+
+  private static boolean isDamagedIn(Report report, RangeDescriptor group) {
+    return report.stuck().stream()
+        .anyMatch(each -> each.group() == group.group() && each.damaged());
   }
 
   private void hear(long node, Report report) {

@@ -171,7 +171,7 @@ public final class SurveyedListings {
   }
 
   private boolean mayMissRanges(Survey survey) {
-    return !survey.heardFromMostOf(routes.get(Groups.DIRECTORY))
+    return !survey.heardFromWorking(routes.get(Groups.DIRECTORY))
         && !survey.accountsFor(knownGroups());
   }
 
