@@ -111,6 +111,28 @@ No node had been given up, and the promises cover that delay, so the excuse stay
 The history check's allowance for `replayed` marks stays, since it cannot see a node's own resends; the simulation excuses none.
 Its two missed planted bugs, and the others that only named tests catch, were not tried again.
 
+## Changed with the check of `status`
+
+The model that made these changes also judged them, so they await another's check.
+
+| Test | Change | Why |
+|---|---|---|
+| `WrongClocks` | Another clock jumps beside the one that may stay wrong, and no longer in its place | Stricter than in 0.4.0, and than the trade below |
+| `SimulatedProcess`, slow disks | A job that would begin over 10 s from now is quick | A fault of under 6 s left 88 s of queued jobs after the healing (seed 66005219) |
+| `SimulatedProcess`, room | During a lasting delay, reads and changes have room for 256 | [No real node has less](bugs/far-voter-slow-first-call.md). The demands and their limits are the same |
+| `Nemesis` | A lasting fault begins 2 s after a full heap at the earliest | A node died 250 ms after its budget was restored. Its peers rightly kept to the last that they had heard |
+| `OutageReportTest`, `outage.test.js`, `console.test.js` | "At least" if a range has no majority left, not only if it has no replica | The old forms demanded a claim that can be false. The counts are as exact |
+| `DiagnosisTest` | The leader that still leads reports that it leads one range | The same assertions |
+
+These were tried again.
+
+| Excuse or gap | Result |
+|---|---|
+| A returning node may stop beside its copy | Without it, 0 of 500 seeds failed, in 150 of which copies started beside a stopped node. The race is rare, and stopping is the safe answer, so it stays |
+| Seven planted bugs that only named tests catch, with 80 seeds each | `changes-come-before-the-work` was caught once. Still missed: `successor-serves-before-it-applies`, `sleeper-forgets-its-holds`, `census-misses-a-told-verdict`, `final-with-a-pending-claim`, `child-forgets-the-round` and `backup-misses-a-spent-grant`. These are gaps in what the seeds reach; no excuse was changed for them |
+
+One seed of 600 with a lasting delay stalled for another reason, and is not excused. Its slow node was given up for dead after 1.4 s, where a real node waits 30 s, and two more of five died during that repair.
+
 ## Six seeds
 
 Seeds 65002149, 900000100, 900000419, 900000486, 900000804 and 900001099 were one fault, and a seed's run changes with every commit.

@@ -29,6 +29,7 @@ public final class Nemesis {
   /** Keeps a round within the 40 periods of a per-minute limit that can still be read. */
   private static final int MAX_FREEZES_PER_ROUND = 4;
 
+  private static final long UNTIL_PEERS_HEAR = 2 * SECOND;
   private static final int MAX_AIMED_PER_ROUND = 8;
   private static final double OUTAGE_CHANCE = 0.25;
   private static final double LASTING_CHANCE = 0.4;
@@ -64,6 +65,7 @@ public final class Nemesis {
   private List<Fault> faults = List.of();
   private BooleanSupplier clusterIsUsed = () -> true;
   private boolean active;
+  private long heapsKnownAtNanos;
   private int freezesLeft;
   private int aimedLeft;
   private int aimedAtClaimsLeft;
@@ -160,6 +162,8 @@ public final class Nemesis {
 
   /** Sometimes begins a {@link LastingFault}. End it, and then {@link #heal}. */
   public Optional<LastingFault.Demand> beginLastingFault(LongConsumer startLoad) {
+    // Peers keep to the last budget that a dead node gave, so that it can return.
+    world.runFor(Math.max(0, heapsKnownAtNanos - world.nanos()));
     List<Fault> choices = MAY_LAST.stream().filter(allFaults::contains).toList();
     return choices.isEmpty() || !random.chance(LASTING_CHANCE)
         ? Optional.empty()
@@ -377,7 +381,10 @@ public final class Nemesis {
     }
     long percent = random.between(60, 100);
     process.input(node -> node.limitState(node.stats().state().usedBytes() * percent / 100));
-    return () -> process.input(node -> node.limitState(Long.MAX_VALUE));
+    return () -> {
+      process.input(node -> node.limitState(Long.MAX_VALUE));
+      heapsKnownAtNanos = world.nanos() + UNTIL_PEERS_HEAR;
+    };
   }
 
   private Runnable crashInDiskCall(MemoryDisk disk) {

@@ -3,6 +3,7 @@ package io.tallyhall.simulation.world;
 import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
@@ -20,6 +21,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -67,6 +69,16 @@ class SlowLinksTest {
     expect(new Request.ReadUsage(SHOP, null), Status.OK);
     expect(put(2_000), Status.OK);
     expect(Decide.charge(SHOP, "large", tokens(2_001)), Status.DENIED);
+  }
+
+  /** A known issue: when the first call is no longer slow, this fails, and should demand that. */
+  @Test
+  void expectedToFailTheFirstReadTakesTwoRoundTripsLikeAnyOther() {
+    slowDown(3_000, 1);
+    patienceNanos = 2 * 3_000 * MILLI + SECOND;
+
+    assertThatThrownBy(() -> expect(new Request.ReadUsage(SHOP, null), Status.OK))
+        .isInstanceOf(AssertionError.class);
   }
 
   private void abandonHolds(int number) {
