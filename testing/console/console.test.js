@@ -432,12 +432,13 @@ test("shows an outage as one, in every view", async () => {
   await see("Unavailable through this node");
   await see("If it is cut off, those that it counts as down may be deciding");
   const ranges = await figure("ranges");
-  assert.ok(Number(ranges) > 128);
+  // The two that are dead may have split a range unheard.
+  assert.ok(Number(ranges.match(/^at least (\d+)$/)?.[1]) > 128);
   assert.equal(await figure("unavailable"), ranges);
   await screenshot("outage");
 
   await open("keyspace");
-  await see(`${ranges} ranges in key order, ${ranges} without a leader`);
+  await see(new RegExp(`^${ranges} ranges in key order, ${ranges} without a leader$`, "i"));
   await see("may be out of date");
 
   await open("key?workspace=shop&key=req_1");
