@@ -3,6 +3,8 @@ package io.tallyhall.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.membership.BootstrapSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,6 +26,24 @@ class SeedsAfterGrowthTest {
 
     first.bootstrap = seeds("n3:1");
     assertThat(cluster.startAll().listedNodes()).hasSize(3);
+  }
+
+  @Test
+  void itNeedsNoneOnceItIsAloneAgain() {
+    TestNode first = cluster.plan(1).startAll().node("n1");
+    stopAndSetSeeds(first, "n1:1", "n2:1");
+    TestNode second = cluster.plan(1).startAll().node("n2");
+    cluster.run(5_000);
+    cluster.admin(first, new AdminRequest.Drain("n2", false), AdminReply.class);
+    cluster.await("it is drained", 60_000, () -> second.cluster.replicas().all().isEmpty());
+    second.kill();
+    cluster.run(10_000);
+    cluster.admin(first, new AdminRequest.Remove("n2"), AdminReply.class);
+    cluster.run(5_000);
+
+    stopAndSetSeeds(first);
+    first.start();
+    cluster.await("it is ready", 20_000, first::isReady);
   }
 
   @Test
