@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds the {@link ParsedSize} of the large bodies of running requests, and what tokens of one
  * workspace take of that. A body may take half of what is free, so that it leaves room for smaller
- * ones. One that is alone always fits.
+ * ones. Those would then keep the largest out for ever, so one such at a time may take all that is
+ * free. One that is alone always fits.
  */
 final class BodyRoom {
   private static final long MOST_BYTES = 512 << 20;
@@ -15,6 +16,7 @@ final class BodyRoom {
   private final Map<String, Long> byWorkspace = new HashMap<>();
   private final long maxBytes;
   private long taken;
+  private int largestRunning;
 
   BodyRoom(long heapBytes) {
     maxBytes = Math.min(heapBytes / 8, MOST_BYTES);
@@ -26,6 +28,9 @@ final class BodyRoom {
 
   /** {@code workspace} is null for a token that is bound to none. */
   synchronized boolean fits(@Nullable String workspace, long bytes) {
+    if (isAmongTheLargest(bytes) && largestRunning == 0 && taken + bytes <= maxBytes) {
+      return true;
+    }
     long own = workspace == null ? 0 : byWorkspace.getOrDefault(workspace, 0L);
     return (taken == 0 || taken + 2 * bytes <= maxBytes)
         && (own == 0 || own + bytes <= maxBytes / 4);
@@ -35,12 +40,18 @@ final class BodyRoom {
     boolean fits = fits(workspace, bytes);
     if (fits) {
       add(workspace, bytes);
+      largestRunning += isAmongTheLargest(bytes) ? 1 : 0;
     }
     return fits;
   }
 
   synchronized void giveBack(@Nullable String workspace, long bytes) {
     add(workspace, -bytes);
+    largestRunning -= isAmongTheLargest(bytes) ? 1 : 0;
+  }
+
+  private boolean isAmongTheLargest(long bytes) {
+    return bytes > maxBytes / 8;
   }
 
   private void add(@Nullable String workspace, long bytes) {

@@ -31,6 +31,20 @@ class BodyRoomTest {
   }
 
   @Test
+  void oneOfTheLargestBodiesAtATimeFitsBesideSmallOnesOfItsOwnWorkspace() {
+    long largest = ROOM * 15 / 32;
+    assertThat(room.tryTake("w", ROOM / 16)).isTrue();
+    assertThat(room.tryTake("other", ROOM / 16)).isTrue();
+
+    assertThat(room.tryTake("w", largest)).isTrue();
+    assertThat(room.tryTake("other", ROOM / 4)).isFalse();
+    assertThat(room.tryTake("other", ROOM / 16)).isTrue();
+
+    room.giveBack("w", largest);
+    assertThat(room.tryTake("other", largest)).isTrue();
+  }
+
+  @Test
   void aBodyThatIsAloneFitsTheSmallestHeap() {
     assertThat(room.tryTake("w", ROOM)).isTrue();
     assertThat(room.tryTake("other", 1)).isFalse();
