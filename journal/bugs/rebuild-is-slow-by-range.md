@@ -9,6 +9,9 @@
 **A fix that failed.** That alone changed nothing: each tick offers more than three, so the taker had always just refused, and was left
 alone for 200 ms. An arrival now ends that pause. The tester's guess, `MOVES_AT_ONCE`, was not the bound.
 
-**Cost.** None: no more copies run at once than before.
+**A second cause.** It still took 60 s, and the logs showed mostly one copy at a time. A node that has never been ready took load only while it was caught up,
+which it is not while a copy arrives. So it closed itself during each one. Having caught up once is now enough. It takes 45 s, at 30 ranges a second: three arrivals of about 100 ms each.
 
-**Test.** `StalledRepairTest.aThousandEmptyRangesAreRebuiltWithinAMinute`.
+**Cost.** None: no more copies run at once than were meant to.
+
+**Tests.** `StalledRepairTest.aThousandEmptyRangesAreRebuiltWithinAMinute` and `aWipedNodeStaysOpenToCopiesWhileOthersArrive`.

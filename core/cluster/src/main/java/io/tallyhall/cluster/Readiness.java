@@ -29,6 +29,7 @@ final class Readiness {
   private final DescriptorPublisher publisher;
   private final int foundingRanges;
   private boolean founded;
+  private boolean hasCaughtUp;
   private boolean started;
   private boolean stopping;
 
@@ -77,7 +78,9 @@ final class Readiness {
 
   boolean takesLoad() {
     MemberStatus status = reporter.status();
-    return (started || (agreedClock.isKnown() && host.isCaughtUp()))
+    // Once is enough. A new node would otherwise close itself during each copy that it takes.
+    hasCaughtUp = hasCaughtUp || started || (agreedClock.isKnown() && host.isCaughtUp());
+    return hasCaughtUp
         && !stopping
         && (status == MemberStatus.MEMBER
             || (status == MemberStatus.UNLISTED && file.content().settled()));

@@ -85,6 +85,26 @@ class StalledRepairTest {
   }
 
   @Test
+  void aWipedNodeStaysOpenToCopiesWhileOthersArrive() {
+    TestCluster cluster = TestCluster.ready(3);
+    var split = new AdminRequest.Split("wide", 256, true, 0);
+    cluster.admin(cluster.node("n1"), split, AdminReply.Ranges.class);
+    TestNode wiped = cluster.node("n3");
+    wiped.kill();
+    wiped.wipe();
+    wiped.start();
+    cluster.await("the first copy", 30_000, () -> wiped.cluster.replicas().hasRanges());
+
+    cluster.await(
+        "it is rebuilt",
+        60_000,
+        () -> {
+          assertThat(wiped.cluster.load().open()).isTrue();
+          return wiped.isReady();
+        });
+  }
+
+  @Test
   void aLoneNodesDrainEndsThoughItRestartsAmidAMove() {
     TestCluster cluster = new TestCluster();
     cluster.placement = new PlacementSettings(4, 200, 2L << 30, 30_000, false);
