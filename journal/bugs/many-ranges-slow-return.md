@@ -14,6 +14,10 @@ its log, which woke them all; a sleeping leader's log does not grow, so it now s
 searched the whole queue for an urgent request; only a tick does now. With both it was 2,962, and the rate is steady, at about 33 a second on a crowded machine.
 More snapshots at once were not tried: each takes several syncs on one lane.
 
-**Cost.** An urgent snapshot may wait one tick, 50 ms, for its place.
+**The rest of it.** A profile showed the returning node's one lane for files asleep in half of the samples. It rested as if it had callers to spare, since its decision thread
+was half busy. A node that is not ready now rests nowhere. The leaders spent two fifths of their decision thread on each tick's search for an urgent request; a long queue is now searched less often.
+On four cores of a crowded machine the case went from 1,895 ranges in 90 s, and not ready, to ready after 50 s. The lane now mostly waits for syncs.
 
-**Tests.** `SleepTest.aFollowerSleepsWhileItWaitsForItsSnapshot`, with two beside it for a lost snapshot and a lost leader.
+**Cost.** An urgent snapshot may wait one tick, 50 ms, for its place, and one more for every 256 requests that wait.
+
+**Tests.** `SleepTest.aFollowerSleepsWhileItWaitsForItsSnapshot`, with two beside it for a lost snapshot and a lost leader. `BackgroundPaceTest.aNodeThatIsStillCatchingUpRestsNowhere`.

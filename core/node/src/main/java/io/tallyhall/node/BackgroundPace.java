@@ -40,16 +40,20 @@ final class BackgroundPace {
           // Copies are what ends an overload.
           double copies = host.sendsUrgentSnapshot() || cluster.isOverloaded() ? 1 : 0;
           var arrears = new Arrears(records.flushArrears(), records.mergeArrears(), copies);
-          set(environment.workers()::pace, busy, arrears);
+          set(environment.workers()::pace, cluster.isReady(), busy, arrears);
           host.setFullness(cluster.load().slow() == null ? busy : 1);
         };
     environment.timers().every(INTERVAL_MILLIS, adjust);
   }
 
-  /** {@code busy} counts the time that the decision thread waits for a core. */
-  static void set(ObjDoubleConsumer<Lane> restPerWork, double busy, Arrears arrears) {
+  /**
+   * {@code busy} counts the time that the decision thread waits for a core. A node that is not
+   * ready has no callers to spare, and resting would only keep it from catching up.
+   */
+  static void set(
+      ObjDoubleConsumer<Lane> restPerWork, boolean ready, double busy, Arrears arrears) {
     double fullness = Math.clamp((busy - AMPLE_ROOM) / (NO_ROOM - AMPLE_ROOM), 0, 1);
-    double rest = LONGEST_REST * fullness * fullness;
+    double rest = ready ? LONGEST_REST * fullness * fullness : 0;
     restPerWork.accept(Lane.FLUSH, rest * (1 - arrears.flushes()));
     restPerWork.accept(Lane.MERGE, rest * (1 - arrears.merges()));
     restPerWork.accept(Lane.EXPORT, EXPORT_COST * rest * (1 - arrears.copies()));

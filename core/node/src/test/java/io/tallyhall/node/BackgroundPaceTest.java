@@ -25,6 +25,13 @@ class BackgroundPaceTest {
   }
 
   @Test
+  void aNodeThatIsStillCatchingUpRestsNowhere() {
+    Map<Lane, Double> rests = new EnumMap<>(Lane.class);
+    BackgroundPace.set(rests::put, false, 1, NONE);
+    assertThat(rests.values()).containsOnly(0.0);
+  }
+
+  @Test
   void whatCallersWaitForNeverRests() {
     assertThat(rests(1, NONE)).doesNotContainKeys(Lane.LOG, Lane.READ);
   }
@@ -42,7 +49,7 @@ class BackgroundPaceTest {
 
   private static Map<Lane, Double> rests(double busy, Arrears arrears) {
     Map<Lane, Double> rests = new EnumMap<>(Lane.class);
-    BackgroundPace.set(rests::put, busy, arrears);
+    BackgroundPace.set(rests::put, true, busy, arrears);
     return rests;
   }
 }

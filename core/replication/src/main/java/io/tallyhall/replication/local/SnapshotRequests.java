@@ -19,6 +19,10 @@ public final class SnapshotRequests {
     waiting.remove(request);
   }
 
+  public int size() {
+    return waiting.size();
+  }
+
   public List<Request> all() {
     return List.copyOf(waiting);
   }

@@ -10,11 +10,15 @@ import java.util.List;
 
 /** Has snapshots sent to the members that need one from this leader, a few at a time. */
 public final class SnapshotOrders {
+  /** A longer queue is searched less often, so that waiting costs no more than sending. */
+  private static final int SEARCHED_PER_TICK = 256;
+
   private final HostContext host;
   private final ReplicaRegistry replicas;
   private final SnapshotRequests requests;
   private final SnapshotSender sender;
   private final List<OrderedSnapshot> running = new ArrayList<>();
+  private int ticksSinceSearch;
 
   public SnapshotOrders(
       HostContext host,
@@ -58,7 +62,10 @@ public final class SnapshotOrders {
   /** Only a tick looks through all that wait for the urgent ones. */
   public void tick() {
     closeEnded();
-    fillPlaces(true);
+    if (++ticksSinceSearch >= requests.size() / SEARCHED_PER_TICK) {
+      ticksSinceSearch = 0;
+      fillPlaces(true);
+    }
     advance();
   }
 
