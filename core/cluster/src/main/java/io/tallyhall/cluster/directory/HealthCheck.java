@@ -278,13 +278,15 @@ public final class HealthCheck {
           "word that the disk of %2$s is not an old copy: start its seeds and the other nodes or, if lost for good, vouch for %2$s";
       return advise(group, List.of(), text, group.voters().getFirst(), false);
     }
+    boolean hasDamage =
+        !nodesOf(stuck, StuckReplica::damaged).isEmpty() || !votersLackingRecords(group).isEmpty();
     return waitForSilentNode(group, stuck)
         // A learner's vote is needed if its promotion is in the logs but not yet committed.
         .or(() -> waitForSilentNode(group, stuckAmong(group, group.learners())))
         .or(() -> explainUncommittedPair(group, stuck, isDirectoryDown))
         .orElseGet(
             () ->
-                down.isEmpty() || nodesOf(stuck, StuckReplica::damaged).isEmpty()
+                down.isEmpty() || !hasDamage
                     ? waitOf(
                         group,
                         nodesOf(stuck, _ -> true),

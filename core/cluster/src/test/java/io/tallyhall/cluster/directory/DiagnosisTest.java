@@ -110,6 +110,17 @@ class DiagnosisTest {
   }
 
   @Test
+  void aRangeWhoseBestReplicaHasDamagedRecordsWaitsForTheOneThatIsDown() {
+    up(2, List.of(LEADERLESS), List.of(RANGE));
+    up(3, List.of(), List.of());
+
+    assertThat(health(List.of(1L, 2L, 3L), List.of()).unavailable())
+        .singleElement()
+        .matches(wait -> wait.nodes().equals(List.of("n1")))
+        .matches(wait -> wait.waitsFor().contains("damaged or old: start n1"));
+  }
+
+  @Test
   void aVoterThatIsStillCatchingUpIsMissing() {
     List.of(3, 4).forEach(node -> healthCheck.up(node, null));
     up(2, stuck(ReplicaView.Wait.BEST_LOG, false, 3L));
