@@ -23,7 +23,6 @@ QUICK = [
 ]
 # These do not show in every run.
 RACES = {
-    "many-ranges-slow-return",
     "trial-folder-passes-for-old-disk",
 }
 
