@@ -14,15 +14,20 @@ After a start each says whether it ever had what the other remembers of it (`For
 | The peer | And this disk | Means |
 |---|---|---|
 | Has it | Has it, or lacks it | One history; this disk may be old |
-| Lacks it, and ends earlier | Has it | One history; the peer's disk is old |
+| Lacks it, and ends before it | Has it | One history; the peer's disk is old |
 | Never had that run | Lacks it | A fork |
-| Never had that run, and has a later stamp | Has it | A fork |
+| Never had one of the runs, and has gone on beyond its start | Has it | A fork |
 
 One such peer shows a fork. A folder is the wrong side of it if most of some range's voters are not merely older than it. It then exits and refuses to start, as before.
 Until then it neither asks nor answers an accusing peer in the restart rule, so it cannot be elected, and neither replaces its memory of the other.
 A disk that turns out to be merely old notes the stamp that it lost, and counts all before it as had. Otherwise old disks on two nodes, one after the other, would look like a fork.
 
-**A fix that failed.** Any commit made a stamp. An old disk followed its leader before the first answers had come, so it seemed to have bypassed its own lost runs, and the next old disk was condemned.
+The trial's tokens had also spread through heartbeats, and replaced the real ones. A node now offers its settings only once a peer has answered, and while none accuses it.
+
+**Fixes that failed.** At first a peer had bypassed a run only if it had a later stamp than the run's last. A cluster that was down throughout the trial has none, and 11 and 16 of 24 charges were lost.
+A stamp now says where its run began, and a node keeps the last of each of a peer's 32 latest runs.
+
+Any commit made a stamp. An old disk followed its leader before the first answers had come, so it seemed to have bypassed its own lost runs, and the next old disk was condemned.
 
 | Not taken | Why not |
 |---|---|
@@ -31,10 +36,11 @@ A disk that turns out to be merely old notes the stamp that it lost, and counts 
 | Random terms, or a checksum of each log | Logs are cut at checkpoints, and every entry or snapshot would change its format |
 
 **Cost.** A peer that restarted together with the folder waits for a `vouch`, as beside any lost disk. A restart waits for one more word from each peer, which comes every 150 ms.
-A busy node writes 26 more bytes a second, and each word is 37 bytes longer. The list has 256 runs.
+A busy node writes one more small record a second, and each word is about 50 bytes longer. The list has 256 runs.
 
 **What cannot be told.**
 - A trial that ended within a second of its first commit, or ran before format 5, has left no stamps with the peers.
-- A cluster that has committed nothing since the snapshot is an older state of the trial. So is, to these rules, one whose last commit is older than the trial's, if that node never ran again either.
+- A cluster that has committed nothing since the snapshot is an older state of the trial, and catches up with it. It loses nothing, but gains the trial's keys.
+- A trial that was restarted over 30 times has forgotten where it parted. That matters only if the real node never ran again, and the cluster was down throughout.
 
-**Test.** `TrialFolderTest`. The simulation does not have this fault, since its checks follow one history. Its old and damaged disks would show a false verdict.
+**Test.** `TrialFolderTest` and `TrialSettingsTest`. The simulation does not have this fault, since its checks follow one history. Its old and damaged disks would show a false verdict.

@@ -210,6 +210,7 @@ final class MemberServices {
   }
 
   void start() {
+    base.settings.withholdWhile(host::mayBeFromATrial);
     base.routes.learn(joined.contacts());
     base.directory.useRelays(joined.relays());
     for (RangeDescriptor group : joined.founded()) {

@@ -50,6 +50,29 @@ class TrialFolderTest {
     assertThatItStopsAndTheOthersGoOn(List.of(a, c));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void itStopsEvenIfTheClusterWasDownThroughoutTheTrial(int starts) throws IOException {
+    decideAndRest(0, 10);
+    b.kill();
+    var trial = new TestCluster(2, ReplicationSettings.TINY);
+    trial.run(60_000);
+    for (TestNode node : trial.founders()) {
+      putBack(node, cluster.node(node.id).backUp());
+    }
+    for (int start = 0; start < starts; start++) {
+      trial.founders().forEach(TestNode::kill);
+      trial.founders().forEach(TestNode::start);
+      trial.run(5_000);
+    }
+    decideAndRest(10, 50);
+    List.of(a, c).forEach(TestNode::kill);
+    putBack(b, trial.node(b.id).backUp());
+    List.of(a, c).forEach(TestNode::start);
+
+    assertThatItStopsAndTheOthersGoOn(List.of(a, c));
+  }
+
   @Test
   void itIsNotElectedBeforeTheVerdictAndOutlastsNoneByRestarting() throws IOException {
     Map<String, byte[]> trial = tryOutSnapshots(200);

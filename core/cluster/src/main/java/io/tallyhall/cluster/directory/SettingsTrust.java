@@ -70,7 +70,7 @@ public final class SettingsTrust {
     this.replicas = replicas;
     this.directory = directory;
     this.settings = settings;
-    rpc.serve(OPINION, _ -> new Opinion(settings.current().version(), confirmsOthers()));
+    rpc.serve(OPINION, _ -> new Opinion(settings.offered().version(), confirmsOthers()));
   }
 
   /** Call once. The listener runs at once, and then several times a second. */
@@ -85,7 +85,7 @@ public final class SettingsTrust {
 
   /** Only beside a leader, or nodes that are cut off together would confirm each other for ever. */
   private boolean confirmsOthers() {
-    return known().isTrusted(timers.nowMillis()) && seesALeader();
+    return known().isTrusted(timers.nowMillis()) && seesALeader() && !settings.isWithheld();
   }
 
   /** Asks the peers in turn. Only a reply counts, as of when it was asked for. */

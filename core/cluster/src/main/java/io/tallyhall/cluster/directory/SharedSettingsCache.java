@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -23,13 +24,14 @@ public final class SharedSettingsCache {
   private final RpcEndpoint rpc;
   private final List<Consumer<SharedSettings>> listeners = new ArrayList<>();
   private SharedSettings current;
+  private BooleanSupplier isWithheld = () -> false;
   private long newestHeard;
   private boolean fetching;
 
   public SharedSettingsCache(RpcEndpoint rpc, SharedSettings saved) {
     this.rpc = rpc;
     this.current = saved;
-    rpc.serve(FETCH, _ -> current);
+    rpc.serve(FETCH, _ -> offered());
   }
 
   /** The key whose presence stops automatic splits of the position's workspace. */
@@ -39,6 +41,19 @@ public final class SharedSettingsCache {
 
   public SharedSettings current() {
     return current;
+  }
+
+  /** What other nodes are told. They take any higher version, even one of another history. */
+  public SharedSettings offered() {
+    return isWithheld() ? SharedSettings.EMPTY : current;
+  }
+
+  public void withholdWhile(BooleanSupplier condition) {
+    isWithheld = condition;
+  }
+
+  boolean isWithheld() {
+    return isWithheld.getAsBoolean();
   }
 
   public boolean isUpToDate() {

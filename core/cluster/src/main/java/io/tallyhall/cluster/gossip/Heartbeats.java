@@ -203,7 +203,7 @@ public final class Heartbeats {
         room.shortage(),
         room.rations(),
         shared,
-        sharedSettings.current().version());
+        sharedSettings.offered().version());
   }
 
   private void hear(long from, Heartbeat heartbeat) {

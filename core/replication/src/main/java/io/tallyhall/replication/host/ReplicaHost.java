@@ -262,6 +262,11 @@ public final class ReplicaHost {
     return replicas.ticks().sleeping();
   }
 
+  /** Until a peer has answered, the folder may have run in a copy of the cluster. */
+  public boolean mayBeFromATrial() {
+    return replicas.witness().mayBeFromATrial();
+  }
+
   public List<ReplicaView> views() {
     return replicas.all().stream().map(views::of).toList();
   }

@@ -51,8 +51,8 @@ public final class DiskWitness {
     /** What it remembers of this node has been weighed, so a new mark may replace that. */
     boolean hasTestified;
 
-    /** The stamp that it last said it remembers of this node. */
-    Stamp recalls = Stamp.NONE;
+    /** What it last said it remembers of this node. */
+    DiskMark recalls = DiskMark.NONE;
 
     long toldTick = -1;
   }
@@ -130,6 +130,11 @@ public final class DiskWitness {
     return forks.hasHeard(node) ? !forks.isAccusedBy(node) : !stored.containsKey(node);
   }
 
+  /** A trial's folder remembers peers, and the first of them that it hears disowns it. */
+  public boolean mayBeFromATrial() {
+    return !stored.isEmpty() && !forks.isAcceptedByAllHeard();
+  }
+
   /** A node that asks may have restarted, and must have the word before any answer. */
   void askedBy(long node) {
     Peer peer = peers.get(node);
@@ -142,24 +147,22 @@ public final class DiskWitness {
     DiskWord word = DiskWord.decode(bytes);
     Peer peer = peers.computeIfAbsent(from, _ -> new Peer());
     contacts.heard(from);
-    peer.recalls = word.yours().stamp();
-    Stamp remembered = remembered(from, peer).stamp();
+    peer.recalls = word.yours();
+    Stamp remembered = remembered(from, peer).lastStamp();
     boolean isAnswer = remembered.equals(Stamp.NONE) || word.weighedRun() == remembered.run();
     Verdict theirs = isAnswer && !remembered.equals(Stamp.NONE) ? word.verdict() : Verdict.HAD;
-    Verdict ours = forks.weigh(peer.recalls);
     if (isAnswer) {
-      forks.hear(from, peer.recalls, theirs);
-    } else if (!forks.hasHeard(from) || ours.lacksTheRun()) {
+      forks.hear(from, word, theirs);
+    } else if (!forks.hasHeard(from) || forks.weigh(peer.recalls).lacksTheRun()) {
       return;
     }
-    // A folder from a copy of the cluster remembers that copy.
-    if (!word.recalled() || !ForkWatch.disowns(ours, theirs)) {
+    if (!forks.isOfAnotherHistory(word, theirs)) {
       weigh(from, word);
     }
     // What the two remember of each other is the evidence of a fork, so an accuser's is kept.
     peer.hasTestified = !forks.isAccusedBy(from);
     if (peer.hasTestified && !word.mine().equals(DiskMark.NONE)) {
-      peer.heard = word.mine();
+      peer.heard = remembered(from, peer).then(word.mine());
     }
   }
 
@@ -202,7 +205,7 @@ public final class DiskWitness {
             replica.group(),
             raft.committed(),
             raft.appliedMembership().since().index(),
-            forks.synced());
+            List.of());
     Evidence known = found;
     lastToCommit = null;
     awaitsSync = true;
@@ -218,12 +221,14 @@ public final class DiskWitness {
     if (peer.toldTick != tick && host.peers().allRead(Peers.Topic.DISK_WORD)) {
       peer.toldTick = tick;
       boolean hasMark = peer.hasTestified && !synced.equals(DiskMark.NONE);
+      // Only a disk that has yet to be heard can need the earlier runs to tell where it parted.
+      DiskMark yours = peer.heard == null ? remembered(node, peer) : latestOf(peer.heard);
       var word =
           new DiskWord(
-              hasMark ? synced.with(forks.synced()) : DiskMark.NONE,
-              remembered(node, peer),
+              hasMark ? synced.withOnly(forks.synced()) : DiskMark.NONE,
+              yours,
               peer.heard == null,
-              peer.recalls.run(),
+              peer.recalls.lastStamp().run(),
               forks.weigh(peer.recalls));
       host.peers().send(node, Peers.Topic.DISK_WORD, word.encode());
     }
@@ -236,8 +241,12 @@ public final class DiskWitness {
         && host.replicaLog().hasRoom()
         && host.peers().allRead(Peers.Topic.DISK_WORD)) {
       stored.put(node, heard);
-      host.replicaLog().write(new Witnessed(node, heard));
+      host.replicaLog().write(new Witnessed(node, latestOf(heard)));
     }
+  }
+
+  private static DiskMark latestOf(DiskMark mark) {
+    return mark.withOnly(mark.lastStamp());
   }
 
   private void listPeers() {

@@ -1,6 +1,7 @@
 package io.tallyhall.replication.local;
 
 import io.tallyhall.platform.Peers;
+import io.tallyhall.replication.persistence.DiskMark;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Stamped;
 import io.tallyhall.replication.persistence.RunHistory;
 import io.tallyhall.replication.persistence.RunHistory.Stamp;
@@ -55,8 +56,8 @@ final class ForkWatch {
     return synced;
   }
 
-  Verdict weigh(Stamp remembered) {
-    return history.weigh(remembered);
+  Verdict weigh(DiskMark remembered) {
+    return history.weigh(remembered.stamps());
   }
 
   /** Only a recovered replica's commit is stamped, or starting an old disk would make it newer. */
@@ -79,6 +80,15 @@ final class ForkWatch {
     return outranking.containsKey(node);
   }
 
+  boolean isAcceptedByAllHeard() {
+    return !outranking.isEmpty() && accusers.isEmpty();
+  }
+
+  /** A trial's folder remembers the trial, and hears no mark from a disk that disowns it. */
+  boolean isOfAnotherHistory(DiskWord word, Verdict theirs) {
+    return word.recalled() && disowns(weigh(word.yours()), theirs);
+  }
+
   boolean isAccusedBy(long node) {
     return accusers.contains(node);
   }
@@ -86,7 +96,7 @@ final class ForkWatch {
   /**
    * Whether one side disowns the other, given each one's verdict on what the other remembers of it.
    */
-  static boolean disowns(Verdict own, Verdict others) {
+  private static boolean disowns(Verdict own, Verdict others) {
     return own.lacksTheRun() && outranks(own, others);
   }
 
@@ -95,20 +105,19 @@ final class ForkWatch {
   }
 
   /**
-   * @param remembered what that peer remembers of this disk
-   * @param theirs its verdict on what this disk remembers of it
+   * @param theirs that peer's verdict on what this disk remembers of it
    */
-  void hear(long node, Stamp remembered, Verdict theirs) {
+  void hear(long node, DiskWord word, Verdict theirs) {
     if (hasHeard(node)) {
       return;
     }
-    Verdict ours = history.weigh(remembered);
+    Verdict ours = weigh(word.yours());
     outranking.put(node, outranks(theirs, ours));
     if (disowns(theirs, ours)) {
       accusers.add(node);
     }
-    if (ours != Verdict.HAD && !disowns(ours, theirs)) {
-      lostThrough = Math.max(lostThrough, remembered.time());
+    if (ours != Verdict.HAD && !isOfAnotherHistory(word, theirs)) {
+      lostThrough = Math.max(lostThrough, word.yours().lastStamp().time());
     }
     judge();
   }

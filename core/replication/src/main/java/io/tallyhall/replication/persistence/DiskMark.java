@@ -3,26 +3,51 @@ package io.tallyhall.replication.persistence;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.replication.persistence.RunHistory.Stamp;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * In that run, a node had synced the group's log through a committed {@code index}.
  *
  * @param membersSince the index of the last change of members that it had applied
- * @param stamp the last that it had synced, which may be of an earlier run
+ * @param stamps the last that is known of each of its latest runs, oldest first
  */
-public record DiskMark(long run, long group, long index, long membersSince, Stamp stamp) {
+public record DiskMark(long run, long group, long index, long membersSince, List<Stamp> stamps) {
   /** Every disk has this much. */
-  public static final DiskMark NONE = new DiskMark(0, 0, 0, 0, Stamp.NONE);
+  public static final DiskMark NONE = new DiskMark(0, 0, 0, 0, List.of());
 
-  public DiskMark with(Stamp later) {
-    return new DiskMark(run, group, index, membersSince, later);
+  private static final int MAX_STAMPS = 32;
+
+  public Stamp lastStamp() {
+    return stamps.isEmpty() ? Stamp.NONE : stamps.getLast();
+  }
+
+  public DiskMark withOnly(Stamp stamp) {
+    return new DiskMark(run, group, index, membersSince, List.of(stamp));
+  }
+
+  /** The later mark, with what this one knows of the runs before it. */
+  public DiskMark then(DiskMark later) {
+    Stamp latest = later.lastStamp();
+    List<Stamp> all =
+        Stream.concat(
+                stamps.stream()
+                    .filter(one -> one.run() != latest.run() && one.time() < latest.time()),
+                Stream.of(latest))
+            .toList();
+    List<Stamp> kept = List.copyOf(all.subList(Math.max(0, all.size() - MAX_STAMPS), all.size()));
+    return new DiskMark(later.run, later.group, later.index, later.membersSince, kept);
   }
 
   public ByteWriter write(ByteWriter out) {
-    return stamp.write(out.fixed64(run).fixed64(group).varint(index).varint(membersSince));
+    return out.fixed64(run)
+        .fixed64(group)
+        .varint(index)
+        .varint(membersSince)
+        .list(stamps, Stamp::write);
   }
 
   public static DiskMark read(ByteReader in) {
-    return new DiskMark(in.fixed64(), in.fixed64(), in.varint(), in.varint(), Stamp.read(in));
+    return new DiskMark(in.fixed64(), in.fixed64(), in.varint(), in.varint(), in.list(Stamp::read));
   }
 }

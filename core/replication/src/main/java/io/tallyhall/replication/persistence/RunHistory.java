@@ -3,7 +3,7 @@ package io.tallyhall.replication.persistence;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.List;
 
 /** The last runs that have committed something on this disk, and how far each got. */
 public final class RunHistory {
@@ -13,27 +13,28 @@ public final class RunHistory {
    * A point in a disk's life.
    *
    * @param time the wall clock's milliseconds, but always beyond the disk's earlier stamps
+   * @param since the disk had, or was excused, no later stamp before this run
    */
-  public record Stamp(long run, long time) {
-    public static final Stamp NONE = new Stamp(0, 0);
+  public record Stamp(long run, long time, long since) {
+    public static final Stamp NONE = new Stamp(0, 0, 0);
 
     public ByteWriter write(ByteWriter out) {
-      return out.fixed64(run).varint(time);
+      return out.fixed64(run).varint(time).varint(since);
     }
 
     public static Stamp read(ByteReader in) {
-      return new Stamp(in.fixed64(), in.varint());
+      return new Stamp(in.fixed64(), in.varint(), in.varint());
     }
   }
 
-  /** What this disk knows of a stamp that a peer remembers of it. */
+  /** What this disk knows of the stamps that a peer remembers of it. */
   public enum Verdict {
     HAD,
     /** It has the run, but not that much of it. */
     CUT_SHORT,
     /** It lacks the run, and may be a copy from before it. */
     NOT_REACHED,
-    /** It lacks the run, and has gone on beyond it. */
+    /** It lacks a run, and has gone on beyond the point where that began. */
     BYPASSED;
 
     public boolean lacksTheRun() {
@@ -41,25 +42,32 @@ public final class RunHistory {
     }
   }
 
-  private final LinkedHashMap<Long, Long> lastTimeByRun = new LinkedHashMap<>();
+  private final LinkedHashMap<Long, Stamp> lastByRun = new LinkedHashMap<>();
 
   /** Up to here the disk has lost runs for a known reason, or keeps no list of them. */
   private long excusedThrough;
 
-  public Verdict weigh(Stamp stamp) {
+  /** Takes the last stamps of some runs, oldest first. */
+  public Verdict weigh(List<Stamp> stamps) {
+    Verdict latest = stamps.isEmpty() ? Verdict.HAD : weigh(stamps.getLast());
+    boolean partedEarlier =
+        latest.lacksTheRun() && stamps.stream().anyMatch(one -> weigh(one) == Verdict.BYPASSED);
+    return partedEarlier ? Verdict.BYPASSED : latest;
+  }
+
+  private Verdict weigh(Stamp stamp) {
     if (stamp.time() <= excusedThrough) {
       return Verdict.HAD;
     }
-    Long reached = lastTimeByRun.get(stamp.run());
+    Stamp reached = lastByRun.get(stamp.run());
     if (reached != null) {
-      return stamp.time() <= reached ? Verdict.HAD : Verdict.CUT_SHORT;
+      return stamp.time() <= reached.time() ? Verdict.HAD : Verdict.CUT_SHORT;
     }
-    return stamp.time() <= last().time() ? Verdict.BYPASSED : Verdict.NOT_REACHED;
+    return last().time() > stamp.since() ? Verdict.BYPASSED : Verdict.NOT_REACHED;
   }
 
   public Stamp last() {
-    Map.Entry<Long, Long> last = lastTimeByRun.lastEntry();
-    return last == null ? Stamp.NONE : new Stamp(last.getKey(), last.getValue());
+    return lastByRun.isEmpty() ? Stamp.NONE : lastByRun.lastEntry().getValue();
   }
 
   public long excusedThrough() {
@@ -67,33 +75,32 @@ public final class RunHistory {
   }
 
   public Stamp next(long run, long wallMillis) {
-    return new Stamp(run, Math.max(wallMillis, Math.max(last().time(), excusedThrough) + 1));
+    long latest = Math.max(last().time(), excusedThrough);
+    long since = last().run() == run ? last().since() : latest;
+    return new Stamp(run, Math.max(wallMillis, latest + 1), since);
   }
 
   public void add(Stamp stamp, long excused) {
     excusedThrough = Math.max(excusedThrough, excused);
     if (stamp.time() > last().time()) {
-      lastTimeByRun.putLast(stamp.run(), stamp.time());
+      lastByRun.putLast(stamp.run(), stamp);
     }
-    if (lastTimeByRun.size() > MAX_RUNS) {
-      excusedThrough = Math.max(excusedThrough, lastTimeByRun.pollFirstEntry().getValue());
+    if (lastByRun.size() > MAX_RUNS) {
+      excusedThrough = Math.max(excusedThrough, lastByRun.pollFirstEntry().getValue().time());
     }
   }
 
   void addAll(RunHistory other) {
     excusedThrough = Math.max(excusedThrough, other.excusedThrough);
-    other.lastTimeByRun.forEach((run, time) -> add(new Stamp(run, time), 0));
+    other.lastByRun.values().forEach(stamp -> add(stamp, 0));
   }
 
   boolean isEmpty() {
-    return lastTimeByRun.isEmpty() && excusedThrough == 0;
+    return lastByRun.isEmpty() && excusedThrough == 0;
   }
 
   void write(ByteWriter out) {
-    out.varint(excusedThrough)
-        .list(
-            lastTimeByRun.entrySet(),
-            (last, to) -> new Stamp(last.getKey(), last.getValue()).write(to));
+    out.varint(excusedThrough).list(lastByRun.values(), Stamp::write);
   }
 
   void read(ByteReader in) {

@@ -261,7 +261,7 @@ public final class StartupReplay {
       case FoundOld r -> damage.found(r.recalled());
       case Promised r -> testimony.promises().put(group, r.promise());
       case Stamped r -> testimony.runs().add(r.stamp(), r.excusedThrough());
-      case Witnessed r -> testimony.marks().put(r.node(), r.mark());
+      case Witnessed r -> testimony.marks().merge(r.node(), r.mark(), DiskMark::then);
       case Repaired _ -> {
         // The record may be older than the damage that this replay has found.
         if (!lostState) {
