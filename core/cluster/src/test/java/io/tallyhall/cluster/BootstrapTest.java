@@ -156,6 +156,21 @@ class BootstrapTest {
   }
 
   @Test
+  void aFoundingEndsThoughTheFirstSeedLosesItsDiskHalfWay() {
+    TestCluster cluster = new TestCluster().plan(3);
+    cluster.node("n1").start();
+    cluster.node("n2").start();
+    cluster.run(2_000);
+    cluster.cutOff.add(cluster.node("n2"));
+    cluster.node("n3").start();
+    cluster.await("one founder is told", 5_000, () -> cluster.node("n3").cluster.id() != 0);
+    cluster.node("n1").wipe();
+    cluster.cutOff.clear();
+
+    cluster.startAll().await("the cluster is whole", 60_000, () -> cluster.isWhole(3));
+  }
+
+  @Test
   void nodesFindEachOtherWhenAllButOneSeedChangeAddress() {
     TestCluster cluster = TestCluster.ready(6);
     cluster.run(2_000);

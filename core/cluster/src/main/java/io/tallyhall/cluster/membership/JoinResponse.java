@@ -22,6 +22,13 @@ public record JoinResponse(
     int foundingRanges,
     List<Member> relays) {
 
+  /** Where every founder has every group, as with three, all get the same response. */
+  boolean isAlsoFor(long founder) {
+    return foundingRanges > 0
+        && founded.size() == foundingRanges + 1
+        && founded.stream().allMatch(group -> group.voters().contains(founder));
+  }
+
   JoinResponse withContact(Member member) {
     UnaryOperator<List<Member>> replace =
         members -> members.stream().map(old -> old.id() == member.id() ? member : old).toList();

@@ -222,13 +222,20 @@ public final class JoinService {
       }
       return new ApplicationReply(true, null, false);
     }
-    JoinResponse asFounder = bootstrapper.responseFor(application.applicant().id());
+    JoinResponse asFounder = responseForFounder(application.applicant().id());
     if (asFounder != null) {
       return new ApplicationReply(false, asFounder, false);
     }
     return mayAdmit.getAsBoolean()
         ? new ApplicationReply(false, joinResponse.get(), false)
         : new ApplicationReply(false, null, seeds.size() == 1);
+  }
+
+  /** The first seed may have lost the plan with its disk before it had told everybody. */
+  private @Nullable JoinResponse responseForFounder(long applicant) {
+    JoinResponse planned = bootstrapper.responseFor(applicant);
+    JoinResponse own = file.content().admission();
+    return planned == null && own != null && own.isAlsoFor(applicant) ? own : planned;
   }
 
   private void warnOfLoneNode(String address) {
