@@ -45,7 +45,10 @@ final class LoneNode implements Clock, Workers, AutoCloseable {
           1,
           3,
           NodeSettings.MIN_RETENTION_MS,
-          false);
+          false,
+          NodeSettings.defaultClockJumpMs(false),
+          // The folders of earlier releases were written at other addresses.
+          true);
 
   private final Queue<Runnable> jobs = new ArrayDeque<>();
   private final Instant start;

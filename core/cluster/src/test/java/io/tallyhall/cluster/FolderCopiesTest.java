@@ -43,6 +43,21 @@ class FolderCopiesTest {
   }
 
   @Test
+  void aCopyThatHasSeenItsOriginalKeepsOutOnceThatIsOutvoted() {
+    TestNode copy = copiesOfANewCluster(3, 1, false).getFirst();
+    copy.start();
+    cluster.run(15_000);
+    cluster.node("n1").kill();
+    copy.kill();
+    copy.start();
+    cluster.run(20_000);
+
+    assertThat(copy.isReady()).isFalse();
+    cluster.startAll();
+    assertOnlyTheOriginalsCount(List.of(copy));
+  }
+
+  @Test
   void theCopyOfAStoppedNodeKeepsOutIfItsSeedsAreCopies() {
     List<TestNode> copies = copiesOfANewCluster(3, 3, true);
     cluster.node("n1").kill();
