@@ -18,13 +18,15 @@ After a start each says whether it ever had what the other remembers of it (`For
 | Never had that run | Lacks it | A fork |
 | Never had one of the runs, and has gone on beyond its start | Has it | A fork |
 
-One such peer shows a fork. A folder is the wrong side of it if most of some range's voters are not merely older than it. It then exits and refuses to start, as before.
+One such peer of three voters shows a fork, or two of five. A folder is the wrong side of it if most of some range's voters are not merely older than it. It then exits and refuses to start, as before.
 Until then it neither asks nor answers an accusing peer in the restart rule, so it cannot be elected, and neither replaces its memory of the other.
 A disk that turns out to be merely old notes the stamp that it lost, and counts all before it as had. Otherwise old disks on two nodes, one after the other, would look like a fork.
 
 The trial's tokens had also spread through heartbeats, and replaced the real ones. A node now offers its settings only once a peer has answered, and while none accuses it.
 
-**Fixes that failed.** At first a peer had bypassed a run only if it had a later stamp than the run's last. A cluster that was down throughout the trial has none, and 11 and 16 of 24 charges were lost.
+**Fixes that failed.** One accuser was enough among five voters too. The simulation then condemned one of two old disks that came back within a second.
+
+At first a peer had bypassed a run only if it had a later stamp than the run's last. A cluster that was down throughout the trial has none, and 11 and 16 of 24 charges were lost.
 A stamp now says where its run began, and a node keeps the last of each of a peer's 32 latest runs.
 
 Any commit made a stamp. An old disk followed its leader before the first answers had come, so it seemed to have bypassed its own lost runs, and the next old disk was condemned.

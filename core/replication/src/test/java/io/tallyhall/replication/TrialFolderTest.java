@@ -131,6 +131,31 @@ class TrialFolderTest {
     cluster.assertFoundersComplete();
   }
 
+  @Test
+  void twoOldDisksOfFiveAreNoFork() throws IOException {
+    for (long id : List.of(4L, 5L)) {
+      cluster.lead(RANGE, host -> host.addLearner(RANGE, id));
+      cluster.await("the learner", () -> a.host().hasCaughtUp(RANGE, id));
+      cluster.lead(RANGE, host -> host.promote(RANGE, id));
+    }
+    decideAndRest(0, 10);
+    Map<String, byte[]> ofC = c.backUp();
+    restartAll(10);
+    Map<String, byte[]> ofB = b.backUp();
+    decideAndRest(20, 30);
+
+    cluster.loses = packet -> packet.touches(c) && !packet.touches(b);
+    putBack(c, ofC);
+    cluster.run(2_000);
+    putBack(b, ofB);
+    cluster.run(1_000);
+    cluster.heal();
+
+    decideAndRest(100, 110);
+    cluster.await("both recover", () -> !b.view(RANGE).damaged() && !c.view(RANGE).damaged());
+    cluster.assertFoundersComplete();
+  }
+
   private void assertThatItStopsAndTheOthersGoOn(List<TestNode> restarted) {
     assertThatThrownBy(() -> cluster.run(5_000)).hasMessageContaining(VERDICT);
     b.cutPower();

@@ -10,9 +10,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /**
  * Finds out that this folder has run in a copy of the cluster. Its entries then have the cluster's
@@ -131,26 +131,34 @@ final class ForkWatch {
 
   private void judge() {
     if (!accusers.isEmpty()) {
-      groupWith(accusers::contains, this::outranksThisDisk).ifPresent(replicas::stopAsForked);
+      replicas.all().stream()
+          .filter(replica -> condemn(votersOf(replica), this::isAccusedBy, this::outranksThisDisk))
+          .findFirst()
+          .ifPresent(replica -> replicas.stopAsForked(replica.group()));
     }
-    accusers.removeIf(accuser -> groupWith(node -> node == accuser, this::mayOutrank).isEmpty());
+    accusers.removeIf(accuser -> mayYetCondemn().noneMatch(voters -> voters.contains(accuser)));
     // Or a peer's older disk could later take the lost runs for a fork of its own.
-    if (awaitsExcuse()
-        && mayWrite()
-        && groupWith(node -> isUnheard(node) || isAccusedBy(node), this::mayOutrank).isEmpty()) {
+    if (awaitsExcuse() && mayWrite() && mayYetCondemn().findAny().isEmpty()) {
       save(history.last(), lostThrough);
     }
   }
 
-  private Optional<Long> groupWith(LongPredicate someVoter, LongPredicate mostVoters) {
-    for (LocalReplica replica : replicas.all()) {
-      List<Long> voters = replica.raft().membership().voters();
-      if (voters.stream().anyMatch(someVoter::test)
-          && 2 * voters.stream().filter(mostVoters::test).count() > voters.size()) {
-        return Optional.of(replica.group());
-      }
-    }
-    return Optional.empty();
+  private Stream<List<Long>> mayYetCondemn() {
+    return replicas.all().stream()
+        .map(ForkWatch::votersOf)
+        .filter(
+            voters ->
+                condemn(voters, node -> isUnheard(node) || isAccusedBy(node), this::mayOutrank));
+  }
+
+  /** A trial needs that many beside this node to commit. Fewer may just have old disks too. */
+  private static boolean condemn(List<Long> voters, LongPredicate accuses, LongPredicate outranks) {
+    return voters.stream().filter(accuses::test).count() >= Math.max(1, voters.size() / 2)
+        && 2 * voters.stream().filter(outranks::test).count() > voters.size();
+  }
+
+  private static List<Long> votersOf(LocalReplica replica) {
+    return replica.raft().membership().voters();
   }
 
   private boolean outranksThisDisk(long node) {
