@@ -22,9 +22,7 @@ QUICK = [
     "old-disk-with-no-witness",
 ]
 # These do not show in every run.
-RACES = {
-    "trial-folder-passes-for-old-disk",
-}
+RACES = {}
 
 
 def listed_in_readme() -> set[str]:
