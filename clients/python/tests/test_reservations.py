@@ -1,6 +1,7 @@
 """Ways out of a scoped reservation that a real cluster cannot be made to produce on demand."""
 
 import asyncio
+import json
 import threading
 from collections.abc import AsyncIterator
 from datetime import datetime
@@ -8,7 +9,9 @@ from typing import Any
 
 import pytest
 from script import ALLOWED, AT, BUSY, COMMITTED, LOST, RELEASED, Script
-from tallyhall import Refused, record_key
+from tallyhall import Answer, Refused, Status, record_key
+from tallyhall._calls import CallBuilder
+from tallyhall._tally import Tally
 
 NINE = {"tokens": 9}
 
@@ -124,3 +127,20 @@ def test_a_total_that_could_not_be_committed_is_refused_as_it_is_used() -> None:
         with pytest.raises(ValueError, match="total"):
             hold.use("tokens", 1)
     assert script.bodies()[1]["amounts"] == {"tokens": 2**53 - 1}
+
+
+@pytest.mark.parametrize("status", ["committed", "expired"])
+def test_waiting_work_is_logged_as_it_will_be_recorded(status: Status) -> None:
+    tally = Tally(CallBuilder().reserve("w", NINE, key="k"), releases_unused=True)
+    tally.used = {"tokens": 3}
+    commit = tally.next_call()
+    assert commit
+    tally.used, tally.succeeded = {"tokens": 7}, True
+    lines = [json.loads(line) for line in tally.log_lines()]
+    tally.conclude(commit, Answer(status))
+    records = {}
+    while call := tally.next_call():
+        records[call.key] = call.body["amounts"]
+        tally.conclude(call, Answer("committed"))
+    assert [(it["op"], it["amounts"]["tokens"]) for it in lines] == [("commit", 3), ("record", 4)]
+    assert records[lines[1]["key"]] == {"tokens": 4}

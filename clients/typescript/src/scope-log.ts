@@ -1,11 +1,11 @@
 import type { Amounts, Recording, Settlement } from "./answers.js";
 import { isUndecided } from "./replies.js";
-import { type Bill, hasWork } from "./unbilled.js";
+import type { Bill } from "./unbilled.js";
 
 interface Line {
   workspace: string;
   key: string;
-  op?: Bill["call"] | "release";
+  op: Bill["call"] | "release";
   amounts: Amounts;
   decided_at: Date;
   shortfall?: Amounts;
@@ -46,18 +46,7 @@ export class ScopeLog {
     }
   }
 
-  /** `waiting` is the work behind an unanswered call, whose line then has both and no op. */
-  lines(waiting: Amounts): string[] {
-    const lines = [...this.#lines.values()];
-    const last = hasWork(waiting) ? lines.pop() : undefined;
-    if (last) {
-      const sent = new Map(Object.entries(last.amounts));
-      const total = Object.entries(waiting).map(([meter, n]) => [
-        meter,
-        n + (sent.get(meter) ?? 0),
-      ]);
-      lines.push({ ...last, op: undefined, amounts: Object.fromEntries(total) });
-    }
-    return lines.map((line) => JSON.stringify(line));
+  lines(): string[] {
+    return [...this.#lines.values()].map((line) => JSON.stringify(line));
   }
 }

@@ -32,6 +32,7 @@ export class Tally {
   /** The next record keys, each derived from the key before it. An exit cannot wait for a hash. */
   readonly #spareKeys: string[] = [];
   #lastKey?: string;
+  #restKey?: string;
 
   constructor(
     workspace: string,
@@ -41,8 +42,13 @@ export class Tally {
     this.log = new ScopeLog(reserved);
   }
 
+  /** Work that waits behind a call gets its key now, beyond any that the call may take. */
   logLines(): string[] {
-    return this.log.lines(this.underWay ? this.#rest() : {});
+    if (this.#billed && this.hasRest()) {
+      this.#restKey ??= this.#spareKeys.pop();
+      this.log.sent(this.#billForRest(this.#restKey));
+    }
+    return this.log.lines();
   }
 
   hasRest(): boolean {
@@ -58,7 +64,8 @@ export class Tally {
 
   /** Puts all that is due into a bill. */
   begin(): void {
-    this.#whole = this.#send(this.#billForRest(this.#billed && this.#takeKey()));
+    this.#whole = this.#send(this.#billForRest(this.#billed && (this.#restKey ?? this.#takeKey())));
+    this.#restKey = undefined;
     this.#billed = this.#due();
   }
 
@@ -94,7 +101,7 @@ export class Tally {
 
   /** The bills for all that is counted and not known to be billed. */
   owed(): Bill[] {
-    const spareKey = this.#spareKeys[this.#whole?.call === "commit" ? 1 : 0];
+    const spareKey = this.#restKey ?? this.#spareKeys[this.#whole?.call === "commit" ? 1 : 0];
     const next = this.#billForRest(this.#billed && spareKey);
     return [this.#whole ?? [], next].flat().filter(({ amounts }) => hasWork(amounts));
   }

@@ -163,3 +163,28 @@ test("a closed client takes no more calls", async () => {
   await assert.rejects(client.charge("w", NINE), /closed/);
   await assert.rejects(client.withReservation("w", NINE, {}, assert.fail), /closed/);
 });
+
+test("waiting work is logged as it will be recorded", async () => {
+  for (const outcome of [COMMITTED, { status: "expired" }]) {
+    let lines;
+    let hold;
+    const answer = ({ key }) => {
+      if (key === "k") {
+        hold.use("tokens", 4);
+        lines = hold.logLines.map((line) => JSON.parse(line));
+      }
+      return key === "k" ? outcome : COMMITTED;
+    };
+    const { sent, client } = scripted(60_000, ALLOWED, answer);
+    await client.withReservation("w", NINE, { key: "k" }, (open) => {
+      hold = open;
+      hold.use("tokens", 3);
+      return client.close();
+    });
+    const logged = lines.map(({ op, amounts }) => `${op} ${amounts.tokens}`);
+    assert.deepEqual(logged, ["commit 3", "record 4"]);
+    assert.deepEqual(sent.find(({ body }) => body.key === lines[1].key).body.amounts, {
+      tokens: 4,
+    });
+  }
+});

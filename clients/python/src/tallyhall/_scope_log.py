@@ -1,7 +1,6 @@
 """A scope's calls, as the lines that `tallyhall restore --work` reads."""
 
 import json
-from collections import Counter
 from datetime import UTC, datetime
 from typing import Any
 
@@ -44,11 +43,5 @@ class ScopeLog:
         elif not answer and answer.status not in UNDECIDED:
             self._lines.pop(call.key, None)
 
-    def lines(self, waiting: Amounts) -> list[str]:
-        """`waiting` is the work behind an unanswered call, whose line then has both and no op."""
-        lines = list(self._lines.values())
-        if lines and any(waiting.values()):
-            total = Counter(lines[-1]["amounts"])
-            total.update(waiting)
-            lines[-1] = lines[-1] | {"op": None, "amounts": total}
-        return [json.dumps(line, default=datetime.isoformat) for line in lines]
+    def lines(self) -> list[str]:
+        return [json.dumps(line, default=datetime.isoformat) for line in self._lines.values()]

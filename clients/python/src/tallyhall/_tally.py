@@ -50,6 +50,7 @@ class Tally:
         self._releases_unused = releases_unused
         self._include_usage: bool = reserve.body.get("include_usage", False)
         self._books = _Books({})
+        self._rest_key: str | None = None
 
     @property
     def under_way(self) -> Call | None:
@@ -63,8 +64,15 @@ class Tally:
             return bill if bill and any(bill.amounts.values()) else None
 
     def log_lines(self) -> list[str]:
+        """Work that waits behind a call gets its key now, beyond any that the call may take."""
         with self.lock:
-            return self.log.lines(self._rest(self._due()) if self.under_way else {})
+            if self.succeeded is not None:
+                self.next_call()
+            last_key, rest = self._books.last_key, self._rest(self._due())
+            if last_key is not None and any(rest.values()):
+                self._rest_key = self._rest_key or record_key(record_key(record_key(last_key)))
+                self._log_call(Bill("record", self.workspace, self._rest_key, rest))
+            return self.log.lines()
 
     def owes(self) -> bool:
         return self.under_way is not None or any(self._rest(self._due()).values())
@@ -78,7 +86,7 @@ class Tally:
             if books.last_key is None and (self.has_begun or self._releases_unused):
                 self._begin(Bill("commit", self.workspace, self.key, due), due)
             elif books.last_key is not None and self.owes():
-                key = record_key(books.last_key)
+                key, self._rest_key = self._rest_key or record_key(books.last_key), None
                 self._begin(Bill("record", self.workspace, key, self._rest(due)), due)
             return self.under_way
 

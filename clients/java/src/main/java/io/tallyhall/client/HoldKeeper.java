@@ -59,6 +59,9 @@ final class HoldKeeper {
   /** Each record's key is derived from the key before it. */
   private volatile String lastKey;
 
+  /** Where a logged line has put the work that waits. */
+  private @Nullable String restKey;
+
   private volatile boolean closing;
   private volatile boolean leavesHoldOpen;
   private Request.@Nullable Decide underWay;
@@ -200,13 +203,20 @@ final class HoldKeeper {
       giveUp(underWay, "no answer in time");
     }
     if (tally.hasRest()) {
-      String key = Reservation.recordKey(keyBeforeNextRecord(underWay));
+      String key = restKey != null ? restKey : Reservation.recordKey(keyBeforeNextRecord(underWay));
       giveUp(Request.Decide.record(reserve.workspace(), key, tally.rest()), "no time to send it");
     }
   }
 
+  /** Work that waits behind a call gets its key now, beyond any that the call may take. */
   synchronized List<String> logLines() {
-    return log.lines(underWay == null ? Amounts.NONE : tally.rest());
+    if (tally.hasRest() && !log.isEmpty()) {
+      if (restKey == null) {
+        restKey = Reservation.recordKey(Reservation.recordKey(Reservation.recordKey(lastKey)));
+      }
+      log.sent(recordOf(restKey, tally.rest()));
+    }
+    return log.lines();
   }
 
   /** What closing made it give up on since the last call. */
@@ -259,7 +269,9 @@ final class HoldKeeper {
             ? Request.Decide.release(reserve.workspace(), reserve.key())
             : Request.Decide.commit(reserve.workspace(), reserve.key(), due);
     return bill(client, request)
-        .thenCompose(decision -> findsHoldGone(decision) ? record(client, due) : done());
+        .thenCompose(
+            decision ->
+                findsHoldGone(decision) ? record(client, recordOf(nextRecordKey(), due)) : done());
   }
 
   static boolean findsHoldGone(Decision decision) {
@@ -319,7 +331,7 @@ final class HoldKeeper {
   private CompletableFuture<Void> billRest(TallyhallClient via) {
     watchForSilence(timeToBill);
     return timeToBill
-        .thenCompose(nothing -> record(via, takeRest()))
+        .thenCompose(nothing -> record(via, takeRestAsRecord()))
         .thenCompose(nothing -> billAnyRest(via))
         .whenComplete((nothing, failure) -> wakeAfter(failure));
   }
@@ -331,9 +343,22 @@ final class HoldKeeper {
     }
   }
 
-  private CompletableFuture<Void> record(TallyhallClient via, Amounts amounts) {
-    return bill(via, Request.Decide.record(reserve.workspace(), nextRecordKey(), amounts))
-        .thenCompose(decision -> done());
+  private CompletableFuture<Void> record(TallyhallClient via, Request.Decide record) {
+    return bill(via, record).thenCompose(decision -> done());
+  }
+
+  /** In one step, so that the log never lacks it. */
+  private synchronized Request.Decide takeRestAsRecord() {
+    lastKey = restKey != null ? restKey : Reservation.recordKey(lastKey);
+    restKey = null;
+    Request.Decide record = recordOf(lastKey, takeRest());
+    log.sent(record);
+    return record;
+  }
+
+  private Request.Decide recordOf(String key, Amounts amounts) {
+    return Request.Decide.record(reserve.workspace(), key, amounts)
+        .firstSentAt(System.currentTimeMillis());
   }
 
   private synchronized String nextRecordKey() {

@@ -9,7 +9,6 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** A scope's calls, as the lines that {@code tallyhall restore --work} reads. */
 final class ScopeLog {
   private record Line(
-      String key, @Nullable Op op, Amounts amounts, long timeMs, @Nullable Amounts shortfall) {}
+      String key, Op op, Amounts amounts, long timeMs, @Nullable Amounts shortfall) {}
 
   private final Request.Decide reserve;
   private final Map<String, Line> lines = new LinkedHashMap<>();
@@ -59,18 +58,12 @@ final class ScopeLog {
     }
   }
 
-  /**
-   * @param waiting the work behind an unanswered call, whose line then has both and no op
-   */
-  synchronized List<String> lines(Amounts waiting) {
-    List<Line> all = new ArrayList<>(lines.values());
-    if (WorkTally.hasWork(waiting) && !all.isEmpty()) {
-      Line last = all.remove(all.size() - 1);
-      Map<String, Long> total = waiting.toMap();
-      total.replaceAll((meter, amount) -> amount + last.amounts.get(meter));
-      all.add(new Line(last.key, null, Amounts.of(total), last.timeMs, null));
-    }
-    return all.stream().map(this::json).toList();
+  synchronized boolean isEmpty() {
+    return lines.isEmpty();
+  }
+
+  synchronized List<String> lines() {
+    return lines.values().stream().map(this::json).toList();
   }
 
   private Line release() {
@@ -82,11 +75,11 @@ final class ScopeLog {
   }
 
   private String json(Line line) {
-    return "{\"workspace\":%s,\"key\":%s%s,\"amounts\":%s,\"decided_at\":\"%s\"%s}"
+    return "{\"workspace\":%s,\"key\":%s,\"op\":%s,\"amounts\":%s,\"decided_at\":\"%s\"%s}"
         .formatted(
             json(reserve.workspace()),
             json(line.key),
-            line.op == null ? "" : ",\"op\":" + json(line.op.name().toLowerCase(Locale.ROOT)),
+            json(line.op.name().toLowerCase(Locale.ROOT)),
             json(line.amounts),
             Instant.ofEpochMilli(line.timeMs),
             line.shortfall == null ? "" : ",\"shortfall\":" + json(line.shortfall));

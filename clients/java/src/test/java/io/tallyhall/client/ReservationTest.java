@@ -70,6 +70,37 @@ class ReservationTest {
   }
 
   @Test
+  void waitingWorkIsLoggedAsItWillBeRecorded() throws Exception {
+    var began = new CompletableFuture<Reservation>();
+    var logged = new CompletableFuture<List<String>>();
+    try (var node =
+            new ScriptedNode(
+                request -> {
+                  if (op(request) == Op.RELEASE && !logged.isDone()) {
+                    began.join().use("tokens", 4);
+                    logged.complete(began.join().logLines());
+                  }
+                  return agree(request);
+                });
+        var client = new TallyhallClient(node.settings())) {
+      CompletableFuture<Object> scope =
+          client.withReservationAsync(
+              RESERVE,
+              hold -> {
+                began.complete(hold);
+                return new CompletableFuture<>();
+              });
+      Reservation hold = began.get(30, SECONDS);
+      scope.cancel(true);
+      List<String> lines = logged.get(30, SECONDS);
+      assertThat(lines).hasSize(2);
+      assertThat(lines.get(0)).contains("\"release\",\"amounts\":{\"tokens\":9}");
+      assertThat(lines.get(1))
+          .contains(hold.commit().key(), "\"record\",\"amounts\":{\"tokens\":4}");
+    }
+  }
+
+  @Test
   void closingWaitsForWorkThatEndsSoon() throws Exception {
     try (var node = new ScriptedNode(ReservationTest::agree)) {
       var client = new TallyhallClient(node.settings());
