@@ -13,7 +13,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 CASES = Path(__file__).resolve().parent / "cases"
-COMMON = {"fleet", "harness", "secured"}
+COMMON = {"fleet", "harness"}
 FIRST_PORT, PORTS_EACH, CORES_EACH = 26_000, 60, 4
 LONGEST_SECONDS = 1_200
 
@@ -22,7 +22,7 @@ QUICK = [
     "old-disk-with-no-witness",
 ]
 # These do not show in every run.
-RACES = {}
+RACES: set[str] = set()
 
 
 def listed_in_readme() -> set[str]:
