@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.cluster.admin.AdminReply.Done;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.directory.DirectoryProtocol;
 import io.tallyhall.cluster.directory.KnownSettings;
 import io.tallyhall.cluster.net.ClusterFormat;
 import java.util.ArrayList;
@@ -77,6 +78,23 @@ class SettingsTrustTest {
       assertThat(watcher.trusts()).isFalse();
       cluster.run(1_000);
     }
+  }
+
+  @Test
+  void nodesWithoutReplicasTrustTheirCopiesBehindARelayWithoutAny() {
+    TestCluster cluster = TestCluster.ready(3);
+    cluster.plan(DirectoryProtocol.NODES_PER_RELAY - 3).startAll().run(15_000);
+    cluster.plan(4).startAll().run(15_000);
+    List<Watcher> watchers = cluster.nodes.stream().map(Watcher::new).toList();
+    awaitTrust(cluster, watchers);
+    cluster.run(20_000);
+    assertThat(watchers).allMatch(Watcher::trusts);
+
+    List<Watcher> empty =
+        watchers.stream().filter(it -> it.node.cluster.replicas().all().isEmpty()).toList();
+    empty.forEach(it -> cluster.cutOff.add(it.node));
+    cluster.run(13_000);
+    assertThat(empty).isNotEmpty().noneMatch(Watcher::trusts);
   }
 
   @Test

@@ -31,8 +31,8 @@ public final class SettingsTrust {
   private static final long ASK_AFTER_MILLIS = 400;
   private static final long TIMEOUT_MILLIS = 3_000;
 
-  /** A peer's version, and whether it trusts that. */
-  private record Opinion(long version, boolean confirms) {}
+  /** A peer's version, and the age of its reason to trust that; null if it has none. */
+  private record Opinion(long version, @Nullable Long ageMillis) {}
 
   private static final RpcMethod<RpcMethod.Nothing, Opinion> OPINION =
       new RpcMethod<>("settings.opinion", RpcMethod.Nothing.class, Opinion.class);
@@ -70,7 +70,7 @@ public final class SettingsTrust {
     this.replicas = replicas;
     this.directory = directory;
     this.settings = settings;
-    rpc.serve(OPINION, _ -> new Opinion(settings.offered().version(), confirmsOthers()));
+    rpc.serve(OPINION, _ -> new Opinion(settings.offered().version(), ageOfTrust()));
   }
 
   /** Call once. The listener runs at once, and then several times a second. */
@@ -83,9 +83,13 @@ public final class SettingsTrust {
     tick();
   }
 
-  /** Only beside a leader, or nodes that are cut off together would confirm each other for ever. */
-  private boolean confirmsOthers() {
-    return known().isTrusted(timers.nowMillis()) && seesALeader() && !settings.isWithheld();
+  /** Fresh only beside a leader, or nodes that are cut off together would renew each other's. */
+  private @Nullable Long ageOfTrust() {
+    long now = timers.nowMillis();
+    if (!known().isTrusted(now) || settings.isWithheld()) {
+      return null;
+    }
+    return seesALeader() ? 0 : now - trustedAtMillis;
   }
 
   /** Asks the peers in turn. Only a reply counts, as of when it was asked for. */
@@ -105,7 +109,8 @@ public final class SettingsTrust {
           opinion -> {
             if (opinion != null) {
               settings.hear(opinion.version(), peer);
-              hear(opinion.version(), opinion.confirms(), now);
+              Long age = opinion.ageMillis();
+              hear(opinion.version(), age != null, age == null ? now : now - age);
             }
           });
     } else {
