@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FolderCopiesTest {
   private TestCluster cluster;
@@ -256,9 +257,10 @@ class FolderCopiesTest {
     assertOnlyTheOriginalsCount(copies);
   }
 
-  @Test
-  void foldersThatWereLeftBehindOneAtATimeFormNoCluster() {
-    cluster = TestCluster.ready(3);
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 7})
+  void foldersThatWereLeftBehindOneAtATimeFormNoCluster(int size) {
+    cluster = TestCluster.ready(size);
     List<TestNode> leftBehind = new ArrayList<>();
     for (TestNode node : cluster.nodes) {
       cluster.run(3_000);

@@ -98,8 +98,9 @@ final class FolderCopies {
     }
     Map<Machine, Machine> copies = new LinkedHashMap<>();
     originals.forEach(original -> copies.put(original, cluster.copyOf(original)));
-    // A lone founder would not even start as its own only seed.
-    if (random.chance(0.7) && (copies.size() > 1 || victim.settings().founders() != 1)) {
+    // A lone founder that has peers would not even start as its own only seed.
+    boolean grewFromIt = victim.settings().founders() == 1 && cluster.machines().size() > 1;
+    if (random.chance(0.7) && (copies.size() > 1 || !grewFromIt)) {
       List<String> seeds = copies.values().stream().map(copy -> copy.settings().peer()).toList();
       copies.values().forEach(copy -> copy.setSeeds(seeds));
     }
@@ -130,11 +131,25 @@ final class FolderCopies {
     List<Machine> moving = random.some(running, random.chance(0.5) ? 1 : 0.4);
     world.reached(moving.size() == running.size() ? "every node moved" : "some nodes moved");
     runUnderLoad(random.between(0, 2 * SECOND));
+    boolean leavesEveryMajority = leavesEveryMajority(moving.size());
     moving.forEach(Machine::kill);
-    cluster.move(moving, random.chance(0.7));
+    boolean refusing = random.chance(0.7);
+    cluster.move(moving, refusing);
     moving.forEach(machine -> world.after(random.between(0, SECOND), machine::start));
     runUnderLoad(TAKEOVER);
-    moving.forEach(this::vouchForMove);
+    if (refusing && leavesEveryMajority) {
+      world.reached("a minority had to move unaided");
+    } else {
+      moving.forEach(this::vouchForMove);
+    }
+  }
+
+  private boolean leavesEveryMajority(int moving) {
+    return cluster.isReady()
+        && cluster.isWhole()
+        && running.stream()
+            .flatMap(machine -> machine.replicas().stream())
+            .allMatch(replica -> 2 * moving < replica.voters().size());
   }
 
   /** Only a node that asks for it, since a vouch also ends other waits. */
