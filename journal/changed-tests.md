@@ -113,7 +113,7 @@ Its two missed planted bugs, and the others that only named tests catch, were no
 
 ## Changed with the check of `status`
 
-The model that made these changes also judged them, so they await another's check.
+The model that made these changes also judged them. [The third check](#the-third-check) is another's.
 
 | Test | Change | Why |
 |---|---|---|
@@ -167,3 +167,43 @@ It does not show that no protocol could do better. The notice that it describes 
 
 **[Copies behind a refusing firewall](bugs/copies-beside-rejecting-partition.md): right, but it does not show that no fix is possible.** It shows that a majority cannot both move unaided and be safe there.
 Its first option closes the hole, at the price of a `vouch` for such moves. So lost charges are accepted here to spare an operator a step, which is a choice, and against the rule to refuse in doubt.
+
+## The third check
+
+Another model, which wrote none of these changes, read every test, checker, fault and case that changed after 14969798, and 943e272b.
+It only read them, except where the table says "ran". Changes of signatures and added cases are left out.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Simulation, `moveMachines` | Vouched for any node that asked | **Looser, and mended.** A single node's move could wait unnoticed. A minority that leaves refusing addresses must again move unaided. Ran: 1,000 seeds of moves pass, and 2 of 200 fail if no move is accepted unaided |
+| Simulation, `startCopies` | A lone founder's copy is not its own only seed | **Looser, and mended** for a cluster of one. Once it has peers such a copy does not start, which `SeedsAfterGrowthTest` demands |
+| Simulation, room for slow calls | 256, where it was 2, 8 or 32,768 | Looser for 2 and 8, which no real node has (`Room.LEAST`). Stricter for the third. Real reads have their own share too. As strict for the product |
+| Simulation, slow disks | A job that begins over 10 s ahead is quick | Milder, and the old form was wrong: a fault lasts 6 s at most. Every job within it is as slow |
+| Simulation, `Nemesis` | No lasting fault within 2 s of a full heap | Looser by those 2 s. The old form demanded new holds that the fullest replica's last report forbids, after a change of budget that a real node makes only by restarting |
+| `WrongClocks`, cuts at a firewall, `StatusCheck` | More faults and demands | Stricter |
+| `FolderCopiesTest`, `BootstrapTest`, `OutgrownDiskTest`, `LoneNode` | A vouch before a majority's move | They demand less availability, as the fix does, and the same safety. `aWholeClusterMoves` is stricter: nothing may run before the vouch |
+| `CleanRestartTest` | The dead node's refusal repeats | As strict for real links. A single refusal followed by silence is now the opposite case, and has its test |
+| `TokenChangesTest` | Waits for the leader's copy, not the answer | As strict: the stale node is still asked, with the same assertions |
+| `OutageReportTest` in 943e272b | `partial` outright | Stricter |
+| `OutageReportTest`, `outage.test.js`, `console.test.js`, `lost-directory.test.js`, `VouchingTest`, `DiagnosisTest` | "At least" without a majority; new wording; a leader's count | As strict. The flag is pinned both ways, and the counts are exact |
+| History check, `AcrossPeriodsTest` | No empty row for a period that a deletion spans | The history check is looser for just those rows, and accepts either. The model test demands their absence. Rows with work are demanded as before |
+| History check's work log | `commit` for `reserve` | As strict |
+| `RestoreChangesTest`, `BackupCompletenessTest` | Split | Compared line by line: no case is lost. The racing test is stricter, and now bounds what may be named |
+| `RestoreWorkTest`, a job that outlasted its hold | Guesses, and demands one named period | The same bill. That restore now stops without leave to guess, which is the fix's cost |
+| `RestoreDifferentialTest`, `RandomCaller` | Logs `period_start` and `shortfall` | Stricter. A `period_limit` without `period_start`, which no release had, is left to named tests |
+| Planted bugs, models | Refreshed; two more rows | As strict |
+| Cases `old-disk-with-no-witness`, `seal-outlives-wrong-vouch`, `old-folders-of-moved-cluster` | Set up to show what is left | Fair. Ran the old forms of the first two: the first still loses 24 of 24, and the second no longer does |
+| Deleted cases `copies-beside-refusing-firewall`, `old-disk-from-before-all-moved`, `both-of-a-pair-go-on-alone` | Fixed | Ran each once, unchanged: they pass |
+| Scripts for the two trial folders, `cut-off-part-honours-revoked-token`, `copies-while-originals-stopped`, `vouch-revives-replaced-original` | Follow the vouch that is now asked for, or heal the cut if a revocation is not done | The same verdicts. Ran each once: they pass |
+| Deleted cases `nginx-dotted-workspace-unreadable`, `restore-moves-lapsed-scope`, `many-ranges-slow-return` | Fixed | Not run. Named tests cover the causes, but none times a return on real processes |
+
+| Argument that no fix is possible | Verdict |
+|---|---|
+| [An old disk with no witness](bugs/old-disk-with-no-witness.md) | Right. The charges are on no disk that is left, so a refusal would only lead to a salvage without them |
+| [A seal that outlives a vouch](bugs/seal-outlives-vouch.md) | **Not shown: it is a choice.** Without seals the hole is closed, and a clean restart beside a dead node waits for a `vouch`, as the contract allows |
+| [Old folders](bugs/old-folders-of-moved-cluster.md) | Right, as long as a cluster starts unaided after a full stop. Ran the claim about folders that moved one at a time with 3 to 7 and 9 nodes: it holds |
+| [Trial folders](bugs/trial-folder-passes-for-old-disk.md) | Right for a cluster that has committed nothing since, if snapshots of different instants are to start. The first second and the 30 restarts are bounds of this design. Ran a trial beside a stopped cluster: nothing is lost |
+| [A shortfall that no log has](bugs/restore-changes-shortfall.md) | Right that it cannot be recovered. Refusing those resends is possible, and would break their replay. No bill depends on it |
+| [A plain change whose hang-up is held back](bugs/given-up-put-crosses-healed-cut.md) | Right. Only a second word from the caller tells, and a redirect or a required ticket would fail the contract's plain PUT |
+
+In [the list of limits](weaker-promises.md), rows 8, 10, 11 and 26 said too much or were out of date, and are corrected. Row 10 was run.

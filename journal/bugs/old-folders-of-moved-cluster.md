@@ -22,6 +22,6 @@ Only the copies could hold back, and they do until the `vouch`. To refuse that t
 | Every start after a full stop needs a `vouch` | A power cut would be an outage until somebody came, and the same wrong word would get through |
 | A lease from outside the cluster | It is a second cluster, with the same problem |
 
-No other model has checked this argument yet.
+Another model [checked this argument](../changed-tests.md#the-third-check).
 
 **Case.** `testing/known-issues/cases/old-folders-of-moved-cluster.py`.

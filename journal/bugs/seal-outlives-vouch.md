@@ -18,7 +18,8 @@ A voter whose connections were reset had died and was not counted, and neither i
 
 **What is left, and why.** The third node's machine is silent from before the seal, or a firewall refuses for it; it returns where the holder cannot hear it; and the rest goes as above.
 The holder then sees exactly what it sees when one machine is rebooted beside a dead one, which is promised to need no operator, and all who know better are down.
-A lease on seals would close that only if every `vouch` waited for as long as the longest restart may take.
+So this is a choice: without seals there is no hole, and that reboot waits for a `vouch`.
+A lease on seals would close it too, if a `vouch` that gives up on the holder of an unspent seal waited for as long as the longest restart may take.
 Asking the stopped node's own address for refusals would not: a reboot or a rescheduled container is silent too.
 
 **Cost.** If a machine falls silent while another node is stopped, the stopped one needs a `vouch` or that machine's return.
