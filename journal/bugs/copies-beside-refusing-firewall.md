@@ -24,6 +24,9 @@ The refusal had also hidden three gaps in that rule, which is now the usual path
 | The folder proves by inode and machine id that it is no copy | A volume's or a machine's snapshot keeps both |
 | The node binds its old address to show that it is free | It helps only on one machine, and is wrong behind a proxy or a mapped port |
 
+**Faults of the fix,** found by a tester. A node whose disk still listed a voter that had since been removed waited for a `vouch`; a fellow voter's later list now replaces the disk's
+(`aNodeMovesUnaidedThoughAFellowVoterWasRemovedMeanwhile`). And `dev` forgot its vouch if the first start on new ports failed.
+
 **Cost.** A `vouch` for each node that moves with most of a range's voters, or beside one that is down, and for any move in a cluster of one or two. The same for a majority of originals that return.
 `dev` vouches for its own nodes when their ports have changed.
 

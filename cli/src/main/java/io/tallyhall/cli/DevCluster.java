@@ -31,6 +31,10 @@ import org.jspecify.annotations.Nullable;
 /** The node processes of a local cluster. They end when it is closed or this JVM shuts down. */
 final class DevCluster implements AutoCloseable {
   private static final String LISTING = "cluster.json";
+
+  /** Present from a change of ports until the nodes have been ready on the new ones. */
+  private static final String MOVING = "moving";
+
   private static final JsonMapper JSON = new JsonMapper();
   private static final int POLL_MS = 50;
   private static final int PROBE_TIMEOUT_MS = 2_000;
@@ -78,6 +82,7 @@ final class DevCluster implements AutoCloseable {
     try {
       cluster.launch();
       cluster.awaitReady();
+      Files.deleteIfExists(layout.folder().resolve(MOVING));
       return cluster;
     } catch (IOException | InterruptedException | RuntimeException e) {
       cluster.close();
@@ -127,10 +132,14 @@ final class DevCluster implements AutoCloseable {
       }
     }
     List<String> formerPeers = listedPeers(layout.folder());
+    Path moving = layout.folder().resolve(MOVING);
+    if (!formerPeers.isEmpty() && !formerPeers.getFirst().equals(layout.peer(1))) {
+      Files.write(moving, new byte[0]);
+    }
     for (int node = 1; node <= layout.nodes() && !closed; node++) {
       List<String> command = layout.command(node);
       List<String> thisStart = new ArrayList<>(command);
-      if (node <= formerPeers.size() && !formerPeers.get(node - 1).equals(layout.peer(node))) {
+      if (Files.exists(moving)) {
         // Its last run had this very folder, which it locks.
         thisStart.add(NodeCommand.VOUCH_FOR_MOVE);
       }

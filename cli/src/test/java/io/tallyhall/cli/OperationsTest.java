@@ -2,6 +2,7 @@ package io.tallyhall.cli;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.Socket;
@@ -74,6 +75,8 @@ class OperationsTest {
       workspace = cluster.workspace(100);
       cluster.http(0).charge(workspace, "k", 10).expect(200, "allowed");
     }
+    assertThatThrownBy(() -> new ProcessCluster(dir, 3, port + 9, "--jvm-option=-XX:+Mistyped"))
+        .hasMessageContaining("ended before it was ready");
     try (ProcessCluster cluster = new ProcessCluster(dir, 3, port + 9)) {
       cluster.http(0).charge(workspace, "k", 10).expect(200, "allowed").with("/replayed", "true");
     }

@@ -310,6 +310,24 @@ class FolderCopiesTest {
   }
 
   @Test
+  void aNodeMovesUnaidedThoughAFellowVoterWasRemovedMeanwhile() {
+    cluster = TestCluster.ready(4);
+    cluster.run(3_000);
+    TestNode moving = cluster.node("n1");
+    TestNode removed = cluster.node("n2");
+    moving.kill();
+    cluster.plan(1).node("n5").start();
+    cluster.run(5_000);
+    cluster.admin(cluster.node("n3"), new AdminRequest.Drain("n2", false), AdminReply.class);
+    cluster.await("it is drained", 120_000, () -> removed.cluster.replicas().all().isEmpty());
+    removed.kill();
+
+    moving.address = "n1-moved:1";
+    moving.start();
+    cluster.await("it has moved", 30_000, moving::isReady);
+  }
+
+  @Test
   void nodesBehindProxiesMoveOneAtATimeUnaided() {
     cluster = TestCluster.ready(3);
     cluster.proxied = true;

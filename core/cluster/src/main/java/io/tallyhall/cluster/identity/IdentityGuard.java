@@ -54,7 +54,7 @@ public final class IdentityGuard {
     this.file = file;
     waitingMoves = new WaitingMoves(timers, book);
     RollCall rollCall = new RollCall(timers, book, rpc);
-    settledVoters = new SettledVoters(timers, book, rollCall, replicas, file);
+    settledVoters = new SettledVoters(timers, book, rpc, rollCall, replicas, file);
     copyCheck =
         new CopyCheck(environment, book, transport, rollCall, file, replicas, settledVoters, seeds);
     succession = new Succession(timers, book, rpc, replicas, file, copyCheck);

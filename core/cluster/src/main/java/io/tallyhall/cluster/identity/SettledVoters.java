@@ -6,10 +6,13 @@ import io.tallyhall.cluster.membership.JoinResponse;
 import io.tallyhall.cluster.membership.NodeFile;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.RpcEndpoint;
+import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.LocalReplicas;
-import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.platform.Timers;
+import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +24,17 @@ import java.util.stream.Stream;
  * themselves.
  */
 final class SettledVoters {
+  private record Voters(long group, long generation, List<Long> nodes) {}
+
+  private record Listed(List<Voters> groups) {}
+
+  /** Answers with those of the groups that it has at a later generation. */
+  private static final RpcMethod<Listed, Listed> LATER_VOTERS =
+      new RpcMethod<>("later-voters", Listed.class, Listed.class);
+
+  private static final int MAX_GROUPS_ASKED = 256;
+
+  private final RpcEndpoint rpc;
   private final Timers timers;
   private final AddressBook book;
   private final RollCall rollCall;
@@ -32,13 +46,23 @@ final class SettledVoters {
   /** Where the witnesses have this node's fellow voters. The book takes no move on hearsay. */
   private final Map<Long, Member> reported = new HashMap<>();
 
+  /** For the groups that have changed since this disk last ran. */
+  private final Map<Long, Voters> laterVoters = new HashMap<>();
+
   SettledVoters(
-      Timers timers, AddressBook book, RollCall rollCall, LocalReplicas replicas, NodeFile file) {
+      Timers timers,
+      AddressBook book,
+      RpcEndpoint rpc,
+      RollCall rollCall,
+      LocalReplicas replicas,
+      NodeFile file) {
+    this.rpc = rpc;
     this.timers = timers;
     this.book = book;
     this.rollCall = rollCall;
     this.replicas = replicas;
     this.file = file;
+    rpc.serveGuests(LATER_VOTERS, (_, asked, reply) -> reply.accept(laterThan(asked)));
   }
 
   /** The voters of each group here in which that node votes. */
@@ -55,6 +79,7 @@ final class SettledVoters {
     ownGroupsByWitness.put(witness.self().id(), witness.askersGroups());
     List<Long> missing = othersBeside(book.selfId()).filter(id -> !isHere(id)).toList();
     if (!missing.isEmpty()) {
+      askForLaterVoters(address, witness.self().id());
       rollCall.ask(
           address,
           missing,
@@ -86,11 +111,52 @@ final class SettledVoters {
 
   /** By the recent answers to {@link #ask}. */
   boolean outvote(long silent) {
-    return votersBeside(silent)
-        .allMatch(
-            voters ->
-                2 * voters.stream().filter(id -> id != silent && isHere(id)).count()
-                    > voters.size());
+    return votersBeside(silent).allMatch(voters -> hasMajority(voters, silent));
+  }
+
+  private boolean hasMajority(List<Long> voters, long silent) {
+    return 2 * voters.stream().filter(id -> id != silent && isHere(id)).count() > voters.size();
+  }
+
+  private void askForLaterVoters(String address, long witness) {
+    List<Voters> lacking =
+        groupsBeside(book.selfId())
+            .filter(group -> group.nodes().contains(witness))
+            .filter(group -> !hasMajority(group.nodes(), book.selfId()))
+            .limit(MAX_GROUPS_ASKED)
+            .toList();
+    if (!lacking.isEmpty()) {
+      rpc.callAddress(
+          address,
+          LATER_VOTERS,
+          new Listed(lacking),
+          RollCall.TIMEOUT_MILLIS,
+          later -> {
+            if (later != null) {
+              later.groups().forEach(group -> laterVoters.put(group.group(), latest(group)));
+            }
+          });
+    }
+  }
+
+  private Listed laterThan(Listed asked) {
+    List<Voters> later = new ArrayList<>();
+    for (Voters group : asked.groups()) {
+      ReplicaView view = replicas.view(group.group());
+      if (view != null && view.generation() > group.generation() && !view.voters().isEmpty()) {
+        later.add(votersOf(view));
+      }
+    }
+    return new Listed(later);
+  }
+
+  private Voters latest(Voters group) {
+    Voters later = laterVoters.get(group.group());
+    return later != null && later.generation() > group.generation() ? later : group;
+  }
+
+  private static Voters votersOf(ReplicaView view) {
+    return new Voters(view.group(), view.generation(), view.voters());
   }
 
   private Stream<Member> find(long id) {
@@ -119,13 +185,25 @@ final class SettledVoters {
   }
 
   private Stream<List<Long>> votersBeside(long node) {
-    JoinResponse admission = requireNonNull(file.content().admission());
-    Stream<List<Long>> directory =
-        admission.contacts().ranges().stream().map(RangeDescriptor::voters);
     Stream<List<Long>> newer =
         node == book.selfId()
             ? ownGroupsByWitness.values().stream().flatMap(List::stream)
             : Stream.empty();
-    return Stream.concat(groupsOf(node).stream(), Stream.concat(directory, newer));
+    return Stream.concat(groupsBeside(node).map(Voters::nodes), newer).distinct();
+  }
+
+  /** The directory, and the groups here in which that node votes. */
+  private Stream<Voters> groupsBeside(long node) {
+    JoinResponse admission = requireNonNull(file.content().admission());
+    Stream<Voters> directory =
+        admission.contacts().ranges().stream()
+            .map(range -> new Voters(range.group(), range.generation(), range.voters()));
+    Stream<Voters> held =
+        replicas.all().stream()
+            .filter(view -> view.voters().contains(node))
+            .map(SettledVoters::votersOf);
+    return Stream.concat(directory, held)
+        .map(this::latest)
+        .filter(group -> group.group() == Groups.DIRECTORY || group.nodes().contains(node));
   }
 }
