@@ -54,6 +54,26 @@ class RestoreDoubtsTest {
   RestoreDoubtsTest() throws IOException {}
 
   @Test
+  void aLoggedPeriodDoesNotMoveThatOfAReplacementInUtc() throws IOException {
+    rig = new RestoreRig(1, new Shifted(0));
+    var zoned = new LimitSpec(METER, PeriodKind.MINUTE, "Europe/Paris", null);
+    rig.source.ask(new Request.PutLimit("w", METER, zoned, 100, null, 0));
+    var anchored = new LimitSpec(METER, PeriodKind.MINUTE, "UTC", 1_000L);
+    rig.source.ask(new Request.PutLimit("w", METER, anchored, 100, null, 0).replacing());
+    rig.backUp(false);
+    long boundaryMs = (rig.nowMs() / 60_000 + 3) * 60_000;
+    WorkLine work = line("w", "a", 7, boundaryMs + 30_000);
+    var otherRules = new Restore.Options(List.of(work), List.of(), false, new Shifted(-5));
+    MemoryAccess copy = rig.newCluster(300_000);
+
+    rig.restore(copy, otherRules.withChanges(List.of(minute(boundaryMs))));
+
+    assertThat(((Answer.Usage) copy.ask(new Request.ReadUsage("w", work.timeMs()))).limits())
+        .extracting(LimitUsage::periodStartMs, LimitUsage::used)
+        .containsExactly(tuple(boundaryMs + 1_000, 7L));
+  }
+
+  @Test
   void otherZoneRulesAreNamedUnlessThePeriodsAreLogged() throws IOException {
     rig = new RestoreRig(1, new Shifted(0));
     var spec = new LimitSpec(METER, PeriodKind.MINUTE, "Europe/Paris", null);

@@ -180,6 +180,8 @@ final class MergedBudgets {
     limitSet().namesakes(name).stream()
         .filter(limit -> limit.lifetime() == null && period.endMs() > homeTimeMs)
         .filter(limit -> distance.applyAsLong(limit) < period.endMs() - period.startMs())
+        // No zone rules move a period in UTC, so one that differs is a namesake's.
+        .filter(limit -> !limit.spec().timeZone().equals("UTC") || distance.applyAsLong(limit) == 0)
         .min(Comparator.comparingLong(distance))
         .ifPresent(limit -> at(limit.id(), period, period.middleMs()));
   }

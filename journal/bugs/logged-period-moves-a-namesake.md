@@ -1,0 +1,11 @@
+# A logged period moved the period of a replacement in UTC
+
+**Found by** the simulation, in 2 of 2,000 seeds.
+
+**How it showed.** A limit in a named zone was replaced by one in UTC with an anchor. After a restore, the new limit's work lay in a period with the old limit's boundaries.
+
+**Cause.** A `period` line names no zone, so it went to the limit of that name whose own period was nearest. With other zone rules, that could be the wrong one.
+
+**Fix.** A limit in UTC takes only a period that is exactly its own. Between two named zones the nearest still wins.
+
+**Test.** `RestoreDoubtsTest.aLoggedPeriodDoesNotMoveThatOfAReplacementInUtc`. It was not staged on real processes.
