@@ -12,6 +12,10 @@ final class CleanStop {
   private boolean requested;
   private long holder = Raft.NOBODY;
   private long value;
+
+  /** Once a tick. */
+  private int timesAsked;
+
   private @Nullable Seal seal;
 
   CleanStop(ReplicaId self, RaftLog log, Durability durability) {
@@ -37,6 +41,7 @@ final class CleanStop {
 
   void ask() {
     if (requested && holder == Raft.NOBODY) {
+      timesAsked++;
       durability.sendToOthers(
           self.node(), log.membership().voters(), new SealRequest(self.incarnation()));
     }
@@ -44,10 +49,15 @@ final class CleanStop {
 
   /**
    * Only one seal is kept: with two, two later runs could each redeem one. It is the leader's if
-   * there is one, since that comes after the last change of members which needs this replica.
+   * there is one, since that comes after the last change of members which needs this replica. A
+   * leader that gives none in time may be dead, and a raised timeout would outlast the stop.
    */
   void granted(long from, SealGrant grant, long leader) {
-    boolean preferred = from == leader || leader == Raft.NOBODY || leader == self.node();
+    boolean preferred =
+        from == leader
+            || leader == Raft.NOBODY
+            || leader == self.node()
+            || timesAsked > Timeouts.ELECTION;
     if (requested
         && holder == Raft.NOBODY
         && preferred

@@ -57,6 +57,22 @@ class CleanRestartTest {
   }
 
   @Test
+  void aLeaderThatGivesNoSealDoesNotCostAnotherVotersSeal() {
+    cluster.add(0, 5);
+    cluster.loses =
+        packet ->
+            packet.to() == a.id
+                && packet.isRaftOf(RANGE)
+                && RaftEnvelope.decode(packet.bytes()).message() instanceof Message.SealRequest;
+    b.stopCleanly();
+    a.cutPower();
+    b.start();
+
+    cluster.add(5, 10);
+    cluster.assertComplete(b);
+  }
+
+  @Test
   void itHasRecoveredOnlyOnceItHasWhatWasCommittedMeanwhile() {
     b.stopCleanly();
     cluster.add(0, 5);
