@@ -150,7 +150,8 @@ final class KeyRules {
   private Outcome commitInTime(HoldTerms hold, CommandRow commit, long timeMs) {
     Outcome outcome = commit(hold, commit, timeMs);
     if (outcome == Outcome.Plain.SHORT && ledger.allowsForOutages()) {
-      holds.keepForCommit(hold.position(), commit.cost());
+      long sinceMs = Math.min(timeMs, hold.expiresAtMs());
+      holds.waitingCommits().keep(new WaitingCommits.Kept(hold.position(), commit.cost(), sinceMs));
     }
     return outcome;
   }

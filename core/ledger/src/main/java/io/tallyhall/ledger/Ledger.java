@@ -14,7 +14,6 @@ import io.tallyhall.ledger.limits.Cost;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -245,7 +244,7 @@ public final class Ledger {
         restoreState,
         accounts.freeze(),
         holds.freeze(),
-        new TreeMap<>(holds.waitingCommits()),
+        holds.waitingCommits().all(),
         claims.freeze());
   }
 

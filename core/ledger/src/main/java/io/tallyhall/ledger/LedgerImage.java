@@ -6,10 +6,9 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.budget.Account;
-import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.table.FrozenTable;
 import java.util.Iterator;
-import java.util.SortedMap;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -36,7 +35,7 @@ public final class LedgerImage {
   private final RestoreState restoreState;
   private final Accounts accounts;
   private final FrozenTable holds;
-  private final SortedMap<Position, Cost> waitingCommits;
+  private final List<WaitingCommits.Kept> waitingCommits;
   private final Claims claims;
 
   LedgerImage(
@@ -45,7 +44,7 @@ public final class LedgerImage {
       RestoreState restoreState,
       Accounts accounts,
       FrozenTable holds,
-      SortedMap<Position, Cost> waitingCommits,
+      List<WaitingCommits.Kept> waitingCommits,
       Claims claims) {
     this.timeMs = timeMs;
     this.upgraded = upgraded;
@@ -72,11 +71,7 @@ public final class LedgerImage {
           return true;
         });
     holds.read(hold -> hold.copyRestTo(startItem(Item.HOLD, out, pieces)));
-    waitingCommits.forEach(
-        (position, asked) -> {
-          position.write(startItem(Item.WAITING_COMMIT, out, pieces));
-          asked.write(out);
-        });
+    waitingCommits.forEach(commit -> commit.write(startItem(Item.WAITING_COMMIT, out, pieces)));
     claims.write(
         () -> startItem(Item.PENDING_CLAIMS, out, pieces),
         () -> startItem(Item.VERDICTS, out, pieces));
@@ -113,7 +108,7 @@ public final class LedgerImage {
                         : Account.read(items, ledger.timeMs()));
         case PENDING_CLAIMS -> ledger.claims().readPending(in);
         case VERDICTS -> ledger.claims().readVerdicts(in);
-        case WAITING_COMMIT -> ledger.holds().keepForCommit(Position.read(in), Cost.read(in));
+        case WAITING_COMMIT -> ledger.holds().waitingCommits().keep(WaitingCommits.Kept.read(in));
         case HOLD ->
             ledger
                 .holds()

@@ -80,12 +80,11 @@ public final class KeyCalls implements CallRows {
       ReadStep.submit(term, attempt, () -> lookAtHold(attempt, request));
       return;
     }
-    if (!keys.enter(attempt, request.op() == Op.COMMIT)) {
+    boolean onlyWaits = escrow.isUndecided(position);
+    if (!keys.enter(attempt, request.op() == Op.COMMIT, onlyWaits)) {
       return;
     }
-    if (escrow.isUndecided(position)) {
-      // The sweeper would take a commit that only waits here for one that is at work.
-      escrow.resumeCommit(position);
+    if (onlyWaits) {
       new KeyAttempt(this, attempt).awaitCopy();
     } else if (hold != null) {
       onHold(attempt, request, hold);

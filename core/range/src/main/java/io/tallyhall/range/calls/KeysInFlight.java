@@ -21,7 +21,7 @@ final class KeysInFlight {
   private final LeaderContext node;
   private final RangeRefusals refusals;
 
-  /** Commits are flagged. */
+  /** Commits that are at work are flagged. A resend that only waits must not pass for one. */
   private final KeyMarks inFlight;
 
   /** Commits wait apart, since they go first and have a bound of their own. */
@@ -36,9 +36,9 @@ final class KeysInFlight {
   }
 
   /** False if another attempt has the key. This one then starts over after it. */
-  boolean enter(RangeAttempt attempt, boolean commits) {
+  boolean enter(RangeAttempt attempt, boolean commits, boolean onlyWaits) {
     long mark = KeyMarks.markOf(attempt.position().keyLow());
-    boolean entered = inFlight.add(mark, commits);
+    boolean entered = inFlight.add(mark, commits && !onlyWaits);
     if (!entered) {
       keepWaiting(mark, attempt, commits);
     }

@@ -8,6 +8,7 @@ import io.tallyhall.ledger.KeyState;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.PendingClaim;
+import io.tallyhall.ledger.WaitingCommits;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.claims.Verdict;
 import io.tallyhall.range.leader.LeaderContext;
@@ -68,7 +69,7 @@ final class ClaimRequests {
     advance(new Waiting(command.position(), command, claimant));
   }
 
-  /** For a commit that waits in the ledger. There must be room to pursue it. */
+  /** For a commit that waits in the ledger. */
   void resume(Command.Commit commit) {
     Waiting request =
         new Waiting(commit.position(), commit, holder.escrow.pursued.add(commit.position()));
@@ -182,8 +183,11 @@ final class ClaimRequests {
   /** A commit came before its own hold's expiry, so it never waits for that hold to end. */
   private long workSinceMs(Command.@Nullable OnKey command) {
     if (command instanceof Command.Commit commit && commit.keptOpen()) {
-      return Math.min(
-          pipeline.nowMs(), requireNonNull(ledger.holds().terms(commit.position())).expiresAtMs());
+      Position key = commit.position();
+      WaitingCommits.Kept kept = ledger.holds().waitingCommits().get(key);
+      return kept != null
+          ? kept.sinceMs()
+          : Math.min(pipeline.nowMs(), requireNonNull(ledger.holds().terms(key)).expiresAtMs());
     }
     return command instanceof Command.RecordWork ? pipeline.nowMs() : 0;
   }

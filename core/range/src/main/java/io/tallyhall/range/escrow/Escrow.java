@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.WaitingCommits;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Proof;
-import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.range.leader.LeaderContext;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.ProposalPipeline;
@@ -28,7 +28,7 @@ public final class Escrow {
 
   private static final long PUT_OFF_NANOS = 400_000_000;
 
-  final PursuedKeys pursued = new PursuedKeys();
+  final PursuedKeys pursued;
 
   private final LeaderTerm term;
   private final ProposalPipeline pipeline;
@@ -46,6 +46,7 @@ public final class Escrow {
     pipeline = term.pipeline();
     ledger = term.ledger();
     node = term.node();
+    pursued = new PursuedKeys(node.expiringAtOnce());
     upgradeIfUsed();
     startHomes();
     for (Account account : ledger.accounts().sharingHash(ledger.bounds().first())) {
@@ -74,24 +75,19 @@ public final class Escrow {
     return isBeingJudged(key) || ledger.holds().hasWaitingCommit(key);
   }
 
-  /** Takes up each commit that waits in the ledger and that no attempt is working on. */
+  /**
+   * Takes up each workspace's oldest waiting commits, where no attempt is working on them. They
+   * need no room among the pursued keys, since all of those may be waiting for them.
+   */
   public void resumeCommits(Predicate<Position> isCommitting) {
-    for (Position key : ledger.holds().waitingCommits().keySet()) {
-      if (!pursued.hasRoom()) {
-        return;
-      } else if (!isCommitting.test(key)) {
-        resumeCommit(key);
+    for (WaitingCommits.Kept commit :
+        ledger.holds().waitingCommits().oldestOfEachWorkspace(node.expiringAtOnce())) {
+      Position key = commit.position();
+      if (!isBeingJudged(key) && !isCommitting.test(key)) {
+        int rank = requireNonNull(ledger.holds().terms(key)).rank();
+        holder(ledger.accounts().get(key, rank))
+            .resume(new Command.Commit(key, commit.asked(), true, Proof.NONE));
       }
-    }
-  }
-
-  /** The same for one key, which no attempt may be working on. */
-  public void resumeCommit(Position key) {
-    Cost asked = ledger.holds().waitingCommits().get(key);
-    if (asked != null && pursued.hasRoom() && !isBeingJudged(key)) {
-      int rank = requireNonNull(ledger.holds().terms(key)).rank();
-      holder(ledger.accounts().get(key, rank))
-          .resume(new Command.Commit(key, asked, true, Proof.NONE));
     }
   }
 

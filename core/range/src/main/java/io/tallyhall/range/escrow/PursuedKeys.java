@@ -7,12 +7,17 @@ import java.util.Set;
 
 /** A range's keys whose commit or record goes on without a caller: see {@link ClaimRequests}. */
 final class PursuedKeys {
-  private static final int MOST = 8_192;
-
   private final Set<Position> keys = new HashSet<>();
+  private final int most;
 
+  /** With a workspace's oldest commits, they must leave some claims to the ends of other holds. */
+  PursuedKeys(int expiringAtOnce) {
+    most = 4 * expiringAtOnce;
+  }
+
+  /** Whether a request may stay when its caller leaves. */
   boolean hasRoom() {
-    return keys.size() < MOST;
+    return keys.size() < most;
   }
 
   boolean contains(Position key) {
