@@ -188,12 +188,23 @@ public final class HealthCheck {
       int unable =
           led.contains(group.group())
               ? nodesOf(stuck, HealthCheck::isRecovering).size()
-              : stuck.size();
+              : stuck.size() + unheardByTheLeader(group, stuck);
       if (2 * (liveVoters(group) - unable) <= group.voters().size()) {
         without.add(group.group());
       }
     }
     return without;
+  }
+
+  /** Running voters that report no trouble, yet do not answer it: they may have no replica. */
+  private int unheardByTheLeader(RangeDescriptor group, List<StuckOn> stuck) {
+    List<Long> reported = nodesOf(stuck, _ -> true);
+    return (int)
+        stuckAmong(group, List.of(group.leader())).stream()
+            .flatMap(leader -> leader.stuck().unheard().stream())
+            .filter(node -> up.contains(node) && !reported.contains(node))
+            .filter(group.voters()::contains)
+            .count();
   }
 
   /**

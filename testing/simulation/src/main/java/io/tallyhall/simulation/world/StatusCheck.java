@@ -33,6 +33,9 @@ public final class StatusCheck {
   /** Over slow links a leader allows its quorum two round trips. */
   private static final int TRIPS_ADDED = 4;
 
+  /** An empty replica that has had no leader for this long is dropped, and holds nothing up. */
+  private static final long STRAY_LIFE = 29 * SECOND;
+
   private enum Kind {
     NODE_DOWN,
     REPLICA_BEHIND,
@@ -54,6 +57,7 @@ public final class StatusCheck {
   private final ClusterTruth truth = new ClusterTruth();
   private final Map<SimulatedProcess, Map<Long, Long>> owedAtStart = new HashMap<>();
   private final Map<SimulatedProcess, Set<Long>> knownWhenUnready = new HashMap<>();
+  private final Map<SimulatedProcess, Long> unreadySince = new HashMap<>();
   private final Map<Machine, Long> members = new LinkedHashMap<>();
   private Map<Trouble, Began> troubles = new LinkedHashMap<>();
 
@@ -130,8 +134,14 @@ public final class StatusCheck {
     if (!machine.isReady()) {
       known.clear();
       machine.replicas().forEach(view -> known.add(view.group()));
+      unreadySince.putIfAbsent(process, world.elapsed());
     } else {
       owed.keySet().retainAll(known);
+      if (world.elapsed() - unreadySince.getOrDefault(process, 0L) > STRAY_LIFE) {
+        machine.replicas().stream()
+            .filter(view -> view.bounds() == null)
+            .forEach(view -> owed.remove(view.group()));
+      }
       members.put(machine, process.id());
       if (!cluster.hasACopyRunning()) {
         demandCaughtUp(machine, process.id(), owed);
