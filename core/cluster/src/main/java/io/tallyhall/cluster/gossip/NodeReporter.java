@@ -73,6 +73,8 @@ public final class NodeReporter {
   private long pausedSinceReplyMillis;
   private boolean reporting;
   private boolean answered;
+  private boolean isWell;
+  private boolean reportedTrouble;
   private long reports;
   private int namedUpTo;
 
@@ -132,9 +134,19 @@ public final class NodeReporter {
     pauseMillis = Math.min(pauseMillis, Math.max(SOONEST_MILLIS, intervalMillis() / MAX_SPEED_UP));
   }
 
+  /**
+   * A report stands for seconds, while a new replica waits, or a node with new peers lacks the
+   * time, for a few round trips. So new trouble is left out for one tick, and its end is told at
+   * once.
+   */
   public void tick() {
-    if (!reporting && timers.nowMillis() - sentMillis >= pauseMillis) {
+    boolean wasWell = isWell;
+    isWell = agreedClock.isKnown() && replicas.waiting().isEmpty();
+    boolean hasRecovered = reportedTrouble && isWell && replicas.hasRanges();
+    boolean isDue = hasRecovered || timers.nowMillis() - sentMillis >= pauseMillis;
+    if (isDue && !reporting && (isWell || !wasWell)) {
       reporting = true;
+      reportedTrouble = !isWell;
       sentMillis = timers.nowMillis();
       directory.call(
           DirectoryProtocol.REPORT, report(rangesToName(), STUCK_IN_FULL), this::receive);

@@ -1,0 +1,21 @@
+# Three overloads and four drills that looked like faults
+
+A model tried these again, to see whether a collapse outlasts its cause. It had four cores of a crowded machine, so the figures say nothing of speed. Nothing was changed, and every audit was clean.
+
+| Run | Result |
+|---|---|
+| `variants/flood.json --scale 0.3 --duration 65`, three nodes on one core | At five times the peak, goodput was 66% of it. One second after the flood, all was decided again, and stayed so for 33 s |
+| The same for 36 s | 44%, and still failing when the run ended 5 s after the flood. Other work may have shared the core; that was not shown |
+| `variants/sudden-workspace.json --scale 0.25 --nodes 3`, cut to a tenth after 15 s | The nodes decided about 50,000 of 75,000 a second, and drained the backlog 10 s after the cut. 304 of 1.4 million were undecided |
+| `last-drop.json --scale 0.05 --protocol http` | It recovered from its cold start. When the budget ran out it nearly stopped for several seconds, and its backlog was falling when the run ended. 8,559 of 240,000 were undecided. Not traced |
+
+## The drills
+
+`grow`, `split`, `hot` and `roll` miss their steps on one machine, as they do on 0.4.0. This is from reading them beside the placement code.
+
+- `even` wants each node's requests, led and applied, within 25% of the mean. Placement evens out work at each node's *price*, which on a shared machine follows its neighbours.
+  Once prices are measured it leaves a gap of 30% in leaders' work alone, and of 74% in stored load (`Tolerance`). So a cluster can be at rest, as [the manual](../../docs/placement.md#balancing) says, and fail the drill.
+- `hot` allows 5 s for three leaders. A split waits for 3 s of load, and a handover needs a follower with less work.
+- On a quiet machine `roll`'s restarts took 33 to 35 s, and 37 s on 0.4.0. So they have not become slower.
+
+The drills are unchanged, and the README lists them.
