@@ -13,6 +13,8 @@ The command line holds the ticket itself. No admin change, a `vouch` included, i
 
 **Beside it,** a voter of the directory whose one link to the leader was cut answered every change `unknown`, since it stood in for the leader itself. It now asks through another voter.
 
+**A pin** was skipped, with `ok`, where the asked node's own copy already agreed, so through a stale node it did nothing. The tester of this fix found that. It now always goes to the directory (`aPinIsMadeEvenIfTheAskedNodeBelievesThatItStands`).
+
 **Rejected.** A change that names the settings' version: any other change would refuse it, and a drain has no version.
 
 **A slip.** The exchange's timer does not run once its caller has gone, so each such caller would have kept one of the node's 1,024 places for admin calls. `whetherCallerWaits` now always answers.

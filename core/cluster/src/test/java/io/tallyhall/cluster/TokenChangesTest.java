@@ -146,6 +146,22 @@ class TokenChangesTest {
     }
   }
 
+  @Test
+  void aPinIsMadeEvenIfTheAskedNodeBelievesThatItStands() {
+    TestNode leader = cluster.directoryLeader();
+    TestNode stale = aFollower();
+    cluster.admin(leader, new AdminRequest.Split("w", 1, true, 0), AdminReply.Ranges.class);
+    cluster.run(2_000);
+    cluster.cutOff.add(stale);
+    cluster.ask(leader, new AdminRequest.Split("w", 1, false, 0));
+    cluster.await("the unpin", 1_000, () -> leader.cluster.sharedSettings().values().isEmpty());
+    cluster.cutOff.clear();
+
+    cluster.admin(stale, new AdminRequest.Split("w", 1, true, 0), AdminReply.Ranges.class);
+
+    assertThat(leader.cluster.sharedSettings().values()).containsValue("w");
+  }
+
   private TestNode aFollower() {
     TestNode leader = cluster.directoryLeader();
     return cluster.nodes.stream().filter(node -> node != leader).findFirst().orElseThrow();

@@ -62,9 +62,8 @@ public final class DirectoryChanges {
   /** Runs {@code then} once the workspace is pinned or not, as the split asks. */
   void pin(AdminRequest.Split split, Consumer<AdminReply> reply, Runnable then) {
     String key = SharedSettingsCache.pinKey(Position.home(split.workspace()));
-    boolean pinned = sharedSettings.current().values().containsKey(key);
     Boolean pin = split.pin();
-    if (pin == null || pin == pinned) {
+    if (pin == null) {
       then.run();
     } else {
       change(
