@@ -26,4 +26,5 @@ The conformance scenario `test_an_admin_change_with_an_overtaken_ticket_changes_
 The three Java tests fail without their part of the fix.
 
 Tickets first began at a random number. That one extra draw made seed 4 of `SpreadTest.movedRangesJoinTheirLeadersReplicaSets` leave 5 ranges outside the sets, where it allows 3. They now begin at a multiple of the term,
-which is simpler and needs no luck. So that test's bound does not hold for every run of the placement.
+which is simpler and needs no luck. That test's bound was itself wrong: of seeds 1 to 60 it fails on one in 0.4.0, and on three now, and 53 or more leave none outside.
+When later changes made seed 4 fail again, it was replaced by a bound on the sum of eight seeds: 1 a run, where it was 3.

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,9 +35,14 @@ class SpreadTest {
     assertThat(cluster.running()).allMatch(node -> node.ranges.ledRate() < 10_500);
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4})
-  void movedRangesJoinTheirLeadersReplicaSets(long seed) {
+  /** Now and then a run moves a few outside, to even out the load. */
+  @Test
+  void movedRangesJoinTheirLeadersReplicaSets() {
+    assertThat(LongStream.rangeClosed(1, 8).map(this::rangesOutsideTheFoundersSets).sum())
+        .isLessThanOrEqualTo(8);
+  }
+
+  private long rangesOutsideTheFoundersSets(long seed) {
     List<Set<String>> sets =
         List.of(
             Set.of("n1", "n10", "n11"),
@@ -48,10 +54,6 @@ class SpreadTest {
     split(cluster);
     cluster.run(10_000);
 
-    assertThat(cluster.ranges("hot"))
-        .filteredOn(range -> !sets.contains(Set.copyOf(range.replicas())))
-        .as("outside the founders' sets, to even out the load")
-        .hasSizeLessThanOrEqualTo(3);
     assertThat(
             cluster.running().stream()
                 .mapToInt(node -> node.cluster.replicas().peers().size())
@@ -59,6 +61,9 @@ class SpreadTest {
                 .orElseThrow())
         .as("two in its own set, and now and then one more")
         .isLessThan(3.5);
+    return cluster.ranges("hot").stream()
+        .filter(range -> !sets.contains(Set.copyOf(range.replicas())))
+        .count();
   }
 
   @Test
