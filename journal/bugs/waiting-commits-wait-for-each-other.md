@@ -8,4 +8,4 @@
 - **Other bounds,** from reading: claims get a verdict and so leave their place, and the 10,000 that a workspace may pursue leave 6,000 of the pending claims to the ends of other holds. Parked requests and census readers time out. The sweeper's places go only to holds that wait for no other hold.
 - **Left as it is,** from reading and not shown on processes: two bounds are a range's and not a workspace's, so a workspace whose other ranges are down can delay its neighbour in the range until they are back. Its claimed expiries take the sweeper's places. And a holder with more than 512 overdue holds reports the soonest expiry of its whole range.
 - **Cost:** One more number for each waiting commit in images, and 220 bytes of heap counted for it.
-- **Tests:** `ManyWaitingCommitsTest`, whose three cases fail without the fix. The places follow `expiringAtOnce`, which is 1 or 4 in two thirds of the simulation's seeds.
+- **Tests:** `ManyWaitingCommitsTest`, whose three cases fail without the fix. The places follow `expiringAtOnce`, which is 1 or 4 in two thirds of the simulation's seeds. The simulation has not been seen to find the fault: with it put back, a search of 150 s on three cores reported nothing.
