@@ -22,7 +22,9 @@ QUICK = [
     "old-disk-with-no-witness",
 ]
 # These do not show in every run.
-RACES: set[str] = set()
+RACES = {
+    "large-founding-loses-first-disk",
+}
 
 
 def listed_in_readme() -> set[str]:
