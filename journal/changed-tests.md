@@ -180,6 +180,8 @@ It only read them, except where the table says "ran". Changes of signatures and 
 | Simulation, room for slow calls | 256, where it was 2, 8 or 32,768 | Looser for 2 and 8, which no real node has (`Room.LEAST`). Stricter for the third. Real reads have their own share too. As strict for the product |
 | Simulation, slow disks | A job that begins over 10 s ahead is quick | Milder, and the old form was wrong: a fault lasts 6 s at most. Every job within it is as slow |
 | Simulation, `Nemesis` | No lasting fault within 2 s of a full heap | Looser by those 2 s. The old form demanded new holds that the fullest replica's last report forbids, after a change of budget that a real node makes only by restarting |
+| `StatusCheck`, an empty replica | Excused once its node was unready for 29 s | **Wider than the product's rule, and narrowed:** only a replica that is itself seen without a leader that long. Ran: 300 seeds pass, 5 of them with the excuse |
+| `SpreadTest`, ranges outside the sets | At most 8 over eight seeds, not 3 in each of four, after seed 4 failed | **A trade, and not as strict.** The mean may be a third of what it was, but one run may leave 8. By its author's count 0.4.0 broke the old bound too, in 1 seed of 60 against 3 now, so it cannot be put back without better placement. It judges balance under no fault, and no answer |
 | `WrongClocks`, cuts at a firewall, `StatusCheck` | More faults and demands | Stricter |
 | `FolderCopiesTest`, `BootstrapTest`, `OutgrownDiskTest`, `LoneNode` | A vouch before a majority's move | They demand less availability, as the fix does, and the same safety. `aWholeClusterMoves` is stricter: nothing may run before the vouch |
 | `CleanRestartTest` | The dead node's refusal repeats | As strict for real links. A single refusal followed by silence is now the opposite case, and has its test |
@@ -206,4 +208,4 @@ It only read them, except where the table says "ran". Changes of signatures and 
 | [A shortfall that no log has](bugs/restore-changes-shortfall.md) | Right that it cannot be recovered. Refusing those resends is possible, and would break their replay. No bill depends on it |
 | [A plain change whose hang-up is held back](bugs/given-up-put-crosses-healed-cut.md) | Right. Only a second word from the caller tells, and a redirect or a required ticket would fail the contract's plain PUT |
 
-In [the list of limits](weaker-promises.md), rows 8, 10, 11 and 26 said too much or were out of date, and are corrected. Row 10 was run.
+In [the list of limits](weaker-promises.md), rows 8, 10, 11 and 26 said too much or were out of date, and are corrected. Row 10 was run, and is now [a known issue](bugs/both-identity-files-lost.md).

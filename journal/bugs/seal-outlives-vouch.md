@@ -18,9 +18,14 @@ A voter whose connections were reset had died and was not counted, and neither i
 
 **What is left, and why.** The third node's machine is silent from before the seal, or a firewall refuses for it; it returns where the holder cannot hear it; and the rest goes as above.
 The holder then sees exactly what it sees when one machine is rebooted beside a dead one, which is promised to need no operator, and all who know better are down.
-So this is a choice: without seals there is no hole, and that reboot waits for a `vouch`.
-A lease on seals would close it too, if a `vouch` that gives up on the holder of an unspent seal waited for as long as the longest restart may take.
-Asking the stopped node's own address for refusals would not: a reboot or a rescheduled container is silent too.
+So this is a choice of availability, and a fix is possible. These are left to try:
+
+| Fix | Cost |
+|---|---|
+| Give no seal back while the silent voters are a quorum with the stopped one, whenever they fell silent. Only dropping seals also closes the firewall's way | A clean restart beside a silent machine waits for a `vouch`, which the contract allows |
+| Let a seal expire, and let a `vouch` that gives up on the holder of an unspent seal wait that long | That wait, and a `vouch` after a longer restart. The holder's clock must not stand still |
+
+Asking the stopped node's own address for refusals would not do: a reboot or a rescheduled container is silent too.
 
 **Cost.** If a machine falls silent while another node is stopped, the stopped one needs a `vouch` or that machine's return.
 A node that one member cannot reach and another can has to be stopped before a `vouch`.

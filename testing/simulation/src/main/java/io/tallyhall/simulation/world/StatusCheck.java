@@ -57,7 +57,7 @@ public final class StatusCheck {
   private final ClusterTruth truth = new ClusterTruth();
   private final Map<SimulatedProcess, Map<Long, Long>> owedAtStart = new HashMap<>();
   private final Map<SimulatedProcess, Set<Long>> knownWhenUnready = new HashMap<>();
-  private final Map<SimulatedProcess, Long> unreadySince = new HashMap<>();
+  private final Map<SimulatedProcess, Map<Long, Long>> straySince = new HashMap<>();
   private final Map<Machine, Long> members = new LinkedHashMap<>();
   private Map<Trouble, Began> troubles = new LinkedHashMap<>();
 
@@ -134,14 +134,9 @@ public final class StatusCheck {
     if (!machine.isReady()) {
       known.clear();
       machine.replicas().forEach(view -> known.add(view.group()));
-      unreadySince.putIfAbsent(process, world.elapsed());
+      forgiveStrays(machine, straySince.computeIfAbsent(process, _ -> new HashMap<>()), owed);
     } else {
       owed.keySet().retainAll(known);
-      if (world.elapsed() - unreadySince.getOrDefault(process, 0L) > STRAY_LIFE) {
-        machine.replicas().stream()
-            .filter(view -> view.bounds() == null)
-            .forEach(view -> owed.remove(view.group()));
-      }
       members.put(machine, process.id());
       if (!cluster.hasACopyRunning()) {
         demandCaughtUp(machine, process.id(), owed);
@@ -154,6 +149,17 @@ public final class StatusCheck {
         note(new Trouble(Kind.READY_IN_VAIN, 0, process.id(), stage), 0, before);
       } else if (process.node().agreedMillis() == null) {
         note(new Trouble(Kind.READY_IN_VAIN, 0, process.id(), -1), 0, before);
+      }
+    }
+  }
+
+  private void forgiveStrays(Machine machine, Map<Long, Long> since, Map<Long, Long> owed) {
+    for (ReplicaView view : machine.replicas()) {
+      if (view.bounds() == null && view.leader() == 0) {
+        long first = since.computeIfAbsent(view.group(), _ -> world.elapsed());
+        if (world.elapsed() - first > STRAY_LIFE && owed.remove(view.group()) != null) {
+          world.reached("an empty replica had no leader until it was dropped");
+        }
       }
     }
   }
