@@ -6,6 +6,6 @@
 - **Fix:** The ledger keeps each commit with the time since which it has waited, which is never after its hold's expiry. So a commit waits only for older ones, and the oldest for none. Each sweep takes up the 2,000 oldest of each workspace, whatever else is pursued. A resend that only waits no longer counts as a commit at work, so its own way of taking one up is gone.
 - **Rejected:** A place for the one earliest commit, which would settle one commit a census. Ordering by expiry, which needs no stored time: a resumed commit then waits since its expiry, and each census gets only 250 ms of expiries further.
 - **Other bounds,** from reading: claims get a verdict and so leave their place, and the 10,000 that a workspace may pursue leave 6,000 of the pending claims to the ends of other holds. Parked requests and census readers time out. The sweeper's places go only to holds that wait for no other hold.
-- **Left as it is,** from reading and not shown on processes: two bounds are a range's and not a workspace's, so a workspace whose other ranges are down can delay its neighbour in the range until they are back. Its claimed expiries take the sweeper's places. And a holder with more than 512 overdue holds reports the soonest expiry of its whole range.
+- **A wrong guess:** that a workspace whose other ranges are down can delay a neighbour in the range, since two bounds are a range's: the sweeper's places, and the soonest expiry that a holder with more than 512 overdue holds reports. But a split workspace has no neighbour. `SplitPoints.spread` cuts at both of its edges, and `Splitter` makes those cuts first. On three processes, after splits into 2, 4 and 5, each of the 9 slices lay within its workspace, and none of 3,000 other names fell into one. Splits for load or size were only read.
 - **Cost:** One more number for each waiting commit in images, and 220 bytes of heap counted for it.
 - **Tests:** `ManyWaitingCommitsTest`, whose three cases fail without the fix. The places follow `expiringAtOnce`, which is 1 or 4 in two thirds of the simulation's seeds. The simulation has not been seen to find the fault: with it put back, a search of 150 s on three cores reported nothing.
