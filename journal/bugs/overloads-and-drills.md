@@ -9,6 +9,10 @@ A model tried these again, to see whether a collapse outlasts its cause. It had 
 | `variants/sudden-workspace.json --scale 0.25 --nodes 3`, cut to a tenth after 15 s | The nodes decided about 50,000 of 75,000 a second, and drained the backlog 10 s after the cut. 304 of 1.4 million were undecided |
 | `last-drop.json --scale 0.05 --protocol http` | It recovered from its cold start. When the budget ran out it nearly stopped for several seconds, and its backlog was falling when the run ended. 8,559 of 240,000 were undecided. Not traced |
 
+`last-drop` was run once more in that way, after a control with a roomy budget (`--set groups.quillbyte.limits.0.cover=10`), at load averages of 20 to 25 on 32 cores.
+The control failed too: 31,048 of the hot workspace's 240,000 were undecided, against 54,969 with the budget that ends. So this machine cannot tell the fault from overload, and it has no case.
+Nor is it ruled out: the control worked off its backlog, while the other's grew again once denials began. Both audits were clean.
+
 ## The drills
 
 `grow`, `split`, `hot` and `roll` miss their steps on one machine, as they do on 0.4.0. This is from reading them beside the placement code.
