@@ -309,6 +309,7 @@ final class MemberServices {
     if (!base.agreedClock.isKnown()) {
       heartbeats.sendAll();
     }
+    heartbeats.tellOfRoom();
     meter.measure();
     checkSlowness();
     availability.check();

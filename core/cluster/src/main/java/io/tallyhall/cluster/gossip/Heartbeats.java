@@ -24,6 +24,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
@@ -77,6 +78,7 @@ public final class Heartbeats {
   private final NodeRoom room;
   private final PeerLoads peerLoads;
   private final Set<Long> spares = new TreeSet<>();
+  private @Nullable Shortage toldShortage;
 
   public Heartbeats(
       Clock clock,
@@ -109,6 +111,15 @@ public final class Heartbeats {
           hear(caller.id(), heartbeat);
           reply.accept(heartbeatFor(caller.id()));
         });
+  }
+
+  /** Until a leader has heard of a shortage, it takes keys that this node must then store. */
+  public void tellOfRoom() {
+    Shortage shortage = room.shortage();
+    if (!Objects.equals(shortage, toldShortage)) {
+      toldShortage = shortage;
+      sendAll();
+    }
   }
 
   public void sendAll() {
