@@ -94,6 +94,9 @@ public interface Raft {
   /** While true, the host starts a request only once {@link #askTime} has confirmed the time. */
   boolean mustConfirmTime();
 
+  /** False while a new leader's time would be stored with no witness having seen it. */
+  boolean mayStamp();
+
   /** Asks the voters for their time, and returns the question's number. */
   long askTime();
 

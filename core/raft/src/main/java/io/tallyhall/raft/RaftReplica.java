@@ -136,6 +136,11 @@ final class RaftReplica implements Raft {
   }
 
   @Override
+  public boolean mayStamp() {
+    return witnesses.mayStamp();
+  }
+
+  @Override
   public long askTime() {
     return witnesses.ask();
   }

@@ -51,6 +51,7 @@ final class TimeWitnesses {
   private long asked;
   private long wanted;
   private long confirmed;
+  private boolean confirmedInTerm;
   private boolean questionDue;
   private long storedAtLastTick;
   private int stuckTicks;
@@ -80,6 +81,7 @@ final class TimeWitnesses {
       offerUnlessLatelySlow();
     }
     confirmed = asked;
+    confirmedInTerm = false;
     wanted = NO_QUESTION;
     questionDue = true;
     stuckTicks = 0;
@@ -91,6 +93,10 @@ final class TimeWitnesses {
 
   boolean asksFirst() {
     return !offering && host.clock().isWitnessed() && !isAlone();
+  }
+
+  boolean mayStamp() {
+    return confirmedInTerm || !asksFirst();
   }
 
   /** Returns the number of a question that has yet to be sent. */
@@ -166,6 +172,7 @@ final class TimeWitnesses {
       return;
     }
     confirmed = number;
+    confirmedInTerm = true;
     askedAt.headMap(question.tick()).clear();
     stuckTicks = 0;
     if (ticks - question.tick() > Timeouts.QUICK_WITNESS) {

@@ -1,6 +1,7 @@
 package io.tallyhall.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -122,6 +123,28 @@ class TimeWitnessTest {
     group.run(4_000);
 
     assertThat(leader.raft().isTimeConfirmed(question)).isFalse();
+  }
+
+  /**
+   * A known issue: once such an entry is no longer committed, this fails, and should demand that.
+   */
+  @Test
+  void expectedToFailALeapAfterAConfirmationOverSlowLinksIsNeverCommitted() {
+    TestGroup group = witnessed(3);
+    group.delayMillis = 1_000;
+    group.run(3_000);
+    TestNode leader = group.awaitLeader();
+    long question = leader.raft().askTime();
+    group.await(() -> leader.raft().isTimeConfirmed(question));
+
+    leader.clockErrorMillis = 2_500;
+    if (leader.raft().mayStamp()) {
+      leader.propose("early");
+    }
+    group.run(5_000);
+
+    assertThatThrownBy(() -> assertThat(leader.applied).doesNotContain("early"))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -25,6 +25,11 @@ public interface Replica {
     return false;
   }
 
+  /** False until a new leader's time has been confirmed. Its own work must wait for that too. */
+  default boolean mayStamp() {
+    return true;
+  }
+
   /** Runs once this node's time is known to have reached the present, or it has ceased to lead. */
   default void afterTimeIsConfirmed(Runnable action) {
     action.run();

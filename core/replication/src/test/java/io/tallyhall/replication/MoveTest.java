@@ -2,6 +2,7 @@ package io.tallyhall.replication;
 
 import static io.tallyhall.replication.TestCluster.RANGE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.platform.Peers;
@@ -257,6 +258,27 @@ class MoveTest {
           return false;
         };
     return bytes;
+  }
+
+  /** A known issue: once such a node waits, this fails, and should demand that. */
+  @Test
+  void expectedToFailANodeThatMissedItsPromotionIsNotCaughtUp() {
+    cluster.add(0, 50);
+    cluster.lead(RANGE, host -> host.addLearner(RANGE, d.id));
+    cluster.assertComplete(d);
+    cluster.run(1_000);
+    cluster.isolate(d);
+    cluster.lead(RANGE, host -> host.promote(RANGE, d.id));
+    cluster.add(50, 60);
+    d.kill();
+    d.start();
+    cluster.run(5_000);
+    assertThat(a.view(RANGE).voters()).contains(d.id);
+    assertThat(d.view(RANGE).learners()).contains(d.id);
+    assertThat(d.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.PEERS);
+
+    assertThatThrownBy(() -> assertThat(d.host().isCaughtUp()).isFalse())
+        .isInstanceOf(AssertionError.class);
   }
 
   private void move(TestNode from, TestNode to) {

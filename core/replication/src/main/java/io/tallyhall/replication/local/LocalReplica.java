@@ -225,6 +225,11 @@ public final class LocalReplica implements Replica, RaftHost {
   }
 
   @Override
+  public boolean mayStamp() {
+    return raft.mayStamp();
+  }
+
+  @Override
   public void afterTimeIsConfirmed(Runnable action) {
     awaitingTime.add(new AwaitingTime(drive().askTime(), action));
   }

@@ -89,6 +89,32 @@ class SuspendedMachineTest {
     }
   }
 
+  /** By its own clock the new leader finds a hold due, and no call has to arrive for that. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aFollowerThatLeaptAheadAndIsElectedStampsNothingByThatTime(int follower) {
+    for (long seed = 1; seed <= SEEDS; seed++) {
+      start(seed, 3);
+      assertThat(ask(decide(Op.RESERVE, "h", "roomy", 1, 1_000)).status())
+          .isEqualTo(Status.ALLOWED);
+      List<Machine> leaderLast =
+          cluster.machines().stream().sorted(comparing(this::leadsTheShop)).toList();
+      Machine leaper = leaderLast.get(follower);
+      world.runFor(10 * MILLI);
+      // The leap fires its timers, and answers to those would put it right at once.
+      Runnable reconnect = cluster.isolate(leaper);
+      leaper.leap(1_800);
+      world.runFor(10 * MILLI);
+      reconnect.run();
+      leaderLast.getLast().kill();
+      world.after(300 * MILLI, () -> leaper.setClockJump(0));
+
+      Answer.Allowed charge = (Answer.Allowed) ask(decide(Op.CHARGE, "a", "roomy", 1, 0));
+
+      assertThat(charge.decidedAtMs()).as("seed %d", seed).isLessThan(world.epochMillis() + 1_000);
+    }
+  }
+
   private void assertDecidesInThePresent(long seed) {
     long sentMs = world.epochMillis();
     List<Answer> inEmptyPeriod = send(decide(Op.CHARGE, "a", "full", 1, 0));
