@@ -13,3 +13,6 @@ every learner has met a leader would do. But a learner that was removed while it
 until it is dropped. That needs a bound, as empty replicas have.
 
 **Test.** `MoveTest.expectedToFailANodeThatMissedItsPromotionIsNotCaughtUp`.
+
+**A like failure, not traced.** In seed 66016133 a restarted node was ready while a damaged, empty replica waited for a snapshot. That replica
+appeared 2 s after the start. The seed fails both at the commit that added this file and at its parent. It has no test.
