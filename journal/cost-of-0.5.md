@@ -13,3 +13,14 @@ Every audit was clean, with nothing undecided, at 97,700 decisions a second.
 The CPU is the same within 1%. The hot limit's waits were longer in each pair, as they had been at a9224ce3 (705, 274 and 58 ms against 100, 33 and 37). The slow seconds come while it is one
 range at 80,000 a second, and the other limits do not share them. The cause has not been traced. The first thing to try is the
 [padding of log frames](bugs/all-logs-damaged-goes-on.md), which writes at least 4 KiB for each sync and so brings checkpoints sooner.
+
+The same at 05f26612, with no run left out. Every audit was clean, with nothing undecided.
+
+| | 0.4.0 | 05f26612 |
+|---|---|---|
+| CPU a decision, µs | 113, 117, 113 | 115, 119, 114 |
+| The hot limit's p99, ms | 17, 15, 12 | 26, 13, 23 |
+| Its p99 in the worst second, ms | 202, 23, 29 | 175, 33, 68 |
+| The other limits' worst second, ms | 19, 22, 21 | 17, 20, 38 |
+
+The CPU is 2% more in each pair. This time the waits' ranges overlap. Single fixes were not timed.
