@@ -22,7 +22,7 @@ The cases `first-disk-with-old-settings` and `old-disk-of-regrown-cluster` show 
 The second has two founders, since a drain does not shrink ranges of three replicas. Another name for the node itself was not tried.
 
 Seen twice while setting that up, and not traced: the remaining node was stopped at once after `remove` had answered, and on restart waited for the removed node, which its seeds no longer named.
-With 5 s between the two it did not.
+With 5 s between the two it did not. The case `survivor-waits-for-removed-node` showed it in one run, with the node as its own only seed; without seeds it was ready.
 
 **Cost.** Such a node that had lost its seeds needs them back before it is upgraded.
 

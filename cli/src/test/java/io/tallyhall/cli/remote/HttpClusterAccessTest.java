@@ -68,7 +68,9 @@ class HttpClusterAccessTest {
         exchange -> {
           clustersMeant.add(
               String.valueOf(exchange.getRequestHeaders().getFirst("Tallyhall-Cluster")));
-          exchange.sendResponseHeaders(200, 0);
+          // The first node to be ready says which cluster is meant, and that must be cluster 1.
+          boolean isProbe = exchange.getRequestURI().getPath().startsWith("/health");
+          exchange.sendResponseHeaders(isProbe && cluster != 1 ? 503 : 200, 0);
           exchange.getResponseBody().write(answer.toString().getBytes(UTF_8));
           exchange.close();
         });
