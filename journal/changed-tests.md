@@ -214,3 +214,4 @@ In [the list of limits](weaker-promises.md), rows 8, 10, 11 and 26 said too much
 
 - `HttpClusterAccessTest` failed once: it names nodes of two clusters, and the foreign one answered the first probe soonest. That node is now unready. The assertions are the same.
 - `RefusedDemandTest` is **looser**: it demands two leaders, and its old bound of three is [expected to fail](bugs/refused-workspace-never-splits.md).
+- The history check's short form failed once because no key was dropped after a refusal, so P6 was never exercised; a passing run had only 7. Its stalled split now strikes four workspaces, not one. That gave 10 in one run, so the margin is still thin. A first guess, that the split had been no split, changed nothing.

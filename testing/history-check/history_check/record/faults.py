@@ -181,9 +181,11 @@ class Faults:
         return "four workspaces"
 
     def stalled_split(self) -> str:
-        workspace = min(self._ways, key=self._ways.__getitem__)
-        self._split(workspace, _STALL)
-        return workspace
+        # One workspace gives too few refused keys to be sure that P6 is exercised.
+        workspaces = sorted(self._ways, key=self._ways.__getitem__)[:4]
+        for workspace in workspaces:
+            self._split(workspace, _STALL)
+        return ",".join(workspaces)
 
     def move(self) -> str:
         """Moves replicas; where every node already has one, the leadership."""
