@@ -6,10 +6,11 @@ from concurrent.futures import Executor
 
 from ..history import Attempt, Json, instant
 from .caller import Caller
-from .workspaces import CONTESTED, LONGEST_TTL_MS, WORKSPACES, Workspace
+from .workspaces import CONTESTED, LARGE, LONGEST_TTL_MS, WORKSPACES, Workspace
 
 _REMEMBERED = 500
 _BATCH = 1000
+_GIVEN_UP = 30
 
 
 def _key(request: Json) -> Json:
@@ -43,6 +44,13 @@ class Customer:
         story = self._random.choices(list(weights), list(weights.values()))[0]
         story(self._random.choice(WORKSPACES))
         time.sleep(self._random.uniform(0, 0.02))
+
+    def give_up_at_once(self) -> None:
+        """Outwaits a stall and resends nothing. `step` seldom does both, and P6 needs both."""
+        self._clear_doubts()
+        calls = [{"op": "charge"} | self._new(LARGE) for _ in range(_GIVEN_UP)]
+        self._note_doubt(self._caller.send("batch", {"requests": calls}))
+        time.sleep(0.3)
 
     def _note_doubt(self, attempt: Attempt) -> Attempt:
         if attempt.in_doubt or attempt.op == "batch":

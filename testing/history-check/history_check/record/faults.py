@@ -12,6 +12,7 @@ from pathlib import Path
 from ..history import Json
 from .caller import Caller
 from .cluster import Cluster, Node, stop
+from .workspaces import LARGE
 
 # A node hides a refusal for two seconds, so only a longer stall reaches its callers.
 _STALL = {"stall_ms": 3500}
@@ -181,8 +182,9 @@ class Faults:
         return "four workspaces"
 
     def stalled_split(self) -> str:
-        # One workspace gives too few refused keys to be sure that P6 is exercised.
-        workspaces = sorted(self._ways, key=self._ways.__getitem__)[:4]
+        """Always strikes the workspace of the caller who gives up at a refusal."""
+        least_split = sorted(self._ways, key=self._ways.__getitem__)[:4]
+        workspaces = sorted({LARGE.name, *least_split})
         for workspace in workspaces:
             self._split(workspace, _STALL)
         return ",".join(workspaces)

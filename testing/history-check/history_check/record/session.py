@@ -203,5 +203,6 @@ def _call_until_done(
             changed = ((w, limit) for w in WORKSPACES for limit in w.limits if limit.changes)
             steps += [Steward(settings.seed, caller, *pair, anchor).step for pair in changed]
             steps.append(Abandoner(caller).step)
+            steps.append(Customer(f"{settings.seed}.quitter", caller, hedges).give_up_at_once)
         with ThreadPoolExecutor(len(steps)) as threads:
             list(threads.map(repeat, steps))

@@ -48,6 +48,7 @@ class Workspace:
 _ANY = ("grant", "raise", "raise", "cut", "nudge")
 _AMPLE = 10**12
 ABANDONED = Workspace("abandoned", 10, (Limit("tokens", "tokens", "hour", 4000),), holds_only=True)
+LARGE = Workspace("large", 2**32, (Limit("tokens", "tokens", "lifetime", 2**53 - 1),))
 REPLACEMENTS = (
     Limit("tokens", "tokens", "minute", 300, ("replace", "replace", "grant")),
     Limit("tokens", "tokens", "lifetime", 300),
@@ -71,7 +72,7 @@ WORKSPACES = (
         ),
         tidy=True,
     ),
-    Workspace("large", 2**32, (Limit("tokens", "tokens", "lifetime", 2**53 - 1),)),
+    LARGE,
     Workspace("tiny", 3, (Limit("tokens", "tokens", "lifetime", 5, ("grant",)),), tidy=True),
     Workspace("per minute/é", 20, (Limit("tokens", "tokens", "minute", 8000),), tidy=True),
     Workspace("holds", 30, (Limit("tokens", "tokens", "hour", 200),), holds_only=True),
