@@ -144,3 +144,18 @@ def test_waiting_work_is_logged_as_it_will_be_recorded(status: Status) -> None:
         tally.conclude(call, Answer("committed"))
     assert [(it["op"], it["amounts"]["tokens"]) for it in lines] == [("commit", 3), ("record", 4)]
     assert records[lines[1]["key"]] == {"tokens": 4}
+    assert [it["answered"] for it in lines] == [False, False]
+    assert not any("answered" in line for line in tally.log_lines())
+
+
+def test_later_work_does_not_take_the_record_key_of_a_commit_logged_unanswered() -> None:
+    tally = Tally(CallBuilder().reserve("w", NINE, key="k"), releases_unused=True)
+    tally.used = {"tokens": 3}
+    commit = tally.next_call()
+    assert commit
+    tally.log_lines()
+    tally.conclude(commit, Answer("committed"))
+    tally.used = {"tokens": 6}
+    rest = tally.next_call()
+    assert rest
+    assert rest.key != record_key("k")

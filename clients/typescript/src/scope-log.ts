@@ -47,6 +47,8 @@ export class ScopeLog {
   }
 
   lines(): string[] {
-    return [...this.#lines.values()].map((line) => JSON.stringify(line));
+    return [...this.#lines.values()].map((line) =>
+      JSON.stringify(line.op === "release" || line.shortfall ? line : { ...line, answered: false }),
+    );
   }
 }

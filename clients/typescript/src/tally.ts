@@ -42,10 +42,12 @@ export class Tally {
     this.log = new ScopeLog(reserved);
   }
 
-  /** Work that waits behind a call gets its key now, beyond any that the call may take. */
+  /** Later work gets its key now, beyond any that a call under way may take. */
   logLines(): string[] {
-    if (this.#billed && this.hasRest()) {
+    if (this.#billed && (this.hasRest() || this.succeeded === undefined)) {
       this.#restKey ??= this.#spareKeys.pop();
+    }
+    if (this.#billed && this.hasRest()) {
       this.log.sent(this.#billForRest(this.#restKey));
     }
     return this.log.lines();

@@ -183,6 +183,8 @@ test("waiting work is logged as it will be recorded", async () => {
     });
     const logged = lines.map(({ op, amounts }) => `${op} ${amounts.tokens}`);
     assert.deepEqual(logged, ["commit 3", "record 4"]);
+    assert.ok(lines.every(({ answered }) => answered === false));
+    assert.ok(hold.logLines.every((line) => !line.includes("answered")));
     assert.deepEqual(sent.find(({ body }) => body.key === lines[1].key).body.amounts, {
       tokens: 4,
     });

@@ -44,4 +44,10 @@ class ScopeLog:
             self._lines.pop(call.key, None)
 
     def lines(self) -> list[str]:
-        return [json.dumps(line, default=datetime.isoformat) for line in self._lines.values()]
+        return [_json(line) for line in self._lines.values()]
+
+
+def _json(line: dict[str, Any]) -> str:
+    has_outcome = line["op"] == "release" or "shortfall" in line
+    marked = line if has_outcome else line | {"answered": False}
+    return json.dumps(marked, default=datetime.isoformat)

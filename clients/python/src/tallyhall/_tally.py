@@ -64,14 +64,15 @@ class Tally:
             return bill if bill and any(bill.amounts.values()) else None
 
     def log_lines(self) -> list[str]:
-        """Work that waits behind a call gets its key now, beyond any that the call may take."""
+        """Later work gets its key now, beyond any that a call under way may take."""
         with self.lock:
             if self.succeeded is not None:
                 self.next_call()
             last_key, rest = self._books.last_key, self._rest(self._due())
-            if last_key is not None and any(rest.values()):
+            if last_key is not None:
                 self._rest_key = self._rest_key or record_key(record_key(record_key(last_key)))
-                self._log_call(Bill("record", self.workspace, self._rest_key, rest))
+                if any(rest.values()):
+                    self._log_call(Bill("record", self.workspace, self._rest_key, rest))
             return self.log.lines()
 
     def owes(self) -> bool:

@@ -71,6 +71,8 @@ final class LogJson {
       } else if (name.equals("amounts")) {
         fields.put(name, "");
         fields.putAll(amounts(field.getValue()));
+      } else if (columns instanceof WorkColumns && WorkColumns.isAnswered(name, names)) {
+        fields.put(name, field.getValue().asText());
       } else if (columns.isRead(name, names)
           && fields.put(name, text(columns, name, field.getValue())) != null) {
         throw new InvalidRequestException("two fields give the " + name);

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class WorkColumns implements CsvColumns {
   static final String PER_METER = "amounts.";
   static final String SHORTFALL = "shortfall";
+  static final String ANSWERED = "answered";
 
   private static final List<String> REQUIRED = List.of("workspace", "key", "time");
   private static final Set<String> FIXED =
@@ -35,6 +36,10 @@ final class WorkColumns implements CsvColumns {
   static boolean isShortfall(String name, Collection<String> all) {
     return (name.equals(SHORTFALL) || name.startsWith(SHORTFALL + "."))
         && meterOf(name, all) == null;
+  }
+
+  static boolean isAnswered(String name, Collection<String> all) {
+    return name.equals(ANSWERED) && meterOf(name, all) == null;
   }
 
   private static boolean isPlainlyAmount(String name) {
@@ -67,7 +72,10 @@ final class WorkColumns implements CsvColumns {
 
   @Override
   public boolean isRead(String name, List<String> header) {
-    return FIXED.contains(name) || isShortfall(name, header) || meterOf(name, header) != null;
+    return FIXED.contains(name)
+        || name.equals(ANSWERED)
+        || isShortfall(name, header)
+        || meterOf(name, header) != null;
   }
 
   @Override

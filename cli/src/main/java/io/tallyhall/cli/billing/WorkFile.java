@@ -54,7 +54,13 @@ public record WorkFile(String thousands, @Nullable ZoneId zone) {
         log.timeMs(time, given(fields, time)),
         op,
         !fields.getOrDefault("op", "").isEmpty(),
-        shortfall(fields, amounts));
+        shortfall(fields, amounts),
+        op != Op.RELEASE && isUnanswered(fields));
+  }
+
+  /** A log may use the name for something else, so only {@code false} has a meaning. */
+  private static boolean isUnanswered(Map<String, String> fields) {
+    return fields.getOrDefault(WorkColumns.ANSWERED, "").equalsIgnoreCase("false");
   }
 
   /** An answer leaves out the meters that fitted, so a line that has any shortfall has all. */

@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One workspace's random calls, and the logs that docs/backup.md asks its callers to keep. */
@@ -43,6 +44,8 @@ final class RandomCaller {
 
   private record Hold(Decide reserve, Answer.Allowed answer) {}
 
+  private record Logged(Hold hold, Decide commit) {}
+
   private record Unanswered(Request.OnWorkspace change, long sentAtMs) {}
 
   private static final List<PeriodKind> PERIODS =
@@ -51,14 +54,20 @@ final class RandomCaller {
   final String workspace;
   final Style style;
   final List<Call> work = new ArrayList<>();
+  final List<ObjectNode> unansweredWork = new ArrayList<>();
   final List<Call> changes = new ArrayList<>();
   final List<String> story = new ArrayList<>();
 
   private final SplittableRandom random;
   private final long clockErrorMs;
   private final boolean overlapsHolds;
+  private final boolean hasScopes;
   private final List<Hold> holds = new ArrayList<>();
   private final List<Unanswered> unanswered = new ArrayList<>();
+
+  /** Commits that were logged before they reached the cluster, as a scope that is cut off does. */
+  private final List<Logged> delayed = new ArrayList<>();
+
   private MemoryAccess cluster;
   private int keys;
   private long lastCallMs;
@@ -67,8 +76,15 @@ final class RandomCaller {
 
   /**
    * @param clockErrorMs how far each logged time of a change may be off
+   * @param hasScopes whether a commit may be logged before it has an answer
    */
-  RandomCaller(String workspace, MemoryAccess cluster, SplittableRandom random, long clockErrorMs) {
+  RandomCaller(
+      String workspace,
+      MemoryAccess cluster,
+      SplittableRandom random,
+      long clockErrorMs,
+      boolean hasScopes) {
+    this.hasScopes = hasScopes;
     this.workspace = workspace;
     this.cluster = cluster;
     this.random = random;
@@ -82,6 +98,18 @@ final class RandomCaller {
             !periodLimits || random.nextBoolean(),
             random.nextInt(3) > 0);
     overlapsHolds = random.nextInt(3) > 0;
+  }
+
+  Stream<ObjectNode> workLines() {
+    return Stream.concat(linesOf(work), unansweredWork.stream());
+  }
+
+  Stream<ObjectNode> changeLines() {
+    return linesOf(changes);
+  }
+
+  private static Stream<ObjectNode> linesOf(List<Call> calls) {
+    return calls.stream().flatMap(call -> Stream.ofNullable(call.line));
   }
 
   void moveTo(MemoryAccess restored) {
@@ -111,9 +139,29 @@ final class RandomCaller {
       reserve(amounts(limits));
     } else if (!unanswered.isEmpty()) {
       resend(unanswered.removeFirst());
+    } else if (!delayed.isEmpty() && random.nextBoolean()) {
+      deliver(delayed.removeFirst());
     } else if (!holds.isEmpty()) {
       settle(holds.remove(random.nextInt(holds.size())));
     }
+  }
+
+  /** A whole scope at one instant, whose hold ends before its commit comes. */
+  void lapse() {
+    List<Answer.Limit> limits = logsUnanswered() ? limits() : List.of();
+    if (limits.isEmpty()) {
+      return;
+    }
+    Decide reserve = Decide.reserve(workspace, newKey(), amounts(limits), LONGEST_HOLD_MS);
+    if (ask(reserve) instanceof Answer.Allowed allowed) {
+      ask(Decide.release(workspace, reserve.key()));
+      Decide commit = Decide.commit(workspace, reserve.key(), reserve.amounts());
+      deliver(new Logged(new Hold(reserve, allowed), commit));
+    }
+  }
+
+  private boolean logsUnanswered() {
+    return hasScopes && !style.calm && style.ops;
   }
 
   /** Before the cluster is lost. Some holds stay open. */
@@ -128,6 +176,8 @@ final class RandomCaller {
       }
     }
     holds.clear();
+    delayed.forEach(this::deliver);
+    delayed.clear();
   }
 
   void note(String event) {
@@ -254,13 +304,36 @@ final class RandomCaller {
     Map<String, Long> done = hold.reserve.amounts().toMap();
     done.replaceAll((_, held) -> pick(held, held / 2, held * 3 + 7));
     Decide commit = Decide.commit(workspace, key, Amounts.of(done));
+    if (logsUnanswered() && random.nextInt(3) == 0) {
+      delayed.add(new Logged(hold, commit));
+    } else {
+      commit(hold, commit);
+    }
+  }
+
+  private void commit(Hold hold, Decide commit) {
     Answer answer = ask(commit);
     if (answer.status() == Status.COMMITTED) {
       logWork(commit, answer, hold.answer.decidedAtMs());
     } else {
       logRelease(hold);
-      spend(Op.RECORD, Reservation.recordKey(key), commit.amounts());
+      spend(Op.RECORD, Reservation.recordKey(commit.key()), commit.amounts());
     }
+  }
+
+  /** Some callers log the scope again once it is billed. A refused bill is no finished work. */
+  private void deliver(Logged late) {
+    int before = work.size();
+    commit(late.hold, late.commit);
+    if (work.size() == before || !(work.getLast().answer instanceof Answer.Committed)) {
+      return;
+    }
+    if (random.nextInt(4) > 0) {
+      work.subList(before, work.size()).clear();
+    }
+    ObjectNode line = workLine(late.commit, late.hold.answer.decidedAtMs());
+    note("logged " + line.put("op", "commit").put("answered", false));
+    unansweredWork.add(line);
   }
 
   private void logRelease(Hold hold) {

@@ -2,6 +2,7 @@ package io.tallyhall.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Op;
@@ -11,6 +12,7 @@ import io.tallyhall.api.Status;
 import io.tallyhall.cli.backup.RandomCaller.Call;
 import io.tallyhall.cli.billing.ChangeFile;
 import io.tallyhall.cli.billing.WorkFile;
+import io.tallyhall.client.Reservation;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.platform.Zones;
 import io.tallyhall.platform.fake.MemoryDisk;
@@ -42,6 +44,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RestoreDifferentialTest {
   private static final int HISTORIES_A_SEED = 25;
   private static final int[] ONCE_FAILED = {39, 1_033, 1_060, 1_098, 3_013, 4_025, 5_108};
+
+  /** From this seed on, some commits are logged before they have an answer. */
+  private static final int WITH_SCOPES = 10_000;
+
   private static final long MINUTE_MS = 60_000;
 
   /** How the cluster's stamps differ from the clock that its callers read. */
@@ -58,7 +64,9 @@ class RestoreDifferentialTest {
   static IntStream seeds() {
     int first = Integer.getInteger("restore.seed", 0);
     IntStream chosen = IntStream.range(first, first + Integer.getInteger("restore.seeds", 12));
-    return first == 0 ? IntStream.concat(chosen, IntStream.of(ONCE_FAILED)) : chosen;
+    IntStream fixed =
+        IntStream.concat(IntStream.of(ONCE_FAILED), IntStream.range(WITH_SCOPES, WITH_SCOPES + 6));
+    return first == 0 ? IntStream.concat(chosen, fixed) : chosen;
   }
 
   @AfterAll
@@ -74,7 +82,8 @@ class RestoreDifferentialTest {
     MemoryAccess old = new MemoryAccess(3, seed, random.nextLong(3_600_000));
     long startMs = old.cluster.clock().wallMillis();
     for (int i = 0; i < HISTORIES_A_SEED; i++) {
-      callers.add(new RandomCaller("w" + i, old, random.split(), clockErrorMs));
+      callers.add(
+          new RandomCaller("w" + i, old, random.split(), clockErrorMs, seed >= WITH_SCOPES));
     }
     for (int generation = 0; generation < 2; generation++) {
       run(old, random, 2, callers.subList(0, HISTORIES_A_SEED - 3));
@@ -100,6 +109,7 @@ class RestoreDifferentialTest {
       for (RandomCaller caller : callers) {
         compareRows(caller, old, copy, startMs);
         compareResends(caller, old, copy);
+        checkNoScopeIsBilledTwice(caller, copy);
         caller.moveTo(copy);
         caller.note("RESTORED");
       }
@@ -127,7 +137,12 @@ class RestoreDifferentialTest {
   private MemoryDisk backUp(MemoryAccess cluster, SplittableRandom random) throws IOException {
     MemoryDisk folder = new MemoryDisk(random.split());
     callers.forEach(caller -> caller.note("BACKUP BEGINS"));
-    cluster.onCall = (_, _) -> callers.get(random.nextInt(6)).step();
+    cluster.onCall =
+        (_, _) -> {
+          RandomCaller caller = callers.get(random.nextInt(6));
+          caller.step();
+          caller.lapse();
+        };
     Backup.take(cluster, folder, new Backup.Options(8_000_000, false, 0), random, _ -> {});
     cluster.onCall = (_, _) -> {};
     callers.forEach(caller -> caller.note("BACKUP ENDS"));
@@ -137,22 +152,23 @@ class RestoreDifferentialTest {
   private Restore.Result restore(
       MemoryAccess copy, MemoryDisk folder, SplittableRandom random, long clockErrorMs)
       throws IOException {
-    var work = new WorkFile("", null).read(log("work", caller -> caller.work, random));
-    var changes = new ChangeFile("", null).read(log("changes", caller -> caller.changes, random));
+    var work = new WorkFile("", null).read(log("work", RandomCaller::workLines, random));
+    var changes = new ChangeFile("", null).read(log("changes", RandomCaller::changeLines, random));
     Restore.Options options =
         new Restore.Options(work, List.of(), true, Zones.UTC_ONLY)
             .withChanges(changes, clockErrorMs + STAMP_ERROR_MS)
+            .runAt(copy.cluster.clock().wallMillis())
             .guessing();
     return Restore.run(copy, folder, options, _ -> {});
   }
 
   /** In no order, and with some lines twice. */
-  private Path log(String name, Function<RandomCaller, List<Call>> calls, SplittableRandom random)
+  private Path log(
+      String name, Function<RandomCaller, Stream<ObjectNode>> linesOf, SplittableRandom random)
       throws IOException {
     List<String> lines = new ArrayList<>();
     callers.stream()
-        .flatMap(caller -> calls.apply(caller).stream())
-        .flatMap(call -> Stream.ofNullable(call.line()))
+        .flatMap(linesOf)
         .forEach(
             line ->
                 lines.addAll(Collections.nCopies(random.nextInt(20) / 19 + 1, line.toString())));
@@ -234,6 +250,20 @@ class RestoreDifferentialTest {
           .as(() -> describe(caller, call + " was resent, and got " + again))
           .isTrue();
       count("resent calls");
+    }
+  }
+
+  /** Their periods are often named, which excuses another period but not a second bill. */
+  private void checkNoScopeIsBilledTwice(RandomCaller caller, MemoryAccess copy) {
+    for (ObjectNode line : caller.unansweredWork) {
+      String key = line.path("key").asText();
+      Answer own = copy.ask(Decide.lookup(caller.workspace, key));
+      Answer record = copy.ask(Decide.lookup(caller.workspace, Reservation.recordKey(key)));
+      boolean committed = own instanceof Answer.Found it && !it.committed().isEmpty();
+      assertThat(committed && record instanceof Answer.Found)
+          .as(() -> describe(caller, key + " was committed and recorded"))
+          .isFalse();
+      count("unanswered commits");
     }
   }
 

@@ -99,7 +99,8 @@ class RestoreDoubtsTest {
     rig.source.ask(put("w", METER, PeriodKind.LIFETIME, 10_000));
     rig.backUp(false);
     long now = rig.nowMs();
-    WorkLine job = new WorkLine("", "w", "job", tokens(700), now, Op.RECORD, false, Amounts.NONE);
+    WorkLine job =
+        new WorkLine("", "w", "job", tokens(700), now, Op.RECORD, false, Amounts.NONE, false);
     WorkLine recorded = line("w", Reservation.recordKey("job"), 700, now);
     WorkLine expired = new WorkLine("", "w", "job", tokens(900), now, Op.RELEASE);
 

@@ -59,11 +59,12 @@ final class HoldKeeper {
   /** Each record's key is derived from the key before it. */
   private volatile String lastKey;
 
-  /** Where a logged line has put the work that waits. */
+  /** Where later work goes, once the lines have been read. */
   private @Nullable String restKey;
 
   private volatile boolean closing;
   private volatile boolean leavesHoldOpen;
+  private Request.@Nullable Decide ownBill;
   private Request.@Nullable Decide underWay;
   private long idleAtMs = Long.MIN_VALUE;
   private boolean resting;
@@ -208,12 +209,20 @@ final class HoldKeeper {
     }
   }
 
-  /** Work that waits behind a call gets its key now, beyond any that the call may take. */
-  synchronized List<String> logLines() {
-    if (tally.hasRest() && !log.isEmpty()) {
-      if (restKey == null) {
-        restKey = Reservation.recordKey(Reservation.recordKey(Reservation.recordKey(lastKey)));
-      }
+  /**
+   * Later work gets its key now, beyond any that a call under way may take.
+   *
+   * @param isOver whether the caller has left the scope, so that its bill is about to be sent
+   */
+  synchronized List<String> logLines(boolean isOver) {
+    if (ownBill == null && !isOver && !tally.hasEnded()) {
+      return List.of();
+    }
+    ownBill();
+    if (restKey == null) {
+      restKey = Reservation.recordKey(Reservation.recordKey(Reservation.recordKey(lastKey)));
+    }
+    if (tally.hasRest()) {
       log.sent(recordOf(restKey, tally.rest()));
     }
     return log.lines();
@@ -260,18 +269,24 @@ final class HoldKeeper {
 
   private CompletableFuture<Void> settle() {
     extender.stop();
-    Amounts due = takeRest();
     if (leavesHoldOpen) {
+      takeRest();
       return done();
     }
-    Request.Decide request =
-        due.isEmpty()
-            ? Request.Decide.release(reserve.workspace(), reserve.key())
-            : Request.Decide.commit(reserve.workspace(), reserve.key(), due);
-    return bill(client, request)
-        .thenCompose(
-            decision ->
-                findsHoldGone(decision) ? record(client, recordOf(nextRecordKey(), due)) : done());
+    return bill(client, ownBill());
+  }
+
+  /** The hold's commit or release, of what was due when this was first called. */
+  private synchronized Request.Decide ownBill() {
+    if (ownBill == null) {
+      Amounts due = takeRest();
+      ownBill =
+          begin(
+              due.isEmpty()
+                  ? Request.Decide.release(reserve.workspace(), reserve.key())
+                  : Request.Decide.commit(reserve.workspace(), reserve.key(), due));
+    }
+    return ownBill;
   }
 
   static boolean findsHoldGone(Decision decision) {
@@ -331,7 +346,7 @@ final class HoldKeeper {
   private CompletableFuture<Void> billRest(TallyhallClient via) {
     watchForSilence(timeToBill);
     return timeToBill
-        .thenCompose(nothing -> record(via, takeRestAsRecord()))
+        .thenCompose(nothing -> bill(via, beginRest()))
         .thenCompose(nothing -> billAnyRest(via))
         .whenComplete((nothing, failure) -> wakeAfter(failure));
   }
@@ -343,17 +358,10 @@ final class HoldKeeper {
     }
   }
 
-  private CompletableFuture<Void> record(TallyhallClient via, Request.Decide record) {
-    return bill(via, record).thenCompose(decision -> done());
-  }
-
-  /** In one step, so that the log never lacks it. */
-  private synchronized Request.Decide takeRestAsRecord() {
+  private synchronized Request.Decide beginRest() {
     lastKey = restKey != null ? restKey : Reservation.recordKey(lastKey);
     restKey = null;
-    Request.Decide record = recordOf(lastKey, takeRest());
-    log.sent(record);
-    return record;
+    return begin(recordOf(lastKey, takeRest()));
   }
 
   private Request.Decide recordOf(String key, Amounts amounts) {
@@ -371,28 +379,34 @@ final class HoldKeeper {
     return lost != null && lost.op() == Op.COMMIT ? Reservation.recordKey(lost.key()) : lastKey;
   }
 
-  private CompletableFuture<Decision> bill(TallyhallClient via, Request.Decide request) {
-    Request.Decide stamped = request.firstSentAt(System.currentTimeMillis());
-    synchronized (this) {
-      underWay = stamped;
-    }
-    return sendForCappedMeters(via, stamped);
+  /** In the same step that takes its work or ends the call before, so that no log lacks it. */
+  private synchronized Request.Decide begin(Request.Decide call) {
+    underWay = call.firstSentAt(System.currentTimeMillis());
+    log.sent(underWay);
+    return underWay;
   }
 
-  /** Each try has the same key, so that at most one is ever billed. */
-  private CompletableFuture<Decision> sendForCappedMeters(
-      TallyhallClient via, Request.Decide bill) {
-    log.sent(bill);
-    return send(via, bill)
-        .thenCompose(
-            decision -> {
-              Amounts capped = WorkTally.withoutUncappedMeter(bill.amounts(), decision.answer());
-              if (bill.op() != Op.RECORD || !WorkTally.hasWork(capped)) {
-                return completedFuture(concluded(bill.amounts(), decision));
-              }
-              Request.Decide record = Request.Decide.record(bill.workspace(), bill.key(), capped);
-              return sendForCappedMeters(via, record.firstSentAt(bill.firstSentAtMs()));
-            });
+  private CompletableFuture<Void> bill(TallyhallClient via, Request.@Nullable Decide call) {
+    return call == null
+        ? done()
+        : send(via, call).thenCompose(decision -> bill(via, nextAfter(call, decision)));
+  }
+
+  /** Takes a call's last answer, and gives the call that must then bill the same work, if any. */
+  private synchronized Request.@Nullable Decide nextAfter(Request.Decide sent, Decision decision) {
+    Amounts capped = WorkTally.withoutUncappedMeter(sent.amounts(), decision.answer());
+    if (sent.op() == Op.RECORD && WorkTally.hasWork(capped)) {
+      // Under the same key, so that at most one of the two is ever billed.
+      Request.Decide again =
+          Request.Decide.record(sent.workspace(), sent.key(), capped)
+              .firstSentAt(sent.firstSentAtMs());
+      log.sent(again);
+      return again;
+    }
+    conclude(sent.amounts(), decision);
+    return sent.op() == Op.COMMIT && findsHoldGone(decision)
+        ? begin(recordOf(nextRecordKey(), sent.amounts()))
+        : null;
   }
 
   /** The scope waits for one timeout. The request is resent for longer, behind its back. */
@@ -427,7 +441,7 @@ final class HoldKeeper {
     return decision;
   }
 
-  private synchronized Decision concluded(Amounts sent, Decision decision) {
+  private synchronized void conclude(Amounts sent, Decision decision) {
     Request.Decide bill = requireNonNull(underWay);
     underWay = null;
     log.answered(bill.key(), decision);
@@ -442,7 +456,6 @@ final class HoldKeeper {
       lastKey = keyBeforeNextRecord(bill);
       giveUp(bill, decision.answer());
     }
-    return decision;
   }
 
   private void giveUp(Request.Decide bill, Object cause) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +31,13 @@ public final class Reservation {
 
   private final TallyhallClient client;
   private final HoldKeeper keeper;
+  private final BooleanSupplier isOver;
 
-  private Reservation(TallyhallClient client, HoldKeeper keeper) {
+  /**
+   * @param isOver whether the caller has its result, which a cancel gives it before the work ends
+   */
+  private Reservation(TallyhallClient client, HoldKeeper keeper, BooleanSupplier isOver) {
+    this.isOver = isOver;
     this.client = client;
     this.keeper = keeper;
   }
@@ -57,7 +63,7 @@ public final class Reservation {
 
   /** After the work: a line of JSON for each call, to keep for {@code tallyhall restore --work}. */
   public List<String> logLines() {
-    return keeper.logLines();
+    return keeper.logLines(isOver.getAsBoolean());
   }
 
   public Instant expiresAt() {
@@ -116,7 +122,7 @@ public final class Reservation {
 
   static <T, E extends Exception> T run(
       TallyhallClient client, HoldKeeper keeper, TallyhallClient.Work<T, E> work) throws E {
-    Reservation reservation = client.await(() -> open(client, keeper));
+    Reservation reservation = client.await(() -> open(client, keeper, () -> false));
     T result;
     try {
       result = work.run(reservation);
@@ -138,7 +144,7 @@ public final class Reservation {
     CompletableFuture<T> result = new CompletableFuture<>();
     var unused = result.whenComplete((value, failure) -> keeper.settleNow());
     var unusedToo =
-        open(client, keeper)
+        open(client, keeper, result::isDone)
             .thenCompose(
                 reservation ->
                     reservation.settleAfter(
@@ -156,7 +162,8 @@ public final class Reservation {
     return result;
   }
 
-  private static CompletableFuture<Reservation> open(TallyhallClient client, HoldKeeper keeper) {
+  private static CompletableFuture<Reservation> open(
+      TallyhallClient client, HoldKeeper keeper, BooleanSupplier isOver) {
     return keeper.reserved.thenApply(
         decision -> {
           if (!HoldKeeper.isOpen(decision)) {
@@ -165,7 +172,7 @@ public final class Reservation {
                 decision.allowed() ? "the hold has already ended" : "nothing was reserved",
                 decision);
           }
-          return new Reservation(client, keeper);
+          return new Reservation(client, keeper, isOver);
         });
   }
 

@@ -58,10 +58,6 @@ final class ScopeLog {
     }
   }
 
-  synchronized boolean isEmpty() {
-    return lines.isEmpty();
-  }
-
   synchronized List<String> lines() {
     return lines.values().stream().map(this::json).toList();
   }
@@ -82,7 +78,14 @@ final class ScopeLog {
             json(line.op.name().toLowerCase(Locale.ROOT)),
             json(line.amounts),
             Instant.ofEpochMilli(line.timeMs),
-            line.shortfall == null ? "" : ",\"shortfall\":" + json(line.shortfall));
+            outcome(line));
+  }
+
+  private static String outcome(Line line) {
+    if (line.shortfall != null) {
+      return ",\"shortfall\":" + json(line.shortfall);
+    }
+    return line.op == Op.RELEASE ? "" : ",\"answered\":false";
   }
 
   private static String json(Amounts amounts) {

@@ -24,23 +24,27 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Bills one workspace's lines of work, each unless the backup has done so or may have. */
-record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps, Doubts doubts) {
+record WorkBiller(MergedBudgets budgets, MergeInput input, KeyGaps gaps, Doubts doubts) {
   /** A line's time may be this far from its decision: by a wrong clock, or when its work ended. */
   static final long MISDATED_MS = 3_600_000;
 
+  private WorkLog work() {
+    return input.work();
+  }
+
   /** {@code hold} is the key's open hold, if it has one. */
   Fate fateOf(WorkLine line, @Nullable Hold hold) {
-    KeyRecord billed = work.billedAs(line, hold != null);
+    KeyRecord billed = work().billedAs(line, hold != null);
     if (billed != null) {
       return costOf(billed).equals(budgets.limitSet().costOf(line.amounts()))
           ? Fate.IN_BACKUP
           : Fate.IN_BACKUP_OTHERWISE;
     }
-    long missingMs = gaps.missingThroughMsAt(work.recordPosition(line));
+    long missingMs = gaps.missingThroughMsAt(work().recordPosition(line));
     if (hold != null) {
       // Its work could have been recorded only once it had expired.
       return hold.expiresAtMs() <= missingMs ? Fate.IN_DOUBT : Fate.BILLED;
-    } else if (!work.hasEnded(line)) {
+    } else if (!work().hasEnded(line)) {
       missingMs = Math.max(missingMs, gaps.missingThroughMsAt(line.position()));
     }
     long earliestMs = line.timeMs() - MISDATED_MS;
@@ -55,7 +59,7 @@ record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps, Doubts doub
 
   /** When the line's hold expired, before which its work cannot have been recorded; or else 0. */
   private long expiryMs(WorkLine line) {
-    RestoreItem.OfRecord own = work.recordAt(line.position());
+    RestoreItem.OfRecord own = work().recordAt(line.position());
     return own != null
             && own.record() instanceof KeyRecord.Unused unused
             && unused.state() == HoldState.EXPIRED
@@ -89,7 +93,7 @@ record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps, Doubts doub
       } else {
         budget.bill(line, limitSet.amountOn(limit, asked), held);
       }
-      if (work.mayBeLoggedTwice(line)) {
+      if (work().mayBeLoggedTwice(line)) {
         doubts.add(
             limit,
             budget.period,
@@ -101,17 +105,28 @@ record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps, Doubts doub
 
   /** A commit counts under the limits and periods of its hold, and a record under its own. */
   private void doubtItsCall(WorkLine line, @Nullable Hold hold) {
-    boolean undated = hold == null && work.lacksItsRecordsTime(line);
+    boolean undated = line.unanswered() || (hold == null && work().lacksItsRecordsTime(line));
+    // An unanswered record has its caller's time, and may have been resent until the restore.
+    long fromMs =
+        line.timeMs() - (line.unanswered() && line.op() != Op.COMMIT ? input.clockErrorMs() : 0);
+    long throughMs =
+        line.unanswered()
+            ? Math.max(input.nowMs(), input.timeMs() + input.clockErrorMs())
+            : Doubts.FROM_THEN_ON;
     for (Limit limit : budgets.limitSet().limits()) {
       if (line.amounts().get(limit.spec().meter()) == 0) {
         continue;
       }
-      if (undated && !isAlikeSince(limit, line.timeMs())) {
+      if (undated && !isAlike(limit, fromMs, throughMs)) {
         doubts.add(
             limit.name(),
-            line.timeMs(),
-            Doubts.FROM_THEN_ON,
-            "the time at which the work of " + line.place() + " was recorded, after its hold");
+            fromMs,
+            throughMs,
+            line.unanswered()
+                ? "the answer to " + line.place() + ", whose work may have been recorded later"
+                : "the time at which the work of "
+                    + line.place()
+                    + " was recorded, after its hold");
       } else if (hold != null
           && line.op() != Op.COMMIT
           && line.timeMs() > hold.decidedAtMs()
@@ -125,13 +140,16 @@ record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps, Doubts doub
     }
   }
 
-  /** Whether work counts the same on that limit, whenever since then it was billed. */
-  private static boolean isAlikeSince(Limit limit, long timeMs) {
+  /** Whether work counts the same on that limit, whenever in that time it was billed. */
+  private boolean isAlike(Limit limit, long fromMs, long throughMs) {
     long switchedMs =
         limit.pauses().spans().stream()
             .mapToLong(pause -> pause.isEndless() ? pause.startMs() : pause.endMs())
             .reduce(limit.createdAtMs(), Math::max);
-    return switchedMs <= timeMs && (limit.lifetime() != null || !limit.live());
+    return switchedMs <= fromMs
+        && (limit.lifetime() != null
+            || !limit.live()
+            || budgets.periodAround(limit.id(), fromMs).contains(throughMs));
   }
 
   /** The record of a billed line's key. Once all lines are billed, and in their order. */
@@ -167,7 +185,7 @@ record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps, Doubts doub
 
   /** Notes a hold that billed nothing, and returns its key's record unless that needs none. */
   RestoreItem.@Nullable OfRecord release(WorkLine line, @Nullable Hold hold) {
-    if (hold == null && work.recordAt(line.position()) != null) {
+    if (hold == null && work().recordAt(line.position()) != null) {
       return null;
     }
     for (String meter : line.amounts().toMap().keySet()) {
@@ -249,7 +267,7 @@ record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps, Doubts doub
    * @param billedIn those that {@link #bill} gave it; empty if it was not billed
    */
   void noteLogged(WorkLine line, @Nullable Hold hold, List<MergedBudget> billedIn) {
-    KeyRecord billed = work.billedAs(line, hold != null);
+    KeyRecord billed = work().billedAs(line, hold != null);
     long timeMs = billed == null ? line.timeMs() : billed.decidedAtMs();
     List<Limit> counting =
         billedIn.isEmpty() || (hold == null && timeMs < budgets.imagedAtMs())
@@ -276,9 +294,9 @@ record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps, Doubts doub
   private RestoreItem.OfRecord recordOf(WorkLine line, Cost asked, Fit fit) {
     long timeMs = line.timeMs();
     KeyRecord recorded = new KeyRecord.Recorded(timeMs, asked, fit);
-    if (work.hasEnded(line)) {
+    if (work().hasEnded(line)) {
       // A record never changes, so the work goes where the clients would put it.
-      return new RestoreItem.OfRecord(work.recordPosition(line), timeMs, recorded);
+      return new RestoreItem.OfRecord(work().recordPosition(line), timeMs, recorded);
     }
     return new RestoreItem.OfRecord(
         line.position(),

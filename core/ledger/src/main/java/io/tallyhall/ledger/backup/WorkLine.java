@@ -14,6 +14,8 @@ import io.tallyhall.api.Rules;
  *     if the backup lacks the key. For {@code RELEASE}, the amounts are those that were held.
  * @param namesItsCall false if the log has no op, so that {@code RECORD} stands for any call
  * @param shortfall that the call was answered with, on each meter for which the log says so
+ * @param unanswered the call had no answer yet. It may have been decided at any later time, and a
+ *     commit may have found its hold gone, so that the work was recorded instead.
  */
 public record WorkLine(
     String place,
@@ -23,9 +25,10 @@ public record WorkLine(
     long timeMs,
     Op op,
     boolean namesItsCall,
-    Amounts shortfall) {
+    Amounts shortfall,
+    boolean unanswered) {
   public WorkLine(String place, String workspace, String key, Amounts amounts, long timeMs, Op op) {
-    this(place, workspace, key, amounts, timeMs, op, true, Amounts.NONE);
+    this(place, workspace, key, amounts, timeMs, op, true, Amounts.NONE, false);
   }
 
   public WorkLine {
@@ -50,7 +53,15 @@ public record WorkLine(
 
   WorkLine as(String otherKey, Amounts otherAmounts) {
     return new WorkLine(
-        place, workspace, otherKey, otherAmounts, timeMs, op, namesItsCall, Amounts.NONE);
+        place,
+        workspace,
+        otherKey,
+        otherAmounts,
+        timeMs,
+        op,
+        namesItsCall,
+        Amounts.NONE,
+        unanswered);
   }
 
   boolean mayHaveHeld() {

@@ -59,11 +59,10 @@ public final class WorkLog {
     }
     for (WorkLine line : lines) {
       WorkLine billed = line.op() == Op.RELEASE ? byKey.get(line.position()) : null;
-      // A release after a commit does nothing.
-      if (line.op() == Op.RELEASE && (billed == null || billed.op() == Op.RECORD)) {
-        releases
-            .computeIfAbsent(line.workspace(), _ -> new TreeMap<>())
-            .merge(line.position(), line, this::join);
+      // A release after a commit that was answered does nothing.
+      if (line.op() == Op.RELEASE
+          && (billed == null || billed.op() == Op.RECORD || billed.unanswered())) {
+        releasesIn(line.workspace()).merge(line.position(), line, this::join);
         wanted.add(line.position());
       }
     }
@@ -112,7 +111,7 @@ public final class WorkLog {
         ByteWriter out = new ByteWriter().string(line.workspace()).string(line.key());
         line.amounts().write(out.varint(line.timeMs()).u8(line.op().ordinal()));
         line.shortfall().write(out);
-        pieces.accept(out.bool(line.namesItsCall()).toArray());
+        pieces.accept(out.bool(line.namesItsCall()).bool(line.unanswered()).toArray());
       }
     }
   }
@@ -125,6 +124,48 @@ public final class WorkLog {
 
   Collection<WorkLine> releasesOf(String workspace) {
     return releases.getOrDefault(workspace, Map.of()).values();
+  }
+
+  private Map<Position, WorkLine> releasesIn(String workspace) {
+    return releases.computeIfAbsent(workspace, _ -> new TreeMap<>());
+  }
+
+  /**
+   * Adds a release for each commit that found its hold gone. The backup may have that hold open, or
+   * lack it, beside the record of its work, since ranges are copied at different times.
+   */
+  void releaseRecordedHolds(String workspace, LimitSet limits) {
+    for (WorkLine line : byWorkspace.getOrDefault(workspace, List.of())) {
+      if (line.op() == Op.COMMIT && wasRecordedInstead(line, limits)) {
+        releasesIn(workspace)
+            .putIfAbsent(
+                line.position(),
+                new WorkLine(
+                    line.place(),
+                    workspace,
+                    line.key(),
+                    line.amounts(),
+                    line.timeMs(),
+                    Op.RELEASE));
+      }
+    }
+  }
+
+  /**
+   * A scope keeps the record key of an unanswered commit for that work. Another log may not mark
+   * such a commit, but it has a line for all work, so the same amounts without one are these.
+   */
+  private boolean wasRecordedInstead(WorkLine commit, LimitSet limits) {
+    Position position = recordPosition(commit);
+    if (hasOwnLine(position)) {
+      return commit.unanswered();
+    }
+    KeyRecord record = billedAt(position);
+    if (record == null || record.decidedAtMs() < commit.timeMs() - WorkBiller.MISDATED_MS) {
+      return false;
+    }
+    return commit.unanswered()
+        || (commit.shortfall().isEmpty() && commit.amounts().equals(amountsAt(position, limits)));
   }
 
   /** Whether the backup has a record of the line's key, or the log has its release. */
@@ -254,8 +295,11 @@ public final class WorkLog {
     return records.get(position);
   }
 
-  /** A key may be logged again by a resend, or once for each meter. */
+  /** A key may be logged again by a resend, or once for each meter. An answer overrules. */
   private WorkLine join(WorkLine one, WorkLine other) {
+    if (one.unanswered() != other.unanswered()) {
+      return one.unanswered() ? other : one;
+    }
     return new WorkLine(
         one.place(),
         one.workspace(),
@@ -264,7 +308,8 @@ public final class WorkLog {
         Math.min(one.timeMs(), other.timeMs()),
         one.op().compareTo(other.op()) <= 0 ? one.op() : other.op(),
         one.namesItsCall() || other.namesItsCall(),
-        join(one, other, WorkLine::shortfall, "a shortfall of "));
+        join(one, other, WorkLine::shortfall, "a shortfall of "),
+        one.unanswered());
   }
 
   private Amounts join(
@@ -277,7 +322,8 @@ public final class WorkLog {
             (meter, amount) -> {
               long before = amounts.getOrDefault(meter, amount);
               amounts.put(meter, Math.max(before, amount));
-              if (before != amount) {
+              // Work that waits for its call can still grow.
+              if (before != amount && !one.unanswered()) {
                 problems.add(
                     "%s: the key has %s%d %s here, and %d at %s; keep the line with its total"
                         .formatted(other.place(), what, amount, meter, before, one.place()));

@@ -95,9 +95,10 @@ final class WorkspaceMerger {
   List<RestoreItem> finish(List<LoggedChange> changes, KeyGaps gaps, long unsureSinceMs) {
     // Before the calendar is asked, so that its periods are fitted to these too.
     holds.values().forEach(each -> budgetsOf(each.hold));
+    input.work().releaseRecordedHolds(name, budgets.limitSet());
     Map<Position, Hold> released = takeReleasedHolds();
     List<WorkLine> lines = input.work().callsOf(name, budgets.limitSet(), holds::containsKey);
-    WorkBiller biller = new WorkBiller(budgets, input.work(), gaps, doubts);
+    WorkBiller biller = new WorkBiller(budgets, input, gaps, doubts);
     List<Judged> work = lines.stream().map(line -> judge(line, biller)).toList();
     ChangeKeys changeKeys = replay(changes, work, gaps);
     boolean unsure =
