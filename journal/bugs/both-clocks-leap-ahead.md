@@ -9,7 +9,7 @@
 **Fix.** [The one rule](../clocks.md#the-rule). Followers refuse a leader that is 700 ms off either way, a follower in doubt is no witness, and a
 correction either way ends the term with what it had not stored.
 
-**Cost.** None in speed. Over slow links, a leap of under 3 s [can be stamped](new-leader-stamps-before-it-is-witnessed.md#still-open) until the next heartbeat.
+**Cost.** None in speed. It left [a leap of under 3 s](small-leap-beside-far-voter.md) over slow links.
 
 **Test.** `TimeWitnessTest`: `whatALeaderThatIsAheadStampsIsNeverStored`, `aLeaderThatIsAheadIsNotConfirmedOverSlowLinks` and
 `aFollowerThatDoubtsItsTimeIsNoWitness`; the simulation's `CLOCK_LEAP`.

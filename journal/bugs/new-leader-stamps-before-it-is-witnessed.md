@@ -17,10 +17,4 @@ fix applied to its commit. Not staged on real processes.
 
 **Wrong guess.** A first test leapt 2.5 s, and passed without the fix. With 1.8 s and a shorter hold it fails.
 
-## Still open
-
-Over slow links a leader asks first for its whole term, and a leap of under 3 s after a confirmation is stamped until the next heartbeat.
-`TimeWitnessTest.expectedToFailALeapAfterAConfirmationOverSlowLinksIsNeverCommitted` shows that Raft commits such an entry. No fix was tried. Demanding a fresh
-confirmation would not do, since an answer only shows a time between question and answer. Capping stamps by the witnesses' time might.
-
-Read in the code, and not shown: an escrow `Notice` carries its sender's `nowMs()`, which no witness has seen, and the receiver makes it the least of its stamps.
+A leap [after that confirmation](small-leap-beside-far-voter.md), and one that [a notice carried](notice-spreads-leapt-time.md), were two more bugs.

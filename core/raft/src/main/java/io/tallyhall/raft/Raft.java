@@ -86,16 +86,20 @@ public interface Raft {
   long propose(int kind, byte[] command);
 
   /**
-   * As {@link #propose}, for an entry that rests on this node's time. If that is behind, the entry
-   * is never committed, provided that the host heeds {@link #mustConfirmTime}.
+   * As {@link #propose}, for an entry that rests on this node's time. If that is wrong, the entry
+   * is never committed, provided that the host heeds {@link #mustConfirmTime} and {@link
+   * #latestStampMillis}.
    */
   long proposeStamped(int kind, byte[] command);
 
   /** While true, the host starts a request only once {@link #askTime} has confirmed the time. */
   boolean mustConfirmTime();
 
-  /** False while a new leader's time would be stored with no witness having seen it. */
-  boolean mayStamp();
+  /**
+   * The latest time that the host may go by, whatever its clock says. While it {@link
+   * #mustConfirmTime}, that is what the voters have shown, and 0 until they have.
+   */
+  long latestStampMillis();
 
   /** Asks the voters for their time, and returns the question's number. */
   long askTime();

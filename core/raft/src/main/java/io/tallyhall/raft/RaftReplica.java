@@ -136,8 +136,8 @@ final class RaftReplica implements Raft {
   }
 
   @Override
-  public boolean mayStamp() {
-    return witnesses.mayStamp();
+  public long latestStampMillis() {
+    return witnesses.latestStampMillis();
   }
 
   @Override

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Over slow links nothing looks recent. So an elected leader begins by <b>asking first</b>: the
  * host starts a request only after a quorum has shown that the leader's time is no earlier than the
- * request, and no later than the answer.
+ * request. Nobody checks its entries then, so it goes by no later time than that quorum has shown.
  */
 final class TimeWitnesses {
   /** More than nodes that agree on the time differ by, and less than a stamp may be off. */
@@ -29,13 +29,16 @@ final class TimeWitnesses {
 
   private static final long NO_QUESTION = 0;
 
+  /** A voter has confirmed this leader's time in its answer to that question. */
+  private record Confirmation(long question, long witnessMillis) {}
+
   private final long self;
   private final RaftLog log;
   private final Durability durability;
   private final RaftHost host;
 
-  /** By voter, the newest question whose answer confirmed this leader's time. */
-  private final Map<Long, Long> confirmations = new HashMap<>();
+  /** By voter, its newest. */
+  private final Map<Long, Confirmation> confirmations = new HashMap<>();
 
   /** By tick, the time of its first question; for {@link Timeouts#LONGEST} ticks at most. */
   private final TreeMap<Long, Long> askedAt = new TreeMap<>();
@@ -51,7 +54,7 @@ final class TimeWitnesses {
   private long asked;
   private long wanted;
   private long confirmed;
-  private boolean confirmedInTerm;
+  private long confirmedUntilMillis;
   private boolean questionDue;
   private long storedAtLastTick;
   private int stuckTicks;
@@ -81,7 +84,7 @@ final class TimeWitnesses {
       offerUnlessLatelySlow();
     }
     confirmed = asked;
-    confirmedInTerm = false;
+    confirmedUntilMillis = 0;
     wanted = NO_QUESTION;
     questionDue = true;
     stuckTicks = 0;
@@ -95,8 +98,8 @@ final class TimeWitnesses {
     return !offering && host.clock().isWitnessed() && !isAlone();
   }
 
-  boolean mayStamp() {
-    return confirmedInTerm || !asksFirst();
+  long latestStampMillis() {
+    return asksFirst() ? confirmedUntilMillis : Long.MAX_VALUE;
   }
 
   /** Returns the number of a question that has yet to be sent. */
@@ -166,13 +169,20 @@ final class TimeWitnesses {
         || !isRecent(askedMillis, host.clock().millis(), answer.millis())) {
       return;
     }
-    confirmations.merge(from, number, Math::max);
-    if (!log.membership()
-        .areWitnesses(node -> node == self || confirmations.getOrDefault(node, 0L) >= number)) {
+    if (!hasConfirmed(from, number)) {
+      confirmations.put(from, new Confirmation(number, answer.millis()));
+    }
+    if (!log.membership().areWitnesses(node -> node == self || hasConfirmed(node, number))) {
       return;
     }
     confirmed = number;
-    confirmedInTerm = true;
+    long shownMillis =
+        confirmations.values().stream()
+            .filter(confirmation -> confirmation.question() >= number)
+            .mapToLong(Confirmation::witnessMillis)
+            .min()
+            .orElseThrow();
+    confirmedUntilMillis = Math.max(confirmedUntilMillis, shownMillis + MAX_LAG_MILLIS);
     askedAt.headMap(question.tick()).clear();
     stuckTicks = 0;
     if (ticks - question.tick() > Timeouts.QUICK_WITNESS) {
@@ -180,6 +190,11 @@ final class TimeWitnesses {
     } else {
       offerUnlessLatelySlow();
     }
+  }
+
+  private boolean hasConfirmed(long voter, long question) {
+    Confirmation newest = confirmations.get(voter);
+    return newest != null && newest.question() >= question;
   }
 
   private void offerUnlessLatelySlow() {

@@ -1,7 +1,6 @@
 package io.tallyhall.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -125,26 +124,26 @@ class TimeWitnessTest {
     assertThat(leader.raft().isTimeConfirmed(question)).isFalse();
   }
 
-  /**
-   * A known issue: once such an entry is no longer committed, this fails, and should demand that.
-   */
-  @Test
-  void expectedToFailALeapAfterAConfirmationOverSlowLinksIsNeverCommitted() {
-    TestGroup group = witnessed(3);
+  /** With five voters, a second clock leaps too. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void overSlowLinksALeaderThatLeapsMayStampOnlyWhatItsWitnessesHaveShown(int voters) {
+    TestGroup group = witnessed(voters);
     group.delayMillis = 1_000;
     group.run(3_000);
     TestNode leader = group.awaitLeader();
+    long askedMillis = group.millis();
     long question = leader.raft().askTime();
     group.await(() -> leader.raft().isTimeConfirmed(question));
 
     leader.clockErrorMillis = 2_500;
-    if (leader.raft().mayStamp()) {
-      leader.propose("early");
-    }
-    group.run(5_000);
+    group.node(leader.id % voters + 1).clockErrorMillis = voters == 5 ? 2_500 : 0;
 
-    assertThatThrownBy(() -> assertThat(leader.applied).doesNotContain("early"))
-        .isInstanceOf(AssertionError.class);
+    for (int step = 0; step < 50; step++) {
+      leader.raft().askTime();
+      assertThat(leader.raft().latestStampMillis()).isBetween(askedMillis, group.millis());
+      group.run(100);
+    }
   }
 
   @Test

@@ -25,9 +25,11 @@ public interface Replica {
     return false;
   }
 
-  /** False until a new leader's time has been confirmed. Its own work must wait for that too. */
-  default boolean mayStamp() {
-    return true;
+  /**
+   * See {@link io.tallyhall.raft.Raft#latestStampMillis}. It holds for the leader's own work too.
+   */
+  default long latestStampMillis() {
+    return Long.MAX_VALUE;
   }
 
   /** Runs once this node's time is known to have reached the present, or it has ceased to lead. */

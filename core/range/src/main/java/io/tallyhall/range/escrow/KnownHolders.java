@@ -118,7 +118,7 @@ final class KnownHolders {
             account.name(),
             account.limitSet().version(),
             hasLimitSet ? null : account.limitSet(),
-            pipeline.nowMs(),
+            pipeline.loggedMs(),
             census,
             fundings,
             usage,

@@ -26,6 +26,7 @@ public final class TimeGate {
   private final Waits waits;
   private int attempts;
   private int messageBytes;
+  private boolean advancing;
 
   public TimeGate(LeaderTerm term, Replica replica) {
     pipeline = term.pipeline();
@@ -109,6 +110,14 @@ public final class TimeGate {
               start.accept(to, message);
             }
           });
+    }
+  }
+
+  /** Behind a closed gate the time moves only as it is confirmed, and no call may come to ask. */
+  public void advanceTime() {
+    if (!advancing && replica.mustConfirmTime()) {
+      advancing = true;
+      replica.afterTimeIsConfirmed(() -> advancing = false);
     }
   }
 

@@ -225,8 +225,8 @@ public final class LocalReplica implements Replica, RaftHost {
   }
 
   @Override
-  public boolean mayStamp() {
-    return raft.mayStamp();
+  public long latestStampMillis() {
+    return raft.latestStampMillis();
   }
 
   @Override

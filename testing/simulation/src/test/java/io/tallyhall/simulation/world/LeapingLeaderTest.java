@@ -1,0 +1,78 @@
+package io.tallyhall.simulation.world;
+
+import static io.tallyhall.simulation.world.World.MILLI;
+import static io.tallyhall.simulation.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Request.Decide;
+import io.tallyhall.api.Status;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Both clocks of a leader leap ahead by so little that, from inside, it may have been a pause. */
+class LeapingLeaderTest extends ShopOnThreeNodes {
+  /** For each allowed charge, how far its stamp was ahead of the true time of its answer. */
+  private final List<Long> leadsMs = new ArrayList<>();
+
+  @ParameterizedTest
+  @CsvSource({"600, 4, 1900", "1200, 1, 2800"})
+  void besideAFarVoterNoStampIsAhead(long roundTripMs, int ways, long leapMs) {
+    slowDown(roundTripMs, ways);
+    expect(put(1_000_000_000), Status.OK);
+    keepCharging(0);
+    world.runFor(20 * SECOND);
+
+    leap(homeLeader(), leapMs);
+
+    assertNoStampWasAhead();
+  }
+
+  /** Home tells the holders its time, and their leaders' clocks are right. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 8})
+  void aCensusCarriesThatTimeToNoOtherRange(int ways) {
+    start(ways);
+    expect(put(1_000_000_000), Status.OK);
+    keepCharging(0);
+    world.runFor(2 * SECOND);
+    Machine home = homeLeader();
+    // Otherwise its peers' answers put it right within a millisecond.
+    world.after(SECOND, cluster.network().delay(home, 0, 200 * MILLI));
+    caller.call(new Request.ReadUsage(SHOP, null), true, FORWARDER_TIMEOUT_MS, _ -> {});
+    world.runFor(20 * MILLI);
+
+    leap(home, 1_900);
+
+    assertNoStampWasAhead();
+  }
+
+  private void leap(Machine machine, long leapMs) {
+    leadsMs.clear();
+    machine.leap(leapMs);
+    world.after(3 * SECOND, () -> machine.setClockJump(0));
+    world.runFor(40 * SECOND);
+  }
+
+  private void assertNoStampWasAhead() {
+    assertThat(leadsMs).hasSizeGreaterThan(100);
+    assertThat(leadsMs.stream().max(Long::compare).orElseThrow()).isLessThan(1_000);
+  }
+
+  private void keepCharging(int number) {
+    caller.call(
+        Decide.charge(SHOP, "key" + number, tokens(1)),
+        true,
+        10_000,
+        answer -> {
+          if (answer instanceof Answer.Allowed allowed) {
+            leadsMs.add(allowed.decidedAtMs() - world.epochMillis());
+          }
+        });
+    world.after(50 * MILLI, () -> keepCharging(number + 1));
+  }
+}
