@@ -151,6 +151,26 @@ worker.join()
     assert {name for path, name, _ in node.calls if path == "/v1/commit"} == {"first", "later"}
 
 
+def test_a_later_exit_hook_does_not_wait_out_an_outage_for_each_use(node: Node) -> None:
+    program = f"""
+import atexit, httpx
+atexit.register(lambda: [hold.use("tokens", 1) for _ in range(5)])
+import tallyhall
+class Transport(httpx.HTTPTransport):
+    def handle_request(self, request):
+        print(request.url.path)
+        if request.url.path != "/v1/reserve":
+            raise httpx.ConnectError("down")
+        return super().handle_request(request)
+client = tallyhall.Client({node.url!r}, transport=Transport(), timeout=3)
+hold = (scope := client.stream_reservation("w", {ONE})).__enter__()
+"""
+    command = [sys.executable, "-c", program]
+    run = subprocess.run(command, check=True, timeout=60, capture_output=True, text=True)
+    assert set(run.stdout.split()) == {"/v1/reserve", "/v1/commit"}
+    assert run.stderr.count(f"amounts={ONE}") == 5
+
+
 def test_what_a_later_exit_hook_counts_is_billed(node: Node) -> None:
     program = f"""
 import atexit

@@ -1,6 +1,12 @@
 /** Tells of work that could not be billed. */
 import type { Amounts } from "./answers.js";
 
+const EXIT_WAIT_MS = 10_000;
+const PAUSE_MS = 5;
+
+/** The lines that were logged since standard error last kept up. */
+const queuedLines: string[] = [];
+
 /** The commit or record that a scope's work needs. Making it twice bills once. */
 export interface Bill {
   call: "commit" | "record";
@@ -24,7 +30,35 @@ export function hasWork(amounts: Amounts): boolean {
 
 export function logUnbilled(work: Bill, cause: unknown): void {
   const details = `${JSON.stringify(work)}, after ${JSON.stringify(cause)}`;
-  console.error(`tallyhall: gave up on work that may be unbilled: ${details}`);
+  const line = `tallyhall: gave up on work that may be unbilled: ${details}`;
+  console.error(line);
+  if (isLogBehind()) {
+    queuedLines.push(line);
+  } else {
+    queuedLines.length = 0;
+  }
+}
+
+/** Node.js queues what a full pipe does not take, and an exit drops that queue. */
+function isLogBehind(): boolean {
+  return globalThis.process?.stderr?.writableLength > 0;
+}
+
+/** A line that did get out is repeated, which is safe. A reader that has stopped is left behind. */
+function writeQueuedLines(): void {
+  const { writeSync } = process.getBuiltinModule("node:fs");
+  let rest = Buffer.from(`\n${queuedLines.join("\n")}\n`);
+  for (let pauses = 0; rest.length > 0 && pauses < EXIT_WAIT_MS / PAUSE_MS; ) {
+    try {
+      rest = rest.subarray(writeSync(process.stderr.fd, rest));
+    } catch (error) {
+      if ((error as NodeJS.ErrnoException).code !== "EAGAIN") {
+        return;
+      }
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, PAUSE_MS);
+      pauses++;
+    }
+  }
 }
 
 /** Called if the process exits. Nothing can be sent by then. */
@@ -34,6 +68,9 @@ if (globalThis.process?.versions?.node) {
   process.once("exit", () => {
     for (const report of exitReports) {
       report();
+    }
+    if (isLogBehind() && queuedLines.length > 0) {
+      writeQueuedLines();
     }
   });
 }

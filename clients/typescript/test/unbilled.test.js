@@ -1,5 +1,7 @@
 import assert from "node:assert/strict";
-import { spawnSync } from "node:child_process";
+import { spawn, spawnSync } from "node:child_process";
+import { once } from "node:events";
+import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { recordKey } from "tallyhall";
 import { ALLOWED, COMMITTED, ONE, scripted, withCode } from "./script.js";
@@ -37,6 +39,26 @@ test("an exit names the work that was counted after closing", async () => {
     amounts: { tokens: 2 },
   };
   assert.ok(String(stderr).includes(JSON.stringify(bill)), String(stderr));
+});
+
+test("an exit names all work even if the pipe of its log is full", async () => {
+  const scopes = 2_000;
+  const program = `
+    import { ALLOWED, scripted } from "${new URL("script.js", import.meta.url)}";
+    await Promise.all(Array.from({ length: ${scopes} }, (_, n) => new Promise((counted) => {
+      const { client } = scripted(60_000, ALLOWED);
+      client.withStreamReservation("w", { tokens: 9 }, { key: "k" + n }, (hold) => {
+        counted(hold.use("tokens", 2));
+        return new Promise(() => {});
+      });
+    })));
+    while (process.stderr.writableLength === 0) console.error("x".repeat(10_000));
+    console.log("full");
+    process.exit();`;
+  const app = spawn(process.execPath, ["--input-type=module", "-e", program]);
+  await once(app.stdout, "data");
+  const keys = (await text(app.stderr)).match(/"key":"k\d+"/g);
+  assert.equal(new Set(keys).size, scopes);
 });
 
 for (const [code, message] of [

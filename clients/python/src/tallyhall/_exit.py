@@ -44,9 +44,12 @@ def _may_end_unannounced(keeper: HoldKeeper[Any]) -> bool:
 
 
 def bill_if_sealed(keeper: HoldKeeper[Any]) -> None:
-    """For what a later `atexit` hook counts."""
+    """For what a later `atexit` hook counts. An outage must not cost a timeout for each `use`."""
     if keeper.pid in _sealed and keeper.tally.owes():
-        _make_last_bills([keeper])
+        if keeper.last_bill_was_answered:
+            _make_last_bills([keeper])
+        else:
+            keeper.give_up("an earlier bill had no answer, and the process is exiting")
 
 
 def bill_together(keepers: list[HoldKeeper[Any]], sender: BlockingSender) -> None:

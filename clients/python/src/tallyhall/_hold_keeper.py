@@ -103,6 +103,7 @@ class HoldKeeper(Generic[Event]):
         self.error: Exception | None = None
         # What closing made it give up on.
         self.unbilled: list[Bill] = []
+        self.last_bill_was_answered = True
         self._has_given_up = False
         self._new_event = new_event
         self._resender = resender
@@ -264,6 +265,7 @@ class HoldKeeper(Generic[Event]):
     def _conclude(self, call: Call, answer: Answer) -> None:
         # Under the lock, or an exit could find nothing owed before the log has the bill.
         with self.tally.lock:
+            self.last_bill_was_answered = answer.status not in UNDECIDED
             if bill := self.tally.conclude(call, answer):
                 self._has_given_up |= not answer
                 if self.is_closing:

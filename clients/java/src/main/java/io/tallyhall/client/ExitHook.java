@@ -7,7 +7,8 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * Bills the open reservations of all clients when the JVM exits. Other hooks run beside this one
  * and may let work go on, and the JVM halts unannounced when the last ends. So from this hook's
- * bills on, each {@link Reservation#use} is billed before it returns.
+ * bills on, each {@link Reservation#use} is billed before it returns, or, once a bill of its scope
+ * has had no answer, logged.
  */
 final class ExitHook {
   /** Every keeper that has steps to take or work to bill, even if its client is closed. */
@@ -44,6 +45,11 @@ final class ExitHook {
     exiting = true;
     KeptHolds.letWorkEnd(List.copyOf(UNSETTLED));
     billsEachUse = true;
-    KeptHolds.billNow(List.copyOf(UNSETTLED));
+    List<HoldKeeper> keepers = List.copyOf(UNSETTLED);
+    KeptHolds.billNow(keepers);
+    if (keepers.stream().anyMatch(HoldKeeper::onlyLogs)) {
+      // The bills that others began meanwhile may be as stuck, and the JVM may halt now.
+      UNSETTLED.forEach(HoldKeeper::logOwed);
+    }
   }
 }

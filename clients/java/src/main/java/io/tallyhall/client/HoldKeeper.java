@@ -43,6 +43,7 @@ final class HoldKeeper {
   private final boolean withUsage;
   private final long patienceMs;
   private final WorkTally tally;
+  private final RecordKeys keys;
   private final List<Request.Decide> givenUpByClosing = new ArrayList<>();
 
   /** Who waits in {@link #billNow} for the next bill, and who for the one under way. */
@@ -56,12 +57,6 @@ final class HoldKeeper {
   /** The work is billed, or that has taken longer than one timeout. */
   private volatile CompletableFuture<Void> reported = new CompletableFuture<>();
 
-  /** Each record's key is derived from the key before it. */
-  private volatile String lastKey;
-
-  /** Where later work goes, once the lines have been read. */
-  private @Nullable String restKey;
-
   private volatile boolean closing;
   private volatile boolean leavesHoldOpen;
   private Request.@Nullable Decide ownBill;
@@ -69,6 +64,11 @@ final class HoldKeeper {
   private long idleAtMs = Long.MIN_VALUE;
   private boolean resting;
   private boolean hasGivenUp;
+
+  /**
+   * A bill had no answer during the exit, which has no time to wait as long for each further one.
+   */
+  private volatile boolean onlyLogs;
 
   HoldKeeper(
       TallyhallClient client,
@@ -84,7 +84,7 @@ final class HoldKeeper {
     this.log = new ScopeLog(reserve);
     this.patienceMs = Math.max(reserve.ttlMs(), minIdleMs);
     this.tally = new WorkTally(reserve.amounts());
-    this.lastKey = reserve.key();
+    this.keys = new RecordKeys(reserve.key());
   }
 
   /** A replayed reservation is {@code allowed} even when its hold is long gone. */
@@ -131,6 +131,10 @@ final class HoldKeeper {
     synchronized (this) {
       tally.use(meter, amount);
       stillWorking(0);
+      if (onlyLogs) {
+        logRest();
+        return;
+      }
       if (resting && amount > 0) {
         ExitHook.UNSETTLED.add(this);
       }
@@ -166,6 +170,9 @@ final class HoldKeeper {
   CompletableFuture<Void> end(boolean success) {
     synchronized (this) {
       tally.end(success);
+      if (onlyLogs) {
+        logRest();
+      }
     }
     workEnded.complete(null);
     settleNow();
@@ -200,12 +207,39 @@ final class HoldKeeper {
 
   /** For when {@link #billNow} cannot be awaited any longer. */
   synchronized void logOwed() {
+    if (onlyLogs || (underWay == null && !tally.hasRest())) {
+      return;
+    }
     if (underWay != null) {
       giveUp(underWay, "no answer in time");
     }
+    stopBillingIfExiting();
     if (tally.hasRest()) {
-      String key = restKey != null ? restKey : Reservation.recordKey(keyBeforeNextRecord(underWay));
+      String key = keys.ofRestAfterLosing(underWay);
       giveUp(Request.Decide.record(reserve.workspace(), key, tally.rest()), "no time to send it");
+    }
+  }
+
+  boolean onlyLogs() {
+    return onlyLogs;
+  }
+
+  private void stopBillingIfExiting() {
+    if (ExitHook.billsEachUse()) {
+      onlyLogs = true;
+      logRest();
+    }
+  }
+
+  private void logRest() {
+    if (tally.hasRest()) {
+      String key = keys.takeForUnsentRest();
+      Request.Decide record = recordOf(key, tally.takeRest());
+      log.sent(record);
+      String cause = "an earlier bill had no answer, and the JVM is exiting";
+      report(new Decision(key, new Answer.Retry(Status.UNKNOWN, cause, 0, null), null));
+      hasGivenUp = true;
+      giveUp(record, cause);
     }
   }
 
@@ -219,11 +253,11 @@ final class HoldKeeper {
       return List.of();
     }
     ownBill();
-    if (restKey == null) {
-      restKey = Reservation.recordKey(Reservation.recordKey(Reservation.recordKey(lastKey)));
-    }
-    if (tally.hasRest()) {
-      log.sent(recordOf(restKey, tally.rest()));
+    if (!onlyLogs) {
+      String key = keys.promiseForRest();
+      if (tally.hasRest()) {
+        log.sent(recordOf(key, tally.rest()));
+      }
     }
     return log.lines();
   }
@@ -359,24 +393,12 @@ final class HoldKeeper {
   }
 
   private synchronized Request.Decide beginRest() {
-    lastKey = restKey != null ? restKey : Reservation.recordKey(lastKey);
-    restKey = null;
-    return begin(recordOf(lastKey, takeRest()));
+    return begin(recordOf(keys.takeForRest(), takeRest()));
   }
 
   private Request.Decide recordOf(String key, Amounts amounts) {
     return Request.Decide.record(reserve.workspace(), key, amounts)
         .firstSentAt(System.currentTimeMillis());
-  }
-
-  private synchronized String nextRecordKey() {
-    lastKey = Reservation.recordKey(lastKey);
-    return lastKey;
-  }
-
-  /** Whoever makes a lost commit later may need its record key. */
-  private String keyBeforeNextRecord(Request.@Nullable Decide lost) {
-    return lost != null && lost.op() == Op.COMMIT ? Reservation.recordKey(lost.key()) : lastKey;
   }
 
   /** In the same step that takes its work or ends the call before, so that no log lacks it. */
@@ -405,7 +427,7 @@ final class HoldKeeper {
     }
     conclude(sent.amounts(), decision);
     return sent.op() == Op.COMMIT && findsHoldGone(decision)
-        ? begin(recordOf(nextRecordKey(), sent.amounts()))
+        ? begin(recordOf(keys.takeNext(), sent.amounts()))
         : null;
   }
 
@@ -448,13 +470,16 @@ final class HoldKeeper {
     if (isBilled(decision)) {
       Amounts leftOut = WorkTally.without(bill.amounts(), sent.toMap().keySet());
       if (WorkTally.hasWork(leftOut)) {
-        Request.Decide lost = Request.Decide.record(bill.workspace(), nextRecordKey(), leftOut);
+        Request.Decide lost = Request.Decide.record(bill.workspace(), keys.takeNext(), leftOut);
         giveUp(lost, "its meters had lost their limits");
       }
     } else if (!findsHoldGone(decision) && WorkTally.hasWork(bill.amounts())) {
       hasGivenUp = true;
-      lastKey = keyBeforeNextRecord(bill);
+      keys.lost(bill);
       giveUp(bill, decision.answer());
+    }
+    if (isUndecided(decision)) {
+      stopBillingIfExiting();
     }
   }
 

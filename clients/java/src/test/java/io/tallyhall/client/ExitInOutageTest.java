@@ -1,0 +1,86 @@
+package io.tallyhall.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.HoldState;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Each case is a JVM of its own, whose node admits one hold and then refuses everything. */
+class ExitInOutageTest {
+  private static final int USES = 5;
+
+  @Test
+  void workThatEndsDuringTheLastBillsIsLogged() throws IOException {
+    assertThat(outputOf("end"))
+        .filteredOn(line -> line.contains("unbilled"))
+        .singleElement()
+        .asString()
+        .contains("tokens=9");
+  }
+
+  @Test
+  void aDrainLogsItsWorkAndDoesNotWaitForABillOfEachUse() throws IOException {
+    List<String> output = outputOf("drain");
+    assertThat(output).filteredOn(line -> line.matches(".*unbilled.*tokens=1.*")).hasSize(USES);
+    assertThat(output).contains("sent RELEASE").doesNotContain("sent RECORD");
+  }
+
+  private static List<String> outputOf(String what) throws IOException {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    String classes = System.getProperty("java.class.path");
+    Process app =
+        new ProcessBuilder(java, "-cp", classes, App.class.getName(), what)
+            .redirectErrorStream(true)
+            .start();
+    return new String(app.getInputStream().readAllBytes(), UTF_8).lines().toList();
+  }
+
+  static final class App {
+    static void main(String[] arguments) throws IOException {
+      var hold = new CompletableFuture<Reservation>();
+      var releasing = new CompletableFuture<Void>();
+      var node = new ScriptedNode(request -> answer((Request.Decide) request, releasing));
+      var client = new TallyhallClient(node.settings().withTimeout(Duration.ofSeconds(3)));
+      boolean drains = arguments[0].equals("drain");
+      var unused =
+          client.withReservationAsync(
+              Request.Decide.reserve("w", "k", Amounts.of("tokens", 9), 600_000),
+              open -> {
+                hold.complete(open);
+                return drains ? new CompletableFuture<Void>() : releasing;
+              });
+      Reservation open = hold.join();
+      if (drains) {
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> drain(open, releasing)));
+      }
+      System.exit(0);
+    }
+
+    private static void drain(Reservation hold, CompletableFuture<Void> releasing) {
+      releasing.join();
+      for (int i = 0; i < USES; i++) {
+        hold.use("tokens", 1);
+      }
+    }
+
+    private static Answer answer(Request.Decide request, CompletableFuture<Void> releasing) {
+      System.out.println("sent " + request.op());
+      if (request.op() == Op.RESERVE) {
+        return new Answer.Allowed(1, new Answer.HoldView(HoldState.OPEN, 2), false);
+      }
+      releasing.complete(null);
+      return new Answer.Retry(Status.BUSY, "no leader", 100, null);
+    }
+  }
+}
