@@ -27,13 +27,16 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 
 /**
  * Reaches each node at the HTTP address that it advertises, with the scheme of {@code --url}. An
- * address that leads to another cluster than {@code --url} does counts as a silent node.
+ * address that leads to another cluster than {@code --url} does counts as a silent node. The
+ * addresses of {@code --url} itself must agree.
  */
 final class HttpClusterAccess implements ClusterAccess {
   static final JsonMapper JSON =
@@ -58,6 +61,8 @@ final class HttpClusterAccess implements ClusterAccess {
   /** For the calls that a healthy node answers at once. */
   private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(3);
 
+  private static final String INVENTORY = "/v1/admin/backup/inventory";
+
   private final Api api;
   private final Endpoints endpoints;
   private final String scheme;
@@ -78,6 +83,7 @@ final class HttpClusterAccess implements ClusterAccess {
   /** While the directory is down a node lists only its own peers, so each is asked for more. */
   @Override
   public List<String> nodes() throws IOException {
+    requireOneCluster();
     if (!note(api.get("/v1/admin/nodes"))) {
       Set<String> asked = new HashSet<>();
       Queue<String> unasked = new ArrayDeque<>(endpoints.bestFirst());
@@ -109,6 +115,36 @@ final class HttpClusterAccess implements ClusterAccess {
       }
     }
     return List.copyOf(urls.keySet());
+  }
+
+  /** Otherwise whichever address answers first would choose what is copied or restored. */
+  private void requireOneCluster() throws IOException {
+    List<String> given = endpoints.bestFirst();
+    if (given.size() == 1) {
+      return;
+    }
+    long meant = cluster();
+    Map<String, Long> clusters = new ConcurrentSkipListMap<>();
+    Call inventory = new Call(Call.Kind.READ, "POST", INVENTORY, Map.of(), Api.body());
+    forEach(
+        given,
+        given.size(),
+        url -> {
+          try {
+            clusters.put(url, send(url, url, inventory, SHORT_TIMEOUT).path("cluster").asLong());
+          } catch (Unavailable _) {
+            // It is asked again with each listing.
+          }
+        });
+    if (clusters.values().stream().anyMatch(id -> id != meant)) {
+      var groups = clusters.keySet().stream().collect(Collectors.groupingBy(clusters::get));
+      throw new IOException(
+          "--url leads to more than one cluster, so give only the addresses of the one that you mean: "
+              + groups.values().stream()
+                  .map(List::toString)
+                  .sorted()
+                  .collect(Collectors.joining(" or ")));
+    }
   }
 
   /** The address may be a member's alias or a balancer, so the node says which is its own. */
@@ -154,8 +190,7 @@ final class HttpClusterAccess implements ClusterAccess {
 
   private synchronized long cluster() throws IOException {
     if (cluster == 0) {
-      cluster =
-          api.send("POST", "/v1/admin/backup/inventory", Api.body(), true).path("cluster").asLong();
+      cluster = api.send("POST", INVENTORY, Api.body(), true).path("cluster").asLong();
     }
     return cluster;
   }

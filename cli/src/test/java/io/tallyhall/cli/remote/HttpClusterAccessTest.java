@@ -18,6 +18,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpClusterAccessTest {
   private final List<HttpServer> servers = new ArrayList<>();
@@ -45,20 +47,33 @@ class HttpClusterAccessTest {
   void aSalvageAsksARemovedNodeThatItIsGivenAndNamesASilentOne() throws IOException {
     String member = node(1, "");
     String removed = node(1, member);
-    String foreign = node(2, member);
+    String silent = node(0, member);
     List<String> urls =
-        Stream.of(node(1, member), removed, foreign).map(address -> "http://" + address).toList();
+        Stream.of(node(1, member), removed, silent).map(address -> "http://" + address).toList();
     var endpoints = new Endpoints(HttpClient.newBuilder(), urls, "", Duration.ofMinutes(1), true);
 
     assertThat(new HttpClusterAccess(new Api(endpoints), true).nodes())
-        .contains("n", "at " + removed, "http://" + foreign);
+        .contains("n", "at " + removed, "http://" + silent);
     assertThat(new HttpClusterAccess(new Api(endpoints), false).nodes()).containsExactly("n");
   }
 
-  /** Gives one answer, which serves as a listing and as an inventory. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void urlsOfTwoClustersAreRefused(boolean salvage) throws IOException {
+    List<String> urls = List.of("http://" + node(1, node(1, "")), "http://" + node(2, node(2, "")));
+    var endpoints = new Endpoints(HttpClient.newBuilder(), urls, "", Duration.ofMinutes(1), true);
+
+    assertThatThrownBy(new HttpClusterAccess(new Api(endpoints), salvage)::nodes)
+        .hasMessageContainingAll("more than one cluster", urls.getFirst(), urls.getLast());
+  }
+
+  /** Gives one answer, which serves as a listing and as an inventory. In cluster 0 it is busy. */
   private String node(long cluster, String listed) throws IOException {
     var answer =
-        Api.body().put("status", "ok").put("cluster", cluster).put("directory_leader", "n");
+        Api.body()
+            .put("status", cluster == 0 ? "busy" : "ok")
+            .put("cluster", cluster)
+            .put("directory_leader", "n");
     answer.putArray("nodes").addObject().put("name", "n").put("http", listed);
     HttpServer node = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     String address = "127.0.0.1:" + node.getAddress().getPort();
@@ -68,9 +83,7 @@ class HttpClusterAccessTest {
         exchange -> {
           clustersMeant.add(
               String.valueOf(exchange.getRequestHeaders().getFirst("Tallyhall-Cluster")));
-          // The first node to be ready says which cluster is meant, and that must be cluster 1.
-          boolean isProbe = exchange.getRequestURI().getPath().startsWith("/health");
-          exchange.sendResponseHeaders(isProbe && cluster != 1 ? 503 : 200, 0);
+          exchange.sendResponseHeaders(cluster == 0 ? 503 : 200, 0);
           exchange.getResponseBody().write(answer.toString().getBytes(UTF_8));
           exchange.close();
         });
