@@ -142,6 +142,7 @@ final class MemberServices {
     availability = new Availability(base.timers, base.agreedClock, base.replicas, reporter);
     readiness =
         new Readiness(
+            base.timers,
             base.book,
             base.agreedClock,
             base.replicas,
@@ -150,6 +151,8 @@ final class MemberServices {
             file,
             reporter,
             publisher,
+            availability,
+            new MissingReplicas(base.book, base.rpc, base.replicas),
             joined.foundingRanges());
     membership =
         new MembershipRecord(
@@ -223,7 +226,7 @@ final class MemberServices {
     base.timers.every(TICK_MILLIS, this::tick);
     base.timers.every(HEARTBEAT_MILLIS, this::heartbeat);
     base.timers.after(0, () -> Retry.run(base.timers, STARTING_TICKS, this::startingTick));
-    base.timers.after(WARNING_MILLIS, this::warnUnlessStarted);
+    base.timers.after(WARNING_MILLIS, this::warnUnlessReady);
   }
 
   void changed(ReplicaView view) {
@@ -259,7 +262,7 @@ final class MemberServices {
   }
 
   boolean isReady() {
-    return readiness.isServing() && availability.isAvailable();
+    return readiness.isReady();
   }
 
   boolean knowsSettings() {
@@ -293,15 +296,15 @@ final class MemberServices {
       heartbeats.sendAll();
     }
     report();
-    if (!readiness.hasStarted()) {
+    if (!readiness.hasBeenReady()) {
       retry.again();
     }
   }
 
-  private void warnUnlessStarted() {
-    if (!readiness.hasStarted()) {
-      readiness.logWhyNotStarted();
-      base.timers.after(WARNING_MILLIS, this::warnUnlessStarted);
+  private void warnUnlessReady() {
+    if (!readiness.hasBeenReady()) {
+      readiness.logWhyNotReady();
+      base.timers.after(WARNING_MILLIS, this::warnUnlessReady);
     }
   }
 
@@ -346,6 +349,7 @@ final class MemberServices {
     if (readiness.checkStarted()) {
       membership.save();
     }
+    readiness.checkReady();
   }
 
   private void heartbeat() {

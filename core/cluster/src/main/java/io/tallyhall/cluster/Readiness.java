@@ -9,8 +9,10 @@ import io.tallyhall.cluster.gossip.NodeReporter;
 import io.tallyhall.cluster.membership.NodeFile;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.routes.LocalReplicas;
+import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.host.ReplicaHost;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +21,10 @@ final class Readiness {
   private static final Logger LOG = LoggerFactory.getLogger(Readiness.class);
   private static final int LOGGED_REPLICAS = 10;
 
+  /** A peer's answer names every group that it shares with this node, so it is asked sparingly. */
+  private static final long ASK_AGAIN_MILLIS = 250;
+
+  private final Timers timers;
   private final AddressBook book;
   private final MajorityClock agreedClock;
   private final LocalReplicas replicas;
@@ -27,13 +33,19 @@ final class Readiness {
   private final NodeFile file;
   private final NodeReporter reporter;
   private final DescriptorPublisher publisher;
+  private final Availability availability;
+  private final MissingReplicas missingReplicas;
   private final int foundingRanges;
+  private List<Long> missing = List.of();
   private boolean founded;
   private boolean hasCaughtUp;
   private boolean started;
+  private boolean asking;
+  private boolean hasBeenReady;
   private boolean stopping;
 
   Readiness(
+      Timers timers,
       AddressBook book,
       MajorityClock agreedClock,
       LocalReplicas replicas,
@@ -42,7 +54,10 @@ final class Readiness {
       NodeFile file,
       NodeReporter reporter,
       DescriptorPublisher publisher,
+      Availability availability,
+      MissingReplicas missingReplicas,
       int foundingRanges) {
+    this.timers = timers;
     this.book = book;
     this.agreedClock = agreedClock;
     this.replicas = replicas;
@@ -51,6 +66,8 @@ final class Readiness {
     this.file = file;
     this.reporter = reporter;
     this.publisher = publisher;
+    this.availability = availability;
+    this.missingReplicas = missingReplicas;
     this.foundingRanges = foundingRanges;
     this.founded = foundingRanges == 0;
   }
@@ -64,6 +81,10 @@ final class Readiness {
     return started;
   }
 
+  boolean hasBeenReady() {
+    return hasBeenReady;
+  }
+
   boolean isStopping() {
     return stopping;
   }
@@ -72,8 +93,11 @@ final class Readiness {
     stopping = true;
   }
 
-  boolean isServing() {
-    return started && !stopping && reporter.status() != MemberStatus.REMOVED;
+  boolean isReady() {
+    return hasBeenReady
+        && !stopping
+        && reporter.status() != MemberStatus.REMOVED
+        && availability.isAvailable();
   }
 
   boolean takesLoad() {
@@ -111,13 +135,35 @@ final class Readiness {
     return started;
   }
 
-  void logWhyNotStarted() {
+  /**
+   * A node's first readiness lets the next node be taken away. So at that moment every replica here
+   * has caught up, and its peers know of none that it lacks.
+   */
+  void checkReady() {
+    if (hasBeenReady || asking || !seemsReady()) {
+      return;
+    }
+    asking = true;
+    missingReplicas.find(
+        groups -> {
+          missing = groups;
+          hasBeenReady = groups.isEmpty() && seemsReady();
+          timers.after(ASK_AGAIN_MILLIS, () -> asking = false);
+        });
+  }
+
+  private boolean seemsReady() {
+    return started && availability.isAvailable() && host.isCaughtUp();
+  }
+
+  void logWhyNotReady() {
     ReportReply lastReply = reporter.lastReply();
     LOG.warn(
-        "Not ready yet. Time agreed: {}. Status: {}. Inherited replicas to rebuild: {}. Waiting here: {}",
+        "Not ready yet. Time agreed: {}. Status: {}. Inherited replicas to rebuild: {}. Ranges missing here: {}. Waiting here: {}",
         agreedClock.isKnown(),
         reporter.status(),
         lastReply == null ? 0 : lastReply.inherited(),
+        missing.stream().limit(LOGGED_REPLICAS).toList(),
         replicas.all().stream()
             .filter(view -> view.waitsFor() != ReplicaView.Wait.NOTHING)
             .limit(LOGGED_REPLICAS)

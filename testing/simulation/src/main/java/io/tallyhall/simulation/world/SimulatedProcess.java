@@ -48,6 +48,7 @@ public final class SimulatedProcess implements Workers, Clock {
   private @Nullable Node node;
   private boolean alive = true;
   private boolean paused;
+  private boolean hasBeenReady;
   private int pauses;
   private long nanosOrigin;
   private long asleepSince = NEVER;
@@ -216,6 +217,11 @@ public final class SimulatedProcess implements Workers, Clock {
     pauses++;
   }
 
+  /** At the end of any turn, however briefly. */
+  boolean hasBeenReady() {
+    return hasBeenReady;
+  }
+
   int pauses() {
     return pauses;
   }
@@ -320,6 +326,7 @@ public final class SimulatedProcess implements Workers, Clock {
     if (turnAt == due) {
       turnAt = NEVER;
       long next = node().turn();
+      hasBeenReady = hasBeenReady || node().isReady();
       noteSleep();
       if (next != NEVER) {
         turnAfter(Math.max(next, nanos() + 10 * MICRO) - nanos());

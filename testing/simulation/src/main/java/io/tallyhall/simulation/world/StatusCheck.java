@@ -131,17 +131,19 @@ public final class StatusCheck {
       return;
     }
     Set<Long> known = knownWhenUnready.computeIfAbsent(process, _ -> new HashSet<>());
-    if (!machine.isReady()) {
+    if (!process.hasBeenReady()) {
       known.clear();
       machine.replicas().forEach(view -> known.add(view.group()));
       forgiveStrays(machine, straySince.computeIfAbsent(process, _ -> new HashMap<>()), owed);
     } else {
       owed.keySet().retainAll(known);
-      members.put(machine, process.id());
       if (!cluster.hasACopyRunning()) {
         demandCaughtUp(machine, process.id(), owed);
       }
       owed.clear();
+    }
+    if (machine.isReady()) {
+      members.put(machine, process.id());
       List<ReplicaView> ranges =
           machine.replicas().stream().filter(view -> view.group() != Groups.DIRECTORY).toList();
       if (!ranges.isEmpty() && ranges.stream().noneMatch(view -> hasLeader(view.group()))) {

@@ -1,0 +1,38 @@
+package io.tallyhall.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.routes.RangeDescriptor;
+import io.tallyhall.platform.fake.MemoryDisk;
+import io.tallyhall.replication.ReplicaView;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Once a restarted node is ready, the next may be taken away. */
+class ReadinessTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aNodeWaitsForRangesThatItsDiskKnowsNothingOf(int seed) {
+    TestCluster cluster = new TestCluster(seed).plan(3).startAll();
+    TestNode node = cluster.node("n3");
+    cluster.run(2_000);
+    MemoryDisk beforeTheSplit = node.disk.copy();
+    var split = new AdminRequest.Split("wide", 2, true, 0);
+    cluster.admin(cluster.node("n1"), split, AdminReply.Ranges.class);
+    cluster.run(5_000);
+    List<Long> groups = cluster.groups().stream().map(RangeDescriptor::group).toList();
+
+    node.kill();
+    node.disk = beforeTheSplit;
+    node.start();
+    cluster.await("it is ready", 30_000, node::isReady);
+
+    assertThat(node.host.views())
+        .allMatch(view -> view.bounds() != null)
+        .extracting(ReplicaView::group)
+        .containsAll(groups);
+  }
+}

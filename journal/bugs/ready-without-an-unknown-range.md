@@ -1,0 +1,18 @@
+# A node was ready without a range that it had never heard of
+
+**Found by** the simulation: seed 66016133 at c09d4451.
+
+**How it showed.** A node restarted on damaged files, and was ready while an empty replica, which had appeared 2 s after the start, waited for a snapshot.
+A node that restarts from before a split could be ready with no replica of the child at all. A rolling restart that trusts this stops another voter, and pauses that range.
+
+**Causes.** A node judged by its own replicas alone. And it judged once, before it saw a leader, so a replica that appeared between then and its first readiness was not waited for.
+
+**Fix.** A node that seems ready asks its peers in which groups they have it as a voter (`MissingReplicas`). It is first ready when the last answer comes, if it has all of those and every replica has caught up at that moment.
+
+**Cost.** One round trip before the first readiness, or up to 0.9 s if a peer has just fallen silent. A range that has lost its majority keeps a voter unready that lacks its replica, as it did one that has it.
+
+**A limit.** A peer that is silent, or of release 0.4.0, names nothing, and a disk that has forgotten all its groups has nobody to ask. Their leaders have 2 s to call it. `status` shows such a range.
+
+**A fix that failed.** A node without peers asked the directory's voters. So did every joiner of a large cluster, which `RelayTest` forbids.
+
+**Tests.** `ReadinessTest`, of which three cases fail without the fix. `StatusCheck` now judges a node's first readiness even if it ended between two looks.
