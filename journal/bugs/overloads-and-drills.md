@@ -13,6 +13,9 @@ A model tried these again, to see whether a collapse outlasts its cause. It had 
 The control failed too: 31,048 of the hot workspace's 240,000 were undecided, against 54,969 with the budget that ends. So this machine cannot tell the fault from overload, and it has no case.
 Nor is it ruled out: the control worked off its backlog, while the other's grew again once denials began. Both audits were clean.
 
+On a quiet machine of 32 cores it did not happen, in three alternating pairs of 0.4.0 and cdd9a7ae: nothing was undecided, and the worst second's p99 was 84 to 94 ms against 77 to 111.
+Each run took about 530 s of CPU in 97 s, so the earlier runs, on four shared cores, were plain overload. Once denials begin, one node's I/O thread is 90% busy, so this load has little headroom over HTTP.
+
 ## The drills
 
 `grow`, `split`, `hot` and `roll` miss their steps on one machine, as they do on 0.4.0. This is from reading them beside the placement code.
