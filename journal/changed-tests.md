@@ -213,5 +213,5 @@ In [the list of limits](weaker-promises.md), rows 8, 10, 11 and 26 said too much
 ## Without a second check
 
 - `HttpClusterAccessTest` failed once: it names nodes of two clusters, and the foreign one answered the first probe soonest. That node is now unready. The assertions are the same.
-- `RefusedDemandTest` is **looser**: it demands two leaders, and its old bound of three is [expected to fail](bugs/refused-workspace-never-splits.md).
+- `RefusedDemandTest` was looser for a while. It has its old bound of three leaders back, on four seeds, since [the product is fixed](bugs/overloaded-followers-take-no-lead.md).
 - The history check's short form failed once because no key was dropped after a refusal, so P6 was never exercised; a passing run had only 7. Its stalled split now strikes four workspaces, not one. That gave only 10. A first guess, that the split had been no split, changed nothing. The cause is in the callers: each waits for one call at a time, only a third of their calls outwait the two seconds for which a node hides a refusal, and half of those are resent. One more caller now sends batches, waits and resends nothing, and the stall always strikes its workspace: 16 and 33 in two runs.

@@ -15,5 +15,4 @@ A tenth in place of a quarter was tried, and the test failed.
 
 **Test.** `RefusedDemandTest`, with its old workload.
 
-**Still open.** Its old bound of three leaders held only by luck: over 20 seeds, 19 end on two, and so did all 6 that were tried before the change that exposed it. Weighing refusals otherwise did not help, and the cause is not known.
-That bound is now expected to fail, and the passing test demands two leaders. No second model has checked this change.
+Its ranges then reached only two leaders, which had [another cause](overloaded-followers-take-no-lead.md).

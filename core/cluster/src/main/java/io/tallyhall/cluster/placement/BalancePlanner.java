@@ -51,7 +51,7 @@ public final class BalancePlanner {
   /**
    * While a node refuses requests, about as many again wait at its callers, and go with a range.
    */
-  private static final double UNSEEN = 1;
+  static final double UNSEEN = 1;
 
   /** A range as heavy as the gap would only swap the two nodes' places, for ever. */
   private static final double MOST_OF_GAP = 0.8;

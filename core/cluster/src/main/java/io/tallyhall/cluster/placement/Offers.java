@@ -181,6 +181,12 @@ public final class Offers {
     return offer.suits(load)
         && offer.after(load) <= offer.most()
         && !tooCold
-        && (offer.replica() || !site.meter().isOverloaded());
+        && (offer.replica() || !site.meter().isOverloaded() || isFarEmptierThanGiver(offer, load));
+  }
+
+  /** Among overloaded nodes, the leads would otherwise stay wherever they happen to be. */
+  private static boolean isFarEmptierThanGiver(Offer offer, Load load) {
+    double withUnseen = offer.after(load) + BalancePlanner.UNSEEN * load.cost();
+    return offer.urgent() && withUnseen < offer.giver().fullness();
   }
 }

@@ -1,7 +1,6 @@
 package io.tallyhall.node.rehearsal;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
@@ -10,24 +9,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RefusedDemandTest {
-  @Test
-  void aWorkspaceThatIsOnlyEverRefusedIsSplitAndShared() throws IOException {
-    assertThat(leadersOfARefusedWorkspace()).hasSizeGreaterThan(1);
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void aWorkspaceThatIsOnlyEverRefusedIsSplitAndSpread(long seed) throws IOException {
+    assertThat(leadersOfARefusedWorkspace(seed)).hasSizeGreaterThan(2);
   }
 
-  /** A known issue: every node should lead a part. */
-  @Test
-  void expectedToFailItIsSpreadOverAllThreeNodes() throws IOException {
-    List<String> leaders = leadersOfARefusedWorkspace();
-    assertThatThrownBy(() -> assertThat(leaders).hasSizeGreaterThan(2))
-        .isInstanceOf(AssertionError.class);
-  }
-
-  private static List<String> leadersOfARefusedWorkspace() throws IOException {
-    try (RehearsalCluster cluster = new RehearsalCluster(new SplittableRandom(1))) {
+  private static List<String> leadersOfARefusedWorkspace(long seed) throws IOException {
+    try (RehearsalCluster cluster = new RehearsalCluster(new SplittableRandom(seed))) {
       for (int steps = 0; !cluster.isReady(); steps++) {
         assertThat(steps).isLessThan(10_000);
         cluster.step(2);
