@@ -21,8 +21,7 @@ Its `charter` file says how it was founded, so this holds for folders of earlier
 The cases `first-disk-with-old-settings` and `old-disk-of-regrown-cluster` show the first two on processes. With the peers frozen, each decided 24 of 24 keys again, and none with the seeds kept.
 The second has two founders, since a drain does not shrink ranges of three replicas. Another name for the node itself was not tried.
 
-Seen twice while setting that up, and not traced: the remaining node was stopped at once after `remove` had answered, and on restart waited for the removed node, which its seeds no longer named.
-With 5 s between the two it did not. The case `survivor-waits-for-removed-node` showed it in one run, with the node as its own only seed; without seeds it was ready.
+Setting that up showed [another stall](survivor-waits-for-removed-node.md).
 
 **Cost.** Such a node that had lost its seeds needs them back before it is upgraded.
 

@@ -60,6 +60,7 @@ final class MembershipRecord {
     this.joined = joined;
     // So that a revocation outlasts a kill of every node.
     sharedSettings.watch(_ -> save());
+    listing.answerRemovalsOnce(this::forget);
   }
 
   /** The response for a later node; null until the founding is complete. */
@@ -99,6 +100,21 @@ final class MembershipRecord {
         alone,
         sharedSettings.current(),
         () -> {});
+  }
+
+  /**
+   * True once the file does not have that node as a mere witness. A node that is now alone, and
+   * restarts at once, would wait for it.
+   */
+  private boolean forget(long removed) {
+    boolean isStale =
+        replicas.anyHasOneVoter()
+            && file.content().remembers(removed)
+            && contacts(peersAndWitnesses()).members().stream().noneMatch(m -> m.id() == removed);
+    if (isStale) {
+      save();
+    }
+    return !isStale;
   }
 
   /** An only replica has no peers to ask after a restart, so its node remembers other members. */

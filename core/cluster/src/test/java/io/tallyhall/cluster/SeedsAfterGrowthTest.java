@@ -8,6 +8,8 @@ import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.membership.BootstrapSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only its seeds can tell a disk from when a node was alone that it is old. */
 class SeedsAfterGrowthTest {
@@ -42,6 +44,22 @@ class SeedsAfterGrowthTest {
     cluster.run(5_000);
 
     stopAndSetSeeds(first);
+    first.start();
+    cluster.await("it is ready", 20_000, first::isReady);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"n1", "n2"})
+  void theLastNodeMayBeKilledAsSoonAsTheOtherIsRemoved(String asked) {
+    TestNode first = cluster.plan(2).startAll().node("n1");
+    TestNode second = cluster.node("n2");
+    cluster.admin(first, new AdminRequest.Drain("n2", false), AdminReply.Done.class);
+    cluster.await("it is drained", 60_000, () -> second.cluster.replicas().all().isEmpty());
+    cluster.run(10_000);
+    cluster.admin(cluster.node(asked), new AdminRequest.Remove("n2"), AdminReply.Done.class);
+
+    second.kill();
+    stopAndSetSeeds(first, "n1:1");
     first.start();
     cluster.await("it is ready", 20_000, first::isReady);
   }

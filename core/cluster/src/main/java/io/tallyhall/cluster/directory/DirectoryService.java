@@ -8,12 +8,14 @@ import io.tallyhall.cluster.directory.DirectoryProtocol.ReportReply;
 import io.tallyhall.cluster.directory.DirectoryState.Listed;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.Retry;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.ReplicationPolicy;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Peers;
+import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.host.ReplicaHost;
@@ -24,12 +26,16 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the directory's calls, on the nodes that have one of its replicas. */
 public final class DirectoryService {
+  private static final Retry.Policy FORGETTING = Retry.Policy.every(10).within(5_000);
+
+  private final Timers timers;
   private final ReplicaHost host;
   private final AddressBook book;
   private final RouteCache routes;
@@ -43,6 +49,7 @@ public final class DirectoryService {
   /** Drains that are proposed and not applied yet, by node. */
   private final Set<Long> drainsInTheLog = new HashSet<>();
 
+  private LongPredicate forget = _ -> true;
   private long leader = Peers.NOBODY;
   private boolean wasWhole;
 
@@ -55,6 +62,7 @@ public final class DirectoryService {
       DirectoryClient client,
       ReplicaHost host,
       int replicasWanted) {
+    this.timers = environment.timers();
     this.host = host;
     this.book = book;
     this.routes = routes;
@@ -113,6 +121,11 @@ public final class DirectoryService {
       drainsInTheLog.clear();
       currentVersion.leaderChanged();
     }
+  }
+
+  /** A removal is answered only once that, asked again and again, says yes of the node. */
+  public void answerRemovalsOnce(LongPredicate isForgotten) {
+    forget = isForgotten;
   }
 
   /** Those members, brought up to date by this node's replica of the directory if it has one. */
@@ -248,13 +261,30 @@ public final class DirectoryService {
                   change instanceof DirectoryCommand.GoOnAlone ? refusal(state, change) : refusal,
                   state.settings().version()));
         };
+    Runnable applied =
+        change instanceof DirectoryCommand.Remove(long node)
+            ? () -> onceForgotten(node, answer)
+            : answer;
     if (refusal != null) {
       answer.run();
-    } else if (!state.propose(change, answer)) {
+    } else if (!state.propose(change, applied)) {
       reply.accept(null);
     } else if (drained != Peers.NOBODY) {
       drainsInTheLog.add(drained);
     }
+  }
+
+  private void onceForgotten(long node, Runnable answer) {
+    Retry.run(
+        timers,
+        FORGETTING,
+        retry -> {
+          if (forget.test(node)) {
+            answer.run();
+          } else {
+            retry.again();
+          }
+        });
   }
 
   private @Nullable String refusal(DirectoryState state, DirectoryCommand change) {
