@@ -43,8 +43,8 @@ a tear. The cost is one 28-byte write to a cached page for each frame; it has no
 - Whether a node holds a range's only replica is kept in `node-1` and `node-2`, because the files that
   would say so are the ones that may be gone.
 - A replica that has lost only records keeps its vote, as before: its log is sound. It is not ready.
-- A node without its identity is refused, not rejoined under a new one. Doing that by itself on every
-  node would replace a cluster with an empty one.
+- A node without its identity does not simply rejoin under a new one: on every node at once, that
+  would replace a cluster with an empty one. It [first asks](bugs/both-identity-files-lost.md) whether the cluster can do without it.
 - A file that vanishes under a running node is written again. Stopping would be simpler, but would close
   the handles that hold a lone node's last copy.
 

@@ -105,6 +105,10 @@ public final class ProcessCluster implements AutoCloseable {
     return member(node).peer();
   }
 
+  public Path data(int node) {
+    return Path.of(member(node).data());
+  }
+
   public String name(int node) {
     return member(node).name();
   }

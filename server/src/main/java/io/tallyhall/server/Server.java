@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.tallyhall.client.ClientSettings;
+import io.tallyhall.cluster.membership.IdentityLostException;
 import io.tallyhall.node.Node;
 import io.tallyhall.node.NodeSettings;
 import io.tallyhall.node.Tuning;
@@ -192,7 +193,14 @@ public final class Server {
             new JdkZones());
     long heapBytes = Runtime.getRuntime().maxMemory();
     Tuning tuning = Tuning.DEFAULTS.within(heapBytes, settings.indexMemoryBytes());
-    Node logic = Node.open(settings.node(), environment, tuning);
+    Node logic;
+    try {
+      logic = Node.open(settings.node(), environment, tuning);
+    } catch (IdentityLostException loss) {
+      InetSocketAddress peerPort = bindAddress(settings, settings.node().peer());
+      LostIdentity.setDataAside(loss, settings, environment, disk, peerPort, credentials);
+      logic = Node.open(settings.node(), environment, tuning);
+    }
     logic.limitState(
         Math.max(LEAST_STATE_BYTES, (heapBytes - BASE_HEAP_BYTES) / HEAP_BYTES_PER_STATE_BYTE));
     return new RunningNode(logic, thread);

@@ -116,9 +116,15 @@ public record NodeSettings(
     return testing ? JumpLimit.DOWNTIME_MILLIS : RecordStore.MARGIN_MS;
   }
 
+  /** The node as its peers will know it, before it has an identity. */
+  public Member profile() {
+    return new Member(
+        0, 0, name, http, binary, peer, zone, host, ClusterFormat.NEWEST, retentionMs);
+  }
+
   ClusterSettings forCluster(PlacementSettings placement) {
     return new ClusterSettings(
-        new Member(0, 0, name, http, binary, peer, zone, host, ClusterFormat.NEWEST, retentionMs),
+        profile(),
         new BootstrapSettings(seeds, founders, replicas, placement.rangesPerFounder()),
         maxClockJumpMs,
         testing,

@@ -104,6 +104,7 @@ public final class DirectoryService {
     read(DirectoryProtocol.LIST_RANGES, DirectoryQueries::ranges);
     read(DirectoryProtocol.LIST_NODES, DirectoryQueries::nodes);
     read(DirectoryProtocol.HEALTH, (view, _) -> view.health(replicasWanted));
+    SpareFolderCheck.serve(rpc, client);
   }
 
   public void changed(ReplicaView view) {

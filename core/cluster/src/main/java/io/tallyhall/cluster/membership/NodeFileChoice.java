@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 final class NodeFileChoice {
   private static final Pattern DATA_FILE =
       Pattern.compile(
-          "node-[12]|charter|control|checkpoint|records|(log|records|snapshot)-\\p{XDigit}{16}");
+          "node-[12]|charter|control|checkpoint|records|(log|records|snapshot|expired)-\\p{XDigit}{16}");
+  private static final String ADVICE =
+      ", so this node's identity is lost; put the right ones back, or empty the data folder"
+          + " to rejoin as a new node";
   private static final Comparator<Content> BY_AGE =
       Comparator.comparing((Content copy) -> copy.admission() != null)
           .thenComparing(Content::settled)
@@ -27,14 +30,16 @@ final class NodeFileChoice {
   /**
    * Blocks. Null if the folder has no data.
    *
-   * @throws DamagedException if it has data, and no copy says whose
+   * @throws IdentityLostException if it has data, and no intact copy
+   * @throws DamagedException if no copy is this node's
    */
   static @Nullable Content choose(Disk disk, List<Content> intact, String name) throws IOException {
     if (intact.isEmpty()) {
-      if (disk.list().stream().noneMatch(DATA_FILE.asMatchPredicate())) {
+      List<String> data = disk.list().stream().filter(DATA_FILE.asMatchPredicate()).toList();
+      if (data.isEmpty()) {
         return null;
       }
-      throw lost("node-1 and node-2 are damaged or missing");
+      throw new IdentityLostException("node-1 and node-2 are damaged or missing" + ADVICE, data);
     }
     List<Content> own = intact.stream().filter(copy -> copy.self().name().equals(name)).toList();
     if (own.isEmpty()) {
@@ -61,9 +66,6 @@ final class NodeFileChoice {
   }
 
   private static DamagedException lost(String why) {
-    return new DamagedException(
-        why
-            + ", so this node's identity is lost; put the right ones back, or empty the data folder"
-            + " to rejoin as a new node");
+    return new DamagedException(why + ADVICE);
   }
 }
