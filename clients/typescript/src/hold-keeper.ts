@@ -3,6 +3,7 @@ import type { Calls } from "./calls.js";
 import type { ReserveOptions } from "./options.js";
 import { type AnyAnswer, isUndecided, undecided } from "./replies.js";
 import { flatten } from "./request.js";
+import { mayResend, RESEND_PAUSE_MS, resendInRound } from "./resend-round.js";
 import { isBilled, type Settled, Tally } from "./tally.js";
 import { type Bill, exitReports, logUnbilled } from "./unbilled.js";
 
@@ -13,7 +14,6 @@ const GRACE_MS = 2_000;
 const MIN_EXTENSION_MS = 250;
 /** If these are all slow, the time to live is shorter than a round trip. */
 const MAX_CONFIRMATIONS = 3;
-const RESEND_PAUSE_MS = 1_000;
 const RESEND_MS = 3_600_000;
 
 /** A replayed reservation is `allowed` even if its hold has ended, so check both. */
@@ -290,7 +290,9 @@ export class HoldKeeper {
     let answer = first;
     while (isUndecided(answer) && !this.#isClosing() && performance.now() < deadline) {
       await this.#wait(RESEND_PAUSE_MS);
-      answer = await send();
+      if (mayResend() || this.#isClosing()) {
+        answer = await resendInRound(send);
+      }
     }
     return answer;
   }

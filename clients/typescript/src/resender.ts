@@ -119,7 +119,7 @@ export class Resender {
  * Cloudflare Workers and Vercel's edge runtime cancel a request's fetches and timers when it ends.
  * There a call must not wait for a batch that another request started.
  */
-function isolatesRequests(): boolean {
+export function isolatesRequests(): boolean {
   const { navigator } = globalThis as { navigator?: { userAgent?: string } };
   return navigator?.userAgent === "Cloudflare-Workers" || "EdgeRuntime" in globalThis;
 }

@@ -41,6 +41,21 @@ test("an exit names the work that was counted after closing", async () => {
   assert.ok(String(stderr).includes(JSON.stringify(bill)), String(stderr));
 });
 
+test("a program that ends in an outage exits, though its resends overlap", () => {
+  const program = `
+    import { setTimeout as sleep } from "node:timers/promises";
+    import { ALLOWED, scripted } from "${new URL("script.js", import.meta.url)}";
+    await Promise.allSettled(Array.from({ length: 8 }, (_, n) => {
+      const { client } = scripted(1_500, ALLOWED, { status: "busy", message: "down" });
+      return client.withReservation("w", { tokens: 9 }, { key: "k" + n }, () => sleep(300 * n));
+    }));`;
+  const { status, stderr } = spawnSync(process.execPath, ["--input-type=module", "-e", program], {
+    timeout: 60_000,
+  });
+  assert.equal(status, 0);
+  assert.equal(new Set(String(stderr).match(/"key":"k\d"/g)).size, 8);
+});
+
 test("an exit names all work even if the pipe of its log is full", async () => {
   const scopes = 2_000;
   const program = `
