@@ -102,6 +102,9 @@ public final class Backup {
       earlier.read(cluster, before.get(), progress, out);
     }
     folder.begin(id, before);
+    if (before.isPresent() && earlier.isSound() && !options.salvage()) {
+      folder.makeRoom(before.get(), options.keepMs());
+    }
     Collection<StretchCopier> copied = copyStretches();
     List<Part> parts = copied.stream().flatMap(each -> each.parts().stream()).toList();
     List<Slice> records = copied.stream().flatMap(each -> each.records().stream()).toList();

@@ -171,6 +171,18 @@ final class BackupFolder {
     }
   }
 
+  /**
+   * Drops the generations that {@code keepMs} would not have kept beside the newest. A full disk
+   * never lets a run reach {@link #commit}.
+   */
+  void makeRoom(BackupManifest newest, long keepMs) throws IOException {
+    List<Generation> kept = Generations.kept(earlier, newest.beganAtMs(), keepMs);
+    if (!kept.equals(earlier)) {
+      earlier = kept;
+      keepOnly(newest, kept);
+    }
+  }
+
   /** Returns the new file's name. {@code kind} is {@code image} or {@code records}. */
   String write(String kind, List<byte[]> pieces) throws IOException {
     String name = run + "-" + written.incrementAndGet() + "." + kind;

@@ -91,6 +91,10 @@ final class EarlierBackup {
     }
   }
 
+  boolean isSound() {
+    return damaged.isEmpty() && damagedImages.isEmpty();
+  }
+
   /**
    * A sound cluster has everything again, but a salvage cannot give up a file that may be sound.
    */

@@ -124,6 +124,33 @@ class GenerationsTest {
         .isEqualTo(first);
   }
 
+  @Test
+  void keepingFewerMakesRoomOnAFullDisk() throws IOException {
+    for (int i = 0; i < 3; i++) {
+      backUp(DAYS.toMillis(1));
+    }
+    folder.setCapacity(folder.usedBytes());
+
+    assertThatThrownBy(() -> backUp(DAYS.toMillis(1))).isInstanceOf(IOException.class);
+    assertThat(generations()).hasSize(3);
+    backUp(0);
+    assertThat(generations()).hasSize(1);
+    Restore.check(source, folder, _ -> {});
+  }
+
+  @Test
+  void noEarlierBackupMakesRoomWhileTheNewestIsDamaged() throws IOException {
+    backUp(DAYS.toMillis(1));
+    backUp(DAYS.toMillis(1));
+    generations().getLast().files().stream()
+        .filter(it -> it.endsWith(".image"))
+        .forEach(folder::rot);
+    folder.setCapacity(0);
+
+    assertThatThrownBy(() -> backUp(0)).isInstanceOf(IOException.class);
+    assertThat(generations()).hasSize(2);
+  }
+
   private Instant aMomentLater() {
     source.pause(100);
     Instant now = Instant.ofEpochMilli(source.cluster.clock().wallMillis());
