@@ -232,6 +232,14 @@ public final class BackupService {
     LeaderTerm leader = ranges.termAt(command.bounds().first());
     if (leader == null) {
       reply.accept(notLeader());
+    } else {
+      leader.pipeline().afterTimeIsCurrent(() -> restore(leader, command, reply));
+    }
+  }
+
+  private void restore(LeaderTerm leader, Command.Restore command, Consumer<BackupReply> reply) {
+    if (!leader.equals(ranges.termAt(command.bounds().first()))) {
+      reply.accept(notLeader());
     } else if (cluster.transport().format().inUse() < ClusterFormat.RELEASE_0_5) {
       reply.accept(busy("not every node is known to run release 0.5.0 or later"));
     } else if (!leader.pipeline().knowsTime()) {
