@@ -9,6 +9,8 @@ The same trust billed twice a scope whose lines were logged again after its reco
 So anything under that key shows that the hold had ended, and the restore treats the hold as released. An answered line overrules it. If the backup lacks the work, the period is named unless every time until the restore gives the same bill.
 A log that marks nothing has a line for all work, so a record of the same amounts that has no line is the commit's work too.
 
+**A gap in the fix.** The named span began where the limit was put. If that time is a guess, work can count in an earlier period, which went unnamed (seed 20,060).
+
 **Not taken.** Ending that time at the newest line. The old cluster can have recorded the work after every line was written.
 
 **Cost.** Unanswered lines stop a restore if a period has ended since, as a minute's always has. `--accept-guesses` bills them in the hold's period.

@@ -14,6 +14,7 @@ import io.tallyhall.ledger.backup.MergeReport.Fate;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -80,7 +81,7 @@ record WorkBiller(MergedBudgets budgets, MergeInput input, KeyGaps gaps, Doubts 
             : limitsMetBy(line);
     requireNonNull(asked, "a meter that has had a limit has an index");
     boolean held = hold != null || line.mayHaveHeld();
-    doubtItsCall(line, hold);
+    doubtItsCall(line, hold, limits);
     List<MergedBudget> met = new ArrayList<>();
     for (int limit : limits) {
       MergedBudget budget = budgets.at(limit, line.timeMs());
@@ -104,7 +105,7 @@ record WorkBiller(MergedBudgets budgets, MergeInput input, KeyGaps gaps, Doubts 
   }
 
   /** A commit counts under the limits and periods of its hold, and a record under its own. */
-  private void doubtItsCall(WorkLine line, @Nullable Hold hold) {
+  private void doubtItsCall(WorkLine line, @Nullable Hold hold, int[] met) {
     boolean undated = line.unanswered() || (hold == null && work().lacksItsRecordsTime(line));
     // An unanswered record has its caller's time, and may have been resent until the restore.
     long fromMs =
@@ -118,15 +119,19 @@ record WorkBiller(MergedBudgets budgets, MergeInput input, KeyGaps gaps, Doubts 
         continue;
       }
       if (undated && !isAlike(limit, fromMs, throughMs)) {
-        doubts.add(
-            limit.name(),
-            fromMs,
-            throughMs,
+        String missing =
             line.unanswered()
                 ? "the answer to " + line.place() + ", whose work may have been recorded later"
-                : "the time at which the work of "
-                    + line.place()
-                    + " was recorded, after its hold");
+                : "the time at which the work of " + line.place() + " was recorded, after its hold";
+        doubts.add(limit.name(), fromMs, throughMs, missing);
+        if (IntStream.of(met).anyMatch(id -> id == limit.id())) {
+          // Work that raced the limit's PUT can count in a period before the PUT's guessed time.
+          Period made = budgets.periodAround(limit.id(), Math.max(fromMs, limit.createdAtMs()));
+          Period billed = budgets.periodAround(limit.id(), line.timeMs());
+          if (billed.startMs() < made.startMs()) {
+            doubts.add(limit.id(), billed.spanning(made), missing);
+          }
+        }
       } else if (hold != null
           && line.op() != Op.COMMIT
           && line.timeMs() > hold.decidedAtMs()
