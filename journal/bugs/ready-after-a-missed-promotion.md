@@ -1,18 +1,17 @@
-# A node that missed its promotion is ready too soon
+# A node that missed its promotion was ready too soon
 
-**Open. Found by** the simulation: seed 66015637 at 59fd051b.
+**Found by** the simulation: seed 66015637 at 59fd051b.
 
 **How it showed.** A restarted node was ready while one of its replicas still waited for its peers, and lacked a committed entry. The group counted it as a voter.
-The replica was still recovering, so the fault is in readiness alone. But a rolling restart that trusts it can stop another voter, and pause that range.
+The replica was still recovering, so the fault was in readiness alone. But a rolling restart that trusts it can stop another voter, and pause that range.
 
-**Cause.** `ReplicaHost.isCaughtUp` waits for replicas that are empty, or voters by their own log. This one's log ended before its promotion, so it
+**Cause.** `ReplicaHost.isCaughtUp` waited for replicas that were empty, or voters by their own log. This one's log ended before its promotion, so it
 took itself for a learner.
 
-**Why it is open.** No fix was tried. Waiting for recovering learners is not enough, since recovery may end before the promotion arrives. Waiting until
-every learner has met a leader would do. But a learner that was removed while its node was down never meets one, and would keep a sound node unready
-until it is dropped. That needs a bound, as empty replicas have.
+**Fix.** It waits for every replica, whatever that takes itself for. A recovered log has every change of members from before the start.
 
-**Test.** `MoveTest.expectedToFailANodeThatMissedItsPromotionIsNotCaughtUp`.
+**A wrong guess:** that this needs a bound, for a learner that was removed while its node was down. Its peers tell it so when it asks, as they tell a removed voter.
 
-**A like failure, not traced.** In seed 66016133 a restarted node was ready while a damaged, empty replica waited for a snapshot. That replica
-appeared 2 s after the start. The seed fails both at the commit that added this file and at its parent. It has no test.
+**Cost.** A learner has no seal. So a node that restarts as a learner beside a dead member is ready only once that move is given up, or the member is removed.
+
+**Test.** `MoveTest.aNodeThatMissedItsPromotionIsNotCaughtUp`. [A like failure](ready-without-an-unknown-range.md) had another cause.

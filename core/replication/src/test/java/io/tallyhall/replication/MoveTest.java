@@ -2,7 +2,6 @@ package io.tallyhall.replication;
 
 import static io.tallyhall.replication.TestCluster.RANGE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.platform.Peers;
@@ -260,9 +259,8 @@ class MoveTest {
     return bytes;
   }
 
-  /** A known issue: once such a node waits, this fails, and should demand that. */
   @Test
-  void expectedToFailANodeThatMissedItsPromotionIsNotCaughtUp() {
+  void aNodeThatMissedItsPromotionIsNotCaughtUp() {
     cluster.add(0, 50);
     cluster.lead(RANGE, host -> host.addLearner(RANGE, d.id));
     cluster.assertComplete(d);
@@ -277,8 +275,7 @@ class MoveTest {
     assertThat(d.view(RANGE).learners()).contains(d.id);
     assertThat(d.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.PEERS);
 
-    assertThatThrownBy(() -> assertThat(d.host().isCaughtUp()).isFalse())
-        .isInstanceOf(AssertionError.class);
+    assertThat(d.host().isCaughtUp()).isFalse();
   }
 
   private void move(TestNode from, TestNode to) {

@@ -188,7 +188,7 @@ public final class HealthCheck {
       int unable =
           led.contains(group.group())
               ? nodesOf(stuck, HealthCheck::isRecovering).size()
-              : stuck.size() + unheardByTheLeader(group, stuck);
+              : stuck.size() + unheardAfterARestart(group, stuck);
       if (2 * (liveVoters(group) - unable) <= group.voters().size()) {
         without.add(group.group());
       }
@@ -196,12 +196,17 @@ public final class HealthCheck {
     return without;
   }
 
-  /** Running voters that report no trouble, yet do not answer it: they may have no replica. */
-  private int unheardByTheLeader(RangeDescriptor group, List<StuckOn> stuck) {
+  /** Running voters that report no trouble, yet do not answer: they may have no replica. */
+  private int unheardAfterARestart(RangeDescriptor group, List<StuckOn> stuck) {
     List<Long> reported = nodesOf(stuck, _ -> true);
     return (int)
-        stuckAmong(group, List.of(group.leader())).stream()
-            .flatMap(leader -> leader.stuck().unheard().stream())
+        stuck.stream()
+            .filter(
+                each ->
+                    each.node() == group.leader()
+                        || each.stuck().waitsFor() == ReplicaView.Wait.PEERS)
+            .flatMap(each -> each.stuck().unheard().stream())
+            .distinct()
             .filter(node -> up.contains(node) && !reported.contains(node))
             .filter(group.voters()::contains)
             .count();

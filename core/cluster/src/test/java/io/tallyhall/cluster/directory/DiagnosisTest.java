@@ -165,6 +165,14 @@ class DiagnosisTest {
   }
 
   @Test
+  void votersWithoutAReplicaAreNoMajorityOfARangeWithNoListedLeader() {
+    up(2, stuck(ReplicaView.Wait.PEERS, false, 3L, 4L));
+    List.of(3, 4).forEach(node -> healthCheck.up(node, null));
+
+    assertThat(health(List.of(2L, 3L, 4L), List.of()).unavailableRanges()).isEqualTo(1);
+  }
+
+  @Test
   void aVoterThatOnlyItsLeaderKnowsToBeBehindIsMissing() {
     leading(2, 1, new Arrears(List.of(new Arrears.Voter(4, List.of(RANGE))), List.of()));
     List.of(3, 4).forEach(node -> healthCheck.up(node, null));

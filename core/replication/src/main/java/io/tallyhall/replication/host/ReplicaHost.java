@@ -419,16 +419,13 @@ public final class ReplicaHost {
   }
 
   /**
-   * Every voter here has recovered, met a leader, applied its commits and had all its records since
-   * the node started.
+   * Every replica here has recovered, met a leader, applied its commits and had all its records
+   * since the node started. Until then, a learner or an empty one may be a voter that does not know
+   * it.
    */
   public boolean isCaughtUp() {
     return ticksToHearLeaders == 0
-        && maintenance.tended().stream()
-            .filter(
-                replica ->
-                    replica.raft().membership().isVoter(host.self()) || isRebuilding(replica))
-            .allMatch(maintenance::hasSettled);
+        && maintenance.tended().stream().allMatch(maintenance::hasSettled);
   }
 
   /** Ends every replica's part for good. After {@code done}, a restart needs only a quorum. */
@@ -440,11 +437,6 @@ public final class ReplicaHost {
   /** Closes the log, once the workers have stopped. */
   public void close() throws IOException {
     log.close();
-  }
-
-  /** After damage or a missed split, an empty replica may be a voter that does not know it yet. */
-  private static boolean isRebuilding(LocalReplica replica) {
-    return replica.state() == null;
   }
 
   private boolean ifServing(long group, Predicate<LocalReplica> action) {
