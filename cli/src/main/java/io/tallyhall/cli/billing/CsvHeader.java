@@ -22,7 +22,9 @@ record CsvHeader(CsvColumns columns, int line, String separator, List<String> na
     @Nullable CsvHeader best = null;
     int most = 1;
     for (int i = 0; i < lines.size() && most < columns.required().size(); i++) {
-      if (columns.required().stream().anyMatch(lines.get(i).toLowerCase(Locale.ROOT)::contains)) {
+      if (!CsvRows.isComment(lines.get(i))
+          && columns.required().stream()
+              .anyMatch(lines.get(i).toLowerCase(Locale.ROOT)::contains)) {
         for (String separator : SEPARATORS) {
           List<String> names = columnNames(columns, split(lines.get(i), separator));
           int known = columns.required().size() - columns.missingFrom(names).size();
@@ -46,6 +48,12 @@ record CsvHeader(CsvColumns columns, int line, String separator, List<String> na
   /** Whether a later row repeats this header, as when two files were joined. */
   boolean isRepeatedBy(List<String> cells) {
     return columnNames(columns, cells).equals(names);
+  }
+
+  /** Whether a line inside a quoted cell has what a whole row needs. */
+  boolean couldBeRow(String text) {
+    List<String> cells = filledCells(text);
+    return cells.size() >= columns.required().size() && columns.looksLikeRow(cells);
   }
 
   private void checkNames() {
@@ -73,15 +81,18 @@ record CsvHeader(CsvColumns columns, int line, String separator, List<String> na
       if (SETTING.matcher(title).matches()) {
         throw problem(i + 1, LimitRow.quoted(title) + " would apply to no row; make it a column");
       }
-      // A quick split, so a quoted separator may shift the cells.
-      List<String> cells = split(title, separator).stream().filter(it -> !it.isEmpty()).toList();
-      if (!CsvRows.isComment(title) && columns.looksLikeRow(cells)) {
+      if (!CsvRows.isComment(title) && columns.looksLikeRow(filledCells(title))) {
         throw problem(
             i + 1,
             "%s looks like a %s, but is above the header on line %d; put the header first"
                 .formatted(LimitRow.quoted(title), columns.rowName(), line));
       }
     }
+  }
+
+  /** A quick split, so a quoted separator may shift the cells. */
+  private List<String> filledCells(String text) {
+    return split(text, separator).stream().filter(it -> !it.isEmpty()).toList();
   }
 
   private static IllegalArgumentException problem(int line, String text) {

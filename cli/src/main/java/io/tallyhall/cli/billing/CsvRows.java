@@ -123,7 +123,22 @@ final class CsvRows {
         || (oneLine && filled == 1 && MARKED.matcher(line).matches());
   }
 
+  /** Two stray quotation marks make one cell of all the rows between them. */
+  private void checkNoRowIsQuoted(List<String> cells) {
+    for (String cell : cells) {
+      for (String text : cell.lines().skip(1).toList()) {
+        if (header.couldBeRow(text)) {
+          throw LimitRow.bad(
+              "line",
+              text,
+              "looks like a row, but is inside this row's quotation marks; remove a stray mark, or put the cell on one line");
+        }
+      }
+    }
+  }
+
   private Map<String, String> fields(String line, List<String> cells) {
+    checkNoRowIsQuoted(cells);
     for (int i = 0; i + 1 < cells.size() && header.separator().equals(","); i++) {
       if (header.columns().isAmount(column(i), header.names())
           && !isQuotedApart(line, cells.get(i), cells.get(i + 1))) {

@@ -33,7 +33,8 @@ public record WrittenTime(LocalDate date, @Nullable LocalTime time, @Nullable Zo
           "MMM d uuuu",
           "MMMM d uuuu");
   private static final List<DateTimeFormatter> TIMES =
-      formats("H:mm[:ss]", "H:mm:ss.[SSSSSSSSS][SSSSSSS][SSSSSS][SSS][SS][S]", "h:mm[:ss][ ]a");
+      formats("H:mm[:ss]", "H:mm:ss.SSSSSSSSS", "h:mm[:ss][ ]a", "h:mm:ss.SSSSSSSSS[ ]a");
+  private static final Pattern FRACTION = Pattern.compile("\\.(\\d+)");
 
   /** Takes any spelling that has one meaning, and refuses the rest, naming the field. */
   public static WrittenTime parse(String field, String text) {
@@ -51,7 +52,8 @@ public record WrittenTime(LocalDate date, @Nullable LocalTime time, @Nullable Zo
       if (dates.size() == 1 && clock == null) {
         return new WrittenTime(dates.getFirst(), null, null);
       }
-      List<LocalTime> times = clock == null ? List.of() : readings(clock, TIMES, LocalTime::from);
+      List<LocalTime> times =
+          clock == null ? List.of() : readings(withNanos(clock), TIMES, LocalTime::from);
       if (dates.size() == 1 && times.size() == 1) {
         return new WrittenTime(dates.getFirst(), times.getFirst(), offset(field, text, parts));
       }
@@ -60,6 +62,13 @@ public record WrittenTime(LocalDate date, @Nullable LocalTime time, @Nullable Zo
         field,
         text,
         "must be a date, best written year first, as 2027-01-31, 2027-01-31 09:00 or 2027-01-31T09:00:00Z");
+  }
+
+  /** A fraction of a second may have any number of digits. */
+  private static String withNanos(String clock) {
+    return FRACTION
+        .matcher(clock)
+        .replaceFirst(it -> "." + (it.group(1) + "00000000").substring(0, 9));
   }
 
   private static @Nullable ZoneOffset offset(String field, String text, Matcher parts) {

@@ -99,6 +99,8 @@ class LimitFileTest {
           workspace,name,limit,period,meter/w,t,5,month,None          | missing value
           workspace,name,limit,period,time_zone/w,t,5,month,Japn      | IANA zone
           notes,workspace,name,limit,period/# 4711,w,t,5,month        | could be a comment
+          workspace,name,limit,period,notes/a,t,5,day,"/b,t,5,day,"   | stray mark
+          workspace,name,limit,period,notes/a,t,5,day,"x/b,t,5,day,7" | stray mark
           workspace,name,limit,period/'w ,t,5,month                   | ends in a space
           workspace,name,limit,period,replace/w,t,5,month,maybe       | true or false
           {"time_zone": "Japan", "limits": []}                        | would apply to none
@@ -156,6 +158,26 @@ class LimitFileTest {
         "workspace,name,limit,period,time_zone,anchor\nw,t,1,month,Europe/Paris,2027-01-31";
     assertThat(LimitFile.parse(text, "").getFirst().toFields())
         .containsEntry("anchor", "2027-01-30T23:00:00Z");
+  }
+
+  @Test
+  void aCommentIsNoHeaderAndANoteMayHaveLines() {
+    String text =
+        """
+        # Columns, in any order: meter, workspace, name, limit, period
+        workspace,name,limit,period,notes
+        w,t,1,day,"Was 500
+        per month, until May"
+        """;
+    assertThat(LimitFile.parse(text, "")).hasSize(1);
+  }
+
+  @Test
+  void aTimeMayHaveAnyNumberOfFractionDigits() {
+    for (int digits = 1; digits <= 12; digits++) {
+      String time = "2027-01-31T09:00:05." + "5".concat("0".repeat(digits - 1)) + "Z";
+      assertThat(WrittenTime.parse("time", time).time()).hasToString("09:00:05.500");
+    }
   }
 
   @Test

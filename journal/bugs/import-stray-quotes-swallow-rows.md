@@ -1,0 +1,13 @@
+# Two stray quotation marks hid rows of an import
+
+**Found by** a model, a tester of the operator's tools.
+
+**How it showed.** With ditto marks as the notes of two rows, the second row was lost without a word. Beside it, a comment that listed the columns was taken for the header.
+
+**Cause.** Such a file is valid CSV with a note of several lines, and nothing looked into an ignored column.
+
+**Fix.** A row is refused if a later line of any of its cells has what a whole row needs, by the test that already tells data from titles. The search for the header skips comments.
+
+**Cost.** A true note with such a line must be put on one line.
+
+**Tests.** Two cases of `LimitFileTest.aDoubtfulFileIsRefusedWithItsCause`, and `aCommentIsNoHeaderAndANoteMayHaveLines`.
