@@ -207,6 +207,21 @@ started.wait()
     assert repr(Bill("record", "w", record_key("k"), ONE)) in log
 
 
+def test_the_clients_threads_leave_sigterm_to_the_main_thread(node: Node) -> None:
+    node.run(f"""
+import signal
+masks = []
+class Transport(httpx.HTTPTransport):
+    def handle_request(self, request):
+        masks.append(signal.pthread_sigmask(signal.SIG_BLOCK, ()))
+        return super().handle_request(request)
+with tallyhall.Client(url, transport=Transport()).reservation("w", {ONE}):
+    pass
+assert masks == [{{signal.SIGTERM, signal.SIGINT}}] * 2, masks
+assert not signal.pthread_sigmask(signal.SIG_BLOCK, ())
+""")
+
+
 def test_a_signal_at_any_step_of_a_call_leaves_the_client_working(node: Node) -> None:
     node.run(f"""
 import itertools

@@ -29,6 +29,7 @@ from tallyhall._hold_keeper import (
 )
 from tallyhall._http.blocking_sender import BlockingSender
 from tallyhall._reservations import Reservation
+from tallyhall._signals import leave_to_main_thread
 
 # The garbage collector closes a dropped generator on any thread, even one that the keeper needs.
 _GENERATOR_EXIT_SECONDS = 1.0
@@ -147,6 +148,7 @@ class Client(BaseClient[Answer]):
 
     def _start(self, keeper: HoldKeeper[Flag], steps: KeeperSteps[None]) -> None:
         def keep() -> None:
+            leave_to_main_thread()
             try:
                 self._keep(keeper, steps)
             finally:

@@ -16,6 +16,7 @@ from tallyhall._batching.batcher import Batcher
 from tallyhall._batching.entry import Attempt
 from tallyhall._flag import Flag
 from tallyhall._http.httpx_request import httpx_request
+from tallyhall._signals import leave_to_main_thread
 
 _IDLE_THREAD_SECONDS = 5.0
 
@@ -146,8 +147,13 @@ class BlockingSender:
 
 def _start(work: Callable[[], None]) -> bool:
     """False if no thread can start, as while the interpreter exits."""
+
+    def run() -> None:
+        leave_to_main_thread()
+        work()
+
     try:
-        threading.Thread(target=work, name="tallyhall-send", daemon=True).start()
+        threading.Thread(target=run, name="tallyhall-send", daemon=True).start()
     except RuntimeError as error:
         if "new thread" not in str(error):
             raise
