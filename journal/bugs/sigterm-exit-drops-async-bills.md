@@ -11,6 +11,6 @@ under the same keys. What it cannot send it logs. A keeper's attempt has its own
 
 **Not covered.** `sys.exit()` in a handler can also lose a wake-up inside asyncio itself, and `asyncio.run` then waits for ever. The new recipe cannot.
 
-**Cost.** An exit in an outage can take two timeouts for each client. An `AsyncClient` with a `transport` only logs.
+**Cost.** An exit in an outage took two timeouts for each client, which was [a bug of its own](python-exit-waits-for-each-client.md). An `AsyncClient` with a `transport` only logs.
 
 **Tests.** `test_an_exit_from_inside_a_task_bills_every_stream`; `test_manual.py` runs each recipe.

@@ -171,6 +171,41 @@ hold = (scope := client.stream_reservation("w", {ONE})).__enter__()
     assert run.stderr.count(f"amounts={ONE}") == 5
 
 
+def test_an_exit_wakes_all_its_clients_before_it_waits_for_one(node: Node) -> None:
+    node.run(f"""
+all_commit = threading.Barrier(3)
+class Transport(httpx.HTTPTransport):
+    def handle_request(self, request):
+        if request.url.path == "/v1/commit":
+            all_commit.wait()
+        return super().handle_request(request)
+clients = [tallyhall.Client(url, transport=Transport(), timeout=600) for _ in range(3)]
+scopes = [client.stream_reservation("w", {ONE}, ttl=600) for client in clients]
+for scope in scopes:
+    scope.__enter__().use("tokens", 1)
+""")
+    assert [path for path, _, _ in node.calls].count("/v1/commit") == 3
+
+
+def test_an_exit_in_an_outage_waits_for_two_clients_and_logs_the_others(node: Node) -> None:
+    program = f"""
+import asyncio, httpx, tallyhall
+def refuse(transport, request):
+    print(request.headers["authorization"].split()[-1])
+    raise httpx.ConnectError("down")
+httpx.HTTPTransport.handle_request = refuse
+clients = [tallyhall.AsyncClient({node.url!r}, token=f"t{{n}}", timeout=3) for n in range(4)]
+scopes = [client.stream_reservation("w", {ONE}) for client in clients]
+loop = asyncio.new_event_loop()
+for scope in scopes:
+    loop.run_until_complete(scope.__aenter__()).use("tokens", 1)
+"""
+    command = [sys.executable, "-c", program]
+    run = subprocess.run(command, check=True, timeout=60, capture_output=True, text=True)
+    assert len(set(run.stdout.split())) == 2
+    assert run.stderr.count(f"amounts={ONE}") == 4
+
+
 def test_what_a_later_exit_hook_counts_is_billed(node: Node) -> None:
     program = f"""
 import atexit

@@ -11,9 +11,12 @@ from contextlib import suppress
 from typing import Any
 
 from tallyhall._batching.entry import Attempt
+from tallyhall._flag import Flag
 from tallyhall._hold_keeper import LOG, HoldKeeper, Home, unsettled
 from tallyhall._http.blocking_sender import BlockingSender
 
+# Their last bills go in turn, since an exit may start no thread. Further clients only log.
+_MOST_UNANSWERED_CLIENTS = 2
 # The processes that are making their last bills: this one or none, or a parent.
 _sealed: set[int] = set()
 
@@ -75,6 +78,10 @@ def bill_together(keepers: list[HoldKeeper[Any]], sender: BlockingSender) -> Non
 def _settle_at_exit() -> None:
     homes = _by_home(own_keepers())
     try:
+        # All first, so that the clients wait out an outage side by side.
+        for keeper in own_keepers():
+            if isinstance(keeper.woken, Flag):
+                keeper.woken.set()
         for home, keepers in homes.items():
             home._let_work_end(keepers)
     finally:
@@ -83,10 +90,13 @@ def _settle_at_exit() -> None:
 
 
 def _make_last_bills(keepers: list[HoldKeeper[Any]]) -> None:
+    unanswered_clients = 0
     try:
         for home, own in _by_home(keepers).items():
-            with suppress(Exception):
-                home._bill_now(own)
+            if unanswered_clients < _MOST_UNANSWERED_CLIENTS:
+                with suppress(Exception):
+                    home._bill_now(own)
+                unanswered_clients += not all(keeper.last_bill_was_answered for keeper in own)
     finally:
         for keeper in keepers:
             keeper.give_up("the process is exiting")
