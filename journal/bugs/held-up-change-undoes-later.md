@@ -7,5 +7,5 @@
 - **Rejected:** A deadline in the cluster's time. A caller may give up before its deadline, and the clocks may differ by a second. The limit's version as the token: a PUT of the same size keeps it.
 - **The hop before the node** is in [given-up-put-crosses-healed-cut](given-up-put-crosses-healed-cut.md).
 - **Cost:** One more round trip to the leader for each change, with no write. Of two changes of one limit that cross on the way, one is resent. Up to 16,384 entries on each node. Callers and forwarding nodes of 0.4.0 are not protected, nor is any before cluster format 5.
-- **A far caller can be kept out** for as long as another changes the same limit once in each of its round trips. It ends `busy`, and its change would have lasted less than that round trip. The leader cannot tell its ticket from one that was given up on. To keep a turn for it, the leader would have to refuse the others on behalf of a caller that may be gone, so that was not built. The case `far-change-kept-out` shows it: at a round trip of 400 ms, 18 attempts in 15 s were all `busy`, and the first was made when the near caller changed another limit.
+- **It kept a far caller out** until [turns](far-change-kept-out.md) were added.
 - **Tests:** `LateChangeTest.aChangeThatWasHeldUpOnItsWayCannotUndoALaterOne`, `TicketsTest`, `TallyhallClientTest.aChangeWhoseFutureIsCancelledIsNotSent`.

@@ -2,6 +2,7 @@ package io.tallyhall.range;
 
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Environment;
+import io.tallyhall.range.leader.FairTickets;
 import io.tallyhall.range.leader.LeaderContext;
 import io.tallyhall.range.leader.ProposalPipeline;
 import io.tallyhall.range.periods.NodeCalendar;
@@ -26,7 +27,7 @@ abstract class TurnScheduler implements LeaderContext {
   private final Environment node;
   private final AgreedClock agreedClock;
   private final NodeCalendar calendar;
-  private final ChangeTickets tickets;
+  private final FairTickets tickets;
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final List<Runnable> nextTurnTasks = new ArrayList<>();
   private final ArrayDeque<ProposalPipeline> awake = new ArrayDeque<>();
@@ -45,11 +46,11 @@ abstract class TurnScheduler implements LeaderContext {
     this.node = node;
     this.agreedClock = agreedClock;
     this.calendar = new NodeCalendar(node.zones());
-    this.tickets = new ChangeTickets(node.random().nextLong());
+    this.tickets = new FairTickets(new ChangeTickets(node.random().nextLong()));
   }
 
   @Override
-  public ChangeTickets tickets() {
+  public FairTickets tickets() {
     return tickets;
   }
 

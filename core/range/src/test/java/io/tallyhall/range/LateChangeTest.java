@@ -16,6 +16,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -201,6 +202,62 @@ class LateChangeTest {
     }
 
     assertThat(rig.ask(heldUp).status()).isEqualTo(Status.BUSY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, 0", "400, 0", "400, 500", "3000, 500"})
+  void aFarCallerGetsATurnBesideANearOneThatKeepsChanging(int roundTripMs, int pauseMs) {
+    assertThat(farChange(roundTripMs, pauseMs)).isEqualTo(Status.BUSY);
+    assertThat(farChange(roundTripMs, pauseMs)).isEqualTo(Status.BUSY);
+    assertThat(farChange(roundTripMs, pauseMs)).isEqualTo(Status.OK);
+
+    assertThat(rig.usage().limit()).isEqualTo(7);
+    assertThat(nearChange()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void aTurnThatIsNotTakenEndsAndLetsNoOvertakenChangeIn() {
+    Request heldUp = ticketed(sized("tokens", 9));
+    farChange(400, 0);
+    farChange(400, 0);
+    assertThat(nearChange()).isEqualTo(Status.BUSY);
+    assertThat(rig.ask(ticketed(sized("seats", 7))).status()).isEqualTo(Status.OK);
+    assertThat(rig.ask(heldUp).status()).isEqualTo(Status.BUSY);
+
+    rig.pass(2_200);
+
+    assertThat(nearChange()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void changesThatWereHeldUpTogetherKeepNoTurn() {
+    Request first = ticketed(sized("tokens", 7));
+    Request second = ticketed(sized("tokens", 8));
+    changeFromNearFor(1_000);
+    rig.ask(first);
+    rig.pass(10);
+    rig.ask(second);
+
+    assertThat(nearChange()).isEqualTo(Status.OK);
+  }
+
+  /** Begins when the leader has answered that caller's last attempt. */
+  private Status farChange(int roundTripMs, int pauseMs) {
+    changeFromNearFor(roundTripMs + pauseMs);
+    Request change = ticketed(sized("tokens", 7));
+    changeFromNearFor(roundTripMs);
+    return rig.ask(change).status();
+  }
+
+  private void changeFromNearFor(int millis) {
+    for (int passed = 0; passed < millis; passed += 10) {
+      rig.pass(10);
+      nearChange();
+    }
+  }
+
+  private Status nearChange() {
+    return rig.ask(ticketed(sized("tokens", 1_000))).status();
   }
 
   @Test

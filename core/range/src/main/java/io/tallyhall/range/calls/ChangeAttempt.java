@@ -133,8 +133,9 @@ final class ChangeAttempt extends AttemptStep implements KeyRecords.Lookup {
       refuse(RangeRefusals.EXPIRING);
       return;
     }
-    if (request instanceof Request.LimitChange change && !useTicket(change)) {
-      refuse("busy: a later change of this limit, or a new leader, came first");
+    String outOfTurn = request instanceof Request.LimitChange change ? useTicket(change) : null;
+    if (outOfTurn != null) {
+      refuse(outOfTurn);
       return;
     }
     Answer noMemory = admit(account);
@@ -227,8 +228,10 @@ final class ChangeAttempt extends AttemptStep implements KeyRecords.Lookup {
     }
   }
 
-  private boolean useTicket(Request.LimitChange change) {
+  private @Nullable String useTicket(Request.LimitChange change) {
     long limit = Position.of(change.workspace(), change.name()).keyLow();
-    return term.node().tickets().use(limit, change.ticket(), term.firstTicket());
+    return term.node()
+        .tickets()
+        .use(limit, change.ticket(), term.firstTicket(), term.node().nanos());
   }
 }

@@ -3,7 +3,6 @@ package io.tallyhall.range.leader;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Route;
 import io.tallyhall.range.periods.NodeCalendar;
-import io.tallyhall.replication.ChangeTickets;
 import io.tallyhall.replication.RangeMessenger;
 import io.tallyhall.storage.KeyRecords;
 import java.util.random.RandomGenerator;
@@ -42,7 +41,7 @@ public interface LeaderContext {
 
   NodeCalendar calendar();
 
-  ChangeTickets tickets();
+  FairTickets tickets();
 
   KeyRecords records();
 

@@ -25,7 +25,7 @@ public record LeaderTerm(
         periods,
         new RangeRefusals(node),
         new Waits(),
-        node.tickets().next());
+        node.tickets().next(node.nanos()));
   }
 
   /** Whether a new key's record would fit here, and on enough of the followers. */

@@ -1,0 +1,18 @@
+# A far caller's change of a limit starved behind a near one's
+
+**Found by** a model, a tester of [the tickets](held-up-change-undoes-later.md).
+
+**How it showed.** At a round trip of 400 ms, 18 attempts in 15 s were all `busy` while a near caller kept changing that limit.
+
+**Cause.** A ticket comes back a round trip old, and any later one that is used meanwhile overtakes it.
+
+**Fix.** `FairTickets` knows each ticket's age. If a ticket is overtaken that was taken after the last such refusal, its caller is still there. Tickets of under half that age
+are then refused until an older one is used, or three round trips and a pause have passed. The order of tickets is checked as before, so a turn lets no late change in.
+
+**Not taken.** Keeping the turn for a key: plain HTTP has none. Holding near changes until they are as old: they would outlast their callers and end `unknown`.
+A turn after one refusal: each late copy from a paused node would then stop that limit's changes.
+
+**Cost.** A far change takes three attempts. If its caller gives up just then, that limit's changes are `busy` for up to 13 s, and for 2.2 s at 400 ms. Up to 4,000 tickets and 1,024 limits are noted on a node.
+The directory's changes have no turns, since nobody changes one token several times a second.
+
+**Tests.** In `LateChangeTest`: `aFarCallerGetsATurnBesideANearOneThatKeepsChanging`, `aTurnThatIsNotTakenEndsAndLetsNoOvertakenChangeIn` and `changesThatWereHeldUpTogetherKeepNoTurn`.
