@@ -1,11 +1,12 @@
-# `vouch --alone` is refused if the learner is far
+# `vouch --alone` was refused if the learner was far
 
-**Open.** No fix has been tried.
+**Found by** a model, a tester of the fixes. With the learner 1.5 s away, 20 tries of 20 were refused while `status` advised them. 700 ms passed.
 
-**Found by** a model, a tester of the fixes. With the learner 1.5 s away, 20 tries of 20 were refused while `status` advised them. 700 ms passes.
+**Cause.** `ForcedReconfiguration` listened for a fixed 16 ticks, and each try asked a new question, so late answers never counted. Behind that, the command
+allowed 3 s for everything, and only stretched that by the link to the survivor.
 
-**Cause,** from reading. `ForcedReconfiguration.begin` waits a fixed 16 ticks, and each try asks a new question, so late answers never count.
+**Fix.** Both waits come from `RpcEndpoint.stretch`, by the farthest member that answers. The arbiter's call to the directory got [its own fix](no-admin-change-beside-far-voter.md).
 
-**To try.** Derive that wait from the round trip, and those of `PairArbiter` and `VouchCommand` with it.
+**Cost.** None among near nodes. Beside a far one it listens for one and a half round trips.
 
-**Test.** The case `alone-refused-beside-far-learner`, which is expected to fail.
+**Test.** `VouchingTest.oneOfAPairGoesOnAloneBesideAFarLearnerWhicheverOfThemIsAsked`.

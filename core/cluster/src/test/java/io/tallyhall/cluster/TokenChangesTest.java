@@ -3,6 +3,7 @@ package io.tallyhall.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Status;
+import io.tallyhall.cluster.admin.AdminCaller;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminReply.Done;
 import io.tallyhall.cluster.admin.AdminReply.Failed;
@@ -11,6 +12,7 @@ import io.tallyhall.cluster.admin.TokenTerms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -160,6 +162,61 @@ class TokenChangesTest {
     cluster.admin(stale, new AdminRequest.Split("w", 1, true, 0), AdminReply.Ranges.class);
 
     assertThat(leader.cluster.sharedSettings().values()).containsValue("w");
+  }
+
+  @Test
+  void aPinWhoseCallerHasGoneIsNotMade() {
+    var pin = new AdminRequest.Split("w", 1, true, 0);
+
+    cluster.admin(
+        aFollower(),
+        new AdminRequest.FromCaller(pin, (_, waits) -> waits.accept(false)),
+        Failed.class);
+
+    cluster.run(2_000);
+    assertThat(cluster.directoryLeader().cluster.sharedSettings().values()).isEmpty();
+  }
+
+  @Test
+  void aDrainThatWasHeldUpMissesALaterNodeOfThatName() {
+    TestCluster four = TestCluster.ready(4);
+    TestNode asked = four.directoryLeader();
+    TestNode named = four.node("n4");
+    var drain = new AdminRequest.Drain(named.name, false);
+    AdminCaller heldUp = withTicket(four, asked, drain);
+    named.kill();
+    named.wipe();
+    named.start();
+    four.await("its successor is ready", 60_000, named::isReady);
+
+    four.admin(asked, new AdminRequest.FromCaller(drain, heldUp), Failed.class);
+    assertThat(four.listedNodes()).allMatch(node -> node.state().equals("up"));
+
+    AdminCaller prompt = withTicket(four, asked, drain);
+    four.admin(asked, new AdminRequest.FromCaller(drain, prompt), Done.class);
+  }
+
+  /** A caller that has asked for a ticket for that change, and brings it. */
+  private static AdminCaller withTicket(
+      TestCluster cluster, TestNode asked, AdminRequest.DirectoryChange change) {
+    List<Long> taken = new ArrayList<>();
+    AdminCaller asking =
+        (ticket, waits) -> {
+          taken.add(ticket);
+          waits.accept(false);
+        };
+    cluster.admin(asked, new AdminRequest.FromCaller(change, asking), Failed.class);
+    return new AdminCaller() {
+      @Override
+      public void confirm(long ticket, Consumer<Boolean> waits) {
+        waits.accept(true);
+      }
+
+      @Override
+      public long ticket() {
+        return taken.getFirst();
+      }
+    };
   }
 
   private TestNode aFollower() {

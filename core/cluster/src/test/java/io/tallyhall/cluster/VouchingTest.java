@@ -299,6 +299,26 @@ class VouchingTest {
     assertThat(cluster.groups()).filteredOn(group -> group.group() == range).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 3_000})
+  void oneOfAPairGoesOnAloneBesideAFarLearnerWhicheverOfThemIsAsked(int roundTripMillis) {
+    for (boolean asksLearner : List.of(false, true)) {
+      TestCluster cluster = TestCluster.ready(3);
+      List<TestNode> pair = List.of(cluster.directoryLeader(), cluster.node("n2"));
+      TestNode survivor = pair.getFirst();
+      TestNode learner = cluster.node("n3");
+      shrinkToAPairWithALearner(cluster, 0, pair, learner.id());
+      pair.getLast().kill();
+      learner.sendDelayNanos = roundTripMillis * 1_000_000L;
+      cluster.run(15_000);
+
+      var alone = new VouchAlone(survivor.name, 0L);
+      Vouched reply = cluster.admin(asksLearner ? learner : survivor, alone, Vouched.class);
+
+      assertThat(reply.changed()).extracting(ReplicaNote::range).containsExactly(0L);
+    }
+  }
+
   @Test
   void aRefusalToGoOnAloneClaimsNothingAgainstTheOtherVoter() {
     TestCluster cluster = TestCluster.ready(3);

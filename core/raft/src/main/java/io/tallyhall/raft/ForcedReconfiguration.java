@@ -38,7 +38,7 @@ final class ForcedReconfiguration {
   private Question question = Question.IDLE;
 
   private VouchOutcome outcome = VouchOutcome.NOT_WAITING;
-  private int ticksLeft;
+  private long ticksLeft;
   private @Nullable Attempt attempt;
 
   /** A late verdict on an earlier attempt changes only that one. */
@@ -66,14 +66,14 @@ final class ForcedReconfiguration {
     return outcome;
   }
 
-  void begin(boolean hasLeader, Arbiter arbiter) {
+  void begin(boolean hasLeader, long listenMillis, Arbiter arbiter) {
     if (hasLeader) {
       outcome = VouchOutcome.NOT_WAITING;
     } else if (!isOneOfTwo()) {
       outcome = VouchOutcome.NOT_A_PAIR;
     } else if (outcome != VouchOutcome.ASKING) {
       outcome = VouchOutcome.ASKING;
-      ticksLeft = Timeouts.CHECK_QUORUM;
+      ticksLeft = Math.ceilDiv(listenMillis, Raft.TICK_MILLIS);
       question = new Question(random.nextLong(), 0);
       unheardLearners.clear();
       unheardLearners.addAll(log.settledMembership().learners());

@@ -22,6 +22,9 @@ public interface Raft {
   /** The time between calls to {@link #tick}. */
   int TICK_MILLIS = 50;
 
+  /** For {@link #goOnAlone}, if all members are near. */
+  int ALONE_LISTEN_MILLIS = Timeouts.CHECK_QUORUM * TICK_MILLIS;
+
   /**
    * A host that was kept from running makes up at most this many ticks in a turn. That is less than
    * any timeout, so after a pause the replica first hears from its peers again.
@@ -240,10 +243,11 @@ public interface Raft {
 
   /**
    * An operator states that, if this replica is one of two voters and has no leader, the other is
-   * lost for good. In about a second it becomes the only voter, unless {@link #aloneOutcome} says
-   * why not. The arbiter is asked last, so that a refusal for another reason claims nothing.
+   * lost for good. After listening to the members for that long it becomes the only voter, unless
+   * {@link #aloneOutcome} says why not. The arbiter is asked last, so that a refusal for another
+   * reason claims nothing.
    */
-  void goOnAlone(Arbiter arbiter);
+  void goOnAlone(long listenMillis, Arbiter arbiter);
 
   /** Of the last {@link #goOnAlone}. */
   VouchOutcome aloneOutcome();

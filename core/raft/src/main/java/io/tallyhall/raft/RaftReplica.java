@@ -334,8 +334,8 @@ final class RaftReplica implements Raft {
   }
 
   @Override
-  public void goOnAlone(Arbiter arbiter) {
-    forcedReconfiguration.begin(leader() != NOBODY, arbiter);
+  public void goOnAlone(long listenMillis, Arbiter arbiter) {
+    forcedReconfiguration.begin(leader() != NOBODY, listenMillis, arbiter);
   }
 
   @Override

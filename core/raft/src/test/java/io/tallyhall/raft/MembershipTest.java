@@ -11,7 +11,9 @@ import org.junit.jupiter.api.Test;
 
 class MembershipTest {
   static final Consumer<Raft> GO_ON_ALONE =
-      raft -> raft.goOnAlone((_, verdict) -> verdict.accept(VouchOutcome.ACCEPTED));
+      raft ->
+          raft.goOnAlone(
+              Raft.ALONE_LISTEN_MILLIS, (_, verdict) -> verdict.accept(VouchOutcome.ACCEPTED));
 
   private final TestGroup group = new TestGroup(3);
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.platform.Peers;
 import io.tallyhall.raft.Arbiter;
+import io.tallyhall.raft.Raft;
 import io.tallyhall.raft.VouchOutcome;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -297,7 +298,10 @@ class VouchTest {
     cluster.run(3_000);
 
     assertThat(goOnAlone(b, other)).isEqualTo(VouchOutcome.LEARNER_IN_DOUBT);
-    b.host().views().forEach(view -> b.host().goOnAlone(view.group(), AGREES, _ -> {}));
+    b.host()
+        .views()
+        .forEach(
+            view -> b.host().goOnAlone(view.group(), Raft.ALONE_LISTEN_MILLIS, AGREES, _ -> {}));
     cluster.run(3_000);
 
     assertThat(b.view(other).serving()).isFalse();
@@ -334,7 +338,7 @@ class VouchTest {
 
   private VouchOutcome goOnAlone(TestNode node, long group) {
     List<VouchOutcome> outcomes = new ArrayList<>();
-    node.host().goOnAlone(group, AGREES, outcomes::add);
+    node.host().goOnAlone(group, Raft.ALONE_LISTEN_MILLIS, AGREES, outcomes::add);
     cluster.await("the outcome", () -> !outcomes.isEmpty());
     return outcomes.getFirst();
   }

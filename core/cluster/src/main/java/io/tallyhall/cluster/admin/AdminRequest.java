@@ -27,7 +27,7 @@ public sealed interface AdminRequest {
    * @param stallMs how long the ranges answer {@code moving}; only on a node started for testing
    */
   record Split(String workspace, int ways, @Nullable Boolean pin, long stallMs)
-      implements AdminRequest {
+      implements DirectoryChange {
     public Split {
       Rules.checkWorkspace(given("workspace", workspace));
       checkRange("ways", ways, 1, MAX_WAYS);

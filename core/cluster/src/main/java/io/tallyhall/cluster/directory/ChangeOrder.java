@@ -38,6 +38,11 @@ public final class ChangeOrder {
     return new Ticket(tickets.next());
   }
 
+  /** Operators name nodes, so a change with an earlier ticket may have meant a namesake. */
+  void registered(long node) {
+    tickets.use(node, 0, termBegan);
+  }
+
   /** Whether the change may be logged next. */
   boolean admits(Ticketed change) {
     long subject =

@@ -13,7 +13,9 @@ import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -54,6 +56,7 @@ public final class DirectoryClient {
   private final RouteCache routes;
   private final LocalReplicas replicas;
   private final Environment environment;
+  private final Set<RpcMethod<?, ?>> needQuorum = new HashSet<>();
   private List<Long> relays = List.of();
   private long bypassMillis;
 
@@ -83,13 +86,24 @@ public final class DirectoryClient {
         first,
         method,
         question,
-        TIMEOUT_MILLIS,
+        timeout(first, method, TIMEOUT_MILLIS),
         reply -> {
           if (reply == null && !relays.contains(first)) {
             postponeBypass(BYPASS_GAP_MILLIS);
           }
           done.accept(reply);
         });
+  }
+
+  /** A wait, given as for near nodes, that includes a trip to the leader and one to its quorum. */
+  public long stretch(long nearMillis) {
+    RangeDescriptor directory = routes.get(Groups.DIRECTORY);
+    return directory == null ? nearMillis : rpc.stretch(directory.voters(), 2, nearMillis);
+  }
+
+  /** The link to that node says too little if it is this one, or if it waits for a quorum. */
+  private long timeout(long node, RpcMethod<?, ?> method, long nearMillis) {
+    return node == book.selfId() || needQuorum.contains(method) ? stretch(nearMillis) : nearMillis;
   }
 
   /** The node through which this one hears from the directory. */
@@ -111,7 +125,7 @@ public final class DirectoryClient {
       RpcMethod<Q, R> method, Q question, long timeoutMillis, Consumer<@Nullable R> done) {
     Retry.run(
         environment.timers(),
-        RETRY.within(timeoutMillis),
+        RETRY.within(stretch(timeoutMillis)),
         retry ->
             call(
                 method,
@@ -169,6 +183,9 @@ public final class DirectoryClient {
       From from,
       BiConsumer<Q, Consumer<@Nullable R>> handler,
       Forwarder<Q, R> forwarder) {
+    if (from == From.ONLY_LEADER) {
+      needQuorum.add(method);
+    }
     rpc.serve(
         method,
         (caller, question, reply) -> {
@@ -199,8 +216,8 @@ public final class DirectoryClient {
   private <Q, R> void passTo(
       long node, RpcMethod<Q, R> method, Q question, int hops, Consumer<@Nullable R> reply) {
     // Each hop gives up before its caller does, or the caller would mark the hop as unreachable.
-    long timeout = TIMEOUT_MILLIS - HOP_MILLIS * (hops + 1);
-    rpc.pass(node, hops + 1, method, question, timeout, reply);
+    long nearMillis = TIMEOUT_MILLIS - HOP_MILLIS * (hops + 1);
+    rpc.pass(node, hops + 1, method, question, timeout(node, method, nearMillis), reply);
   }
 
   private boolean reachesLeader() {

@@ -144,7 +144,11 @@ public final class NodeReporter {
     isWell = agreedClock.isKnown() && replicas.waiting().isEmpty();
     boolean hasRecovered = reportedTrouble && isWell && replicas.hasRanges();
     boolean isDue = hasRecovered || timers.nowMillis() - sentMillis >= pauseMillis;
-    if (isDue && !reporting && (isWell || !wasWell)) {
+    // A far node that waited for each reply would be overdue in between.
+    boolean awaitsReply =
+        reporting
+            && timers.nowMillis() - sentMillis < 2 * Math.max(SOONEST_MILLIS, intervalMillis());
+    if (isDue && !awaitsReply && (isWell || !wasWell)) {
       reporting = true;
       reportedTrouble = !isWell;
       sentMillis = timers.nowMillis();

@@ -23,10 +23,10 @@ final class RoundTrips {
     }
   }
 
-  /** A wait that suits a near node stays as it is until the round trip is a third of it. */
-  long stretch(long node, long nearMillis) {
+  /** A wait that suits a near node stays as it is until its round trips are a third of it. */
+  long stretch(long node, int roundTrips, long nearMillis) {
     LastTwo last = byNode.get(node);
     long roundTrip = last == null ? 0 : Math.min(last.earlier(), last.later());
-    return Math.max(nearMillis, (nearMillis + 3 * roundTrip) / 2);
+    return Math.max(nearMillis, (nearMillis + 3 * roundTrips * roundTrip) / 2);
   }
 }

@@ -5,6 +5,7 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.Timers;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -120,7 +121,16 @@ public final class RpcEndpoint {
 
   /** A wait that includes a round trip to that node, given as for a near one. */
   public long stretch(long node, long nearMillis) {
-    return node == Peers.NOBODY ? nearMillis : roundTrips.stretch(node, nearMillis);
+    return node == Peers.NOBODY ? nearMillis : roundTrips.stretch(node, 1, nearMillis);
+  }
+
+  /** The same, for that many round trips to the farthest of those other nodes that answers. */
+  public long stretch(Collection<Long> nodes, int count, long nearMillis) {
+    return nodes.stream()
+        .filter(node -> node != book.selfId() && book.isReachable(node))
+        .mapToLong(node -> roundTrips.stretch(node, count, nearMillis))
+        .max()
+        .orElse(nearMillis);
   }
 
   /** Lets {@link AddressBook#isReachable} catch up with a node that has been quiet that long. */

@@ -59,7 +59,6 @@ public final class AdminService {
     Consumer<AdminReply> reply =
         answer -> Optional.ofNullable(unanswered.remove(number)).ifPresent(to -> to.accept(answer));
     switch (request) {
-      case AdminRequest.Split split -> changes.pin(split, reply, () -> splits.run(split, reply));
       case AdminRequest.Move move -> moves.run(move, reply);
       case AdminRequest.ListRanges list ->
           surveyed.ranges(
@@ -80,6 +79,8 @@ public final class AdminService {
   private void change(
       AdminRequest.DirectoryChange change, AdminCaller caller, Consumer<AdminReply> reply) {
     switch (change) {
+      case AdminRequest.Split split ->
+          changes.pin(split, caller, reply, () -> splits.run(split, reply));
       case AdminRequest.Drain drain ->
           listings.named(
               drain.node(), reply, member -> changes.drain(member, !drain.undo(), caller, reply));

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * waited, so whatever the caller does next has a later one, and no try can undo that.
  */
 final class ChangeSender {
-  private static final Retry.Policy RETRY = Retry.Policy.every(100).within(5_000);
+  private static final Retry.Policy RETRY = Retry.Policy.every(100);
+  private static final long TIMEOUT_MILLIS = 5_000;
 
   private final DirectoryClient directory;
   private final Proposal proposal;
@@ -54,7 +55,7 @@ final class ChangeSender {
   void start(Timers timers) {
     Retry.run(
         timers,
-        RETRY,
+        RETRY.within(directory.stretch(TIMEOUT_MILLIS)),
         this::attempt,
         () -> fail(Status.BUSY, "the directory has no leader; see status"));
   }

@@ -24,7 +24,8 @@ import java.util.function.LongConsumer;
 /** Makes an operator's changes to the directory: drains, removals, pins and settings. */
 public final class DirectoryChanges {
   private static final long REPORT_TIMEOUT_MILLIS = 5_000;
-  private static final Retry.Policy SETTINGS_POLL = Retry.Policy.every(10).within(1_000);
+  private static final Retry.Policy SETTINGS_POLL = Retry.Policy.every(10);
+  private static final long SETTINGS_TIMEOUT_MILLIS = 1_000;
 
   private final Timers timers;
   private final RpcEndpoint rpc;
@@ -60,7 +61,8 @@ public final class DirectoryChanges {
   }
 
   /** Runs {@code then} once the workspace is pinned or not, as the split asks. */
-  void pin(AdminRequest.Split split, Consumer<AdminReply> reply, Runnable then) {
+  void pin(
+      AdminRequest.Split split, AdminCaller caller, Consumer<AdminReply> reply, Runnable then) {
     String key = SharedSettingsCache.pinKey(Position.home(split.workspace()));
     Boolean pin = split.pin();
     if (pin == null) {
@@ -68,7 +70,7 @@ public final class DirectoryChanges {
     } else {
       change(
           new DirectoryCommand.SetSetting(key, pin ? split.workspace() : null),
-          AdminCaller.LOCAL,
+          caller,
           reply,
           then);
     }
@@ -128,7 +130,7 @@ public final class DirectoryChanges {
   void awaitSettings(long version, Runnable then) {
     Retry.run(
         timers,
-        SETTINGS_POLL,
+        SETTINGS_POLL.within(directory.stretch(SETTINGS_TIMEOUT_MILLIS)),
         retry -> {
           if (sharedSettings.current().version() >= version) {
             then.run();

@@ -8,12 +8,14 @@ import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.raft.Arbiter.Claim;
+import io.tallyhall.raft.Raft;
 import io.tallyhall.raft.VouchOutcome;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.host.ReplicaHost;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Lets at most one of a pair go on alone, though each may have been told that the other is lost.
@@ -64,7 +66,11 @@ public final class PairArbiter {
   }
 
   void goOnAlone(ReplicaView pair, Consumer<VouchOutcome> done) {
-    host.goOnAlone(pair.group(), (claim, verdict) -> decide(pair, claim, verdict), done);
+    List<Long> members =
+        Stream.of(pair.voters(), pair.electors(), pair.learners()).flatMap(List::stream).toList();
+    long listenMillis = rpc.stretch(members, 1, Raft.ALONE_LISTEN_MILLIS);
+    host.goOnAlone(
+        pair.group(), listenMillis, (claim, verdict) -> decide(pair, claim, verdict), done);
   }
 
   private void decide(ReplicaView pair, Claim claim, Consumer<VouchOutcome> verdict) {

@@ -27,6 +27,10 @@ import java.util.function.Consumer;
  */
 public final class Revocations {
   private static final long TIMEOUT_MILLIS = 1_200;
+
+  /** One for the question, and two for the fetch that may be under way and the one that follows. */
+  private static final int ROUND_TRIPS = 3;
+
   private static final int MAX_NAMED = 10;
 
   private record Version(long number) {}
@@ -86,7 +90,7 @@ public final class Revocations {
                 member.id(),
                 REACH,
                 new Version(version),
-                TIMEOUT_MILLIS,
+                rpc.stretch(List.of(member.id()), ROUND_TRIPS, TIMEOUT_MILLIS),
                 reached -> {
                   if (reached != null && reached.number() >= version) {
                     told.add(member.id());

@@ -25,6 +25,9 @@ public final class VouchCommand {
   /** Going on alone takes about a second. */
   private static final long VOUCH_TIMEOUT_MILLIS = 3_000;
 
+  /** It asks the members, the directory and a learner in turn, after the trip to the node. */
+  private static final int ALONE_ROUND_TRIPS = 4;
+
   private static final int AT_ONCE = 32;
 
   private final AddressBook book;
@@ -79,7 +82,7 @@ public final class VouchCommand {
             report.silent(member.name());
             done.run();
           } else {
-            probe(peers, scope, statement -> deliver(member, statement, report, done));
+            probe(peers, scope, statement -> deliver(member, peers, statement, report, done));
           }
         });
   }
@@ -131,12 +134,16 @@ public final class VouchCommand {
         done);
   }
 
-  private void deliver(Member member, Statement statement, VouchReport report, Runnable done) {
+  private void deliver(
+      Member member, Prepared peers, Statement statement, VouchReport report, Runnable done) {
+    List<Long> involved = Stream.concat(Stream.of(member.id()), peers.ids().stream()).toList();
     rpc.call(
         member.id(),
         VouchService.VOUCH,
         statement,
-        VOUCH_TIMEOUT_MILLIS,
+        statement.scope().alone()
+            ? rpc.stretch(involved, ALONE_ROUND_TRIPS, VOUCH_TIMEOUT_MILLIS)
+            : VOUCH_TIMEOUT_MILLIS,
         answer -> {
           if (answer == null) {
             report.inDoubt(member.name());

@@ -392,8 +392,9 @@ public final class ReplicaHost {
    * An operator states that the other of the group's two voters is lost for good; see {@link
    * Raft#goOnAlone}. The outcome comes once it is durable.
    */
-  public void goOnAlone(long group, Arbiter arbiter, Consumer<VouchOutcome> done) {
-    vouches.goOnAlone(group, arbiter, done);
+  public void goOnAlone(
+      long group, long listenMillis, Arbiter arbiter, Consumer<VouchOutcome> done) {
+    vouches.goOnAlone(group, listenMillis, arbiter, done);
   }
 
   /** See {@link VouchHandler#promiseAlone}. */

@@ -34,7 +34,8 @@ public final class VouchHandler {
     return replicas.damage().affects(group) ? VouchOutcome.DAMAGED : VouchOutcome.NOT_WAITING;
   }
 
-  public void goOnAlone(long group, Arbiter arbiter, Consumer<VouchOutcome> done) {
+  public void goOnAlone(
+      long group, long listenMillis, Arbiter arbiter, Consumer<VouchOutcome> done) {
     LocalReplica replica = replicas.get(group);
     if (replicas.damage().affects(group)) {
       done.accept(VouchOutcome.DAMAGED);
@@ -46,6 +47,7 @@ public final class VouchHandler {
       replica
           .drive()
           .goOnAlone(
+              listenMillis,
               (claim, verdict) ->
                   host.environment().timers().after(0, () -> arbiter.decide(claim, verdict)));
       awaitOutcome(replica, done);

@@ -1,0 +1,81 @@
+package io.tallyhall.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminReply.Done;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.admin.TokenTerms;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** One of three nodes is far away, and needed if another is dead. Each running node is asked. */
+class FarAdminTest {
+  private final TestCluster cluster = TestCluster.ready(3);
+
+  static Stream<Arguments> links() {
+    return Stream.of(400, 1_200, 3_000)
+        .flatMap(millis -> Stream.of(Arguments.of(millis, false), Arguments.of(millis, true)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("links")
+  void aTokenIsMadeAndRevoked(long roundTripMillis, boolean needed) {
+    for (TestNode asked : slowDown(roundTripMillis, needed)) {
+      cluster.admin(asked, token("secret"), Done.class);
+      assertThat(asked.cluster.sharedSettings().values()).containsKey("token/app");
+
+      cluster.admin(asked, token(null), Done.class);
+      assertThat(asked.cluster.sharedSettings().values()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("links")
+  void aWorkspaceIsPinnedAndSplit(long roundTripMillis, boolean needed) {
+    for (TestNode asked : slowDown(roundTripMillis, needed)) {
+      var split = new AdminRequest.Split(asked.name, 4, true, 0);
+
+      assertThat(cluster.admin(asked, split, AdminReply.Ranges.class).ranges())
+          .hasSize(4)
+          .allMatch(AdminReply.RangeInfo::pinned);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("links")
+  void statusShowsWhatRuns(long roundTripMillis, boolean needed) {
+    for (TestNode asked : slowDown(roundTripMillis, needed)) {
+      int unconfirmed = 0;
+      for (int look = 0; look < 40; look++) {
+        cluster.run(90);
+        var health = cluster.admin(asked, new AdminRequest.ReadStatus(), AdminReply.Health.class);
+
+        assertThat(health.nodesUp()).isEqualTo(cluster.running().size());
+        assertThat(health.unavailable()).isEmpty();
+        unconfirmed += health.stale() ? 1 : 0;
+      }
+      // A far follower of the directory can lose sight of its leader for a round trip.
+      assertThat(unconfirmed).isLessThan(10);
+    }
+  }
+
+  private List<TestNode> slowDown(long roundTripMillis, boolean needed) {
+    cluster.node("n2").sendDelayNanos = TimeUnit.MILLISECONDS.toNanos(roundTripMillis);
+    cluster.run(3_000);
+    if (needed) {
+      cluster.node("n3").kill();
+    }
+    cluster.run(40_000);
+    return cluster.running();
+  }
+
+  private static AdminRequest token(@Nullable String secret) {
+    return new AdminRequest.PutSetting("token/app", secret, new TokenTerms(null, 10));
+  }
+}
