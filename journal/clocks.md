@@ -89,6 +89,7 @@ On a beat the acknowledgement now mostly [stands for the extra message](turns.md
 | The clock is put right while a stale entry waits. | A leap either way ends the term, and unstored entries are dropped. |
 | A needed follower is 3 s away, so every offer looks old. | Calls wait until a question sent after them is answered with a time that the leader has reached. A term begins this way, and offers only after a quick answer. |
 | A new leader's clocks have leapt, and it finds holds due. | It [stamps nothing](bugs/new-leader-stamps-before-it-is-witnessed.md) until its time has been confirmed once. |
+| The near follower dies, and the next offer would cost the term. | An idle leader [asks first again](bugs/far-voter-slow-first-call.md). A leap before its time is confirmed ends the term. |
 | Its clocks leap after a confirmation. | While it asks first, it goes by [no later time](bugs/small-leap-beside-far-voter.md) than its witnesses have shown. |
 | Home tells the holders its time. | Only [a time that is in a log](bugs/notice-spreads-leapt-time.md) is passed on. |
 | The calls' wait makes every resend late too. | A key that has a record is replayed at once. Without this, one seed in 600 made no progress. |

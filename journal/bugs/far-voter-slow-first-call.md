@@ -1,4 +1,4 @@
-# Beside a far voter, the first call is slow (open)
+# Beside a far voter, the first call was slow
 
 **Found by** the simulation, and by the test of [an earlier fix](far-voter-starves-reserves.md). It was listed as one issue, and is two.
 
@@ -8,24 +8,30 @@ With a far voter beside a dead one in every seed, 2 of 355 stalled so. A simulat
 Each took 20 s, and the resends of one shut out the others. A real node has room for 256 at least. With that, none of 552 stalled so, and the slowest took 86 s for all its calls, not 149.
 The product is unchanged. During a lasting delay, reads and changes now get that room.
 
-## The first call: open
+## The first call
 
-The first read after the fault, in 25 runs each:
+**How it showed.** At a round trip of 3 s, the first read took 12 to 30 s where later ones took 6, and up to 75 s in a split workspace.
 
-| Round trip | Ranges | First read | Later calls |
-|---|--:|---|---|
-| 1.1 s | 4 | 11 to 29 s | 2 to 9 s |
-| 3 s | 1 | 12 to 30 s | 6 to 7 s |
-| 3 s | 4 | 31 to 75 s | 6 to 39 s |
+| Cause | Fix |
+|---|---|
+| A leader from before the delay offered its time, found no witness in 1 s, and stepped down | Once pulses show that its quorum is slow, an idle leader asks first again within its term. No entry awaits a witness then. It stamps nothing until its time is confirmed, and a leap before that ends the term |
+| A leader that slept while its question travelled counted no ticks, found the answer quick, and began to offer | It counts the node's ticks |
+| A forwarder allowed a quarter more than the last late answer. But a read may meet a census that is under way, so the next was late too | It allows twice as much |
 
-A run of 75 s had three parts.
+Seconds for the first read, in one simulated run each. A forwarder gives up after 2 s until it has had a late answer, and its caller resends.
 
-| Part | Cause | What a fix needs |
-|---|---|---|
-| 17 s of elections | A leader from before the delay offers its time, finds no witness in 1 s, and steps down | To go back to asking first within a term. Requests that began unconfirmed would then be stored unwitnessed, so Raft would have to know of them |
-| 34 s for an answer that came too late | Home and the forwarder measure the delay by it | Word from the leader that it is at work, which the protocol lacks. [Waiting on pings](far-voter-starves-reserves.md) would let a stalled disk hold every caller |
-| 24 s for the answer that counted | The census under way, and its own | Nothing |
+| Round trip | Ranges | Patient caller, before | After | Through a forwarder, before | After | Later reads |
+|---|--:|--:|--:|--:|--:|--:|
+| 1.1 s | 1 | 6.9 | 2.2 | 11.0 | 6.6 | 2.2 |
+| 1.1 s | 4 | 17.9 | 4.4 | 26.7 | 11.0 | 6.6 |
+| 3 s | 1 | 23.4 | 6.0 | 30.3 | 12.6 | 6.0 |
+| 3 s | 4 | 19.2 | 12.1 | 37.4 | 30.3 | 18.2 |
 
-Neither was tried. No answer is wrong meanwhile, and the first change would touch the rule that keeps a sleeper's time out of the log.
+With the first fix alone, the first row did not change, and the last took 48.5 s through a forwarder.
 
-**Test.** `SlowLinksTest.expectedToFailTheFirstReadTakesTwoRoundTripsLikeAnyOther`.
+**What is left.** A forwarder loses one call. It would need word from the leader that it is at work, which the protocol lacks, and [waiting on pings](far-voter-starves-reserves.md) would let a stalled disk hold every caller.
+A leader that has offered an entry when its near follower dies still steps down: no witness can vouch for that stamp later, and only a new term may drop it.
+
+**Cost.** At round trips of 0.55 to 1 s, where an offer may still have passed, a call now takes two round trips. A forwarder that remembers a late answer refuses later.
+
+**Tests.** `SlowLinksTest.theFirstReadTakesNoMoreRoundTripsThanAnyOther` and `aForwarderLosesTheTimeOfOneCall`; `TimeWitnessTest.anIdleLeaderThatComesToNeedAFarVoterAsksFirstAndKeepsItsTermUnlessItLeaps`.

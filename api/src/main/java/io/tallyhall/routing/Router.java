@@ -137,8 +137,9 @@ public final class Router {
     }
     int roundTrips = request instanceof Request.LimitChange ? 2 : 1;
     long lateMs = nodes.at(route.leader()).lateAnswers.longestMs(scheduler.nanos());
+    // A read may meet a census that is under way, and then takes twice as long as the last.
     return roundTrips * nodes.slowRoundTripMs(route.leader())
-        + Math.min(lateMs + lateMs / 4, LATE_ANSWER_MS);
+        + Math.min(2 * lateMs, LATE_ANSWER_MS);
   }
 
   /** For a change of cluster: the old one's routes may outrank the new one's for good. */

@@ -49,7 +49,7 @@ class RouterTest {
   @Test
   void aLeadersLateAnswersAreAllowedForUnlessItWasPaused() {
     Request charge = RoutingFixture.charge("k");
-    for (long allowanceMs : List.of(0L, 10_000L)) {
+    for (long allowanceMs : List.of(0L, 16_000L)) {
       stage.responsive.remove("a");
       stage.attempt("one", 2_000);
       stage.attempt("another", 2_000);
@@ -63,7 +63,7 @@ class RouterTest {
     stage.attempt("one", 2_000);
     stage.pass(4_000);
     stage.keepAnswering(RoutingFixture.ALLOWED, 1);
-    assertThat(stage.router.allowanceMs(charge, charge.position())).isBetween(4_900L, 5_100L);
+    assertThat(stage.router.allowanceMs(charge, charge.position())).isBetween(7_900L, 8_100L);
     stage.pass(Router.LATE_ANSWER_MS);
     assertThat(stage.router.allowanceMs(charge, charge.position())).isZero();
   }

@@ -275,7 +275,7 @@ final class LeaderState {
    */
   boolean isAsleep(boolean asksTimeFirst) {
     return isIdle()
-        && !(asksTimeFirst && log.membership().isQuorum(this::isQuick))
+        && !(asksTimeFirst && hasQuickQuorum())
         && ticksLed >= quorumTimeout.ticks()
         && !quorumTimeout.isRaised()
         && followers.stream().allMatch(follower -> follower.presence().isSettled())
@@ -291,12 +291,18 @@ final class LeaderState {
         || followers.stream().anyMatch(follower -> follower.presence().reliesOnPulses());
   }
 
+  /** As far as pulses show, which flow only where replicas sleep. */
+  boolean hasQuickQuorum() {
+    return log.membership().isQuorum(this::isQuick);
+  }
+
   private boolean isQuick(long voter) {
     PeerNodes nodes = host.peerNodes();
     return voter == self || !(nodes.isSlow(voter) || nodes.isUnreachable(voter));
   }
 
-  private boolean isIdle() {
+  /** All that it has logged is applied, and has been for a while. */
+  boolean isIdle() {
     return idleTicks >= Timeouts.IDLE && isQuiet();
   }
 

@@ -12,7 +12,7 @@ import java.util.Set;
 /**
  * Exchanges a {@link Pulse} with each node that sleeping replicas rely on, as often as a leader
  * sends heartbeats. It wakes those replicas when the node falls silent, returns, has restarted or
- * is no longer slow.
+ * turns slow or quick.
  *
  * @param <R> the host's name for a replica
  */
@@ -150,7 +150,7 @@ public final class Pulses<R> implements PeerNodes {
     link.echoedTick = echo;
     boolean wasSlow = link.slow;
     link.slow = tick - echo > Timeouts.QUICK_WITNESS + (wasSlow ? 0 : Timeouts.HEARTBEAT);
-    if (wasSlow && !link.slow) {
+    if (wasSlow != link.slow) {
       link.relying.forEach(host::wake);
     }
   }

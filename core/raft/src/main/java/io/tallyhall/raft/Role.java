@@ -147,6 +147,8 @@ final class Role {
     if (leadership != null) {
       if (!leadership.tick(heartbeat) || !witnesses.tick(heartbeat)) {
         stepDown();
+      } else if (leadership.isIdle()) {
+        witnesses.whileIdle(leadership.hasQuickQuorum());
       }
       return;
     }

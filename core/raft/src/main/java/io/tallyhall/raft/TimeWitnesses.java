@@ -49,8 +49,12 @@ final class TimeWitnesses {
   private long owedTo;
 
   private boolean offering;
+  private boolean wasQuickWhenIdle;
+
+  /** It has stopped offering within its term, and its time has not been confirmed since. */
+  private boolean returningToAsk;
+
   private long leapsBeforeOffering;
-  private long ticks;
   private long asked;
   private long wanted;
   private long confirmed;
@@ -77,12 +81,31 @@ final class TimeWitnesses {
 
   /** {@code quickLinks}: the last leader has just shown that an offer would be found recent. */
   void beginTerm(boolean quickLinks) {
-    confirmations.clear();
-    askedAt.clear();
-    offering = false;
+    askAnew();
+    returningToAsk = false;
+    wasQuickWhenIdle = true;
     if (quickLinks) {
       offerUnlessLatelySlow();
     }
+  }
+
+  /**
+   * An offer over slow links would cost the term. So a leader whose quorum has turned slow asks
+   * first again, which it may while no entry awaits a witness.
+   */
+  void whileIdle(boolean quickQuorum) {
+    // Only once, since a question may find a link quick that pulses find slow.
+    if (offers() && wasQuickWhenIdle && !quickQuorum) {
+      askAnew();
+      returningToAsk = true;
+    }
+    wasQuickWhenIdle = quickQuorum;
+  }
+
+  private void askAnew() {
+    confirmations.clear();
+    askedAt.clear();
+    offering = false;
     confirmed = asked;
     confirmedUntilMillis = 0;
     wanted = NO_QUESTION;
@@ -115,14 +138,14 @@ final class TimeWitnesses {
 
   /** Requests under way were judged by the old time, and no witness would show that any more. */
   boolean hasLeapt() {
-    return offers() && host.clock().leaps() != leapsBeforeOffering;
+    return (offers() || returningToAsk) && host.clock().leaps() != leapsBeforeOffering;
   }
 
   void flush() {
     if (questionDue && asksFirst()) {
-      var question = new TimeQuestion(durability.term(), ++asked, ticks);
-      askedAt.headMap(ticks - Timeouts.LONGEST).clear();
-      askedAt.putIfAbsent(ticks, host.clock().millis());
+      var question = new TimeQuestion(durability.term(), ++asked, ticks());
+      askedAt.headMap(ticks() - Timeouts.LONGEST).clear();
+      askedAt.putIfAbsent(ticks(), host.clock().millis());
       durability.sendToOthers(self, log.membership().voters(), question);
     }
     questionDue = false;
@@ -176,6 +199,7 @@ final class TimeWitnesses {
       return;
     }
     confirmed = number;
+    returningToAsk = false;
     long shownMillis =
         confirmations.values().stream()
             .filter(confirmation -> confirmation.question() >= number)
@@ -185,7 +209,7 @@ final class TimeWitnesses {
     confirmedUntilMillis = Math.max(confirmedUntilMillis, shownMillis + MAX_LAG_MILLIS);
     askedAt.headMap(question.tick()).clear();
     stuckTicks = 0;
-    if (ticks - question.tick() > Timeouts.QUICK_WITNESS) {
+    if (ticks() - question.tick() > Timeouts.QUICK_WITNESS) {
       noteSlowness();
     } else {
       offerUnlessLatelySlow();
@@ -198,7 +222,7 @@ final class TimeWitnesses {
   }
 
   private void offerUnlessLatelySlow() {
-    if (ticks >= slowUntilTick) {
+    if (ticks() >= slowUntilTick) {
       offering = true;
       askedAt.clear();
       leapsBeforeOffering = host.clock().leaps();
@@ -207,7 +231,6 @@ final class TimeWitnesses {
 
   /** Returns false if this leader has waited too long for its time to be witnessed. */
   boolean tick(boolean heartbeat) {
-    ticks++;
     questionDue |= heartbeat;
     boolean stuck =
         offering
@@ -223,7 +246,12 @@ final class TimeWitnesses {
   }
 
   private void noteSlowness() {
-    slowUntilTick = ticks + Timeouts.PROMPT;
+    slowUntilTick = ticks() + Timeouts.PROMPT;
+  }
+
+  /** The node's, since a replica's own stop while it sleeps, and an answer would seem quick. */
+  private long ticks() {
+    return host.peerNodes().tick();
   }
 
   private boolean isAlone() {

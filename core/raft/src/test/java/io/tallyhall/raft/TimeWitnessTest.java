@@ -283,6 +283,24 @@ class TimeWitnessTest {
     group.await(() -> leader.isServing() && !leader.raft().mustConfirmTime());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anIdleLeaderThatComesToNeedAFarVoterAsksFirstAndKeepsItsTermUnlessItLeaps(boolean leaps) {
+    TestGroup group = witnessed(3);
+    long term = group.raft(1).term();
+    while (group.delayMillis < 1_000 && !group.raft(1).mustConfirmTime()) {
+      group.delayMillis++;
+      group.run(10);
+    }
+    assertThat(group.raft(1).latestStampMillis()).isZero();
+
+    group.node(1).leaps += leaps ? 1 : 0;
+    long question = group.raft(1).askTime();
+    group.await(() -> group.raft(1).isTimeConfirmed(question) || !group.node(1).isServing());
+
+    assertThat(group.raft(1).servingTerm()).isEqualTo(leaps ? 0 : term);
+  }
+
   /** A replica with an old disk may have acknowledged it, and must learn that it exists. */
   @Test
   void aReportWaitsUntilTheOfferedEntryIsSynced() {

@@ -2,13 +2,14 @@ package io.tallyhall.simulation.world;
 
 import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
+import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -49,14 +50,30 @@ class SlowLinksTest extends ShopOnThreeNodes {
     expect(Decide.charge(SHOP, "large", tokens(2_001)), Status.DENIED);
   }
 
-  /** A known issue: when the first call is no longer slow, this fails, and should demand that. */
-  @Test
-  void expectedToFailTheFirstReadTakesTwoRoundTripsLikeAnyOther() {
-    slowDown(3_000, 1);
-    patienceNanos = 2 * 3_000 * MILLI + SECOND;
+  /** Two confirm the time and write the log. A census doubles that. */
+  @ParameterizedTest
+  @CsvSource({"1100, 1, 2", "3000, 1, 2", "1100, 4, 4", "3000, 4, 4"})
+  void theFirstReadTakesNoMoreRoundTripsThanAnyOther(long roundTripMs, int ways, int roundTrips) {
+    slowDown(roundTripMs, ways);
+    List<Answer> answers = new ArrayList<>();
 
-    assertThatThrownBy(() -> expect(new Request.ReadUsage(SHOP, null), Status.OK))
-        .isInstanceOf(AssertionError.class);
+    caller.call(
+        new Request.ReadUsage(SHOP, null), true, roundTrips * roundTripMs + 1_000, answers::add);
+
+    world.runUntil(() -> !answers.isEmpty(), patienceNanos);
+    assertThat(answers).extracting(Answer::status).containsExactly(Status.OK);
+  }
+
+  /**
+   * It learns the delay from the late answer to its first call. A read takes 2 or 6 round trips.
+   */
+  @ParameterizedTest
+  @CsvSource({"1, 2", "4, 6"})
+  void aForwarderLosesTheTimeOfOneCall(int ways, int roundTrips) {
+    slowDown(3_000, ways);
+    patienceNanos = 2 * roundTrips * 3 * SECOND + SECOND;
+
+    expect(new Request.ReadUsage(SHOP, null), Status.OK);
   }
 
   private void abandonHolds(int number) {
