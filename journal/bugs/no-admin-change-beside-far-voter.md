@@ -11,6 +11,9 @@ The polls around those calls were fixed. And a node kept one report under way, s
 **Fix.** `DirectoryClient.stretch` allows two round trips to the directory's farthest voter that answers. Calls to the node itself, calls that need the quorum, and the polls use it.
 A report is sent after two intervals whether the last was answered or not.
 
+**Beside it,** a far follower lost its leader for a round trip at its check every 30 s, and `status` there called ranges unavailable. It repeats its question, and the
+leader's last answer woke it just as its earlier `Asleep` ended the heartbeats. An idle leader now follows each such answer with a `Sleep`.
+
 **Cost.** While a voter is far, a change that cannot be made is refused later: after 12 to 21 s at 3 s, where it was 5.
 
 **Test.** `FarAdminTest`, at 0.4, 1.2 and 3 s, from each node.
@@ -30,5 +33,3 @@ Those of a range's leader are [listed elsewhere](far-voter-starves-reserves.md#e
 | A snapshot's lease and early messages, 3 s | A far node is drained and takes repairs with them, at 3 s too |
 | A backup's short calls, 3 s | They are between the command and one node |
 | `Retry-After` of a denial, 400 ms | It falls back on a default |
-
-A far follower of the directory was also seen to lose sight of its leader for one round trip, with no election. `status` on that node is then marked `stale`. The cause was not looked for.

@@ -51,17 +51,14 @@ class FarAdminTest {
   @MethodSource("links")
   void statusShowsWhatRuns(long roundTripMillis, boolean needed) {
     for (TestNode asked : slowDown(roundTripMillis, needed)) {
-      int unconfirmed = 0;
       for (int look = 0; look < 40; look++) {
         cluster.run(90);
         var health = cluster.admin(asked, new AdminRequest.ReadStatus(), AdminReply.Health.class);
 
         assertThat(health.nodesUp()).isEqualTo(cluster.running().size());
         assertThat(health.unavailable()).isEmpty();
-        unconfirmed += health.stale() ? 1 : 0;
+        assertThat(health.directoryLeader()).isEqualTo(cluster.directoryLeader().name);
       }
-      // A far follower of the directory can lose sight of its leader for a round trip.
-      assertThat(unconfirmed).isLessThan(10);
     }
   }
 

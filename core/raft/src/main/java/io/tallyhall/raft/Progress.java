@@ -25,6 +25,7 @@ final class Progress {
   private long sent;
   private boolean counts;
   private boolean heartbeatDue = true;
+  private boolean sleepOwed;
 
   /** Rises with each new start, so that one loss causes one resend. */
   private long round;
@@ -161,6 +162,12 @@ final class Progress {
     presence.wake();
   }
 
+  /** The leader's answer will wake it, though an {@link Asleep} may still be on its way here. */
+  void spokeUp() {
+    wake();
+    sleepOwed = true;
+  }
+
   void rejected(Rejected reply) {
     if (!isFromCurrentRun(reply.round(), reply.incarnation())) {
       return;
@@ -267,7 +274,8 @@ final class Progress {
     if (!awaitsSnapshot() && (needsSnapshot || matched < log.lastIndex())) {
       return false;
     }
-    if (heartbeatDue && !presence.isAsleep()) {
+    if (sleepOwed || (heartbeatDue && !presence.isAsleep())) {
+      sleepOwed = false;
       var heartbeat = new Append(term, round, log.last(), List.of(), log.committed());
       host.send(node, new Sleep(heartbeat, host.peerNodes().ownRun()));
     }

@@ -91,7 +91,7 @@ final class Role {
         || message instanceof Message.VoteRequest
         || message instanceof Message.SealRequest) {
       if (leadership != null) {
-        leadership.withFollower(from, Progress::wake);
+        leadership.withFollower(from, Progress::spokeUp);
       } else if (sleep != null && from == election.leader()) {
         sleep.wake();
       }

@@ -172,7 +172,11 @@ public final class DirectoryService {
             && !state.wasRemoved(member.id())
             && !isNameTaken(state, member)
             && state.propose(
-                new DirectoryCommand.Register(member), () -> reply.accept(replyTo(state, report)));
+                new DirectoryCommand.Register(member),
+                () -> {
+                  order.registered(member.id());
+                  reply.accept(replyTo(state, report));
+                });
     if (!registering) {
       reply.accept(replyTo(state, report));
     }

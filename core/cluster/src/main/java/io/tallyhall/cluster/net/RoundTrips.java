@@ -27,6 +27,6 @@ final class RoundTrips {
   long stretch(long node, int roundTrips, long nearMillis) {
     LastTwo last = byNode.get(node);
     long roundTrip = last == null ? 0 : Math.min(last.earlier(), last.later());
-    return Math.max(nearMillis, (nearMillis + 3 * roundTrips * roundTrip) / 2);
+    return Math.max(nearMillis, (nearMillis + 3L * roundTrips * roundTrip) / 2);
   }
 }
