@@ -11,3 +11,5 @@
 **Cost.** A true note with such a line must be put on one line.
 
 **Tests.** Two cases of `LimitFileTest.aDoubtfulFileIsRefusedWithItsCause`, and `aCommentIsNoHeaderAndANoteMayHaveLines`.
+
+**Of the same kind.** The tester read that a byte-order mark in the middle of a joined file, before a quoted cell, left the quotation marks in the name. A test showed it, and each line now loses its mark first.

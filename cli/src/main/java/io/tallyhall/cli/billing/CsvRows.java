@@ -29,7 +29,9 @@ final class CsvRows {
   }
 
   static List<FileEntry> entries(CsvColumns columns, String text) {
-    List<String> lines = text.lines().toList();
+    // Joined files keep their byte-order marks, which would hide a quotation mark from the parser.
+    List<String> lines =
+        text.lines().map(line -> line.startsWith("\uFEFF") ? line.substring(1) : line).toList();
     return new CsvRows(CsvHeader.find(columns, lines)).rows(lines);
   }
 

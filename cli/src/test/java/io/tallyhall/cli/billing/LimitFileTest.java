@@ -32,6 +32,7 @@ class LimitFileTest {
         "workspace,name,limit,period,notes\n# \"\nçà,tokens,5000000,month,\"Ticket\n# 4711\"\n# a\n# b\n",
         "notes,workspace,name,limit,period\n# Plans\n\"# 4711\",çà,tokens,5000000,month",
         "workspace,name,limit,period,TimeZone\n\uFEFFworkspace,name,limit,period,TimeZone\n=\"çà\",tokens,５００００００,month",
+        "workspace,name,limit,period\n\uFEFF\"çà\",tokens,5000000,month",
         "```\n| workspace | name | limit | period |\n|---|---|--:|---|\n| çà | tokens | 5’000’000 | month |\n```",
         "// Plans\n[{\"workspace\": \"çà\", \"name\": \"tokens\", \"limit\": 5000000, \"period\": \"month\", \"note\": 1,},]",
         "{\"workspace\": \"çà\", \"name\": \"tokens\", \"limit\": \"5000000.0000\", \"period\": \"month\"}\n",
