@@ -9,7 +9,7 @@ The same trust billed twice a scope whose lines were logged again after its reco
 So anything under that key shows that the hold had ended, and the restore treats the hold as released. An answered line overrules it. If the backup lacks the work, the period is named unless every time until the restore gives the same bill.
 A log that marks nothing has a line for all work, so a record of the same amounts that has no line is the commit's work too.
 
-**A gap in the fix.** The named span began where the limit was put. If that time is a guess, work can count in an earlier period, which went unnamed (seed 20,060).
+**A gap in the fix.** The named span went by the guessed times of a limit's PUT and DELETE, so work that raced one counted in a period outside it (seeds 20,060 and 30,266). Each such change's whole window is named too.
 
 **Not taken.** Ending that time at the newest line. The old cluster can have recorded the work after every line was written.
 

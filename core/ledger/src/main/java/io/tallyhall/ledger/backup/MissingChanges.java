@@ -285,11 +285,14 @@ final class MissingChanges {
       boolean before = hasGrantBeside(size, chain.subList(0, i));
       boolean after = hasGrantBeside(size, chain.subList(i + 1, chain.size()));
       if (size.line().version() > 0 ? before && after : before || after) {
-        doubts.add(
-            size.line().name(),
-            size.fromMs(),
-            size.throughMs(),
-            "the order of " + size.line().place() + " and the grants that raced it");
+        String missing = "the order of " + size.line().place() + " and the grants that raced it";
+        doubts.add(size.line().name(), size.fromMs(), size.throughMs(), missing);
+        for (TimedChange each : chain) {
+          // On the other side of a replacement, it went to another limit's period.
+          if (each.line().isGrant() && raced(each, size)) {
+            doubts.add(size.line().name(), each.fromMs(), each.throughMs(), missing);
+          }
+        }
       }
     }
   }

@@ -81,7 +81,7 @@ record WorkBiller(MergedBudgets budgets, MergeInput input, KeyGaps gaps, Doubts 
             : limitsMetBy(line);
     requireNonNull(asked, "a meter that has had a limit has an index");
     boolean held = hold != null || line.mayHaveHeld();
-    doubtItsCall(line, hold, limits);
+    doubtItsCall(line, hold);
     List<MergedBudget> met = new ArrayList<>();
     for (int limit : limits) {
       MergedBudget budget = budgets.at(limit, line.timeMs());
@@ -105,33 +105,14 @@ record WorkBiller(MergedBudgets budgets, MergeInput input, KeyGaps gaps, Doubts 
   }
 
   /** A commit counts under the limits and periods of its hold, and a record under its own. */
-  private void doubtItsCall(WorkLine line, @Nullable Hold hold, int[] met) {
+  private void doubtItsCall(WorkLine line, @Nullable Hold hold) {
     boolean undated = line.unanswered() || (hold == null && work().lacksItsRecordsTime(line));
-    // An unanswered record has its caller's time, and may have been resent until the restore.
-    long fromMs =
-        line.timeMs() - (line.unanswered() && line.op() != Op.COMMIT ? input.clockErrorMs() : 0);
-    long throughMs =
-        line.unanswered()
-            ? Math.max(input.nowMs(), input.timeMs() + input.clockErrorMs())
-            : Doubts.FROM_THEN_ON;
     for (Limit limit : budgets.limitSet().limits()) {
       if (line.amounts().get(limit.spec().meter()) == 0) {
         continue;
       }
-      if (undated && !isAlike(limit, fromMs, throughMs)) {
-        String missing =
-            line.unanswered()
-                ? "the answer to " + line.place() + ", whose work may have been recorded later"
-                : "the time at which the work of " + line.place() + " was recorded, after its hold";
-        doubts.add(limit.name(), fromMs, throughMs, missing);
-        if (IntStream.of(met).anyMatch(id -> id == limit.id())) {
-          // Work that raced the limit's PUT can count in a period before the PUT's guessed time.
-          Period made = budgets.periodAround(limit.id(), Math.max(fromMs, limit.createdAtMs()));
-          Period billed = budgets.periodAround(limit.id(), line.timeMs());
-          if (billed.startMs() < made.startMs()) {
-            doubts.add(limit.id(), billed.spanning(made), missing);
-          }
-        }
+      if (undated) {
+        doubtItsTime(line, limit);
       } else if (hold != null
           && line.op() != Op.COMMIT
           && line.timeMs() > hold.decidedAtMs()
@@ -142,6 +123,29 @@ record WorkBiller(MergedBudgets budgets, MergeInput input, KeyGaps gaps, Doubts 
             line.timeMs(),
             "the op of " + line.place() + ", whose limits changed while it was held");
       }
+    }
+  }
+
+  /** The line has only the earliest time of its bill. */
+  private void doubtItsTime(WorkLine line, Limit limit) {
+    long fromMs = line.timeMs();
+    long throughMs = Doubts.FROM_THEN_ON;
+    String missing =
+        "the time at which the work of " + line.place() + " was recorded, after its hold";
+    if (line.unanswered()) {
+      // A record has its caller's time, and either call may have been resent until the restore.
+      fromMs -= line.op() == Op.COMMIT ? 0 : input.clockErrorMs();
+      throughMs = Math.max(input.nowMs(), input.timeMs() + input.clockErrorMs());
+      missing = "the answer to " + line.place() + ", whose work may have been recorded later";
+    }
+    if (!isAlike(limit, fromMs, throughMs)) {
+      doubts.add(limit.name(), fromMs, throughMs, missing);
+    }
+    // That went by the guessed times of the limit's PUTs and DELETEs.
+    for (TimedChange change : budgets.history().switchesSince(limit.id(), fromMs)) {
+      Period first = budgets.periodAround(limit.id(), Math.max(fromMs, change.fromMs()));
+      Period last = budgets.periodAround(limit.id(), change.throughMs());
+      doubts.add(limit.id(), first.spanning(last), missing);
     }
   }
 
