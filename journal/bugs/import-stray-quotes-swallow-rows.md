@@ -6,10 +6,12 @@
 
 **Cause.** Such a file is valid CSV with a note of several lines, and nothing looked into an ignored column.
 
-**Fix.** A row is refused if a later line of any of its cells has what a whole row needs, by the test that already tells data from titles. The search for the header skips comments.
+**Fix.** A row is refused if two of the lines that it spans each have what a whole row needs, by the test that already tells data from titles. The search for the header skips comments.
+
+**A first fix failed.** It looked at the later lines of each cell. With the notes in an inner column the cell holds the end of one row and the start of the next, so a second tester had one workspace given another's limit.
 
 **Cost.** A true note with such a line must be put on one line.
 
-**Tests.** Two cases of `LimitFileTest.aDoubtfulFileIsRefusedWithItsCause`, and `aCommentIsNoHeaderAndANoteMayHaveLines`.
+**Tests.** Three cases of `LimitFileTest.aDoubtfulFileIsRefusedWithItsCause`, and `aCommentIsNoHeaderAndANoteMayHaveLines`.
 
 **Of the same kind.** The tester read that a byte-order mark in the middle of a joined file, before a quoted cell, left the quotation marks in the name. A test showed it, and each line now loses its mark first.

@@ -50,7 +50,7 @@ record CsvHeader(CsvColumns columns, int line, String separator, List<String> na
     return columnNames(columns, cells).equals(names);
   }
 
-  /** Whether a line inside a quoted cell has what a whole row needs. */
+  /** Whether a line, by itself, has what a whole row needs. */
   boolean couldBeRow(String text) {
     List<String> cells = filledCells(text);
     return cells.size() >= columns.required().size() && columns.looksLikeRow(cells);

@@ -96,11 +96,12 @@ final class CsvRows {
         CSVParser.parse(new CharArrayReader(text, offset, text.length - offset), format)) {
       for (CSVRecord record : parser) {
         List<String> cells = record.toList();
-        String line = body.get(index);
-        if (!isSkipped(line, cells)) {
-          entries.add(new FileEntry(place(index), () -> fields(line, cells)));
+        int next = first + (int) parser.getCurrentLineNumber();
+        List<String> lines = body.subList(index, next);
+        if (!isSkipped(body.get(index), cells)) {
+          entries.add(new FileEntry(place(index), () -> fields(lines, cells)));
         }
-        index = first + (int) parser.getCurrentLineNumber();
+        index = next;
         if (index < body.size() && isComment(body.get(index))) {
           return index;
         }
@@ -125,22 +126,22 @@ final class CsvRows {
         || (oneLine && filled == 1 && MARKED.matcher(line).matches());
   }
 
-  /** Two stray quotation marks make one cell of all the rows between them. */
-  private void checkNoRowIsQuoted(List<String> cells) {
-    for (String cell : cells) {
-      for (String text : cell.lines().skip(1).toList()) {
-        if (header.couldBeRow(text)) {
-          throw LimitRow.bad(
-              "line",
-              text,
-              "looks like a row, but is inside this row's quotation marks; remove a stray mark, or put the cell on one line");
-        }
-      }
+  /** Two stray quotation marks make one row of all the lines between them. */
+  private void checkIsOneRow(List<String> lines) {
+    List<String> rows = lines.stream().filter(header::couldBeRow).toList();
+    if (rows.size() > 1) {
+      throw LimitRow.bad(
+          "line",
+          rows.get(1),
+          "looks like a row, but is inside this row's quotation marks; remove a stray mark, or put the cell on one line");
     }
   }
 
-  private Map<String, String> fields(String line, List<String> cells) {
-    checkNoRowIsQuoted(cells);
+  private Map<String, String> fields(List<String> lines, List<String> cells) {
+    if (lines.size() > 1) {
+      checkIsOneRow(lines);
+    }
+    String line = lines.getFirst();
     for (int i = 0; i + 1 < cells.size() && header.separator().equals(","); i++) {
       if (header.columns().isAmount(column(i), header.names())
           && !isQuotedApart(line, cells.get(i), cells.get(i + 1))) {

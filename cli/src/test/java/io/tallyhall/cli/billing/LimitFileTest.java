@@ -33,6 +33,7 @@ class LimitFileTest {
         "notes,workspace,name,limit,period\n# Plans\n\"# 4711\",çà,tokens,5000000,month",
         "workspace,name,limit,period,TimeZone\n\uFEFFworkspace,name,limit,period,TimeZone\n=\"çà\",tokens,５００００００,month",
         "workspace,name,limit,period\n\uFEFF\"çà\",tokens,5000000,month",
+        "workspace,notes,name,limit,period\nçà,\"two\nlines\",tokens,5000000,month",
         "```\n| workspace | name | limit | period |\n|---|---|--:|---|\n| çà | tokens | 5’000’000 | month |\n```",
         "// Plans\n[{\"workspace\": \"çà\", \"name\": \"tokens\", \"limit\": 5000000, \"period\": \"month\", \"note\": 1,},]",
         "{\"workspace\": \"çà\", \"name\": \"tokens\", \"limit\": \"5000000.0000\", \"period\": \"month\"}\n",
@@ -102,6 +103,7 @@ class LimitFileTest {
           notes,workspace,name,limit,period/# 4711,w,t,5,month        | could be a comment
           workspace,name,limit,period,notes/a,t,5,day,"/b,t,5,day,"   | stray mark
           workspace,name,limit,period,notes/a,t,5,day,"x/b,t,5,day,7" | stray mark
+          workspace,notes,name,limit,period/a,",t,5,day/b,",t,9,day   | stray mark
           workspace,name,limit,period/'w ,t,5,month                   | ends in a space
           workspace,name,limit,period,replace/w,t,5,month,maybe       | true or false
           {"time_zone": "Japan", "limits": []}                        | would apply to none
