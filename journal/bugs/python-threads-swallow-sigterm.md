@@ -7,7 +7,7 @@
 **Cause.** Inferred, not traced: starting a thread blocks and unblocks signals, so either thread can take a pending one. CPython then only sets a flag, and does not wake the main thread.
 The client had begun to start a thread for each request.
 
-**Fix.** The client's threads block SIGTERM and SIGINT, and those that they start inherit that. The same script then lost none of 300.
+**Fix.** On Linux the client's threads block SIGTERM and SIGINT, and those that they start inherit that. The same script then lost none of 300.
 
 **Left.** A scope's thread is started by its caller's, as in 0.4.0, and has the window that every `Thread.start` has in CPython. Blocking around the start only moves the window to the unblocking.
 

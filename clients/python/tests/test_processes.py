@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 import socket
 import subprocess
 import sys
@@ -242,6 +243,34 @@ started.wait()
     assert repr(Bill("record", "w", record_key("k"), ONE)) in log
 
 
+def test_a_daemon_threads_use_after_the_last_bills_is_logged_as_a_new_record(node: Node) -> None:
+    program = f"""
+import atexit, threading
+atexit.register(lambda: (may_use.set(), thread.join(), print(*hold.log_lines)))
+import tallyhall
+scope = tallyhall.Client({node.url!r}).stream_reservation("w", {ONE}, key="k")
+hold, may_use = scope.__enter__(), threading.Event()
+thread = threading.Thread(target=lambda: (may_use.wait(), hold.use("tokens", 1)), daemon=True)
+thread.start()
+"""
+    command = [sys.executable, "-c", program]
+    run = subprocess.run(command, check=True, timeout=60, capture_output=True, text=True)
+    (key,) = re.findall(r"call='record', workspace='w', key='([^']+)'", run.stderr)
+    assert key != "k"
+    assert key in run.stdout
+
+
+def test_a_green_thread_leaves_the_processs_signals_alone(node: Node) -> None:
+    """As under gevent, the client's thread runs on the main one."""
+    node.run("""
+import signal
+from tallyhall._signals import leave_to_main_thread
+leave_to_main_thread()
+assert not signal.pthread_sigmask(signal.SIG_BLOCK, ())
+""")
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux tells the main thread by its id")
 def test_the_clients_threads_leave_sigterm_to_the_main_thread(node: Node) -> None:
     node.run(f"""
 import signal

@@ -29,9 +29,9 @@ def own_keepers() -> list[HoldKeeper[Any]]:
 def end_thread_if_sealed(keeper: HoldKeeper[Any], meter: str, amount: int) -> None:
     """After the last bills, what a daemon thread counts would be lost in silence."""
     if _may_end_unannounced(keeper):
-        work = {"workspace": keeper.workspace, "key": keeper.key, "amounts": {meter: amount}}
         if amount:
-            LOG.error("gave up on work that may be unbilled: %r, after the last bills", work)
+            bill = keeper.tally.set_aside({meter: amount})
+            LOG.error("gave up on work that may be unbilled: %r, after the last bills", bill)
         raise SystemExit
 
 

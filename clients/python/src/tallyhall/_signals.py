@@ -1,7 +1,9 @@
 """Keeps the signals that stop a process away from the client's threads."""
 
+import os
 import signal
 import sys
+import threading
 
 
 def leave_to_main_thread() -> None:
@@ -10,5 +12,6 @@ def leave_to_main_thread() -> None:
     A thread that starts another can take a pending signal. Python then runs the handler only when
     the main thread wakes, which one that waits without a timeout never does.
     """
-    if sys.platform != "win32":
+    # Under gevent a thread is only a greenlet on the main one, whose id on Linux is the process's.
+    if sys.platform == "linux" and threading.get_native_id() != os.getpid():
         signal.pthread_sigmask(signal.SIG_BLOCK, (signal.SIGTERM, signal.SIGINT))

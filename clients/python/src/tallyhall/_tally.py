@@ -2,6 +2,7 @@
 
 import hashlib
 import threading
+import uuid
 from dataclasses import dataclass, replace
 
 from tallyhall._answers import Amounts, Answer, Bill
@@ -74,6 +75,13 @@ class Tally:
                 if any(rest.values()):
                     self._log_call(Bill("record", self.workspace, self._rest_key, rest))
             return self.log.lines()
+
+    def set_aside(self, work: Amounts) -> Bill:
+        """A bill that is never sent, under a key that no call of this scope can take."""
+        with self.lock:
+            bill = Bill("record", self.workspace, str(uuid.uuid4()), work)
+            self._log_call(bill)
+            return bill
 
     def owes(self) -> bool:
         return self.under_way is not None or any(self._rest(self._due()).values())
