@@ -9,6 +9,7 @@
 **Fix.** A row is refused if two of the lines that it spans each have what a whole row needs, by the test that already tells data from titles. The search for the header skips comments.
 
 **A first fix failed.** It looked at the later lines of each cell. With the notes in an inner column the cell holds the end of one row and the start of the next, so a second tester had one workspace given another's limit.
+The second missed logs whose times are seconds with a fraction, since the test for a row had its own, narrower pattern for them; it now uses the parser's.
 
 **Cost.** A true note with such a line must be put on one line.
 

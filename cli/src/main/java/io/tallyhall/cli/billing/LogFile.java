@@ -29,6 +29,11 @@ record LogFile(CsvColumns columns, @Nullable ZoneId zone) {
   private static final Pattern SINCE_1970 =
       Pattern.compile("(\\d{10}(?:\\d{3}){0,3})(\\.\\d{1,12})?");
 
+  /** True of every time that a log may have. */
+  static boolean looksLikeTime(String cell) {
+    return SINCE_1970.matcher(cell).matches() || cell.matches(".*\\d:\\d\\d.*");
+  }
+
   /** Gives the file's name and text to {@code parser}, and names the file in what that throws. */
   static <T> List<T> read(Path file, BiFunction<String, String, List<T>> parser) {
     String text = TextFile.read(file, MAX_MEBIBYTES);

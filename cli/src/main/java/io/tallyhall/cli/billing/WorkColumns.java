@@ -95,7 +95,6 @@ final class WorkColumns implements CsvColumns {
 
   @Override
   public boolean looksLikeRow(List<String> cells) {
-    return cells.size() > REQUIRED.size()
-        && cells.stream().anyMatch(cell -> cell.matches("\\d{10,}|.*\\d:\\d\\d.*"));
+    return cells.size() > REQUIRED.size() && cells.stream().anyMatch(LogFile::looksLikeTime);
   }
 }

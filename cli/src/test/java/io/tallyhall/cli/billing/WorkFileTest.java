@@ -113,6 +113,13 @@ class WorkFileTest {
   }
 
   @Test
+  void strayQuotationMarksHideNoRow() {
+    String text =
+        "workspace,key,tokens,time,notes\na,k,5,1801439400.125,\"\nb,k,7,1801439400.125,\"";
+    assertThatThrownBy(() -> PLAIN.parse("log", text)).hasMessageContaining("stray mark");
+  }
+
+  @Test
   void optionsSettleWhatTheFileLeavesOpen() {
     WorkFile german = new WorkFile(".", ZoneId.of("Europe/Berlin"));
     String header = "workspace;key;tokens;time\n";
