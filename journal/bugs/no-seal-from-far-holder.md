@@ -1,11 +1,13 @@
-# A clean restart beside a dead node needs a vouch if the other node is far
+# A clean restart beside a dead node needed a vouch if the other node was far
 
-**Open.** No fix has been tried.
+**Found by** a model, a tester of the fixes.
 
-**Found by** a model, a tester of the fixes. It showed in 3 runs of 3 at 1.5 s, and not at 700 ms. The vouch works, and loses nothing.
+**How it showed.** In 3 runs of 3 at a delay of 1.5 s, and not at 700 ms. The vouch worked, and lost nothing.
 
-**Cause,** from reading. `CleanShutdown` waits a fixed second for its seals.
+**Cause.** `CleanShutdown` waited a fixed second for its seals.
 
-**To try.** Derive the wait from the round trip, within the 9 s that a stop may take.
+**Fix.** The wait stretches with the measured round trip to the farthest voter, as calls between nodes do, up to 4.5 s.
 
-**Test.** The case `no-seal-from-far-holder`, which is expected to fail.
+**Cost.** A stop may take 13 s beside a far node or a hung disk, where it took 9.
+
+**Test.** `CleanRestartTest.theStopWaitsForAFarHolder`.

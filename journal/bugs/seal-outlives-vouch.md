@@ -7,28 +7,25 @@ the copy came back, and the holder gave it the seal: 24 of 24 charges were gone 
 
 **Cause.** The holder spends a seal when a later run asks. A run that is vouched for does not ask, and the holder took that for no run at all.
 
-**Fix.** A holder gives no seal back if, since granting it, it has heard a voter fall silent for a second, and the silent voters are a quorum with the stopped one (`HeldSeals`, `PeerContacts`).
-A voter whose connections were reset had died and was not counted, and neither is one that was silent before the stop.
+**Fix.** A seal lives 30 s, and a vouch passes over its holder only once the run is that old (`HeldSeals`, `StoredSeal`). So no run that the holder missed can have decided anything while the seal lives.
 
-**Narrowed later.** Three ways round that rule were closed.
-- The third node was dead at the seal, and returned while the holder was cut off. Its machine had refused the holder's connections several times a second, and the cut ended that too.
-  So a refusal is now a sign like a word, and 3 s without either is silence. 1 s would match the probe, but a stopped node must also start, and a short pause of the holder should not call for an operator.
-- A proxy that closed connections passed for a death. Only a refusal does now.
-- Only the link to the holder was cut, so the holder heard the third all along. A `vouch` now asks the other members, and gives up on no node that one of them hears.
+- The holder times the life on its monotonic clock. The node that shows the seal also checks its own time of day against the stop's (log record 14), since the holder may have been suspended.
+- The vouched run waits on its monotonic clock, from its start. The vouch is accepted at once, and is needed only once.
+- The seal stays in the log until a recovery ends, also across a checkpoint or a snapshot, so a crash does not skip the wait. It is then marked as spent, so later vouches do not wait.
 
-**What is left, and why.** The third node's machine is silent from before the seal, or a firewall refuses for it; it returns where the holder cannot hear it; and the rest goes as above.
-The holder then sees exactly what it sees when one machine is rebooted beside a dead one, which is promised to need no operator, and all who know better are down.
-So this is a choice of availability, and a fix is possible. These are left to try:
+**Fixes that failed.** The holder tried to tell from silence whether it could have missed a run. It gave no seal back if a voter had fallen silent since the stop, and later counted refused connections as signs of life.
+A third machine that was off before the stop, or a firewall that refused for it, got round that. The holder then sees just what it sees when a node restarts beside a dead one. That record of contacts is deleted.
+A `vouch` still asks the other members, and gives up on no node that one of them hears.
 
-| Fix | Cost |
+| Not taken | Why not |
 |---|---|
-| Give no seal back while the silent voters are a quorum with the stopped one, whenever they fell silent. Only dropping seals also closes the firewall's way | A clean restart beside a silent machine waits for a `vouch`, which the contract allows |
-| Let a seal expire, and let a `vouch` that gives up on the holder of an unspent seal wait that long | That wait, and a `vouch` after a longer restart. The holder's clock must not stand still |
+| Give no seal back while the silent voters are a quorum with the stopped one | Every clean restart beside a machine that is off would need a vouch, and the firewall's way would stay open |
+| A life of minutes, for reboots | The vouch would take as long |
 
-Asking the stopped node's own address for refusals would not do: a reboot or a rescheduled container is silent too.
+**Cost.** A node that is down for 30 s beside a dead one needs a `vouch`; there was no limit before. A vouch past the holder of an unspent seal takes up to 30 s.
+Each replica writes one more small record after a clean restart. Silence of the third node during a short restart no longer costs the seal.
 
-**Cost.** If a machine falls silent while another node is stopped, the stopped one needs a `vouch` or that machine's return.
-A node that one member cannot reach and another can has to be stopped before a `vouch`.
+**What it rests on.** Either the holder's clock runs or the stopped node's time of day is right, and the vouched run's monotonic clock does not leap. While a node of 0.4.0 is a member, seals have no date, and those that it holds do not expire.
+Only for those does a vouched run still need to ask the members that it skipped, so the planted bug `skipped-holder-is-not-asked` could no longer be caught, and is gone.
 
-**Test.** `CleanRestartTest.aHolderThatWasCutOffGivesNoSealBack`, and `aHolderThatSawTheThirdDieStillGivesTheSealBack` for the other side;
-`aHolderThatWasCutOffWhileTheThirdWasDownGivesNoSealBack` and `VouchingTest.aNodeThatAnotherMemberHearsIsNotTakenForLost`. The known-issues case `seal-outlives-wrong-vouch` shows what is left.
+**Test.** `CleanRestartTest`, from `aVouchPastTheHolderEndsItsWaitOnceThatIsBack` to `aSealLastsItsLifeWhateverTheThirdDoes`, and `VouchingTest.aNodeThatAnotherMemberHearsIsNotTakenForLost`. The model's rows with `SEAL=3`.

@@ -27,7 +27,7 @@
  * SWAP: a learner may be promoted in joint consensus with the voter that it replaces.
  * SEAL: node 0 may stop cleanly once and restart twice, each time from the sealed disk or any other.
  * With SEAL=2 an operator may also vouch for its first restart while the seal's holder is away.
- * With SEAL=3 the holder is never asked, but has seen the other voters fall silent.
+ * With SEAL=3 the holder is never asked, and the vouch waits until the seal has expired.
  *
  * A request and its effect on the receiver are one step. The sender may act on the reply at any
  * later time, also after the receiver's restart, which stands for delay. Loss is a step not taken.
@@ -104,6 +104,7 @@ proctype replica(byte me) {
   :: d_step { MAY_PUBLISH(me) -> publish(me) }
   :: d_step { DAMAGE == 2 && me == 0 && restarted == 0 -> told = LAST_COMMIT(node[me].last) }
   :: d_step { SEAL == 3 && me == 0 && keepers != 0 && !holderWasCutOff -> cutOffHolder() }
+  :: d_step { SEAL == 3 && me == 0 && holderWasCutOff && !sealExpired -> expireSeal() }
   :: atomic { MAY_BE_LOST -> d_step { lose(me) }; break }
   :: d_step { MAY_RESTART && DAMAGE != 2 && !KEEPS_ITS_DISK(me) -> restart(me, 0); applySplit(me) }
   :: d_step { SEAL && me == 0 && MAY_RESTART -> restartSealed(me) }

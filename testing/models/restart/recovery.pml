@@ -111,15 +111,25 @@ inline consider(change) {
 #endif
 #define PROVEN_BY_SEAL(n) ((n) == 0 && sealReturned && WITNESSED(n))
 
+#ifndef BROKEN_VOUCH_DOES_NOT_OUTWAIT_THE_SEAL
+#define HAS_OUTWAITED_THE_SEAL (SEAL == 2 || sealExpired)
+#else
+#define HAS_OUTWAITED_THE_SEAL true
+#endif
+
 /* The operator is right that the disk is current, and wrong that the holder is lost. */
 #define VOUCHED_PAST_THE_HOLDER(n) (SEAL >= 2 && (n) == 0 && runHasSeal && restarts == 1 \
   && (needed & ~answered) == (SEAL == 2 -> keepers : holderWasCutOff << sealHolder) \
-  && QUORUM(answered, sealLast))
+  && QUORUM(answered, sealLast) && HAS_OUTWAITED_THE_SEAL)
 
 inline cutOffHolder() {
   holderWasCutOff = true;
-  sealHolder = HIGHEST(keepers);
-#ifndef BROKEN_CUT_OFF_HOLDER_KEEPS_THE_SEAL
+  sealHolder = HIGHEST(keepers)
+}
+
+inline expireSeal() {
+  sealExpired = true;
+#ifndef BROKEN_SEAL_DOES_NOT_EXPIRE
   keepers = 0
 #endif
 }

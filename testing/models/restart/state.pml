@@ -64,7 +64,7 @@ bool earlierRelease = EARLIER;
 #endif
 
 /* The seal: what node 0's disk held when it stopped, and who still keeps the value. */
-bool sealed, depositInFlight, runHasSeal, sealReturned, holderIsOwedAQuestion, holderWasCutOff;
+bool sealed, depositInFlight, runHasSeal, sealReturned, holderIsOwedAQuestion, holderWasCutOff, sealExpired;
 byte sealLast, sealTerm, sealHolder, keepers, restarts;
 
 /* The disks known to have lost something, and the last commit that node 0 has told its peers of. */

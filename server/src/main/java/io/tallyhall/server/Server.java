@@ -74,7 +74,7 @@ public final class Server {
   private static final int ATTEMPT_ROOM = 4 * ConcurrencyLimiter.MOST_ROOM;
 
   private static final int MAX_PEER_CONNECTIONS = 10_000;
-  private static final long MAX_SEAL_MS = 1_500;
+  private static final long MAX_SEAL_MS = 5_000;
   private static final long STOP_POLL_MS = 10;
   private static final long MAX_HAND_OVER_MS = 5_500;
 

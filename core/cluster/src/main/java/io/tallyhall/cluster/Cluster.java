@@ -211,10 +211,12 @@ public final class Cluster implements ReplicaListener {
     for (long peer : base.book.idsAt(peerAddress)) {
       base.book.suspect(peer);
       host.peerLost(peer);
-      if (loss.refused()) {
-        host.peerRefused(peer);
-      }
     }
+  }
+
+  /** A wait that includes a round trip to that node, given as for a near one. */
+  public long stretch(long node, long nearMillis) {
+    return base.rpc.stretch(node, nearMillis);
   }
 
   public void admin(AdminRequest request, Consumer<AdminReply> reply) {

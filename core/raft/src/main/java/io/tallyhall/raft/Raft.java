@@ -208,8 +208,13 @@ public interface Raft {
    */
   @Nullable Seal stopCleanly();
 
-  /** Right after {@link #start}, if the disk has a seal and is not damaged. */
-  void restartedFrom(Seal seal);
+  /**
+   * Right after {@link #start}, if the disk has a seal.
+   *
+   * @param mayProve the disk is not damaged, and the seal has not expired by this node's time of
+   *     day
+   */
+  void restartedFrom(Seal seal, boolean mayProve);
 
   /** False only if that entry was committed after this node's process started. */
   boolean mayHaveAppliedBefore(long index);

@@ -26,9 +26,13 @@ public interface RaftHost {
     return readFullSizes();
   }
 
-  default Contacts contacts() {
-    return Contacts.STEADY;
-  }
+  long monotonicMillis();
+
+  /**
+   * No run can redeem the seal on the disk any more. Storing {@link Seal#SPENT} spares later runs a
+   * wait for it.
+   */
+  default void noteSealSpent() {}
 
   /**
    * Whether a restarted replica that finds itself the only voter may believe that. It has no member

@@ -16,6 +16,7 @@ final class RaftReplica implements Raft {
   private final Election election;
   private final ForcedReconfiguration forcedReconfiguration;
   private final CleanStop stop;
+  private final StoredSeal storedSeal;
   private final Reports reports;
   private final TimeWitnesses witnesses;
   private final Role role;
@@ -29,12 +30,15 @@ final class RaftReplica implements Raft {
     // A crash may have come between storing a snapshot and storing its term.
     durability =
         new Durability(host, log, vote.term() < loggedTerm ? new Vote(loggedTerm, node) : vote);
-    recovery = new RestartRecovery(self, log, durability, start.mode(), host::confirmsOnlyVoter);
+    storedSeal = new StoredSeal(host);
+    recovery =
+        new RestartRecovery(
+            self, log, durability, storedSeal, start.mode(), host::confirmsOnlyVoter);
     election = new Election(self, log, durability, recovery, random);
     forcedReconfiguration = new ForcedReconfiguration(self, log, durability, random);
     stop = new CleanStop(self, log, durability);
     reports = new Reports(self, host, log, durability, recovery);
-    var heldSeals = new HeldSeals(node, log, durability, host.contacts(), random);
+    var heldSeals = new HeldSeals(log, durability, host::monotonicMillis, random);
     witnesses = new TimeWitnesses(node, log, durability, host);
     role =
         new Role(
@@ -319,8 +323,8 @@ final class RaftReplica implements Raft {
   }
 
   @Override
-  public void restartedFrom(Seal seal) {
-    recovery.restartedFrom(seal);
+  public void restartedFrom(Seal seal, boolean mayProve) {
+    storedSeal.found(seal, mayProve);
   }
 
   @Override

@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  * highest term heard, and is <b>behind</b>: it votes only for logs as recent as the best one heard,
  * until its own is.
  *
- * <p>After a clean stop it needs only a quorum's answers, and its {@link Seal} from the holder.
+ * <p>After a clean stop it needs only a quorum's answers, and its {@link Seal} from the holder. A
+ * vouch passes over that holder only once the seal has expired, or a copy of the disk could redeem
+ * it.
  */
 final class RestartRecovery {
 
@@ -38,6 +40,7 @@ final class RestartRecovery {
   private final ReplicaId self;
   private final RaftLog log;
   private final Durability durability;
+  private final StoredSeal seal;
   private final BooleanSupplier confirmedAlone;
   private final Map<Long, Report> reports = new TreeMap<>();
   private final Set<Long> recoveringRuns = new TreeSet<>();
@@ -52,8 +55,6 @@ final class RestartRecovery {
   private boolean forked;
   private boolean damaged;
   private boolean onlyRecalled;
-  private @Nullable Seal seal;
-  private boolean sealReturned;
   private long round;
   private Phase phase;
   private Membership newestSettled = Membership.NONE;
@@ -67,9 +68,11 @@ final class RestartRecovery {
       ReplicaId self,
       RaftLog log,
       Durability durability,
+      StoredSeal seal,
       Mode mode,
       BooleanSupplier confirmedAlone) {
     this.confirmedAlone = confirmedAlone;
+    this.seal = seal;
     this.self = self;
     this.log = log;
     this.durability = durability;
@@ -139,15 +142,11 @@ final class RestartRecovery {
     return false;
   }
 
-  void restartedFrom(Seal stored) {
-    seal = stored;
-  }
-
   /** Takes back whatever was concluded without every member's answer. */
   void diskIsOld(boolean onlyRecalled) {
     this.onlyRecalled = onlyRecalled;
     damaged = true;
-    seal = null;
+    seal.diskIsOld();
     if (phase == Phase.BEHIND && !(givenUp.isEmpty() && skipped.isEmpty())) {
       phase = Phase.ASKING;
     }
@@ -158,11 +157,9 @@ final class RestartRecovery {
   }
 
   void hear(long from, SealGrant grant) {
-    sealReturned |=
-        seal != null
-            && from == seal.holder()
-            && grant.value() == seal.value()
-            && grant.incarnation() == self.incarnation();
+    if (grant.incarnation() == self.incarnation()) {
+      seal.granted(from, grant);
+    }
   }
 
   /** The members that {@link #askSkipped} has yet to hear from. */
@@ -220,7 +217,9 @@ final class RestartRecovery {
     gone.stream().filter(awaited::contains).forEach(givenUp::add);
     // A lost node may have used a forgotten promise after the others answered.
     startOver();
-    return VouchOutcome.ACCEPTED;
+    return givenUp.stream().allMatch(this::isExcused)
+        ? VouchOutcome.ACCEPTED
+        : VouchOutcome.DEFERRED;
   }
 
   @Nullable RecoveryWait waitingFor() {
@@ -288,7 +287,7 @@ final class RestartRecovery {
    * in any quorum knows of that change, unless it is recovering itself.
    */
   private boolean isProvenBySeal() {
-    LogId sealed = seal != null && sealReturned ? seal.membership() : null;
+    LogId sealed = seal.provenMembership();
     return memberships().allMatch(membership -> membership.since().equals(sealed))
         && newestSettled.isQuorum(node -> node == self.node() || hasRecovered(node));
   }
@@ -344,6 +343,7 @@ final class RestartRecovery {
 
   private void finish() {
     phase = Phase.DONE;
+    seal.recoveryEnded();
     skipped.addAll(givenUp);
     recoveringRuns.clear();
     reports.clear();
@@ -383,10 +383,13 @@ final class RestartRecovery {
   private List<Long> unheard() {
     return memberships()
         .flatMap(membership -> membership.nodes().stream())
-        .filter(
-            node -> node != self.node() && !reports.containsKey(node) && !givenUp.contains(node))
+        .filter(node -> node != self.node() && !reports.containsKey(node) && !isExcused(node))
         .distinct()
         .toList();
+  }
+
+  private boolean isExcused(long node) {
+    return givenUp.contains(node) && !seal.mayBeRedeemedAt(node);
   }
 
   /** Only the logs of nodes that know that they are voters count, since no other would stand. */

@@ -88,7 +88,7 @@ final class TestNode implements RaftHost, RaftClock, Pulses.Host<Raft> {
       open(contents.start());
       Seal seal = contents.seal();
       if (seal != null) {
-        act(replica -> replica.restartedFrom(seal));
+        act(replica -> replica.restartedFrom(seal, true));
       }
     }
   }
@@ -218,6 +218,11 @@ final class TestNode implements RaftHost, RaftClock, Pulses.Host<Raft> {
   @Override
   public long millis() {
     return group.millis() + clockErrorMillis;
+  }
+
+  @Override
+  public long monotonicMillis() {
+    return group.millis();
   }
 
   @Override

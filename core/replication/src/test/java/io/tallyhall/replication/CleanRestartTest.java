@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.platform.Peers;
 import io.tallyhall.raft.Message;
+import io.tallyhall.raft.Seal;
 import io.tallyhall.raft.VouchOutcome;
 import io.tallyhall.replication.local.RaftEnvelope;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node a leads at first, and so holds b's seal. */
 class CleanRestartTest {
@@ -139,50 +142,38 @@ class CleanRestartTest {
   }
 
   @Test
-  void aRunThatWasVouchedForSpendsTheSealOnceItsHolderIsBack() throws IOException {
+  void aVouchPastTheHolderEndsItsWaitOnceThatIsBack() throws IOException {
     Map<String, byte[]> sealed = stopAndCopy();
     cluster.isolate(a);
     b.start();
     cluster.run(2_000);
-    assertThat(b.host().vouch(RANGE, List.of(a.id))).isEqualTo(VouchOutcome.ACCEPTED);
-    cluster.add(0, 5);
+    assertThat(b.host().vouch(RANGE, List.of(a.id))).isEqualTo(VouchOutcome.DEFERRED);
+    assertWaitsFor(a);
     cluster.heal();
     cluster.run(2_000);
+    assertThat(b.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.NOTHING);
+    cluster.add(0, 5);
     c.cutPower();
     restore(sealed);
 
     assertWaitsFor(c);
   }
 
-  @Test
-  void aHolderThatWasCutOffGivesNoSealBack() throws IOException {
-    Map<String, byte[]> sealed = stopAndCopy();
-    cluster.run(200);
-    cluster.isolate(a);
-    b.start();
-    cluster.run(2_000);
-    assertThat(b.host().vouch(RANGE, List.of(a.id))).isEqualTo(VouchOutcome.ACCEPTED);
-    cluster.add(0, 5);
-    c.cutPower();
-    restore(sealed);
-    cluster.heal();
-
-    assertWaitsFor(c);
-  }
-
-  @Test
-  void aHolderThatWasCutOffWhileTheThirdWasDownGivesNoSealBack() throws IOException {
-    c.kill();
-    refuseConnections(c, 2_000);
-    Map<String, byte[]> sealed = stopAndCopy();
-    refuseConnections(c, 300);
-    cluster.isolate(a);
-    List.of(b, c).forEach(TestNode::start);
-    cluster.run(3_000);
-    for (TestNode node : List.of(b, c)) {
-      assertThat(node.host().vouch(RANGE, List.of(a.id))).isEqualTo(VouchOutcome.ACCEPTED);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aVouchPastAHolderThatIsCutOffOutwaitsTheSeal(boolean thirdWasOff) throws IOException {
+    if (thirdWasOff) {
+      c.cutPower();
+      cluster.run(5_000);
     }
-    cluster.add(0, 5);
+    // An undated seal leaves it to the holder's clock.
+    cluster.founders().forEach(node -> node.besideEarlierRelease = true);
+    Map<String, byte[]> sealed = stopAndCopy();
+    cluster.isolate(a);
+    if (thirdWasOff) {
+      c.start();
+    }
+    decideWithoutTheHolder();
     c.cutPower();
     restore(sealed);
     cluster.heal();
@@ -191,17 +182,76 @@ class CleanRestartTest {
   }
 
   @Test
-  void aHolderThatSawTheThirdDieStillGivesTheSealBack() {
+  void aHolderWhoseClocksStoodStillProvesNothing() throws IOException {
+    Map<String, byte[]> sealed = stopAndCopy();
+    cluster.isolate(a);
+    cluster.run(2_000);
+    a.suspended = true;
+    decideWithoutTheHolder();
+    c.cutPower();
+    restore(sealed);
+    a.suspended = false;
+    cluster.heal();
+
+    assertWaitsFor(c);
+  }
+
+  @Test
+  void aRunThatTookACheckpointAndCrashedStillOutwaitsTheSeal() throws IOException {
     b.stopCleanly();
+    cluster.loses = packet -> packet.touches(a) && packet.touches(b);
+    b.start();
+    cluster.run(100);
+    // Its loss makes the node write a checkpoint.
+    for (String name : b.machine.disk().list()) {
+      if (name.startsWith("log")) {
+        b.machine.disk().delete(name);
+      }
+    }
+    cluster.run(5_000);
+    b.kill();
+    b.start();
+    cluster.run(2_000);
+
+    assertThat(b.view(RANGE).damaged()).isFalse();
+    assertThat(b.host().vouch(RANGE, List.of(a.id))).isEqualTo(VouchOutcome.DEFERRED);
+  }
+
+  @Test
+  void aSpentSealDelaysNoVouch() {
+    b.stopCleanly();
+    b.start();
     cluster.add(0, 5);
     cluster.run(1_000);
-    c.kill();
-    refuseConnections(c, 5_000);
+    List.of(a, b).forEach(TestNode::cutPower);
+    b.start();
+    cluster.run(2_000);
+
+    assertThat(b.host().vouch(RANGE, List.of(a.id))).isEqualTo(VouchOutcome.ACCEPTED);
+  }
+
+  @Test
+  void aSealLastsItsLifeWhateverTheThirdDoes() {
+    b.stopCleanly();
+    cluster.run(1_000);
+    c.cutPower();
+    cluster.run((int) Seal.LIFE_MILLIS - 3_000);
 
     b.start();
 
     cluster.add(5, 10);
     cluster.assertComplete(b);
+  }
+
+  @Test
+  void theStopWaitsForAFarHolder() {
+    cluster.add(0, 5);
+    c.cutPower();
+    a.delayMillis = 1_500;
+    b.stopCleanly();
+    b.start();
+
+    cluster.await("the end of its questions", () -> b.view(RANGE).unheard().isEmpty());
   }
 
   @Test
@@ -225,13 +275,11 @@ class CleanRestartTest {
     assertWaitsFor(c);
   }
 
-  /** As the machine of a stopped node does, whenever the holder sends to it. */
-  private void refuseConnections(TestNode stopped, int millis) {
-    for (int passed = 0; passed < millis; passed += 150) {
-      a.host().peerLost(stopped.id);
-      a.host().peerRefused(stopped.id);
-      cluster.run(150);
-    }
+  private void decideWithoutTheHolder() {
+    b.start();
+    cluster.run(3_000);
+    List.of(b, c).forEach(node -> node.host().vouch(RANGE, List.of(a.id)));
+    cluster.add(0, 5);
   }
 
   private Map<String, byte[]> stopAndCopy() throws IOException {

@@ -117,6 +117,9 @@ final class TestCluster {
       arrivals.runFor(1);
       long now = arrivals.now();
       for (TestNode node : nodes) {
+        if (node.suspended) {
+          continue;
+        }
         node.machine.clock().advanceMillis(1);
         if (node.isUp() && node.nextTurn(now) == now) {
           node.turn();

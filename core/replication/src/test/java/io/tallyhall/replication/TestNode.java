@@ -42,6 +42,9 @@ final class TestNode implements Peers, ReplicaListener {
 
   boolean besideEarlierRelease;
 
+  /** It takes no turns, and its clocks stand still. */
+  boolean suspended;
+
   private final TestCluster cluster;
   private final Map<Topic, Listener> listeners = new EnumMap<>(Topic.class);
   private @Nullable ReplicaHost host;
@@ -85,7 +88,10 @@ final class TestNode implements Peers, ReplicaListener {
 
   void stopCleanly() {
     boolean[] stopped = {false};
-    host().stopCleanly(() -> stopped[0] = true);
+    host()
+        .stopCleanly(
+            (node, nearMillis) -> nearMillis + 3L * cluster.node(node).delayMillis,
+            () -> stopped[0] = true);
     cluster.await("the clean stop", () -> stopped[0]);
     cutPower();
   }

@@ -10,6 +10,7 @@ import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Peers;
+import io.tallyhall.raft.Seal;
 import io.tallyhall.raft.VouchOutcome;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.host.ReplicaHost;
@@ -174,6 +175,9 @@ public final class VouchService {
     String detail =
         switch (outcome) {
           case ACCEPTED -> change;
+          case DEFERRED ->
+              "%s once its seal has expired, within %d s"
+                  .formatted(change, Seal.LIFE_MILLIS / 1_000);
           case NOT_WAITING, ASKING -> null;
           case PEER_ANSWERS -> "waits for a node that is running";
           case NO_MAJORITY -> "would have no majority without the silent nodes";
@@ -188,7 +192,7 @@ public final class VouchService {
           case NO_ARBITER -> "needs the directory, to rule out that its other voter goes on too";
           case NEWER_MEMBERS -> "has missed a change of members";
         };
-    boolean changed = outcome == VouchOutcome.ACCEPTED;
+    boolean changed = outcome == VouchOutcome.ACCEPTED || outcome == VouchOutcome.DEFERRED;
     if (changed) {
       LOG.warn("On an operator's word, the replica of range {} {}", view.group(), detail);
     }

@@ -49,6 +49,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongBinaryOperator;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -247,11 +248,6 @@ public final class ReplicaHost {
     replicas.ticks().peerLost(node);
   }
 
-  /** Its address refused a connection, so it is not running there. */
-  public void peerRefused(long node) {
-    replicas.witness().peerLost(node);
-  }
-
   public @Nullable ReplicaView view(long group) {
     LocalReplica replica = replicas.get(group);
     return replica == null ? null : views.of(replica);
@@ -429,10 +425,14 @@ public final class ReplicaHost {
         && maintenance.tended().stream().allMatch(maintenance::hasSettled);
   }
 
-  /** Ends every replica's part for good. After {@code done}, a restart needs only a quorum. */
-  public void stopCleanly(Runnable done) {
+  /**
+   * Ends every replica's part for good. After {@code done}, a restart needs only a quorum.
+   *
+   * @param stretch takes a node and a wait that suits a near one, and gives the wait for that node
+   */
+  public void stopCleanly(LongBinaryOperator stretch, Runnable done) {
     stopping = true;
-    new CleanShutdown(host, replicas, done).run();
+    new CleanShutdown(host, replicas, stretch, done).run();
   }
 
   /** Closes the log, once the workers have stopped. */

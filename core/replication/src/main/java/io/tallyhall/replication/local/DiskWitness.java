@@ -59,7 +59,6 @@ public final class DiskWitness {
 
   private final HostContext host;
   private final ReplicaRegistry replicas;
-  private final PeerContacts contacts;
   private final ForkWatch forks;
 
   /** Those that share a group with this node, and until the next listing any that says so. */
@@ -85,11 +84,6 @@ public final class DiskWitness {
     stored.keySet().forEach(node -> peers.put(node, new Peer()));
     this.host = host;
     this.replicas = replicas;
-    this.contacts = new PeerContacts(host.environment().clock());
-  }
-
-  PeerContacts contacts() {
-    return contacts;
   }
 
   /** Before anything is heard. */
@@ -107,10 +101,6 @@ public final class DiskWitness {
         forks.committedSomethingNew();
       }
     }
-  }
-
-  public void peerLost(long node) {
-    contacts.died(node);
   }
 
   public void tick() {
@@ -146,7 +136,6 @@ public final class DiskWitness {
   public void receive(long from, byte[] bytes) {
     DiskWord word = DiskWord.decode(bytes);
     Peer peer = peers.computeIfAbsent(from, _ -> new Peer());
-    contacts.heard(from);
     peer.recalls = word.yours();
     Stamp remembered = remembered(from, peer).lastStamp();
     boolean isAnswer = remembered.equals(Stamp.NONE) || word.weighedRun() == remembered.run();
@@ -261,7 +250,6 @@ public final class DiskWitness {
       if (!members.contains(node)) {
         peers.remove(node);
         stored.remove(node);
-        contacts.forget(node);
       }
     }
     forks.keepOnly(members);

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
-import io.tallyhall.raft.Contacts;
 import io.tallyhall.raft.Entry;
 import io.tallyhall.raft.LogId;
 import io.tallyhall.raft.Membership;
@@ -22,7 +21,6 @@ import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.persistence.ReplicaLogRecord;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Appended;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Committed;
-import io.tallyhall.replication.persistence.ReplicaLogRecord.Sealed;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Started;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.StoreSaved;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Voted;
@@ -44,8 +42,6 @@ public final class LocalReplica implements Replica, RaftHost {
     void wake(LocalReplica replica);
 
     PeerNodes peerNodes();
-
-    Contacts contacts();
 
     void send(long node, RaftEnvelope envelope);
 
@@ -71,6 +67,7 @@ public final class LocalReplica implements Replica, RaftHost {
   private final long group;
   private final HostContext host;
   private final Owner owner;
+  private final ReplicaSeal seal;
   private final Raft raft;
   private final Queue<Proposal> proposals = new ArrayDeque<>();
   private final Queue<AwaitingTime> awaitingTime = new ArrayDeque<>();
@@ -115,6 +112,7 @@ public final class LocalReplica implements Replica, RaftHost {
     this.state = state;
     this.host = host;
     this.owner = owner;
+    this.seal = new ReplicaSeal(host, group);
     this.raft = Raft.start(group, host.self(), start, this, host.environment().random());
     this.markedIndex = raft.lastIndex();
   }
@@ -245,8 +243,17 @@ public final class LocalReplica implements Replica, RaftHost {
   }
 
   @Override
-  public Contacts contacts() {
-    return owner.contacts();
+  public long monotonicMillis() {
+    return host.environment().clock().monotonicMillis();
+  }
+
+  @Override
+  public void noteSealSpent() {
+    seal.spent();
+  }
+
+  public ReplicaSeal seal() {
+    return seal;
   }
 
   @Override
@@ -295,10 +302,10 @@ public final class LocalReplica implements Replica, RaftHost {
       return true;
     }
     // The children of a split that is applied only after the restart would have no seals.
-    Seal seal = holdsSplit(raft.lastIndex()) ? null : raft.stopCleanly();
-    if (seal != null) {
+    Seal granted = holdsSplit(raft.lastIndex()) ? null : raft.stopCleanly();
+    if (granted != null) {
       sealed = true;
-      host.replicaLog().write(new Sealed(group, seal));
+      seal.store(granted);
     }
     return sealed;
   }

@@ -4,12 +4,10 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.platform.Peers;
-import io.tallyhall.raft.Contacts;
 import io.tallyhall.raft.Entry;
 import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.PeerNodes;
 import io.tallyhall.raft.RaftStart;
-import io.tallyhall.raft.Seal;
 import io.tallyhall.raft.Vote;
 import io.tallyhall.replication.StateMachine;
 import io.tallyhall.replication.persistence.Checkpoint;
@@ -19,6 +17,7 @@ import io.tallyhall.replication.persistence.ReplicaLogRecord.Dropped;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.FoundForked;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.FoundOld;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Repaired;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.Sealed;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.SplitApplied;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Started;
 import io.tallyhall.replication.persistence.SavedReplica;
@@ -89,9 +88,9 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     this.witness = new DiskWitness(host, this, testimony);
     for (RecoveredReplica replica : replay.replicas()) {
       LocalReplica started = start(replica.group(), replica.start(), replica.state());
-      Seal seal = replica.seal();
-      if (seal != null && !damage.affects(replica.group())) {
-        started.raft().restartedFrom(seal);
+      Sealed sealed = replica.sealed();
+      if (sealed != null) {
+        started.seal().found(sealed, started.raft(), damage.affects(replica.group()));
       }
     }
   }
@@ -413,11 +412,6 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   @Override
   public PeerNodes peerNodes() {
     return ticks.pulses();
-  }
-
-  @Override
-  public Contacts contacts() {
-    return witness.contacts();
   }
 
   @Override

@@ -4,8 +4,8 @@ import io.tallyhall.raft.Entry;
 import io.tallyhall.raft.LogId;
 import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.RaftStart;
-import io.tallyhall.raft.Seal;
 import io.tallyhall.raft.Vote;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.Sealed;
 import io.tallyhall.replication.state.AppliedState;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -23,7 +23,7 @@ public final class RecoveredReplica {
   private LogId applied;
   private Membership appliedMembership;
   private long committed;
-  private @Nullable Seal seal;
+  private @Nullable Sealed sealed;
 
   RecoveredReplica(long group, RaftStart start, @Nullable AppliedState state) {
     this.group = group;
@@ -66,12 +66,12 @@ public final class RecoveredReplica {
   }
 
   /** Of the last clean stop since the checkpoint. It may have been spent. */
-  public @Nullable Seal seal() {
-    return seal;
+  public @Nullable Sealed sealed() {
+    return sealed;
   }
 
-  void sealed(Seal newer) {
-    seal = newer;
+  void sealed(@Nullable Sealed newer) {
+    sealed = newer;
   }
 
   void vote(Vote newer) {

@@ -69,8 +69,11 @@ public sealed interface ReplicaLogRecord {
 
   record Promised(long group, AlonePromise promise) implements ReplicaLogRecord {}
 
-  /** The replica stopped cleanly. */
-  record Sealed(long group, Seal seal) implements ReplicaLogRecord {}
+  /** The replica stopped cleanly, at that time of day. */
+  record Sealed(long group, Seal seal, long wallMillis) implements ReplicaLogRecord {
+    /** Before format 5. */
+    public static final long UNDATED = 0;
+  }
 
   /** What follows relies on the record store having come this far. It is of no one group. */
   record StoreSaved(StoreVersion version) implements ReplicaLogRecord {
@@ -91,6 +94,8 @@ public sealed interface ReplicaLogRecord {
       case Dropped r -> r.removedBy().write(out.u8(5).fixed64(group()));
       case Repaired _ -> out.u8(6).fixed64(group());
       case StoreSaved r -> r.version().write(out.u8(7));
+      case Sealed r when r.wallMillis() != Sealed.UNDATED ->
+          r.seal().write(out.u8(14).fixed64(group()).fixed64(r.wallMillis()));
       case Sealed r -> r.seal().write(out.u8(8).fixed64(group()));
       case FoundForked _ -> out.u8(10).fixed64(group());
       case FoundOld r -> out.u8(9).fixed64(group()).bool(r.recalled());
@@ -115,12 +120,16 @@ public sealed interface ReplicaLogRecord {
       case 5 -> new Dropped(id, Membership.read(in));
       case 6 -> new Repaired(id);
       case 7 -> new StoreSaved(new StoreVersion(id, in.varint()));
-      case 8 -> new Sealed(id, Seal.read(in));
+      case 8 -> new Sealed(id, Seal.read(in), Sealed.UNDATED);
       case 9 -> new FoundOld(in.bool());
       case 10 -> new FoundForked(id);
       case 11 -> new Witnessed(id, DiskMark.read(in));
       case 12 -> new Promised(id, AlonePromise.read(in));
       case 13 -> new Stamped(RunHistory.Stamp.read(in), id);
+      case 14 -> {
+        long wallMillis = in.fixed64();
+        yield new Sealed(id, Seal.read(in), wallMillis);
+      }
       default -> throw new MalformedException("no log record has the tag " + tag);
     };
   }

@@ -255,7 +255,7 @@ public final class StartupReplay {
       case Voted r -> replica(group).vote(r.vote());
       case Committed r -> replica(group).commit(r.index());
       case SplitApplied r -> split(replica(group), r);
-      case Sealed r -> replica(group).sealed(r.seal());
+      case Sealed r -> replica(group).sealed(r);
       case Started r -> start(r);
       case FoundForked _ -> forkedGroup = group;
       case FoundOld r -> damage.found(r.recalled());
@@ -304,7 +304,11 @@ public final class StartupReplay {
   }
 
   private void put(long group, RaftStart start, @Nullable AppliedState state) {
-    replicas.put(group, new RecoveredReplica(group, start, state));
+    var replica = new RecoveredReplica(group, start, state);
+    RecoveredReplica earlier = replicas.put(group, replica);
+    if (earlier != null) {
+      replica.sealed(earlier.sealed());
+    }
     if (state != null) {
       tombstones.remove(group);
     }

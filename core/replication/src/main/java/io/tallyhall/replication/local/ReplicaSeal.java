@@ -1,0 +1,53 @@
+package io.tallyhall.replication.local;
+
+import io.tallyhall.platform.Peers;
+import io.tallyhall.raft.Raft;
+import io.tallyhall.raft.Seal;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.Sealed;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one replica's {@link Seal} in the log, for as long as some run might redeem it. */
+public final class ReplicaSeal {
+  private final HostContext host;
+  private final long group;
+  private @Nullable Sealed unspent;
+
+  ReplicaSeal(HostContext host, long group) {
+    this.host = host;
+    this.group = group;
+  }
+
+  void store(Seal seal) {
+    boolean dated = host.peers().allRead(Peers.Topic.DISK_WORD);
+    host.replicaLog().write(new Sealed(group, seal, dated ? wallMillis() : Sealed.UNDATED));
+  }
+
+  /** The holder's clocks may have stood still, so this node's time of day must allow it too. */
+  void found(Sealed stored, Raft raft, boolean damaged) {
+    if (!stored.seal().equals(Seal.SPENT)) {
+      boolean expired =
+          stored.wallMillis() != Sealed.UNDATED
+              && Seal.hasExpired(stored.wallMillis(), wallMillis());
+      unspent = stored;
+      raft.restartedFrom(stored.seal(), !damaged && !expired);
+    }
+  }
+
+  void spent() {
+    unspent = null;
+    if (host.replicaLog().hasRoom()) {
+      host.replicaLog().write(new Sealed(group, Seal.SPENT, Sealed.UNDATED));
+    }
+  }
+
+  /** For a checkpoint, which drops the log: a later run must still know which holder to outwait. */
+  public void logAgain() {
+    if (unspent != null) {
+      host.replicaLog().write(unspent);
+    }
+  }
+
+  private long wallMillis() {
+    return host.environment().clock().wallMillis();
+  }
+}
