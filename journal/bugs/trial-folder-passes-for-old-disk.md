@@ -18,7 +18,7 @@ After a start each says whether it ever had what the other remembers of it (`For
 | Never had that run | Lacks it | A fork |
 | Never had one of the runs, and has gone on beyond its start | Has it | A fork |
 
-One such peer of three voters shows a fork, or two of five. A folder is the wrong side of it if most of some range's voters are not merely older than it. It then exits and refuses to start, as before.
+One such peer of three voters shows a fork, or two of five. A folder is the wrong side of it if most of some range's voters are not merely older than it. It then exits and refuses to start, as before. [A later fix](trial-of-two-passes.md) covers a fork that no quorum decides.
 Until then it neither asks nor answers an accusing peer in the restart rule, so it cannot be elected, and neither replaces its memory of the other.
 A disk that turns out to be merely old notes the stamp that it lost, and counts all before it as had. Otherwise old disks on two nodes, one after the other, would look like a fork.
 

@@ -44,6 +44,8 @@ public record ReplicaView(
     /** It restarted and lacks the best log that it heard of. */
     BEST_LOG,
     /** No leader is known, or none that can commit. */
-    LEADER
+    LEADER,
+    /** As {@link #PEERS}, and the folders of those unheard have another history than its own. */
+    RIVALS
   }
 }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.platform.Peers;
 import io.tallyhall.raft.VouchOutcome;
+import io.tallyhall.replication.persistence.DiskMark;
+import io.tallyhall.replication.persistence.RunHistory.Stamp;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -154,6 +156,142 @@ class TrialFolderTest {
     decideAndRest(100, 110);
     cluster.await("both recover", () -> !b.view(RANGE).damaged() && !c.view(RANGE).damaged());
     cluster.assertFoundersComplete();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterATrialOfTwoItWaitsThoughNoQuorumOutranksIt(boolean othersRestart) throws IOException {
+    decideAndRest(0, 10);
+    b.kill();
+    Map<String, byte[]> trial = tryOutWithout(c);
+    decideAndRest(10, 50);
+    List<TestNode> restarted = othersRestart ? List.of(a, c) : List.of();
+    restarted.forEach(TestNode::kill);
+    putBack(b, trial);
+    restarted.forEach(TestNode::start);
+
+    assertThatItWaitsForAChoiceBeside(a);
+    b.kill();
+    cluster.run(2_000);
+    restarted.forEach(node -> node.host().vouch(RANGE, List.of(b.id)));
+    cluster.add(50, 60);
+    List.of(a, c).forEach(cluster::assertComplete);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itWaitsIfItsPartnerInTheTrialHasNotRunSince(boolean realNodeRestarted) throws IOException {
+    decideAndRest(0, 10);
+    c.kill();
+    Map<String, byte[]> trial = tryOutWithout(a);
+    decideAndRest(10, 50);
+    if (realNodeRestarted) {
+      b.stopCleanly();
+      b.start();
+      decideAndRest(50, 60);
+    }
+    putBack(b, trial);
+    c.start();
+
+    assertThatItWaitsForAChoiceBeside(a);
+  }
+
+  @Test
+  void aPartnerThatHasTakenItselfForOldStillCounts() throws IOException {
+    decideAndRest(0, 10);
+    c.kill();
+    Map<String, byte[]> trial = tryOutWithout(a);
+    decideAndRest(10, 50);
+    a.kill();
+    putBack(b, trial);
+    c.start();
+    cluster.run(3_000);
+    b.kill();
+    a.start();
+    cluster.run(3_000);
+    b.start();
+
+    assertThatItWaitsForAChoiceBeside(a);
+  }
+
+  @Test
+  void bothOfAPairWaitUntilTheRightFolderIsBack() throws IOException {
+    cluster.lead(RANGE, host -> host.remove(RANGE, c.id));
+    decideAndRest(0, 10);
+    c.kill();
+    Map<String, byte[]> trial = tryOutWithout(c);
+    b.kill();
+    b.start();
+    decideAndRest(10, 50);
+    List.of(a, b).forEach(TestNode::kill);
+    Map<String, byte[]> real = b.backUp();
+    putBack(b, trial);
+    a.start();
+    assertThatItWaitsForAChoiceBeside(a);
+    assertThat(a.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.RIVALS);
+
+    putBack(b, real);
+
+    cluster.add(50, 60);
+    List.of(a, b).forEach(cluster::assertComplete);
+  }
+
+  @Test
+  void aDiskThatWasSetAsideBeforeItsLastStampWasHeardIsMerelyOld() throws IOException {
+    decideAndRest(0, 10);
+    Map<String, byte[]> older = b.backUp();
+    decideAndRest(10, 20);
+    cluster.loses = packet -> packet.topic() == Peers.Topic.DISK_WORD && packet.touches(b);
+    decideAndRest(20, 30);
+    b.kill();
+    Map<String, byte[]> setAside = b.backUp();
+    cluster.heal();
+    putBack(b, older);
+    decideAndRest(30, 40);
+
+    cluster.founders().forEach(TestNode::kill);
+    putBack(b, setAside);
+    List.of(a, c).forEach(TestNode::start);
+
+    decideAndRest(40, 50);
+    cluster.assertFoundersComplete();
+  }
+
+  @Test
+  void aPeerKeepsTheRunsThatAnOldDiskHasLost() {
+    var lost = new Stamp(2, 200, 100);
+    DiskMark remembered = DiskMark.NONE.withOnly(lost);
+
+    DiskMark afterOldDisk = remembered.then(DiskMark.NONE.withOnly(new Stamp(1, 100, 0)));
+
+    assertThat(afterOldDisk.stamps()).containsExactly(lost);
+  }
+
+  private void assertThatItWaitsForAChoiceBeside(TestNode rival) {
+    for (int start = 0; start < 2; start++) {
+      b.kill();
+      b.start();
+      cluster.run(10_000);
+      assertThat(b.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.RIVALS);
+      assertThat(b.view(RANGE).unheard()).containsExactly(rival.id);
+    }
+  }
+
+  /** Returns the second node's folder from a trial that was vouched for. */
+  private Map<String, byte[]> tryOutWithout(TestNode absent) throws IOException {
+    var trial = new TestCluster(2, ReplicationSettings.TINY);
+    trial.run(10_000);
+    trial.founders().forEach(TestNode::kill);
+    List<TestNode> tried = trial.founders().stream().filter(one -> one.id != absent.id).toList();
+    for (TestNode node : tried) {
+      putBack(node, cluster.node(node.id).backUp());
+    }
+    trial.run(2_000);
+    tried.forEach(node -> node.host().vouch(RANGE, List.of(absent.id)));
+    trial.add(2_000, 2_005);
+    trial.run(2_000);
+    cluster.run(20_000);
+    return trial.node(b.id).backUp();
   }
 
   private void assertThatItStopsAndTheOthersGoOn(List<TestNode> restarted) {

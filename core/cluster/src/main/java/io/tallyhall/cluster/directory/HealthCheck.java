@@ -142,7 +142,9 @@ public final class HealthCheck {
           waits.add(wait.get());
         }
       } else if (recovering.size() < MAX_WAITS) {
-        waitForSilentNode(group, awaitingMembers(group, stuck)).ifPresent(recovering::add);
+        waitForAChoice(group, stuck)
+            .or(() -> waitForSilentNode(group, awaitingMembers(group, stuck)))
+            .ifPresent(recovering::add);
       }
     }
     return new AdminReply.Health(
@@ -166,7 +168,9 @@ public final class HealthCheck {
     Long stalledLeader = stalledLeaders.get(group.group());
     if (withoutMajority.contains(group.group())) {
       boolean isDirectoryDown = withoutMajority.contains(Groups.DIRECTORY);
-      return () -> explain(group, stuckAmong(group, group.voters()), isDirectoryDown);
+      List<StuckOn> stuck = stuckAmong(group, group.voters());
+      return () ->
+          waitForAChoice(group, stuck).orElseGet(() -> explain(group, stuck, isDirectoryDown));
     } else if (!lacking.isEmpty() && lacking.size() == liveVoters(group)) {
       return () -> waitForRecords(group, lacking);
     } else if (group.group() != Groups.DIRECTORY && withoutTime.contains(group.leader())) {
@@ -316,6 +320,20 @@ public final class HealthCheck {
   /** A group's only voter waits for nodes that are not members of it. */
   private static boolean awaitsWitnesses(StuckReplica stuck) {
     return stuck.waitsFor() == ReplicaView.Wait.PEERS && stuck.unheard().isEmpty();
+  }
+
+  /** It advises no vouch, since only the operator knows which folder ran in a trial. */
+  private Optional<AdminReply.Wait> waitForAChoice(RangeDescriptor group, List<StuckOn> stuck) {
+    List<Long> sides =
+        stuck.stream()
+            .filter(each -> each.stuck().waitsFor() == ReplicaView.Wait.RIVALS)
+            .flatMap(each -> Stream.concat(Stream.of(each.node()), each.stuck().unheard().stream()))
+            .distinct()
+            .sorted()
+            .toList();
+    String text =
+        "a choice between the folders of %s, which have different histories: stop the node whose folder ran in a trial, set that aside, and vouch for any other that still waits";
+    return sides.isEmpty() ? Optional.empty() : Optional.of(waitOf(group, sides, text));
   }
 
   private Optional<AdminReply.Wait> waitForSilentNode(RangeDescriptor group, List<StuckOn> stuck) {

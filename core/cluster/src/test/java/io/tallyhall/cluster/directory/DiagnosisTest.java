@@ -38,6 +38,17 @@ class DiagnosisTest {
   }
 
   @Test
+  void noVouchIsAdvisedForAFolderThatMayHaveRunInATrial() {
+    up(2, stuck(ReplicaView.Wait.RIVALS, false, 1L));
+    up(3, WAITS_FOR_1);
+
+    Wait wait = health(List.of(1L, 2L, 3L), List.of()).unavailable().getFirst();
+
+    assertThat(wait.vouch()).isNull();
+    assertThat(wait.waitsFor()).startsWith("a choice between the folders of n1, n2");
+  }
+
+  @Test
   void aRestartedVoterIsNamedThoughItsRangeDecides() {
     up(2, WAITS_FOR_1);
     List.of(3, 4, 5).forEach(node -> healthCheck.up(node, null));

@@ -80,7 +80,7 @@ public final class DiskWitness {
 
   DiskWitness(HostContext host, ReplicaRegistry replicas, Testimony testimony) {
     this.stored = testimony.marks();
-    this.forks = new ForkWatch(host, replicas, testimony.runs());
+    this.forks = new ForkWatch(host, replicas, testimony);
     stored.keySet().forEach(node -> peers.put(node, new Peer()));
     this.host = host;
     this.replicas = replicas;
@@ -117,7 +117,12 @@ public final class DiskWitness {
 
   /** Not before that peer has shown that this folder has the cluster's history, or may have. */
   boolean mayRecoverWith(long node) {
-    return forks.hasHeard(node) ? !forks.isAccusedBy(node) : !stored.containsKey(node);
+    return forks.hasHeard(node) ? !forks.isRival(node) : !stored.containsKey(node);
+  }
+
+  /** Whether one of the two folders may have run in a trial. */
+  boolean isRival(long node) {
+    return forks.isRival(node);
   }
 
   /** A trial's folder remembers peers, and the first of them that it hears disowns it. */
@@ -137,6 +142,7 @@ public final class DiskWitness {
     DiskWord word = DiskWord.decode(bytes);
     Peer peer = peers.computeIfAbsent(from, _ -> new Peer());
     peer.recalls = word.yours();
+    forks.rememberedByAPeer(peer.recalls.lastStamp());
     Stamp remembered = remembered(from, peer).lastStamp();
     boolean isAnswer = remembered.equals(Stamp.NONE) || word.weighedRun() == remembered.run();
     Verdict theirs = isAnswer && !remembered.equals(Stamp.NONE) ? word.verdict() : Verdict.HAD;
@@ -148,8 +154,8 @@ public final class DiskWitness {
     if (!forks.isOfAnotherHistory(word, theirs)) {
       weigh(from, word);
     }
-    // What the two remember of each other is the evidence of a fork, so an accuser's is kept.
-    peer.hasTestified = !forks.isAccusedBy(from);
+    // What the two remember of each other is the evidence of a fork, so a rival's is kept.
+    peer.hasTestified = !forks.isRival(from);
     if (peer.hasTestified && !word.mine().equals(DiskMark.NONE)) {
       peer.heard = remembered(from, peer).then(word.mine());
     }
@@ -210,12 +216,10 @@ public final class DiskWitness {
     if (peer.toldTick != tick && host.peers().allRead(Peers.Topic.DISK_WORD)) {
       peer.toldTick = tick;
       boolean hasMark = peer.hasTestified && !synced.equals(DiskMark.NONE);
-      // Only a disk that has yet to be heard can need the earlier runs to tell where it parted.
-      DiskMark yours = peer.heard == null ? remembered(node, peer) : latestOf(peer.heard);
       var word =
           new DiskWord(
               hasMark ? synced.withOnly(forks.synced()) : DiskMark.NONE,
-              yours,
+              remembered(node, peer),
               peer.heard == null,
               peer.recalls.lastStamp().run(),
               forks.weigh(peer.recalls));
@@ -230,12 +234,8 @@ public final class DiskWitness {
         && host.replicaLog().hasRoom()
         && host.peers().allRead(Peers.Topic.DISK_WORD)) {
       stored.put(node, heard);
-      host.replicaLog().write(new Witnessed(node, latestOf(heard)));
+      host.replicaLog().write(new Witnessed(node, heard.withOnly(heard.lastStamp())));
     }
-  }
-
-  private static DiskMark latestOf(DiskMark mark) {
-    return mark.withOnly(mark.lastStamp());
   }
 
   private void listPeers() {

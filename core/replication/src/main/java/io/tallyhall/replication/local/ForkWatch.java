@@ -1,30 +1,57 @@
 package io.tallyhall.replication.local;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.persistence.DiskMark;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.Echoed;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.Lacking;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Stamped;
 import io.tallyhall.replication.persistence.RunHistory;
 import io.tallyhall.replication.persistence.RunHistory.Stamp;
 import io.tallyhall.replication.persistence.RunHistory.Verdict;
+import io.tallyhall.replication.persistence.Testimony;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
-import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds out that this folder has run in a copy of the cluster. Its entries then have the cluster's
  * terms and indexes, so Raft cannot tell.
  *
- * <p>Of two disks with one history, at most one remembers something of the other that the other
- * lacks. Here a peer <b>outranks</b> this disk if it is not merely older, and <b>disowns</b> it if
- * it also never had the run that this disk remembers. That shows a fork, and a quorum of peers that
- * outrank this disk shows which side is the cluster.
+ * <p>A trial needs a quorum, so its folder remembers runs that half of some range's voters lack.
+ * The cluster needs one too, so some voter has been in both, and has gone another way than the
+ * other side remembers. The two signs together show a fork. This node then does not recover with a
+ * <b>rival</b>, a peer that shows the second, and stops for good if a quorum <b>outranks</b> it by
+ * not being merely older. Otherwise either side may be the trial, and only an operator knows which.
  */
 final class ForkWatch {
+  private static final Logger LOG = LoggerFactory.getLogger(ForkWatch.class);
   private static final long STAMP_NANOS = 1_000_000_000;
+
+  /**
+   * @param theirs a peer's verdict on what this disk remembers of it
+   * @param ours this disk's on what the peer remembers
+   */
+  private record Answer(Verdict theirs, Verdict ours) {
+    boolean outranks() {
+      return theirs == Verdict.BYPASSED || ours != Verdict.HAD;
+    }
+
+    /** Of two disks with one history, at most one remembers something that the other lacks. */
+    boolean disowns() {
+      return theirs.lacksTheRun() && outranks();
+    }
+
+    boolean diverges() {
+      return disowns() || theirs.hasGoneAnotherWay() || ours.hasGoneAnotherWay();
+    }
+  }
 
   private final HostContext host;
   private final ReplicaRegistry replicas;
@@ -33,10 +60,13 @@ final class ForkWatch {
   /**
    * By each peer's first answer in this run, before either has replaced its memory of the other.
    */
-  private final Map<Long, Boolean> outranking = new HashMap<>();
+  private final Map<Long, Answer> answers = new HashMap<>();
 
-  /** Peers that disown this disk, and may yet be joined by a quorum. */
-  private final Set<Long> accusers = new HashSet<>();
+  /** Peers that diverge, while a fork is not ruled out. */
+  private final Set<Long> rivals = new HashSet<>();
+
+  /** On the disk, since such a peer takes itself for old, and then no longer says so. */
+  private final Set<Long> lacking;
 
   private Stamp synced;
   private boolean hasNewCommits;
@@ -45,10 +75,11 @@ final class ForkWatch {
   /** The latest stamp that this disk has lost by being an old copy. */
   private long lostThrough;
 
-  ForkWatch(HostContext host, ReplicaRegistry replicas, RunHistory history) {
+  ForkWatch(HostContext host, ReplicaRegistry replicas, Testimony testimony) {
     this.host = host;
     this.replicas = replicas;
-    this.history = history;
+    this.history = testimony.runs();
+    this.lacking = testimony.lacking();
     this.synced = history.last();
   }
 
@@ -76,45 +107,55 @@ final class ForkWatch {
     }
   }
 
+  void rememberedByAPeer(Stamp stamp) {
+    if (stamp.run() == replicas.peerNodes().ownRun()
+        && mayWrite()
+        && history.noteEcho(stamp.time())) {
+      host.replicaLog().write(new Echoed(stamp.time()));
+    }
+  }
+
   boolean hasHeard(long node) {
-    return outranking.containsKey(node);
+    return answers.containsKey(node);
   }
 
   boolean isAcceptedByAllHeard() {
-    return !outranking.isEmpty() && accusers.isEmpty();
+    return !answers.isEmpty() && rivals.isEmpty();
   }
 
   /** A trial's folder remembers the trial, and hears no mark from a disk that disowns it. */
   boolean isOfAnotherHistory(DiskWord word, Verdict theirs) {
-    return word.recalled() && disowns(weigh(word.yours()), theirs);
+    return word.recalled() && new Answer(weigh(word.yours()), theirs).disowns();
   }
 
-  boolean isAccusedBy(long node) {
-    return accusers.contains(node);
-  }
-
-  /**
-   * Whether one side disowns the other, given each one's verdict on what the other remembers of it.
-   */
-  private static boolean disowns(Verdict own, Verdict others) {
-    return own.lacksTheRun() && outranks(own, others);
-  }
-
-  private static boolean outranks(Verdict own, Verdict others) {
-    return own == Verdict.BYPASSED || others != Verdict.HAD;
+  boolean isRival(long node) {
+    return rivals.contains(node);
   }
 
   /**
    * @param theirs that peer's verdict on what this disk remembers of it
    */
   void hear(long node, DiskWord word, Verdict theirs) {
-    if (hasHeard(node)) {
+    // A rival may come back on its right folder.
+    if (hasHeard(node) && !isRival(node)) {
       return;
     }
     Verdict ours = weigh(word.yours());
-    outranking.put(node, outranks(theirs, ours));
-    if (disowns(theirs, ours)) {
-      accusers.add(node);
+    var answer = new Answer(theirs, ours);
+    if (answer.equals(answers.put(node, answer))) {
+      return;
+    }
+    if (answer.diverges()) {
+      LOG.warn(
+          "This data folder and that of {} may have different histories: {}",
+          host.peers().nameOf(node),
+          answer);
+      rivals.add(node);
+    } else {
+      rivals.remove(node);
+    }
+    if (theirs.lacksTheRun() && lacking.add(node)) {
+      saveLacking(node);
     }
     if (ours != Verdict.HAD && !isOfAnotherHistory(word, theirs)) {
       lostThrough = Math.max(lostThrough, word.yours().lastStamp().time());
@@ -124,49 +165,69 @@ final class ForkWatch {
 
   /** Call it whenever the members may have changed. */
   void keepOnly(Set<Long> members) {
-    outranking.keySet().retainAll(members);
-    accusers.retainAll(members);
+    answers.keySet().retainAll(members);
+    rivals.retainAll(members);
     judge();
   }
 
   private void judge() {
-    if (!accusers.isEmpty()) {
+    if (!rivals.isEmpty()) {
       replicas.all().stream()
-          .filter(replica -> condemn(votersOf(replica), this::isAccusedBy, this::outranksThisDisk))
+          .filter(replica -> condemn(votersOf(replica), this::disowns, this::outranks))
           .findFirst()
           .ifPresent(replica -> replicas.stopAsForked(replica.group()));
     }
-    accusers.removeIf(accuser -> mayYetCondemn().noneMatch(voters -> voters.contains(accuser)));
+    rivals.removeIf(node -> !mayBeAcrossAFork(node));
+    for (long node : List.copyOf(lacking)) {
+      if (!mayBeAcrossAFork(node)) {
+        lacking.remove(node);
+        saveLacking(node);
+      }
+    }
     // Or a peer's older disk could later take the lost runs for a fork of its own.
-    if (awaitsExcuse() && mayWrite() && mayYetCondemn().findAny().isEmpty()) {
+    if (awaitsExcuse() && mayWrite() && rivals.isEmpty() && !mayYetBeCondemned()) {
       save(history.last(), lostThrough);
     }
   }
 
-  private Stream<List<Long>> mayYetCondemn() {
+  private boolean mayBeAcrossAFork(long peer) {
     return replicas.all().stream()
         .map(ForkWatch::votersOf)
-        .filter(
+        .anyMatch(
             voters ->
-                condemn(voters, node -> isUnheard(node) || isAccusedBy(node), this::mayOutrank));
+                voters.contains(peer)
+                    && couldBeATrial(voters, node -> isUnheard(node) || lacking.contains(node))
+                    && voters.stream().anyMatch(node -> isUnheard(node) || isRival(node)));
+  }
+
+  private boolean mayYetBeCondemned() {
+    return replicas.all().stream()
+        .map(ForkWatch::votersOf)
+        .anyMatch(
+            voters -> condemn(voters, this::isUnheard, node -> isUnheard(node) || outranks(node)));
+  }
+
+  private static boolean condemn(List<Long> voters, LongPredicate disowns, LongPredicate outranks) {
+    return couldBeATrial(voters, disowns)
+        && 2 * voters.stream().filter(outranks::test).count() > voters.size();
   }
 
   /** A trial needs that many beside this node to commit. Fewer may just have old disks too. */
-  private static boolean condemn(List<Long> voters, LongPredicate accuses, LongPredicate outranks) {
-    return voters.stream().filter(accuses::test).count() >= Math.max(1, voters.size() / 2)
-        && 2 * voters.stream().filter(outranks::test).count() > voters.size();
+  private static boolean couldBeATrial(List<Long> voters, LongPredicate tookPart) {
+    return voters.stream().filter(tookPart::test).count() >= Math.max(1, voters.size() / 2);
   }
 
   private static List<Long> votersOf(LocalReplica replica) {
     return replica.raft().membership().voters();
   }
 
-  private boolean outranksThisDisk(long node) {
-    return outranking.getOrDefault(node, false);
+  private boolean disowns(long node) {
+    return isRival(node) && requireNonNull(answers.get(node)).disowns();
   }
 
-  private boolean mayOutrank(long node) {
-    return isUnheard(node) || outranksThisDisk(node);
+  private boolean outranks(long node) {
+    Answer answer = answers.get(node);
+    return answer != null && answer.outranks();
   }
 
   private boolean isUnheard(long node) {
@@ -179,6 +240,12 @@ final class ForkWatch {
 
   private boolean mayWrite() {
     return host.replicaLog().hasRoom() && host.peers().allRead(Peers.Topic.DISK_WORD);
+  }
+
+  private void saveLacking(long node) {
+    if (mayWrite()) {
+      host.replicaLog().write(new Lacking(node, lacking.contains(node)));
+    }
   }
 
   private void save(Stamp stamp, long excusedThrough) {

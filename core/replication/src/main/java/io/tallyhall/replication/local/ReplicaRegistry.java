@@ -86,6 +86,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     this.damage = replay.damage();
     this.testimony = replay.testimony();
     this.witness = new DiskWitness(host, this, testimony);
+    views.findRivalsBy(witness::isRival);
     for (RecoveredReplica replica : replay.replicas()) {
       LocalReplica started = start(replica.group(), replica.start(), replica.state());
       Sealed sealed = replica.sealed();

@@ -8,15 +8,21 @@ import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.persistence.DamagedGroups;
 import io.tallyhall.replication.state.AppliedState;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Describes replicas, and tells the listener when a description changes. */
 public final class ReplicaViews {
   private final DamagedGroups damage;
   private @Nullable ReplicaListener listener;
+  private LongPredicate isRival = _ -> false;
 
   public ReplicaViews(DamagedGroups damage) {
     this.damage = damage;
+  }
+
+  void findRivalsBy(LongPredicate isRival) {
+    this.isRival = isRival;
   }
 
   public void listen(ReplicaListener listener) {
@@ -28,6 +34,8 @@ public final class ReplicaViews {
     AppliedState state = replica.state();
     Membership members = state == null ? Membership.NONE : raft.appliedMembership();
     RecoveryWait wait = raft.recoveryWait();
+    List<Long> awaited = wait == null ? List.of() : wait.nodes();
+    List<Long> rivals = wait == null ? List.of() : awaited.stream().filter(isRival::test).toList();
     return new ReplicaView(
         replica.group(),
         state == null ? null : state.bounds(),
@@ -39,8 +47,8 @@ public final class ReplicaViews {
         members.learners(),
         (state != null && raft.leader() == Raft.NOBODY ? raft.membership() : members).voters(),
         replica.isServing(),
-        waitsFor(wait, replica.hasUsableLeader()),
-        wait == null ? List.of() : wait.nodes(),
+        rivals.isEmpty() ? waitsFor(wait, replica.hasUsableLeader()) : ReplicaView.Wait.RIVALS,
+        rivals.isEmpty() ? awaited : rivals,
         damage.affects(replica.group()) || raft.lacksCommits());
   }
 

@@ -26,15 +26,18 @@ public record DiskMark(long run, long group, long index, long membersSince, List
     return new DiskMark(run, group, index, membersSince, List.of(stamp));
   }
 
-  /** The later mark, with what this one knows of the runs before it. */
+  /**
+   * The later mark, with what this one knows of the runs before it. An old disk's stamp replaces
+   * none: after its next restart it would not learn again what it has lost.
+   */
   public DiskMark then(DiskMark later) {
     Stamp latest = later.lastStamp();
     List<Stamp> all =
-        Stream.concat(
-                stamps.stream()
-                    .filter(one -> one.run() != latest.run() && one.time() < latest.time()),
-                Stream.of(latest))
-            .toList();
+        latest.time() <= lastStamp().time()
+            ? stamps
+            : Stream.concat(
+                    stamps.stream().filter(one -> one.run() != latest.run()), Stream.of(latest))
+                .toList();
     List<Stamp> kept = List.copyOf(all.subList(Math.max(0, all.size() - MAX_STAMPS), all.size()));
     return new DiskMark(later.run, later.group, later.index, later.membersSince, kept);
   }

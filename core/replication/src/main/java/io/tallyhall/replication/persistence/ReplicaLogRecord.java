@@ -56,6 +56,22 @@ public sealed interface ReplicaLogRecord {
     }
   }
 
+  /** See {@link RunHistory#noteEcho}. It is of no one group. */
+  record Echoed(long time) implements ReplicaLogRecord {
+    @Override
+    public long group() {
+      return Groups.DIRECTORY;
+    }
+  }
+
+  /** That node enters or leaves {@link Testimony#lacking}. It is of no one group. */
+  record Lacking(long node, boolean lacks) implements ReplicaLogRecord {
+    @Override
+    public long group() {
+      return Groups.DIRECTORY;
+    }
+  }
+
   /** A peer showed that the disk was an old copy; see {@link DamagedGroups#found}. */
   record FoundOld(boolean recalled) implements ReplicaLogRecord {
     @Override
@@ -99,6 +115,8 @@ public sealed interface ReplicaLogRecord {
       case Sealed r -> r.seal().write(out.u8(8).fixed64(group()));
       case FoundForked _ -> out.u8(10).fixed64(group());
       case FoundOld r -> out.u8(9).fixed64(group()).bool(r.recalled());
+      case Lacking r -> out.u8(15).fixed64(r.node()).bool(r.lacks());
+      case Echoed r -> out.u8(16).fixed64(r.time());
       case Promised r -> r.promise().write(out.u8(12).fixed64(group()));
       case Stamped r -> r.stamp().write(out.u8(13).fixed64(r.excusedThrough()));
       case Witnessed r -> r.mark().write(out.u8(11).fixed64(r.node()));
@@ -130,6 +148,8 @@ public sealed interface ReplicaLogRecord {
         long wallMillis = in.fixed64();
         yield new Sealed(id, Seal.read(in), wallMillis);
       }
+      case 15 -> new Lacking(id, in.bool());
+      case 16 -> new Echoed(id);
       default -> throw new MalformedException("no log record has the tag " + tag);
     };
   }

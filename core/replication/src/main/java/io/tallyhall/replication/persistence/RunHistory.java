@@ -35,7 +35,13 @@ public final class RunHistory {
     /** It lacks the run, and may be a copy from before it. */
     NOT_REACHED,
     /** It lacks a run, and has gone on beyond the point where that began. */
-    BYPASSED;
+    BYPASSED,
+    /** It has less of the run, and a later one. */
+    BRANCHED;
+
+    public boolean hasGoneAnotherWay() {
+      return this == BYPASSED || this == BRANCHED;
+    }
 
     public boolean lacksTheRun() {
       return this == NOT_REACHED || this == BYPASSED;
@@ -47,11 +53,17 @@ public final class RunHistory {
   /** Up to here the disk has lost runs for a known reason, or keeps no list of them. */
   private long excusedThrough;
 
+  /**
+   * The last stamp that a peer has said it remembers. An older copy of this disk is excused that
+   * much, so only going on to here shows another history.
+   */
+  private long echoedThrough;
+
   /** Takes the last stamps of some runs, oldest first. */
   public Verdict weigh(List<Stamp> stamps) {
     Verdict latest = stamps.isEmpty() ? Verdict.HAD : weigh(stamps.getLast());
     boolean partedEarlier =
-        latest.lacksTheRun() && stamps.stream().anyMatch(one -> weigh(one) == Verdict.BYPASSED);
+        latest.lacksTheRun() && stamps.stream().anyMatch(one -> weigh(one).hasGoneAnotherWay());
     return partedEarlier ? Verdict.BYPASSED : latest;
   }
 
@@ -60,10 +72,12 @@ public final class RunHistory {
       return Verdict.HAD;
     }
     Stamp reached = lastByRun.get(stamp.run());
-    if (reached != null) {
-      return stamp.time() <= reached.time() ? Verdict.HAD : Verdict.CUT_SHORT;
+    if (reached != null && stamp.time() <= reached.time()) {
+      return Verdict.HAD;
+    } else if (reached != null) {
+      return echoedThrough > reached.time() ? Verdict.BRANCHED : Verdict.CUT_SHORT;
     }
-    return last().time() > stamp.since() ? Verdict.BYPASSED : Verdict.NOT_REACHED;
+    return echoedThrough > stamp.since() ? Verdict.BYPASSED : Verdict.NOT_REACHED;
   }
 
   public Stamp last() {
@@ -72,6 +86,13 @@ public final class RunHistory {
 
   public long excusedThrough() {
     return excusedThrough;
+  }
+
+  /** Returns whether that is news. */
+  public boolean noteEcho(long time) {
+    boolean isNews = time > echoedThrough;
+    echoedThrough = Math.max(echoedThrough, time);
+    return isNews;
   }
 
   public Stamp next(long run, long wallMillis) {
@@ -92,6 +113,7 @@ public final class RunHistory {
 
   void addAll(RunHistory other) {
     excusedThrough = Math.max(excusedThrough, other.excusedThrough);
+    noteEcho(other.echoedThrough);
     other.lastByRun.values().forEach(stamp -> add(stamp, 0));
   }
 
@@ -100,11 +122,12 @@ public final class RunHistory {
   }
 
   void write(ByteWriter out) {
-    out.varint(excusedThrough).list(lastByRun.values(), Stamp::write);
+    out.varint(excusedThrough).varint(echoedThrough).list(lastByRun.values(), Stamp::write);
   }
 
   void read(ByteReader in) {
     excusedThrough = in.varint();
+    echoedThrough = in.varint();
     in.list(Stamp::read).forEach(stamp -> add(stamp, 0));
   }
 }
