@@ -182,7 +182,7 @@ final class RestartRecovery {
     if (forked) {
       return;
     }
-    if (unheard().isEmpty() && (!damaged || othersRememberWhatWasLost())) {
+    if (unheard().isEmpty() && !outwaitsSeal() && (!damaged || othersRememberWhatWasLost())) {
       conclude();
     } else if (isAsking() && isProvenBySeal()) {
       skipped.addAll(unheard());
@@ -217,14 +217,15 @@ final class RestartRecovery {
     gone.stream().filter(awaited::contains).forEach(givenUp::add);
     // A lost node may have used a forgotten promise after the others answered.
     startOver();
-    return givenUp.stream().allMatch(this::isExcused)
-        ? VouchOutcome.ACCEPTED
-        : VouchOutcome.DEFERRED;
+    return outwaitsSeal() ? VouchOutcome.DEFERRED : VouchOutcome.ACCEPTED;
   }
 
   @Nullable RecoveryWait waitingFor() {
     if (log.isEmpty()) {
       return new RecoveryWait(Reason.SNAPSHOT, needsAnswers() ? unheard() : awaitedOwners());
+    }
+    if (outwaitsSeal() && unheard().isEmpty()) {
+      return new RecoveryWait(Reason.SEAL, List.of());
     }
     if (needsAnswers()) {
       return new RecoveryWait(Reason.UNHEARD_VOTERS, unheard());
@@ -383,13 +384,14 @@ final class RestartRecovery {
   private List<Long> unheard() {
     return memberships()
         .flatMap(membership -> membership.nodes().stream())
-        .filter(node -> node != self.node() && !reports.containsKey(node) && !isExcused(node))
+        .filter(
+            node -> node != self.node() && !reports.containsKey(node) && !givenUp.contains(node))
         .distinct()
         .toList();
   }
 
-  private boolean isExcused(long node) {
-    return givenUp.contains(node) && !seal.mayBeRedeemedAt(node);
+  private boolean outwaitsSeal() {
+    return isAsking() && givenUp.stream().anyMatch(seal::mayBeRedeemedAt);
   }
 
   /** Only the logs of nodes that know that they are voters count, since no other would stand. */

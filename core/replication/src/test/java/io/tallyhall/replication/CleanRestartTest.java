@@ -148,7 +148,9 @@ class CleanRestartTest {
     b.start();
     cluster.run(2_000);
     assertThat(b.host().vouch(RANGE, List.of(a.id))).isEqualTo(VouchOutcome.DEFERRED);
-    assertWaitsFor(a);
+    cluster.run(5_000);
+    assertThat(b.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.PEERS);
+    assertThat(b.view(RANGE).unheard()).isEmpty();
     cluster.heal();
     cluster.run(2_000);
     assertThat(b.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.NOTHING);
