@@ -56,6 +56,14 @@ public final class History {
     attemptsByCall.computeIfAbsent(call, _ -> new ArrayList<>()).add(attempt);
   }
 
+  /** The attempts of all calls with that request. */
+  public List<Exchange> attemptsOf(Request request) {
+    return attemptsByCall.entrySet().stream()
+        .filter(call -> call.getKey().request().equals(request))
+        .flatMap(call -> call.getValue().stream())
+        .toList();
+  }
+
   /**
    * For a call that has just ended. If none of its own attempts got its answer, it joined another
    * call's, and must keep every promise as an attempt does.

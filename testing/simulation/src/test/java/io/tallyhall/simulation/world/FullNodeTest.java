@@ -38,6 +38,7 @@ class FullNodeTest {
 
   private final World world =
       new World(1, Instant.parse("2030-01-01T00:00:00Z").toEpochMilli(), 50_000_000, null);
+  private final History history = new History();
   private SimulatedCluster cluster;
   private SimulatedCaller caller;
   private int keys;
@@ -77,7 +78,7 @@ class FullNodeTest {
     small.forEach(this::assertWithinItsRoom);
     assertThat(status().state()).isEqualTo("unavailable");
     assertThat(status().unavailable()).allMatch(wait -> wait.waitsFor().startsWith("room for"));
-    assertThat(ask(decide(Op.CHARGE, "new")).status()).isEqualTo(Status.BUSY);
+    assertThatANewKeyIsRefused();
     assertThat(ask(decide(Op.CHARGE, "k0")).status()).isEqualTo(Status.ALLOWED);
     assertThat(ask(decide(Op.COMMIT, "held")).status()).isEqualTo(Status.COMMITTED);
 
@@ -94,7 +95,7 @@ class FullNodeTest {
     world.runFor(10 * SECOND);
 
     assertThat(ask(decide(Op.CHARGE, "k0")).status()).isEqualTo(Status.ALLOWED);
-    assertThat(ask(decide(Op.CHARGE, "new")).status()).isEqualTo(Status.BUSY);
+    assertThatANewKeyIsRefused();
   }
 
   @Test
@@ -157,7 +158,7 @@ class FullNodeTest {
                     listener));
     cluster.machines().forEach(Machine::start);
     assertThat(world.runUntil(cluster::isReady, 20 * SECOND)).isTrue();
-    caller = new SimulatedCaller(world, cluster, new History());
+    caller = new SimulatedCaller(world, cluster, history);
     ask(new Request.PutLimit(SHOP, "t", LimitSpec.of("t", PeriodKind.YEAR), 1 << 30, null, 1));
   }
 
@@ -170,6 +171,17 @@ class FullNodeTest {
       world.runFor(5 * SECOND);
     }
     return machine;
+  }
+
+  /** By its attempts, since the call ends in doubt if one is under way at its deadline. */
+  private void assertThatANewKeyIsRefused() {
+    Request request = decide(Op.CHARGE, "new");
+    ask(request);
+    world.runFor(SECOND);
+    assertThat(history.attemptsOf(request))
+        .map(attempt -> requireNonNull(attempt.answer()).status())
+        .endsWith(Status.BUSY)
+        .isSubsetOf(Status.BUSY, Status.MOVING);
   }
 
   private void assertWithinItsRoom(Machine machine) {
