@@ -50,7 +50,8 @@ public final class Heartbeats {
       @Nullable Shortage shortage,
       @Nullable Boolean rations,
       List<RangeLoad> led,
-      long settingsVersion) {
+      long settingsVersion,
+      boolean needsHelpToLeave) {
     ClockReport report() {
       return clocks != null
           ? clocks
@@ -214,11 +215,13 @@ public final class Heartbeats {
         room.shortage(),
         room.rations(),
         shared,
-        sharedSettings.offered().version());
+        sharedSettings.offered().version(),
+        meter.isDraining() && room.reportedShortage() != null);
   }
 
   private void hear(long from, Heartbeat heartbeat) {
     peerLoads.hear(from, heartbeat.load());
+    peerLoads.hearOfLeaving(from, heartbeat.needsHelpToLeave());
     memory.hear(from, heartbeat.memory(), heartbeat.largestSlices());
     room.hear(from, heartbeat.shortage(), Boolean.TRUE.equals(heartbeat.rations()));
     meter.hear(heartbeat.led());

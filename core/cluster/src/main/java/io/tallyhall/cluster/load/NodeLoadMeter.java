@@ -61,6 +61,7 @@ public final class NodeLoadMeter {
   private long slicedMillis = Long.MIN_VALUE;
   private long roomyMillis;
   private boolean overloaded;
+  private boolean draining;
 
   /** A mean node's. A range that alone is as much work is too hot to share a node. */
   private double hotWork;
@@ -91,6 +92,14 @@ public final class NodeLoadMeter {
 
   public void setSlow(@Nullable SlowResource resource) {
     slow = resource;
+  }
+
+  public void setDraining(boolean isDraining) {
+    draining = isDraining;
+  }
+
+  public boolean isDraining() {
+    return draining;
   }
 
   public void changed(ReplicaView view) {

@@ -4,9 +4,11 @@ import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.platform.Clock;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -44,6 +46,7 @@ public final class PeerLoads {
   private final Clock clock;
   private final AddressBook book;
   private final Map<Long, Heard> firstHand = new TreeMap<>();
+  private final Set<Long> needingHelp = new HashSet<>();
   private Overview overview = Overview.NONE;
   private long overviewMillis;
 
@@ -54,6 +57,20 @@ public final class PeerLoads {
 
   public void hear(long node, Load load) {
     firstHand.put(node, new Heard(load, clock.monotonicMillis()));
+  }
+
+  public void hearOfLeaving(long node, boolean needsHelp) {
+    if (needsHelp) {
+      needingHelp.retainAll(firstHand.keySet());
+      needingHelp.add(node);
+    } else {
+      needingHelp.remove(node);
+    }
+  }
+
+  /** That peer drains, but is too full to keep up with its ranges, so it may not know them all. */
+  public boolean needsHelpToLeave(long node) {
+    return needingHelp.contains(node);
   }
 
   public void hear(Overview latest) {

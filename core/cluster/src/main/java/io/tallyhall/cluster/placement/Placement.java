@@ -48,6 +48,7 @@ public final class Placement {
   /** Call a few times a second. Returns whether this node needs more places for its replicas. */
   public boolean tick(Departure departure, boolean stopping) {
     boolean leaving = departure != Departure.NONE;
+    site.meter().setDraining(departure == Departure.DRAINING);
 
     long now = site.nowMillis();
     if (leaving

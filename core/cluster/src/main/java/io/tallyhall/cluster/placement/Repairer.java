@@ -13,9 +13,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The moves that are needed whatever the load. A leader replaces dead voters, adds missing ones and
- * clears up after abandoned moves. Any node moves its own replicas away when it drains or stays
- * slow, or when they share a host or zone with another that they need not.
+ * The moves that are needed whatever the load. A leader replaces dead voters and full ones that
+ * drain, adds missing ones and clears up after abandoned moves. Any node moves its own replicas
+ * away when it drains or stays slow, or when they share a host or zone with another that they need
+ * not.
  */
 public final class Repairer {
   private static final Logger LOG = LoggerFactory.getLogger(Repairer.class);
@@ -103,6 +104,13 @@ public final class Repairer {
       return replace(view, lost.or(() -> dead).orElse(Peers.NOBODY));
     } else if (unfinished) {
       site.host().remove(view.group(), view.learners().getFirst());
+    } else {
+      return view.voters().stream()
+          .filter(site.peerLoads()::needsHelpToLeave)
+          .findFirst()
+          .filter(_ -> relocations.isHealthy(view))
+          .map(leaving -> replace(view, leaving))
+          .orElse(false);
     }
     return false;
   }

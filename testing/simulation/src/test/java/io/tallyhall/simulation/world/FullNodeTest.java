@@ -23,8 +23,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clusters in which key records use up some nodes' disk or index memory. */
@@ -141,12 +143,46 @@ class FullNodeTest {
     assertThat(charge(100)).isEqualTo(100);
   }
 
+  @ParameterizedTest
+  @CsvSource({"disk, false", "disk, true", "index_memory, false", "index_memory, true"})
+  void aFullNodeIsDrainedThoughItHasMissedASplit(String resource, boolean restarts) {
+    start(4);
+    var shop =
+        admin(new AdminRequest.ListRanges(SHOP), AdminReply.Ranges.class).ranges().getFirst();
+    int follower =
+        IntStream.range(1, 4)
+            .filter(i -> shop.replicas().contains(cluster.machines().get(i).name()))
+            .findFirst()
+            .orElseThrow();
+    Machine small = shrink(follower, resource);
+    charge(MORE_THAN_FIT);
+    assertThat(status().full()).hasSize(1);
+    admin(new AdminRequest.Split(SHOP, 4, true, 0), AdminReply.Ranges.class);
+    if (restarts) {
+      small.kill();
+      small.start();
+    }
+    world.runFor(5 * SECOND);
+
+    admin(new AdminRequest.Drain(small.name(), false), AdminReply.Done.class);
+    assertThat(charge(4_500)).isEqualTo(4_500);
+
+    assertThat(admin(new AdminRequest.ListNodes(), AdminReply.Nodes.class).nodes())
+        .filteredOn(node -> node.name().equals(small.name()))
+        .extracting(AdminReply.NodeInfo::state)
+        .containsExactly("drained");
+  }
+
   private void start() {
+    start(3);
+  }
+
+  private void start(int nodes) {
     var replication = new ReplicationSettings(16 << 10, 16 << 10, 4 << 20, 2);
     cluster =
         new SimulatedCluster(
             world,
-            3,
+            nodes,
             3,
             MILLI,
             (machine, listener) ->
@@ -202,11 +238,15 @@ class FullNodeTest {
   }
 
   private AdminReply.Health status() {
+    return admin(new AdminRequest.ReadStatus(), AdminReply.Health.class);
+  }
+
+  private <T extends AdminReply> T admin(AdminRequest request, Class<T> expected) {
     List<AdminReply> replies = new ArrayList<>();
     Machine asked = cluster.machines().getFirst();
-    asked.input(node -> node.admin(new AdminRequest.ReadStatus(), replies::add));
+    asked.input(node -> node.admin(request, replies::add));
     assertThat(world.runUntil(() -> !replies.isEmpty(), 20 * SECOND)).isTrue();
-    return (AdminReply.Health) replies.getFirst();
+    return expected.cast(replies.getFirst());
   }
 
   private Request.Decide decide(Op op, String key) {
