@@ -8,6 +8,14 @@
 
 **Fix.** Where every founder has every range, one that was told passes its own response on. Two of three then elect, and the empty seed joins as a new member.
 
-**What is left.** With more founders than replicas, no other founder has the whole plan. Such a founding still has to start again from empty folders.
+**Second fix.** With more founders than replicas, no founder's response is another's. So the seeds take copies of the whole plan with their applications, and each then answers founders from its copy.
+The first seed tells nobody until another seed has admitted it, which shows that the copy is durable. If it comes back empty it takes a copy too, for the founders that ask only it.
 
-**Test.** `BootstrapTest.aFoundingEndsThoughTheFirstSeedLosesItsDiskHalfWay`.
+**Cost.** Such a founding takes one or two more rounds of applications, or 10 s more if every other seed falls silent just then.
+
+**What is left.** If there is no other seed, or none has answered for those 10 s, the plan has one copy. A founding that loses it halfway must start again from empty folders; nothing has been decided by then.
+The case `large-founding-loses-first-disk` now shows that.
+
+**Not taken.** The plan in every response: for 2,550 founders the first seed would send each of them all 2,550 members. Waiting for the copy for ever: a dead seed, or one of 0.4.0, would stop the founding.
+
+**Test.** `BootstrapTest.aFoundingEndsThoughTheFirstSeedLosesItsDiskHalfWay`, `soDoesOneWithMoreFoundersThanReplicas` and `aFoundingEndsThoughTheOtherSeedFallsSilentBeforeItHasThePlan`.

@@ -1,6 +1,6 @@
-"""Five founders form a cluster although the first seed loses its disk halfway.
+"""Five founders form a cluster although their only seed loses its disk halfway.
 
-The first seed tells one founder the plan, while three are paused, and comes back empty. With
+The seed tells one founder the plan, while three are paused, and comes back empty. With
 CONTROL=1 it keeps its disk.
 """
 
@@ -13,10 +13,10 @@ SLOTS, PAUSED, TOLD = range(5), (1, 2, 3), 4
 
 fleet = Fleet()
 for slot in (0, *PAUSED):
-    fleet.start(slot, seeds=list(SLOTS), founders=len(SLOTS))
+    fleet.start(slot, seeds=[0], founders=len(SLOTS))
 fleet.wait_live(0, *PAUSED)
 time.sleep(2)
-fleet.start(TOLD, seeds=list(SLOTS), founders=len(SLOTS))
+fleet.start(TOLD, seeds=[0], founders=len(SLOTS))
 deadline = time.time() + 60
 while not fleet.log(TOLD):
     require(time.time() < deadline, "the last founder did not start")

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.membership.BootstrapSettings;
 import io.tallyhall.platform.fake.MemoryDisk;
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -168,6 +170,44 @@ class BootstrapTest {
     cluster.cutOff.clear();
 
     cluster.startAll().await("the cluster is whole", 60_000, () -> cluster.isWhole(3));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, n3", "5, n5", "9, n3", "9, n9", "20, n3", "20, n20"})
+  void soDoesOneWithMoreFoundersThanReplicas(int founders, String last) throws IOException {
+    TestCluster cluster = new TestCluster().plan(founders);
+    List<TestNode> early = cluster.nodes.stream().filter(node -> !node.name.equals(last)).toList();
+    early.forEach(TestNode::start);
+    cluster.run(20_000);
+    cluster.cutOff.addAll(early.subList(1, early.size()));
+    startBesideTheFirstSeed(cluster.node(last));
+    cluster.run(3_000);
+    assertThat(cluster.node("n1").disk.list()).contains("charter");
+    cluster.node("n1").wipe();
+    cluster.cutOff.clear();
+
+    cluster.startAll().await("the cluster is whole", 60_000, () -> cluster.isWhole(3));
+    assertThat(cluster.nodes.stream().map(node -> node.cluster.id()).distinct()).hasSize(1);
+  }
+
+  @Test
+  void aFoundingEndsThoughTheOtherSeedFallsSilentBeforeItHasThePlan() {
+    TestCluster cluster = new TestCluster();
+    cluster.seeds = 2;
+    cluster.plan(5).nodes.subList(0, 4).forEach(TestNode::start);
+    cluster.run(3_000);
+    cluster.cutOff.add(cluster.node("n2"));
+    startBesideTheFirstSeed(cluster.node("n5"));
+
+    cluster.await("the first seed is ready", 40_000, cluster.node("n1")::isReady);
+  }
+
+  /** A founder that is no seed would otherwise pick one at random, which may be cut off. */
+  private static void startBesideTheFirstSeed(TestNode node) {
+    if (!node.bootstrap.seeds().contains(node.address)) {
+      node.bootstrap = new BootstrapSettings(List.of("n1:1"), node.bootstrap.founders(), 3, 4);
+    }
+    node.start();
   }
 
   @Test

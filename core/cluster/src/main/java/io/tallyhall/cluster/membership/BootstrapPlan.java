@@ -47,6 +47,15 @@ record BootstrapPlan(
         interleave(interleave(sorted, Member::host), Member::zone));
   }
 
+  boolean includes(long node) {
+    return ring.stream().anyMatch(founder -> founder.id() == node);
+  }
+
+  /** Whether founders get different responses, so that none can pass its own on. */
+  boolean differsByFounder() {
+    return ring.size() > replicas;
+  }
+
   /** By founder. The work grows with the cluster, so it is not for the decision thread. */
   Map<Long, JoinResponse> responses() {
     boolean large = ring.size() > DirectoryProtocol.NODES_PER_RELAY;

@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Founds a cluster, on the first seed. It waits until enough empty nodes have applied and every
- * seed has said that it is empty too, and tells nobody before the plan is durable.
+ * seed has said that it is empty too, and tells nobody before the plan is durable. The other seeds
+ * keep copies, so that the founding can end without the first seed's disk.
  */
 final class Bootstrapper {
   private static final Logger LOG = LoggerFactory.getLogger(Bootstrapper.class);
@@ -31,6 +32,9 @@ final class Bootstrapper {
   /** A lone seed has no other to ask, so it first listens for an old cluster's heartbeats. */
   private static final long LONE_SEED_WAIT_MILLIS = 1_500;
 
+  /** For another seed to take its copy. One that has fallen silent must not stop the founding. */
+  private static final long COPY_WAIT_MILLIS = 10_000;
+
   private record Applicant(Member member, long appliedMillis) {}
 
   private final Environment environment;
@@ -39,7 +43,10 @@ final class Bootstrapper {
   private final Set<String> emptySeeds = new HashSet<>();
   private final Sightings sightings;
   private final long notBeforeMillis;
+  private final long self;
+  private long withheldUntilMillis = Long.MIN_VALUE;
   private boolean writing;
+  private @Nullable BootstrapPlan plan;
   private Map<Long, JoinResponse> responses = Map.of();
 
   Bootstrapper(
@@ -51,13 +58,14 @@ final class Bootstrapper {
     this.environment = environment;
     this.bootstrap = bootstrap;
     this.sightings = sightings;
+    this.self = own.self().id();
     this.notBeforeMillis = now() + (bootstrap.seeds().size() == 1 ? LONE_SEED_WAIT_MILLIS : 0);
     try {
       for (byte[] piece : PieceFile.read(environment.disk(), FILE).orElse(List.of())) {
         BootstrapPlan found = RecordJson.read(piece, BootstrapPlan.class);
         JoinResponse joined = own.admission();
-        if (found.ring().stream().anyMatch(founder -> founder.id() == own.self().id())
-            && (joined == null || joined.cluster() == found.cluster())) {
+        if (found.includes(self) && (joined == null || joined.cluster() == found.cluster())) {
+          plan = found;
           responses = found.responses();
         } else {
           LOG.warn("The bootstrap plan in the file charter is from another folder, and is ignored");
@@ -71,6 +79,21 @@ final class Bootstrapper {
 
   @Nullable JoinResponse responseFor(long node) {
     return responses.get(node);
+  }
+
+  /** Whether no other seed may have the plan yet. One that admits this node has it. */
+  boolean awaitsACopy() {
+    return now() < withheldUntilMillis;
+  }
+
+  @Nullable BootstrapPlan planForSeeds() {
+    return plan != null && plan.differsByFounder() ? plan : null;
+  }
+
+  void keepCopy(BootstrapPlan copy) {
+    if (!hasFounded()) {
+      keep(copy, () -> {});
+    }
   }
 
   boolean hasFounded() {
@@ -93,7 +116,7 @@ final class Bootstrapper {
     }
   }
 
-  void apply(Member applicant, Member self) {
+  void apply(Member applicant, Member profile) {
     long now = now();
     applicants.remove(applicant.name());
     applicants.put(applicant.name(), new Applicant(applicant, now));
@@ -101,11 +124,11 @@ final class Bootstrapper {
         > APPLICATION_LIFE_MILLIS) {
       applicants.pollFirstEntry();
     }
-    Applicant own = applicants.get(self.name());
+    Applicant own = applicants.get(profile.name());
     if (bootstrap.founders() > 0
         && applicants.size() >= bootstrap.founders()
         && own != null
-        && own.member().equals(self)
+        && own.member().equals(profile)
         && emptySeeds.containsAll(bootstrap.seeds())
         && now >= notBeforeMillis
         && !sightings.forbidFounding()) {
@@ -116,19 +139,34 @@ final class Bootstrapper {
   private void found() {
     List<Member> founders = applicants.values().stream().map(Applicant::member).toList();
     BootstrapPlan drawn = BootstrapPlan.draw(founders, bootstrap, environment.random());
+    keep(
+        drawn,
+        () -> {
+          if (drawn.differsByFounder() && bootstrap.seeds().size() > 1) {
+            withheldUntilMillis = now() + COPY_WAIT_MILLIS;
+          }
+          LOG.info("Founded a cluster of {} nodes", founders.size());
+        });
+  }
+
+  /** A seed that is no founder, as the first one after it has lost its disk, saves nothing. */
+  private void keep(BootstrapPlan kept, Runnable done) {
     writing = true;
     environment
         .workers()
         .submit(
             Workers.Lane.FLUSH,
             () -> {
-              PieceFile.write(environment.disk(), FILE, RecordJson.write(drawn));
-              return drawn.responses();
+              if (kept.includes(self)) {
+                PieceFile.write(environment.disk(), FILE, RecordJson.write(kept));
+              }
+              return kept.responses();
             },
             written -> {
+              plan = kept;
               responses = written;
               applicants.clear();
-              LOG.info("Founded a cluster of {} nodes", founders.size());
+              done.run();
             },
             failure -> {
               DiskFailures.stopUnlessFull(failure);

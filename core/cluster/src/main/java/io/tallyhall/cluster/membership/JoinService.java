@@ -36,14 +36,20 @@ public final class JoinService {
     OTHER
   }
 
-  private record Application(Member applicant, Role receiver) {}
+  /**
+   * @param wantsPlan the applicant is a seed that has no copy of the bootstrap plan
+   */
+  private record Application(Member applicant, Role receiver, boolean wantsPlan) {}
 
   /**
    * @param empty it comes from a node that belongs to no cluster
    * @param needsSeeds it comes from a lone node whose settings must name another before it can grow
    */
   private record ApplicationReply(
-      boolean empty, @Nullable JoinResponse admission, boolean needsSeeds) {}
+      boolean empty,
+      @Nullable JoinResponse admission,
+      boolean needsSeeds,
+      @Nullable BootstrapPlan plan) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(JoinService.class);
   private static final RpcMethod<Application, ApplicationReply> APPLY =
@@ -168,7 +174,7 @@ public final class JoinService {
     rpc.callAddress(
         address,
         APPLY,
-        new Application(self, role),
+        new Application(self, role, isSeed && !bootstrapper.hasFounded()),
         TIMEOUT_MILLIS,
         response -> {
           if (response == null || isMember()) {
@@ -181,6 +187,9 @@ public final class JoinService {
           }
           seedSelector.answered(address, environment.clock().monotonicMillis());
           bootstrapper.seedAnswered(address, response.empty());
+          if (response.plan() != null) {
+            bootstrapper.keepCopy(response.plan());
+          }
           JoinResponse admission = response.admission();
           if (admission != null) {
             file.save(
@@ -206,7 +215,7 @@ public final class JoinService {
     rpc.callAddress(
         seeds.getFirst(),
         APPLY,
-        new Application(application.applicant(), Role.BOOTSTRAPPER),
+        new Application(application.applicant(), Role.BOOTSTRAPPER, false),
         PASS_TIMEOUT_MILLIS,
         forwarded -> {
           JoinResponse admission = forwarded == null ? null : forwarded.admission();
@@ -220,22 +229,29 @@ public final class JoinService {
       if (application.receiver() == Role.BOOTSTRAPPER) {
         bootstrapper.apply(application.applicant(), self);
       }
-      return new ApplicationReply(true, null, false);
+      return new ApplicationReply(true, null, false, null);
     }
+    BootstrapPlan plan =
+        application.wantsPlan() && joinResponse.get() == null ? bootstrapper.planForSeeds() : null;
     JoinResponse asFounder = responseForFounder(application.applicant().id());
     if (asFounder != null) {
-      return new ApplicationReply(false, asFounder, false);
+      return new ApplicationReply(false, asFounder, false, plan);
     }
     return mayAdmit.getAsBoolean()
-        ? new ApplicationReply(false, joinResponse.get(), false)
-        : new ApplicationReply(false, null, seeds.size() == 1);
+        ? new ApplicationReply(false, joinResponse.get(), false, plan)
+        : new ApplicationReply(false, null, seeds.size() == 1, plan);
   }
 
   /** The first seed may have lost the plan with its disk before it had told everybody. */
   private @Nullable JoinResponse responseForFounder(long applicant) {
     JoinResponse planned = bootstrapper.responseFor(applicant);
     JoinResponse own = file.content().admission();
-    return planned == null && own != null && own.isAlsoFor(applicant) ? own : planned;
+    if (own == null) {
+      return bootstrapper.awaitsACopy() ? null : planned;
+    } else if (planned != null && planned.cluster() == own.cluster()) {
+      return planned;
+    }
+    return own.isAlsoFor(applicant) ? own : null;
   }
 
   private void warnOfLoneNode(String address) {
