@@ -8,6 +8,10 @@
 A promotion counts once it is logged, so neither it nor the charge needs node0. node0 and node2 have the same disks and have had the same messages in both, and the operator's word is true in both.
 Going on would decide that key again in the second. node2 adds nothing: it has had no entry since its removal.
 
+No other rule of repair escapes this. For a repair to end, node1 and node3 must at some point become a majority, and node0 must have agreed to that.
+From its last word until it hears the result, node0 cannot tell whether they have. A rule can make that time shorter, or begin it later, as a swap in joint consensus would, but cannot remove it.
+It begins only once the copy is complete. And the two losses are two of the range's three current replicas, which no range of three is promised to survive.
+
 **What would narrow it.** The pair could first commit a notice that it means to promote. A survivor without the notice would know that the learner had no vote. That was not built:
 - it adds a state to every membership and a step to every repair, for three failures in a row;
 - the refusal would stay for the round trip after the notice;

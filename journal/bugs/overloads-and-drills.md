@@ -26,3 +26,12 @@ Each run took about 530 s of CPU in 97 s, so the earlier runs, on four shared co
 - On a quiet machine `roll`'s restarts took 33 to 35 s, and 37 s on 0.4.0. So they have not become slower.
 
 The drills are unchanged, and the README lists them.
+
+## Tests that flip with other changes
+
+A model looked for a fault of the balancer behind them. `RefusedDemandTest` [had one](overloaded-followers-take-no-lead.md).
+
+`SpreadTest` has none. Its split was run on 60 seeds, and looked at after 10, 20 and 30 s. In each the ranges outside the sets and the peers no longer changed after 10 s, and no node led more than 10,003 requests a second, of a mean of about 8,300.
+52 runs left no range outside the founders' sets; the others left 1, 1, 1, 2, 3, 3, 4 and 5. The last two were traced. Slices go one by one to the emptiest node, so one set got nine and the first set seven.
+`Regrouper` then declined to fill that set further, and its followers passed a replica back, both as designed. All eight runs ended no less even than most of the others.
+So the old bound of three in each run is one that the design does not keep. The run with 5 also breaks the test's bound on peers, so a change that reshuffles its eight seeds has about one chance in seven of failing it.
