@@ -259,8 +259,16 @@ public final class NodeReporter {
         host.dropIfOlder(range.group(), range.generation());
       }
     }
-    if (reply.ranges() <= SWEPT_RANGES && reports++ % REPORTS_PER_SWEEP == 1) {
+    if (reply.ranges() <= SWEPT_RANGES
+        && (reports++ % REPORTS_PER_SWEEP == 1 || (reports > 2 && sweptTooSoon()))) {
       finder.sweep();
     }
+  }
+
+  /** During a founding the directory may lack ranges, or members that its ranges name. */
+  private boolean sweptTooSoon() {
+    return !routes.isWhole()
+        || routes.all().stream()
+            .anyMatch(range -> range.nodes().stream().anyMatch(id -> book.member(id) == null));
   }
 }
