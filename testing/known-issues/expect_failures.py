@@ -24,7 +24,6 @@ QUICK = [
 # These do not show in every run.
 RACES = {
     "large-founding-loses-first-disk",
-    "survivor-waits-for-removed-node",
 }
 
 
