@@ -43,6 +43,9 @@ public sealed interface Request {
     private final long firstSentAtMs;
     private final String owner;
 
+    /** Set only while a copy is being made. */
+    private long callId;
+
     /** Made when it is first asked for. Threads may race here, and then make two. */
     private @Nullable String keyText;
 
@@ -223,6 +226,18 @@ public sealed interface Request {
       return owner;
     }
 
+    /** The same in each attempt at one extension, which is then made once; or 0. */
+    public long callId() {
+      return callId;
+    }
+
+    public Decide withCallId(long newCallId) {
+      Rules.check(op == Op.EXTEND, "call_id belongs only in extend");
+      Decide copy = with(finishOnly, firstSentAtMs, owner);
+      copy.callId = newCallId;
+      return copy;
+    }
+
     public Decide ownedBy(String newOwner) {
       return with(finishOnly, firstSentAtMs, newOwner);
     }
@@ -252,6 +267,7 @@ public sealed interface Request {
           && ttlMs == that.ttlMs
           && finishOnly == that.finishOnly
           && firstSentAtMs == that.firstSentAtMs
+          && callId == that.callId
           && owner.equals(that.owner);
     }
 
@@ -270,6 +286,7 @@ public sealed interface Request {
       Decide copy =
           new Decide(op, workspace, key, amounts, ttlMs, newFinishOnly, newFirstSentAtMs, newOwner);
       copy.keyText = keyText;
+      copy.callId = callId;
       return copy;
     }
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Route;
@@ -107,7 +108,14 @@ public final class Resender {
     }
     calls++;
     long deadline = scheduler.nanos() + MILLISECONDS.toNanos(timeoutMs);
-    dispatch(new Call(request, position, deadline, done), timeoutMs);
+    dispatch(new Call(identified(request), position, deadline, done), timeoutMs);
+  }
+
+  /** No key makes an extension's attempts one, and a late one would count from a later time. */
+  private Request identified(Request request) {
+    return request instanceof Request.Decide decide && decide.op() == Op.EXTEND
+        ? decide.withCallId(random.nextLong() | 1)
+        : request;
   }
 
   /**
@@ -190,7 +198,7 @@ public final class Resender {
 
   /** A request from its first attempt to its one answer. */
   private final class Call {
-    final Request request;
+    Request request;
     final Position position;
     final long deadlineNanos;
     final Listener done;
@@ -284,6 +292,9 @@ public final class Resender {
       call.awaitedAnswers--;
       if (!Refusals.lacksTheRequest(answer)) {
         end(answer);
+      } else if (call.request instanceof Request.Decide decide && decide.op() == Op.EXTEND) {
+        call.request = decide.withCallId(0);
+        end(Router.busy("a node of an earlier release takes no call_id"));
       } else {
         // A change needs no ticket there, so it need not wait for the upgrade.
         end(call.request instanceof Request.TakeTicket ? new Answer.Ticket(0) : AWAITS_UPGRADE);

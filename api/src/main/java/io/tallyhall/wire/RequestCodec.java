@@ -32,11 +32,15 @@ public final class RequestCodec {
   private static final int LIST_HOLDS_WITH_LIMITS = 27;
   private static final int TAKE_TICKET = 28;
   private static final int RELAY = 29;
+  private static final int EXTEND_ONCE = 30;
 
   private RequestCodec() {}
 
   public static void write(Request request, ByteWriter out) {
-    if (request instanceof Request.Decide r) {
+    if (request instanceof Request.Decide r && r.callId() != 0) {
+      r.write(out.u8(EXTEND_ONCE));
+      out.fixed64(r.callId());
+    } else if (request instanceof Request.Decide r) {
       r.write(out.u8(r.op().ordinal()));
     } else if (request instanceof Request.ReadUsage r) {
       boolean byKind = r.ended() != null && !r.ended().kinds().isEmpty();
@@ -114,6 +118,7 @@ public final class RequestCodec {
       case DELETE_LIMIT ->
           new Request.DeleteLimit(
               text(in), in.string(), optionalNumber(in), in.fixed64(), text(in), readTicket(in));
+      case EXTEND_ONCE -> Request.Decide.read(Op.EXTEND, in).withCallId(in.fixed64());
       case TAKE_TICKET -> new Request.TakeTicket(text(in));
       case LIST_LIMITS -> new Request.ListLimits(text(in));
       case GRANT -> new Request.Grant(text(in), in.string(), text(in), in.varint());
@@ -132,6 +137,9 @@ public final class RequestCodec {
   /** Reads only the tag. If it is a decision's, the workspace comes next. */
   public static @Nullable Op readOp(ByteReader in) {
     int tag = in.u8();
+    if (tag == EXTEND_ONCE) {
+      return Op.EXTEND;
+    }
     return tag < OPS.length ? OPS[tag] : null;
   }
 

@@ -76,7 +76,8 @@ class FramesTest {
           new Request.TakeTicket("w"),
           new Request.PutLimit("w", "monthly", SPEC, 5, 0L, -8).withTicket(9),
           new Request.DeleteLimit("w", "monthly", null, 8).withTicket(9),
-          new Request.Relay(new Request.ListLimits("w")));
+          new Request.Relay(new Request.ListLimits("w")),
+          Request.Decide.extend("w", "k", 1).withCallId(9));
 
   private static final List<Answer> ANSWERS =
       List.of(

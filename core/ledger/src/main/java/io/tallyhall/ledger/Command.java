@@ -81,7 +81,8 @@ public sealed interface Command {
 
   record Release(Position position) implements OnHold {}
 
-  record Extend(Position position, long ttlMs) implements OnHold {}
+  /** A {@code callId} other than 0 is noted in {@link MadeExtensions}. From format 5. */
+  record Extend(Position position, long ttlMs, long callId) implements OnHold {}
 
   /** Expires the hold if it is due, and tells how it stands. */
   record Review(Position position) implements OnHold {}

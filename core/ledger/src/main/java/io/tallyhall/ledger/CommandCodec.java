@@ -36,7 +36,9 @@ public final class CommandCodec {
         writeCommit(tag, commit.position(), commit.asked(), commit.keptOpen(), commit.proof(), out);
       }
       case Command.Release(Position position) -> writeRelease(position, out);
-      case Command.Extend(Position position, long ttlMs) ->
+      case Command.Extend(Position position, long ttlMs, long callId) when callId != 0 ->
+          start(Tag.EXTEND_ONCE, position, out).varint(ttlMs).fixed64(callId);
+      case Command.Extend(Position position, long ttlMs, _) ->
           start(Tag.EXTEND, position, out).varint(ttlMs);
       case Command.Review(Position position) -> start(Tag.REVIEW, position, out);
       case Command.Close(Position position) -> start(Tag.CLOSE, position, out);

@@ -21,6 +21,7 @@ final class CommandRow {
   Position position = Position.MIN;
   int rank;
   long ttlMs;
+  long callId;
   byte[] key = NO_KEY;
   String owner = "";
   boolean keptOpen;
@@ -46,7 +47,11 @@ final class CommandRow {
         keptOpen = in.bool();
         proof = Proof.read(in);
       }
-      case EXTEND -> ttlMs = in.varint();
+      case EXTEND, EXTEND_ONCE -> {
+        ttlMs = in.varint();
+        callId = tag == Tag.EXTEND_ONCE ? in.fixed64() : 0;
+        tag = Tag.EXTEND;
+      }
       case RELEASE, REVIEW, CLOSE -> {}
       default -> readOther(in);
     }
@@ -82,7 +87,7 @@ final class CommandRow {
       case COMMIT, VERSION_1_COMMIT ->
           new Command.Commit(position, cost(), keptOpen, proof, tag == Tag.VERSION_1_COMMIT);
       case RELEASE -> new Command.Release(position);
-      case EXTEND -> new Command.Extend(position, ttlMs);
+      case EXTEND -> new Command.Extend(position, ttlMs, callId);
       case REVIEW -> new Command.Review(position);
       case CLOSE -> new Command.Close(position);
       default -> throw new AssertionError(tag + " is about no key");

@@ -12,6 +12,7 @@ public final class CommandRows {
   public static final int GROUP = 64;
 
   private final CommandRow[] rows = new CommandRow[GROUP];
+  private final MadeExtensions extensions = new MadeExtensions();
   private ByteReader unread = new ByteReader(new byte[0]);
   private int count;
   private int next;
@@ -34,7 +35,16 @@ public final class CommandRows {
     if (next == count) {
       readGroup(ledger);
     }
-    return ledger.apply(rows[next++]);
+    CommandRow row = rows[next++];
+    Outcome outcome = ledger.apply(row);
+    if (row.tag == Tag.EXTEND && outcome instanceof Hold) {
+      extensions.note(row.position, row.ttlMs, row.callId);
+    }
+    return outcome;
+  }
+
+  public MadeExtensions extensions() {
+    return extensions;
   }
 
   /** The command that was applied last. */

@@ -30,7 +30,8 @@ enum Tag {
   JUDGE,
   COPY,
   UPGRADE,
-  OWE;
+  OWE,
+  EXTEND_ONCE;
 
   private static final Tag[] ALL = values();
 

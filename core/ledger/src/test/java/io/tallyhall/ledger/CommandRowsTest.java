@@ -82,7 +82,7 @@ class CommandRowsTest {
       case 1, 2 -> new Command.Admit(key, 0, cost, ttlMs, new byte[(int) ttlMs], owner, proof);
       case 3 -> new Command.Commit(key, cost, random.nextBoolean(), proof);
       case 4 -> new Command.MayClaim(new Command.Release(key), DenialGrounds.NONE);
-      case 5 -> new Command.Extend(key, ttlMs);
+      case 5 -> new Command.Extend(key, ttlMs, ttlMs % 2);
       case 6 -> new Command.Review(key);
       case 7 -> new Command.RecordWork(key, 0, cost, proof);
       case 8 -> new Command.Close(key);

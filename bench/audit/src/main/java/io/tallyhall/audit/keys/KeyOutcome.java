@@ -178,11 +178,23 @@ public final class KeyOutcome {
     long byTtl = askedAt + ttl(requireNonNull(admission));
     for (Exchange attempt : attempts) {
       if (attempt.status() == Status.EXTENDED) {
-        byTtl = Math.max(byTtl, attempt.start() + ttl(attempt.decide()));
+        byTtl = Math.max(byTtl, callBegan(attempt) + ttl(attempt.decide()));
       }
     }
     long byStamps = decidedAtMs == null ? -NEVER : settings.earliestAt(promisedExpiryMs(NEVER));
     return Math.max(byTtl - settings.expirySlackNanos(), byStamps);
+  }
+
+  /** The attempts at one extension count from whichever of them is made first. */
+  long callBegan(Exchange attempt) {
+    long callId = attempt.decide().callId();
+    return callId == 0
+        ? attempt.start()
+        : attempts.stream()
+            .filter(other -> other.decide().callId() == callId)
+            .mapToLong(Exchange::start)
+            .min()
+            .orElseThrow();
   }
 
   /** The latest {@code expires_at} that had been acknowledged before {@code instant}. */

@@ -240,16 +240,24 @@ public final class KeyCalls implements CallRows {
     return asked != null && asked.hasMetersOf(hold.cost()) ? asked : null;
   }
 
-  private static Command.OnKey commandFor(
+  private Command.OnKey commandFor(
       Position position, Request.Decide request, @Nullable Cost asked, Proof proof) {
     if (asked != null) {
       return new Command.Commit(position, asked, false, proof);
     }
     return switch (request.op()) {
       case RELEASE -> new Command.Release(position);
-      case EXTEND -> new Command.Extend(position, request.ttlMs());
+      case EXTEND -> extension(position, request);
       default -> new Command.Review(position);
     };
+  }
+
+  /** Another attempt of a call that has been made only looks at the hold. */
+  private Command.OnKey extension(Position position, Request.Decide request) {
+    long callId = term.node().usesFormat5() ? request.callId() : 0;
+    return term.node().extensions().contains(position, request.ttlMs(), callId)
+        ? new Command.Review(position)
+        : new Command.Extend(position, request.ttlMs(), callId);
   }
 
   private boolean mayBeForgotten(Position position, Request.Decide request) {

@@ -2,6 +2,7 @@ package io.tallyhall.range.leader;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Route;
+import io.tallyhall.ledger.MadeExtensions;
 import io.tallyhall.range.periods.NodeCalendar;
 import io.tallyhall.replication.RangeMessenger;
 import io.tallyhall.storage.KeyRecords;
@@ -42,6 +43,8 @@ public interface LeaderContext {
   NodeCalendar calendar();
 
   FairTickets tickets();
+
+  MadeExtensions extensions();
 
   KeyRecords records();
 
