@@ -9,6 +9,7 @@ through the far node was not yet known there. At 3 s, `status` showed that node 
 The polls around those calls were fixed. And a node kept one report under way, so a far one reported once in a round trip, which is when a report is overdue.
 
 **Fix.** `DirectoryClient.stretch` allows two round trips to the directory's farthest voter that answers. Calls to the node itself, calls that need the quorum, and the polls use it.
+A node that is no peer of that voter has no measure, so the leader gives its own with each ticket.
 A report is sent after two intervals whether the last was answered or not.
 
 **Beside it,** a far follower lost its leader for a round trip at its check every 30 s, and `status` there called ranges unavailable. It repeats its question, and the
@@ -16,7 +17,7 @@ leader's last answer woke it just as its earlier `Asleep` ended the heartbeats. 
 
 **Cost.** While a voter is far, a change that cannot be made is refused later: after 12 to 21 s at 3 s, where it was 5.
 
-**Test.** `FarAdminTest`, at 0.4, 1.2 and 3 s, from each node.
+**Test.** `FarAdminTest`, at 0.4, 1.2 and 3 s, from each node, also of 24.
 
 ## The fixed waits that are left
 
@@ -24,7 +25,6 @@ Those of a range's leader are [listed elsewhere](far-voter-starves-reserves.md#e
 
 | Wait | Why it stays |
 |---|---|
-| A node that is no peer of the far voter has not measured it | Its change ends `unknown`. Any node with a replica of the directory has measured it |
 | Joining, seeds and roll calls, 5 to 20 s | They are longer than a round trip |
 | A proxy for the first seed, 1 s; finding a moved address, 500 ms | These calls go to an address, which has no measure. Read, and not tried |
 | A route for a client, 250 ms; a split's publication, 200 ms | They end with what is known, and the caller goes on |

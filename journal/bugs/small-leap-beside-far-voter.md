@@ -19,3 +19,6 @@ The time stands still between answers, so a leader that has a hold due, or waits
 **Tests.** `LeapingLeaderTest.besideAFarVoterNoStampIsAhead`, and `TimeWitnessTest.overSlowLinksALeaderThatLeapsMayStampOnlyWhatItsWitnessesHaveShown`.
 
 **Wrong guess.** A first test leapt 2.8 s, and mostly passed without the fix: with the age of the last ballot that makes 3 s, and the node has no time at all.
+
+**A lead that was ruled out.** A leap of 3 to 5 s with a heartbeat in flight looks like a slow answer, so by the code `MajorityClock` can confirm it until the next. Offers are refused then, and this bound holds.
+The test has leaps of 3.5 and 4.2 s.

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One of three nodes is far away, and needed if another is dead. Each running node is asked. */
 class FarAdminTest {
@@ -59,6 +60,25 @@ class FarAdminTest {
         assertThat(health.unavailable()).isEmpty();
         assertThat(health.directoryLeader()).isEqualTo(cluster.directoryLeader().name);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1_200, 3_000})
+  void aNodeThatHasNotMeasuredTheFarVotersMakesATokenToo(long roundTripMillis) {
+    TestCluster large = TestCluster.ready(24);
+    TestNode leader = large.directoryLeader();
+    List<TestNode> far = large.directoryReplicas().stream().filter(n -> n != leader).toList();
+    // Little by little, or the gap would cost the leader its term.
+    for (int step = 1; step <= 30; step++) {
+      long delayNanos = TimeUnit.MILLISECONDS.toNanos(roundTripMillis) * step / 30;
+      far.forEach(node -> node.sendDelayNanos = delayNanos);
+      large.run(300);
+    }
+    large.run(10_000);
+
+    for (TestNode asked : large.nodes) {
+      large.admin(asked, token("secret"), Done.class);
     }
   }
 

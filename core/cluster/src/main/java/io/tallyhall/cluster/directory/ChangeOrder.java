@@ -7,7 +7,10 @@ import io.tallyhall.replication.ChangeTickets;
 
 /** Orders an operator's changes at the directory's leader, so that a late copy undoes nothing. */
 public final class ChangeOrder {
-  public record Ticket(long number) {}
+  /**
+   * {@code slackMillis} is what the leader's slow links add to a change, which few nodes measure.
+   */
+  public record Ticket(long number, long slackMillis) {}
 
   public record Ticketed(long ticket, Proposal proposal) {}
 
@@ -34,8 +37,8 @@ public final class ChangeOrder {
     }
   }
 
-  Ticket next() {
-    return new Ticket(tickets.next());
+  Ticket next(long slackMillis) {
+    return new Ticket(tickets.next(), slackMillis);
   }
 
   /** Operators name nodes, so a change with an earlier ticket may have meant a namesake. */

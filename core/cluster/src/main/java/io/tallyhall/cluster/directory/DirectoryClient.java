@@ -60,6 +60,9 @@ public final class DirectoryClient {
   private List<Long> relays = List.of();
   private long bypassMillis;
 
+  /** From the last ticket that came to this node or through it. */
+  private long changeSlackMillis;
+
   public DirectoryClient(
       RpcEndpoint rpc,
       AddressBook book,
@@ -91,6 +94,7 @@ public final class DirectoryClient {
           if (reply == null && !relays.contains(first)) {
             postponeBypass(BYPASS_GAP_MILLIS);
           }
+          noteSlack(reply);
           done.accept(reply);
         });
   }
@@ -103,7 +107,17 @@ public final class DirectoryClient {
 
   /** The link to that node says too little if it is this one, or if it waits for a quorum. */
   private long timeout(long node, RpcMethod<?, ?> method, long nearMillis) {
-    return node == book.selfId() || needQuorum.contains(method) ? stretch(nearMillis) : nearMillis;
+    long measured =
+        node == book.selfId() || needQuorum.contains(method) ? stretch(nearMillis) : nearMillis;
+    return method.equals(ChangeOrder.CHANGE)
+        ? Math.max(measured, nearMillis / 2 + changeSlackMillis)
+        : measured;
+  }
+
+  private void noteSlack(@Nullable Object reply) {
+    if (reply instanceof ChangeOrder.Ticket ticket) {
+      changeSlackMillis = ticket.slackMillis();
+    }
   }
 
   /** The node through which this one hears from the directory. */
@@ -217,7 +231,16 @@ public final class DirectoryClient {
       long node, RpcMethod<Q, R> method, Q question, int hops, Consumer<@Nullable R> reply) {
     // Each hop gives up before its caller does, or the caller would mark the hop as unreachable.
     long nearMillis = TIMEOUT_MILLIS - HOP_MILLIS * (hops + 1);
-    rpc.pass(node, hops + 1, method, question, timeout(node, method, nearMillis), reply);
+    rpc.pass(
+        node,
+        hops + 1,
+        method,
+        question,
+        timeout(node, method, nearMillis),
+        answer -> {
+          noteSlack(answer);
+          reply.accept(answer);
+        });
   }
 
   private boolean reachesLeader() {

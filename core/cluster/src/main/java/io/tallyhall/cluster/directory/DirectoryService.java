@@ -79,7 +79,7 @@ public final class DirectoryService {
     client.serve(
         ChangeOrder.TAKE_TICKET,
         From.ONLY_LEADER,
-        (_, reply) -> reply.accept(isLeading() ? order.next() : null));
+        (_, reply) -> reply.accept(isLeading() ? order.next(client.stretch(0)) : null));
     client.serve(ChangeOrder.CHANGE, From.ONLY_LEADER, this::changeInOrder);
     client.serve(
         DirectoryProtocol.FIND_RANGES,

@@ -14,13 +14,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Both clocks of a leader leap ahead by so little that, from inside, it may have been a pause. */
+/**
+ * Both clocks of a leader leap ahead by so little that it may have been a pause, or a slow answer.
+ */
 class LeapingLeaderTest extends ShopOnThreeNodes {
   /** For each allowed charge, how far its stamp was ahead of the true time of its answer. */
   private final List<Long> leadsMs = new ArrayList<>();
 
   @ParameterizedTest
-  @CsvSource({"600, 4, 1900", "1200, 1, 2800"})
+  @CsvSource({"600, 4, 1900", "1200, 1, 2800", "1200, 1, 3500", "600, 4, 4200"})
   void besideAFarVoterNoStampIsAhead(long roundTripMs, int ways, long leapMs) {
     slowDown(roundTripMs, ways);
     expect(put(1_000_000_000), Status.OK);
