@@ -11,6 +11,9 @@ A log that marks nothing has a line for all work, so a record of the same amount
 
 **A gap in the fix.** The named span went by the guessed times of a limit's PUT and DELETE, so work that raced one counted in a period outside it (seeds 20,060 and 30,266). Each such change's whole window is named too.
 
+**A second gap,** which a tester showed. The restore put such a line under its own key. A caller that had moved on to the record key made that bill again, and paid 1,400 for 700.
+It is now restored as a released hold and a record, which both calls lead to.
+
 **Not taken.** Ending that time at the newest line. The old cluster can have recorded the work after every line was written.
 
 **Cost.** Unanswered lines stop a restore if a period has ended since, as a minute's always has. `--accept-guesses` bills them in the hold's period.

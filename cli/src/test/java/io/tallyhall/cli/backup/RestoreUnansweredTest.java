@@ -53,6 +53,23 @@ class RestoreUnansweredTest {
     assertThat(copy.ask(Decide.commit("w", "job", tokens(30))).status()).isEqualTo(Status.CONFLICT);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void neitherOfItsCallsBillsItAgain(boolean isHeld) throws IOException {
+    rig.source.ask(put("w", METER, PeriodKind.LIFETIME, 10_000));
+    if (isHeld) {
+      rig.source.ask(Decide.reserve("w", "job", tokens(900), HOUR_MS));
+    }
+    rig.backUp(false);
+    MemoryAccess copy = restore(line("job", "commit", 30, UNANSWERED));
+
+    copy.ask(Decide.commit("w", "job", tokens(30)));
+    Status recorded = copy.ask(Decide.record("w", RECORD_KEY, tokens(30))).status();
+
+    assertThat(recorded).isEqualTo(Status.COMMITTED);
+    assertThat(figures(copy, "w", rig.nowMs())).containsExactly(30L, 0L, 0L);
+  }
+
   @Test
   void theRecordAfterAnAnsweredCommitIsOtherWork() throws IOException {
     rig.source.ask(put("w", METER, PeriodKind.LIFETIME, 10_000));

@@ -120,6 +120,17 @@ final class ChangeReplay {
     }
   }
 
+  /** A start that has milliseconds was not rounded, so a calendar's period must have just that. */
+  private boolean mayHaveGot(Limit limit, TimedChange grant, long startMs) {
+    boolean mayBeLive =
+        limit.wasLiveAt(grant.fromMs())
+            || !history.switchesSince(limit.id(), grant.fromMs()).isEmpty();
+    return mayBeLive
+        && (limit.lifetime() != null
+            || startMs % 1_000 == 0
+            || budgets.periodAround(limit.id(), startMs).startMs() == startMs);
+  }
+
   /** The answer's period tells what a grant that raced a period's end or a replacement was for. */
   private MergedBudget budgetOf(TimedChange grant, @Nullable Limit live) {
     String name = grant.line().name();
@@ -137,8 +148,12 @@ final class ChangeReplay {
     long startMs = requireNonNull(grant.line().periodStartMs());
     List<Limit> candidates = new ArrayList<>(met);
     // A lifetime's start is known only roughly, so another limit's may seem to match better.
-    if (met.getFirst().lifetime() == null || grant.mayBeAt(met.getFirst().createdAtMs())) {
+    if (met.getFirst().lifetime() == null) {
       candidates.addAll(budgets.limitSet().namesakes(name));
+    } else if (grant.mayBeAt(met.getFirst().createdAtMs())) {
+      budgets.limitSet().namesakes(name).stream()
+          .filter(other -> mayHaveGot(other, grant, startMs))
+          .forEach(candidates::add);
     }
     for (Limit limit : candidates) {
       Period period = budgets.periodAround(limit.id(), startMs + ChangeLine.ROUNDING_MS);

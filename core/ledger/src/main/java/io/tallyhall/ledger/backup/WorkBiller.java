@@ -161,8 +161,9 @@ record WorkBiller(MergedBudgets budgets, MergeInput input, KeyGaps gaps, Doubts 
             || budgets.periodAround(limit.id(), fromMs).contains(throughMs));
   }
 
-  /** The record of a billed line's key. Once all lines are billed, and in their order. */
-  RestoreItem.OfRecord answer(WorkLine line, @Nullable Hold hold, List<MergedBudget> countedIn) {
+  /** The records of a billed line's keys. Once all lines are billed, and in their order. */
+  List<RestoreItem.OfRecord> answer(
+      WorkLine line, @Nullable Hold hold, List<MergedBudget> countedIn) {
     LimitSet limitSet = budgets.limitSet();
     Cost asked = requireNonNull(limitSet.costOf(line.amounts()));
     Fit fit = Fit.of(asked);
@@ -173,7 +174,21 @@ record WorkBiller(MergedBudgets budgets, MergeInput input, KeyGaps gaps, Doubts 
       fit = fit.within(limitSet.limit(budget.limit), Math.max(fits, held));
     }
     fit = line.shortfall().isEmpty() ? fit : asLogged(line, fit, countedIn);
-    return hold == null ? recordOf(line, asked, fit) : commitOf(line, hold, asked, fit);
+    if (mayBeSentAsRecord(line, hold)) {
+      KeyRecord recorded = new KeyRecord.Recorded(line.timeMs(), asked, fit);
+      return List.of(
+          released(line, hold, hold == null ? asked : hold.cost()),
+          new RestoreItem.OfRecord(work().recordPosition(line), line.timeMs(), recorded));
+    }
+    return List.of(hold == null ? recordOf(line, asked, fit) : commitOf(line, hold, asked, fit));
+  }
+
+  /** Its caller may have moved on to the record key, so both of its calls must lead there. */
+  private boolean mayBeSentAsRecord(WorkLine line, @Nullable Hold hold) {
+    return line.unanswered()
+        && line.op() == Op.COMMIT
+        && (hold != null || !work().hasEnded(line))
+        && work().recordAt(work().recordPosition(line)) == null;
   }
 
   /** The passed limit is named only where the reckoning was right, or it can be no other. */
@@ -208,6 +223,10 @@ record WorkBiller(MergedBudgets budgets, MergeInput input, KeyGaps gaps, Doubts 
     if (cost == null || (hold == null && line.timeMs() <= gaps.forgottenThroughMs())) {
       return null;
     }
+    return released(line, hold, cost);
+  }
+
+  private static RestoreItem.OfRecord released(WorkLine line, @Nullable Hold hold, Cost cost) {
     long decidedAtMs = hold == null ? line.timeMs() : hold.decidedAtMs();
     long expiresAtMs = hold == null ? decidedAtMs : hold.expiresAtMs();
     return new RestoreItem.OfRecord(
@@ -238,7 +257,13 @@ record WorkBiller(MergedBudgets budgets, MergeInput input, KeyGaps gaps, Doubts 
     Set<Integer> possible = new HashSet<>();
     live.forEach(limit -> possible.add(limit.id()));
     racing.forEach(each -> possible.add(each.limit()));
-    if (possible.size() == 1) {
+    // Where the order of a name's changes is a guess, so is which of its limits was live.
+    boolean mayBeAnother =
+        !racing.isEmpty()
+            && budgets.limitSet().limits().stream()
+                .filter(on(meter))
+                .anyMatch(it -> !possible.contains(it.id()) && doubts.isAbout(it.name()));
+    if (possible.size() == 1 && !mayBeAnother) {
       return List.of(budgets.limitSet().limit(possible.iterator().next()));
     }
     Predicate<Limit> among = possible.isEmpty() ? on(meter) : it -> possible.contains(it.id());

@@ -166,7 +166,7 @@ final class WorkspaceMerger {
     keepHolds();
     for (Billed each : billed) {
       if (each.work.getsRecord()) {
-        keyItems.add(biller.answer(each.work.line, each.work.hold, each.budgets));
+        keyItems.addAll(biller.answer(each.work.line, each.work.hold, each.budgets));
       }
     }
     nameOverages();
