@@ -9,10 +9,11 @@ A node that restarts from before a split could be ready with no replica of the c
 
 **Fix.** A node that seems ready asks its peers in which groups they have it as a voter (`MissingReplicas`). It is first ready when the last answer comes, if it has all of those and every replica has caught up at that moment.
 
-**Cost.** One round trip before the first readiness, or up to 0.9 s if a peer has just fallen silent. A range that has lost its majority keeps a voter unready that lacks its replica, as it did one that has it.
+**Cost.** One round trip before the first readiness, or up to 0.9 s if a peer has just fallen silent.
 
-**A limit.** A peer that is silent, or of release 0.4.0, names nothing, and a disk that has forgotten all its groups has nobody to ask. Their leaders have 2 s to call it. `status` shows such a range.
+**A limit.** A range is not waited for once it has had no leader for 5 s, or if its leader is silent or of release 0.4.0, and a disk that has forgotten all its groups has nobody to ask. Their leaders have 2 s to call it. `status` shows such a range.
 
-**A fix that failed.** A node without peers asked the directory's voters. So did every joiner of a large cluster, which `RelayTest` forbids.
+**Fixes that failed.** At first any replica was believed. A tester, a model, showed that a follower with a full disk then kept a node unready for good, since it had missed that node's removal. Believing only leaders missed the ranges that the node itself had led.
+A node without peers asked the directory's voters. So did every joiner of a large cluster, which `RelayTest` forbids.
 
-**Tests.** `ReadinessTest`, of which three cases fail without the fix. `StatusCheck` now judges a node's first readiness even if it ended between two looks.
+**Tests.** `ReadinessTest`, of which three cases fail without the fix, and one with the first fix. `StatusCheck` now judges a node's first readiness even if it ended between two looks.

@@ -4,26 +4,35 @@ import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.LocalReplicas;
+import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.ReplicaView;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /**
  * Asks peers which groups count on this node's vote. Its own disk cannot tell: it may have missed a
  * split, or be old or damaged.
+ *
+ * <p>Only a leader knows for sure, since a follower may have missed this node's removal. A replica
+ * that has no leader is believed for as long as an election may take.
  */
 final class MissingReplicas {
-  private record VotesIn(List<Long> groups) {}
+  private record VotesIn(List<Long> led, List<Long> leaderless) {}
 
   private static final RpcMethod<RpcMethod.Nothing, VotesIn> VOTES_IN =
       new RpcMethod<>("votes-in", RpcMethod.Nothing.class, VotesIn.class);
   private static final long TIMEOUT_MILLIS = 900;
 
+  /** At least 5 s, at the pace at which {@link Readiness} asks. */
+  private static final int ROUNDS_FOR_ELECTIONS = 20;
+
   private final AddressBook book;
   private final RpcEndpoint rpc;
   private final LocalReplicas replicas;
+  private long rounds;
 
   MissingReplicas(AddressBook book, RpcEndpoint rpc, LocalReplicas replicas) {
     this.book = book;
@@ -37,6 +46,7 @@ final class MissingReplicas {
    * that is silent, or of release 0.4.0, names none.
    */
   void find(Consumer<List<Long>> done) {
+    boolean awaitsElections = rounds++ < ROUNDS_FOR_ELECTIONS;
     Set<Long> unheard = new TreeSet<>(replicas.peers());
     unheard.removeIf(peer -> !book.isReachable(peer));
     if (unheard.isEmpty()) {
@@ -51,7 +61,8 @@ final class MissingReplicas {
           TIMEOUT_MILLIS,
           reply -> {
             if (reply != null) {
-              named.addAll(reply.groups());
+              named.addAll(reply.led());
+              named.addAll(awaitsElections ? reply.leaderless() : List.of());
             }
             unheard.remove(peer);
             if (unheard.isEmpty()) {
@@ -61,11 +72,17 @@ final class MissingReplicas {
     }
   }
 
-  private VotesIn votesOf(long node) {
+  /** A group that the asker seems to lead, though it has no replica, is about to elect. */
+  private VotesIn votesOf(long asker) {
     return new VotesIn(
-        replicas.all().stream()
-            .filter(view -> view.voters().contains(node))
-            .map(ReplicaView::group)
-            .toList());
+        groupsWith(asker, leader -> leader == book.selfId()),
+        groupsWith(asker, leader -> leader == Peers.NOBODY || leader == asker));
+  }
+
+  private List<Long> groupsWith(long voter, LongPredicate leader) {
+    return replicas.all().stream()
+        .filter(view -> leader.test(view.leader()) && view.voters().contains(voter))
+        .map(ReplicaView::group)
+        .toList();
   }
 }

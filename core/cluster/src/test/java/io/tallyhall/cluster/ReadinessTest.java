@@ -8,6 +8,8 @@ import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.replication.ReplicaView;
 import java.util.List;
+import java.util.function.LongPredicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,5 +36,32 @@ class ReadinessTest {
         .allMatch(view -> view.bounds() != null)
         .extracting(ReplicaView::group)
         .containsAll(groups);
+  }
+
+  @Test
+  void aPeerThatMissedAMoveDoesNotKeepTheFormerVoterUnready() {
+    TestCluster cluster = TestCluster.ready(4);
+    RangeDescriptor range = cluster.groups().getLast();
+    TestNode leader = nodeWhere(cluster, id -> id == range.leader());
+    TestNode former = nodeWhere(cluster, id -> range.voters().contains(id) && id != leader.id());
+    TestNode stale =
+        nodeWhere(
+            cluster, id -> range.voters().contains(id) && id != leader.id() && id != former.id());
+    TestNode taker = nodeWhere(cluster, id -> !range.voters().contains(id));
+    stale.disk.setCapacity(stale.disk.usedBytes());
+    cluster.run(3_000);
+    var move = new AdminRequest.Move(range.group(), former.name, taker.name, 0, false);
+    cluster.admin(leader, move, AdminReply.class);
+    cluster.await("the move", 10_000, () -> former.host.view(range.group()) == null);
+
+    former.kill();
+    former.start();
+
+    cluster.await("it is ready", 10_000, former::isReady);
+    assertThat(stale.host.view(range.group()).voters()).contains(former.id());
+  }
+
+  private static TestNode nodeWhere(TestCluster cluster, LongPredicate id) {
+    return cluster.nodes.stream().filter(node -> id.test(node.id())).findFirst().orElseThrow();
   }
 }
