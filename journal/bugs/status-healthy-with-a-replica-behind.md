@@ -10,6 +10,8 @@
 | The same, when most of its voters ran and had no replica | They reported no trouble | Those that a restarted voter has not heard from do not count, unless the listed leader still leads. At first only the listed leader was believed, and seed 66018360 had a range with none |
 | A dead node was left out of the count, with no `partial` | An old replica of the directory gave the members | Without a leader of the directory, every node that was asked counts, and fewer members than last time is `partial` |
 | A split just before a majority died was not counted, with no `partial` (2 of 1,500 seeds) | One surviving replica was taken to know of every split, and so was a directory that answered but had no leader | Without a working directory, the counts are complete only if every range has a sound majority |
+| A range counted as available whose leader was dead, and whose other voters ran without a replica (seed 66100377) | They reported no trouble | A range is unavailable if its listed leader is down, no voter hears that node, and nobody says that it leads |
+| Without the directory, the children of a split that a power cut had left unapplied were not counted, with no `partial` (seed 66100167) | Undamaged voters were taken to know of every split, though they had no leader | A majority of each range must also wait for nothing |
 | A node was ready with an empty replica | Only an empty replica that knew a leader held readiness up | Every empty one does |
 
 `HealthCheck` also knew that the directory was down only if that came first among the groups. It always did, so nothing showed.
@@ -19,4 +21,4 @@ An outage that takes the directory and any range is now always `partial`.
 
 **A limit.** A node cannot wait for a range that it has never heard of, and takes an empty replica for a stray after 30 s without a leader. The check allows both. `status` shows that range, so a rolling restart waits for both.
 
-**Tests.** `StatusCheck` in every seed, and six cases of `DiagnosisTest`.
+**Tests.** `StatusCheck` in every seed, eight cases of `DiagnosisTest`, and `OutageReportTest`.

@@ -225,6 +225,18 @@ class OutageReportTest {
   }
 
   @Test
+  void rangesThatCannotElectMayHaveASplitInTheirLogs() {
+    TestCluster cluster = TestCluster.ready(3);
+    cluster.node("n3").kill();
+    restart(cluster.running());
+    cluster.run(5_000);
+
+    AdminReply.Health health = health(cluster, cluster.node("n1"));
+    assertThat(health.state()).isEqualTo("unavailable");
+    assertThat(health.partial()).isTrue();
+  }
+
+  @Test
   void aNewDirectoryLeaderDoesNotBringADeadNodeBackToLife() {
     TestCluster cluster = TestCluster.ready(9);
     List<TestNode> directory = cluster.directoryReplicas();

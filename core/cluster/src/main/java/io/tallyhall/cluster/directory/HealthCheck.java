@@ -39,6 +39,8 @@ public final class HealthCheck {
   private final LongFunction<String> names;
   private final Set<Long> up = new HashSet<>();
   private final Map<Long, Integer> rangesLedByReporter = new HashMap<>();
+  private final Set<Long> namedAsLed = new HashSet<>();
+  private final Map<Long, List<Long>> silentByReporter = new HashMap<>();
   private final Set<String> upNames = new HashSet<>();
   private final List<AdminReply.SlowNode> slow = new ArrayList<>();
   private final Set<Long> withoutTime = new HashSet<>();
@@ -65,6 +67,8 @@ public final class HealthCheck {
       return;
     }
     rangesLedByReporter.put(node, report.load().leaders());
+    report.led().forEach(range -> namedAsLed.add(range.group()));
+    silentByReporter.put(node, report.silent());
     SlowResource slowResource = report.load().slow();
     if (slowResource != null && slow.size() < MAX_WAITS) {
       slow.add(new AdminReply.SlowNode(report.member().name(), slowResource.label()));
@@ -175,12 +179,26 @@ public final class HealthCheck {
       return () -> waitForRecords(group, lacking);
     } else if (group.group() != Groups.DIRECTORY && withoutTime.contains(group.leader())) {
       return () -> waitForTime(group);
+    } else if (hasLostItsLeader(group)) {
+      String text = "a new leader or, if its other nodes have no replica of it, for %1$s: %3$s";
+      return () -> waitOf(group, List.of(group.leader()), text);
     } else if (stalledLeader != null) {
       String text =
           "a majority to store what %s has logged: its replicas are being copied, or their disks are slow or full";
       return () -> waitOf(group, List.of(stalledLeader), text);
     }
     return null;
+  }
+
+  /** Voters that have no replica report no trouble, and elect nobody. */
+  private boolean hasLostItsLeader(RangeDescriptor group) {
+    long leader = group.leader();
+    return group.group() != Groups.DIRECTORY
+        && !up.contains(leader)
+        && !namedAsLed.contains(group.group())
+        && group.voters().stream()
+            .filter(up::contains)
+            .allMatch(voter -> silentByReporter.getOrDefault(voter, List.of()).contains(leader));
   }
 
   /** A leader without a majority steps down within a second, so its own report outweighs theirs. */

@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -71,33 +70,30 @@ final class Survey {
   }
 
   /**
-   * Whether these can be all the ranges. One without a majority to ask may have been split, and one
-   * that is led here but not among them has been.
+   * Whether these can be all the ranges. One without a working majority may have been split, and
+   * one that is led here but not among them has been.
    */
   boolean accountsFor(List<RangeDescriptor> groups) {
     Set<Long> ids = groups.stream().map(RangeDescriptor::group).collect(Collectors.toSet());
     return ids.containsAll(leads.keySet())
         && groups.stream()
             .filter(group -> group.group() != Groups.DIRECTORY)
-            .allMatch(group -> heardFromMostOf(group, report -> !isDamagedIn(report, group)));
+            .allMatch(this::heardFromWorking);
   }
 
-  /** Whether the directory has a leader and a majority, and so hears of splits as they happen. */
-  boolean heardFromWorking(@Nullable RangeDescriptor directory) {
-    return directory != null
-        && heardFromMostOf(
-            directory,
-            report ->
-                report.stuck().stream().noneMatch(stuck -> stuck.group() == Groups.DIRECTORY));
-  }
-
-  private boolean heardFromMostOf(RangeDescriptor group, Predicate<Report> counts) {
-    return 2
-            * group.voters().stream()
-                .map(reports::get)
-                .filter(report -> report != null && counts.test(report))
-                .count()
-        > group.voters().size();
+  /**
+   * Whether the group has a leader and a majority. Such a directory hears of splits as they happen.
+   */
+  boolean heardFromWorking(@Nullable RangeDescriptor group) {
+    if (group == null) {
+      return false;
+    }
+    long working =
+        group.voters().stream()
+            .map(reports::get)
+            .filter(report -> report != null && !isStuckIn(report, group))
+            .count();
+    return 2 * working > group.voters().size();
   }
 
   ListedNode correct(ListedNode listed) {
@@ -124,9 +120,8 @@ final class Survey {
     return askedNames.contains(range.leader()) ? range.ledBy(null, 0, range.bytes()) : range;
   }
 
-  private static boolean isDamagedIn(Report report, RangeDescriptor group) {
-    return report.stuck().stream()
-        .anyMatch(each -> each.group() == group.group() && each.damaged());
+  private static boolean isStuckIn(Report report, RangeDescriptor group) {
+    return report.stuck().stream().anyMatch(each -> each.group() == group.group());
   }
 
   private void hear(long node, Report report) {

@@ -9,6 +9,7 @@ import io.tallyhall.cluster.admin.AdminReply.Wait;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
 import io.tallyhall.cluster.directory.DirectoryProtocol.StuckReplica;
 import io.tallyhall.cluster.load.Load;
+import io.tallyhall.cluster.load.RangeLoad;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.replication.Arrears;
@@ -195,6 +196,23 @@ class DiagnosisTest {
   }
 
   @Test
+  void aRangeThatOnlyItsDeadLeaderHadIsUnavailable() {
+    List.of(3, 4).forEach(node -> missing(node, 2, List.of()));
+    assertThat(healthLedBy2().unavailable()).map(Wait::nodes).containsExactly(List.of("n2"));
+
+    missing(3, 2, List.of(new RangeLoad(RANGE, 0, 0, 0)));
+    assertThat(healthLedBy2().unavailable()).isEmpty();
+  }
+
+  @Test
+  void aLeaderThatAFollowerStillHearsIsNotDead() {
+    missing(3, 2, List.of());
+    up(4, List.of(), List.of());
+
+    assertThat(healthLedBy2().unavailable()).isEmpty();
+  }
+
+  @Test
   void aVoterThatOnlyItsLeaderKnowsToBeBehindIsMissing() {
     leading(2, 1, new Arrears(List.of(new Arrears.Voter(4, List.of(RANGE))), List.of()));
     List.of(3, 4).forEach(node -> healthCheck.up(node, null));
@@ -238,6 +256,22 @@ class DiagnosisTest {
             null,
             List.of(),
             arrears));
+  }
+
+  private void missing(long node, long silent, List<RangeLoad> led) {
+    healthCheck.up(
+        node,
+        new Report(
+            member(node),
+            Load.NONE,
+            led,
+            List.of(),
+            List.of(),
+            List.of(silent),
+            true,
+            null,
+            List.of(),
+            null));
   }
 
   private Health healthLedBy2() {

@@ -266,6 +266,12 @@ public final class StatusCheck {
     List<Long> stopped =
         old.stream().filter(each -> each.kind() == Kind.NO_DECISIONS).map(Trouble::group).toList();
     long ranges = stopped.stream().filter(group -> group != Groups.DIRECTORY).count();
+    if (health.directoryLeader() != null) {
+      // A split that only stopped nodes have applied leaves its children's keys to the parent.
+      long all = truth.groups().stream().filter(each -> each.id() != Groups.DIRECTORY).count();
+      long unlisted = Math.max(0, all - health.ranges());
+      ranges -= Math.min(unlisted, stopped.stream().filter(this::isOnNoRunningNode).count());
+    }
     long down = old.stream().filter(each -> each.kind() == Kind.NODE_DOWN).count();
     String wrong = null;
     if (!old.isEmpty() && health.state().equals("healthy")) {
@@ -278,6 +284,10 @@ public final class StatusCheck {
     if (wrong != null) {
       throw violation("%s says %s in %s, amid %s".formatted(asked.name(), wrong, health, old));
     }
+  }
+
+  private boolean isOnNoRunningNode(long group) {
+    return truth.replicasOf(group).stream().allMatch(replica -> replica.view().bounds() == null);
   }
 
   private Violation violation(String evidence) {
