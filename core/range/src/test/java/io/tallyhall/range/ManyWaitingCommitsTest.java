@@ -18,6 +18,8 @@ class ManyWaitingCommitsTest {
   private static final long HELD_FOR_LONG = 10_000_000;
   private static final int SILENT = 3;
   private static final long TICK_MS = 20;
+  private static final byte NOTICE = 1;
+  private static final byte CLAIMS = 2;
 
   private final Rig rig = Rig.withLimit(HELD_FOR_LONG + 20_000, 4, 5);
 
@@ -55,6 +57,45 @@ class ManyWaitingCommitsTest {
     assertBilled(commits.size());
   }
 
+  /** Home's own commit waits for the older one, so home is seldom done waiting when it is asked. */
+  @Test
+  void aHolderThatIsNotToldToClaimAgainDoesSoByItself() {
+    rig.reserve(rig.keyIn(1), HELD_FOR_LONG, 3_600_000);
+    String older = rig.keyIn(2);
+    String younger = rig.keyIn(0);
+    rig.reserve(older, 1, 1_000);
+    rig.reserve(younger, 1, 3_000);
+    silenceARange();
+    rig.send(Decide.commit(SHOP, older, tokens(50_000)));
+    rig.pass(2_000);
+    rig.send(Decide.commit(SHOP, younger, tokens(50_000)));
+    rig.pass(500);
+    rig.ranges.getFirst().changeLeader(true);
+    tellOnlyAfterAClaim(rig.ranges.get(2));
+    rig.ranges.get(SILENT).frozen = false;
+    rig.pass(2_000);
+
+    assertThat(openHolds()).isEqualTo(1);
+    assertThat(rig.usage().used() + rig.usage().overage()).isEqualTo(100_000);
+  }
+
+  /** Loses the notices that tell it to claim again, until home has had a claim. */
+  private void tellOnlyAfterAClaim(Rig.Range holder) {
+    rig.delivers =
+        sent -> {
+          byte[] message = sent.message();
+          if (message[1] == CLAIMS) {
+            rig.delivers = _ -> true;
+          }
+          boolean saysAgain = message[1] == NOTICE && message[message.length - 1] == 1;
+          return !(saysAgain && holder.bounds.contains(sent.to()));
+        };
+  }
+
+  private long openHolds() {
+    return rig.ranges.stream().mapToLong(r -> ((RangeMachine) r.machine).openHolds()).sum();
+  }
+
   /** Returns commits far above the holds, which expire one after the other. */
   private List<Decide> reserve(int range, int count, long firstTtlMs, long apartMs) {
     rig.reserve(rig.keyIn(1), HELD_FOR_LONG, 3_600_000);
@@ -74,8 +115,7 @@ class ManyWaitingCommitsTest {
   }
 
   private void assertBilled(int commits) {
-    assertThat(rig.ranges.stream().mapToLong(r -> ((RangeMachine) r.machine).openHolds()).sum())
-        .isEqualTo(1);
+    assertThat(openHolds()).isEqualTo(1);
     assertThat(rig.usage().used() + rig.usage().overage()).isEqualTo(500L * commits);
   }
 }

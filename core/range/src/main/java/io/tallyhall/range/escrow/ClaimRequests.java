@@ -56,6 +56,9 @@ final class ClaimRequests {
   /** The same, with those that home judges at once. */
   private int inLog;
 
+  /** When home last put a request off, and so noted that it has to tell this holder. */
+  private long putOffAtNanos;
+
   ClaimRequests(LeaderTerm term, Holder holder, ClaimSender sender) {
     pipeline = term.pipeline();
     ledger = term.ledger();
@@ -132,7 +135,8 @@ final class ClaimRequests {
 
   /** True while requests wait. */
   boolean tick() {
-    retryParked(false);
+    // Home says once when to claim again. That notice may be lost, or its leader replaced first.
+    retryParked(node.nanos() - putOffAtNanos > waits.nanos(Wait.CENSUS_ROUND));
     for (int left = awaitingVerdict.size(); left > 0; left--) {
       Waiting request = awaitingVerdict.remove();
       if (!request.hasWaited(Wait.VERDICT) || request.goOnAlone()) {
@@ -297,6 +301,7 @@ final class ClaimRequests {
       KeyState state = claim.stateAfter(verdict, account.limitSet());
       if (state == null) {
         gotAgain = true;
+        putOffAtNanos = node.nanos();
         wasClaim = true;
         advance(this);
       } else {
