@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the old cluster had acknowledged when it was lost, logged as docs/backup.md says. */
@@ -29,6 +30,12 @@ public final class CallersLog {
 
   private final long lostAt;
   private final Map<KeyOutcome, WorkLine> lines = new LinkedHashMap<>();
+
+  /**
+   * The runbook asks for these where it has no {@code period_limit}, since a cut stops at holds.
+   */
+  private final Map<KeyOutcome, WorkLine> releases = new LinkedHashMap<>();
+
   private final List<LoggedChange> changes = new ArrayList<>();
   private boolean hasChanges;
 
@@ -71,11 +78,16 @@ public final class CallersLog {
       Long timeMs = key.decidedAtMs;
       if (admission != null
           && timeMs != null
-          && wasFinished(key)
           && key.decisionSeenAt < unloggedFrom(workspace, admission.amounts())) {
-        Op op = key.isHold() ? Op.COMMIT : admission.op();
         String name = admission.key();
-        lines.put(key, new WorkLine(name, workspace.name(), name, key.reported(), timeMs, op));
+        if (wasFinished(key)) {
+          Op op = key.isHold() ? Op.COMMIT : admission.op();
+          lines.put(key, new WorkLine(name, workspace.name(), name, key.reported(), timeMs, op));
+        } else if (billedNothing(key)) {
+          releases.put(
+              key,
+              new WorkLine(name, workspace.name(), name, admission.amounts(), timeMs, Op.RELEASE));
+        }
       }
     }
   }
@@ -95,7 +107,7 @@ public final class CallersLog {
   }
 
   public List<WorkLine> lines() {
-    return List.copyOf(lines.values());
+    return Stream.concat(lines.values().stream(), releases.values().stream()).toList();
   }
 
   public List<LoggedChange> changes() {
@@ -114,6 +126,16 @@ public final class CallersLog {
 
   @Nullable WorkLine lineOf(KeyOutcome key) {
     return lines.get(key);
+  }
+
+  boolean hasReleaseOf(KeyOutcome key) {
+    return releases.containsKey(key);
+  }
+
+  private boolean billedNothing(KeyOutcome key) {
+    return key.isHold()
+        && (key.commit == null || key.wasGivenBack())
+        && key.possiblyOpenUntil() < lostAt;
   }
 
   private boolean wasFinished(KeyOutcome key) {

@@ -33,6 +33,7 @@ final class RestoredKey {
   private final Request.Decide admission;
   private final SavedBackup backup;
   private final @Nullable WorkLine line;
+  private final boolean releasedByALine;
   private final boolean salvaged;
   private final long completeUntil;
 
@@ -48,6 +49,7 @@ final class RestoredKey {
     this.admission = admission;
     backup = origin.backup();
     line = origin.log().lineOf(old);
+    releasedByALine = origin.log().hasReleaseOf(old);
     Bounds position = new Bounds(admission.position(), admission.position());
     salvaged = backup.isSalvaged(position);
     completeUntil = backup.completeUntil(position);
@@ -219,7 +221,9 @@ final class RestoredKey {
   }
 
   private void checkDecision(Answer.Found found) {
-    require(line != null || firstSentAt() < backup.copiedAt(), "was first sent after the backup");
+    require(
+        line != null || releasedByALine || firstSentAt() < backup.copiedAt(),
+        "was first sent after the backup");
     require(old.decision == null || old.decision == found.decision(), "has another decision");
     require(old.decidedAtMs == null || old.decidedAtMs == found.decidedAtMs(), "has another time");
     require(
@@ -235,6 +239,8 @@ final class RestoredKey {
       require(!old.isHold(), "is no longer a hold");
     } else if (line != null && !salvaged) {
       require(hold.state() == HoldState.COMMITTED, "was not committed by its line");
+    } else if (releasedByALine && old.endingSeenAt >= completeUntil) {
+      require(hold.state() != HoldState.OPEN, "was not released by its line");
     } else if (old.endingSeenAt < completeUntil) {
       boolean same =
           old.ending == null

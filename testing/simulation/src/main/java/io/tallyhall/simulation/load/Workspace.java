@@ -195,10 +195,15 @@ final class Workspace {
   }
 
   private static void requireSpent(Answer read, Answer answer) {
-    boolean periodEnded =
+    // The read and the charge may be on two nodes, whose times differ a little either way.
+    boolean inAnotherPeriod =
         answer instanceof Answer.Denied denied
-            && usages(read).stream().anyMatch(u -> u.periodEndMs() <= denied.decidedAtMs());
-    if (answer.status() != Status.ALLOWED && !periodEnded) {
+            && usages(read).stream()
+                .anyMatch(
+                    u ->
+                        u.periodEndMs() <= denied.decidedAtMs()
+                            || denied.decidedAtMs() < u.periodStartMs());
+    if (answer.status() != Status.ALLOWED && !inAnotherPeriod) {
       throw new Violation("P8", "charging what remained of " + read + " gave " + answer);
     }
   }
