@@ -123,6 +123,28 @@ In half of the seeds it also asks any node for `status` about once a second. The
 A report's age is 5 s and four times the longest trip of any frame meanwhile. It begins anew at the range's elections. Nothing is judged while a folder's copy runs or a monotonic clock stands still.
 A node's first readiness must also come with every entry that was applied before it started, in each group that it has heard of. [What it found](bugs/status-healthy-with-a-replica-behind.md).
 
+With a working directory, the children of a split that only stopped nodes have applied need not be counted: `status` gives their keys to the parent, and no running node knows better.
+
+## Scarcity
+
+Four planted bugs in claims and expiry, and one real deadlock, were out of the seeds' reach. Lost frames stop a range's log too, so home never went unheard while its holders worked.
+
+| Added | Catches |
+|---|---|
+| `LOST_RANGE_MESSAGES` loses some kinds of message between ranges. By itself, at random times, it caught nothing in 80 seeds for each of three bugs. | |
+| `Scarcity`: holds expire one after the other, each just after a commit, while a new home can end no census | `commits-resume-in-key-order`, in 3 of 100 seeds |
+| A period ends while no claim reaches home | `final-with-a-pending-claim`, in 6 of 80 |
+| A holder's leader is cut off as its verdict is given | `census-misses-a-told-verdict`, in 9 of 100 |
+| `Lull`: holds expire while every range sleeps | `sleeper-forgets-its-holds`, in 2 of 60 |
+
+Those runs drew only from the faults that they need. The rates are too low for CI, which keeps its named tests.
+The first 1,000 seeds with the spells found [a stall](bugs/holder-never-told-to-claim-again.md).
+
+Two first versions of the spell of commits missed. Commits far above their holds made a debt so large that no overdue hold could matter, so nothing waited. And a large hold, released or expired, made room for them all.
+
+In half of the seeds a replica also applies only one entry or 256 bytes in a step, as behind a backlog. That did not catch `successor-serves-before-it-applies` in 60 seeds, or a parent that takes its child's budget in 100.
+`child-forgets-the-round` and `backup-misses-a-spent-grant` have no spell. Named tests guard all four.
+
 ## Are the exemptions too wide?
 
 A model that had not written them checked each against the promises, and planted a bug inside it.

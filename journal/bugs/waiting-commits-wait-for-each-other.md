@@ -8,4 +8,4 @@
 - **Other bounds,** from reading: claims get a verdict and so leave their place, and the 10,000 that a workspace may pursue leave 6,000 of the pending claims to the ends of other holds. Parked requests and census readers time out. The sweeper's places go only to holds that wait for no other hold.
 - **A wrong guess:** that a workspace whose other ranges are down can delay a neighbour in the range, since two bounds are a range's: the sweeper's places, and the soonest expiry that a holder with more than 512 overdue holds reports. But a split workspace has no neighbour. `SplitPoints.spread` cuts at both of its edges, and `Splitter` makes those cuts first. On three processes, after splits into 2, 4 and 5, each of the 9 slices lay within its workspace, and none of 3,000 other names fell into one. Splits for load or size were only read.
 - **Cost:** One more number for each waiting commit in images, and 220 bytes of heap counted for it.
-- **Tests:** `ManyWaitingCommitsTest`, whose three cases fail without the fix. The places follow `expiringAtOnce`, which is 1 or 4 in two thirds of the simulation's seeds. The simulation has not been seen to find the fault: with it put back, a search of 150 s on three cores reported nothing.
+- **Tests:** `ManyWaitingCommitsTest`, whose three cases fail without the fix. The places follow `expiringAtOnce`, which is 1 or 4 in two thirds of the simulation's seeds. Faults at random times never met it. [A staged spell](../simulation.md#scarcity) does, as the planted bug `commits-resume-in-key-order`.

@@ -1,6 +1,7 @@
 package io.tallyhall.node;
 
 import io.tallyhall.cluster.placement.PlacementSettings;
+import io.tallyhall.replication.RangeMessenger;
 import io.tallyhall.replication.ReplicaListener;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.ReplicationSettings;
@@ -14,6 +15,7 @@ import java.util.function.UnaryOperator;
  * @param wrapRanges applied to the factory of range state machines before the host gets it
  * @param observer told of every change to a replica, after the node itself
  * @param expiringAtOnce how many of a range's expired holds may be on their way through its log
+ * @param wrapMessenger applied to what carries messages between ranges
  */
 public record Tuning(
     StorageSettings storage,
@@ -21,7 +23,8 @@ public record Tuning(
     PlacementSettings placement,
     UnaryOperator<StateMachine.Factory> wrapRanges,
     ReplicaListener observer,
-    int expiringAtOnce) {
+    int expiringAtOnce,
+    UnaryOperator<RangeMessenger> wrapMessenger) {
   private static final int EXPIRING_AT_ONCE = 2_000;
 
   public static final ReplicaListener NO_OBSERVER =
@@ -47,7 +50,14 @@ public record Tuning(
       PlacementSettings placement,
       UnaryOperator<StateMachine.Factory> wrapRanges,
       ReplicaListener observer) {
-    this(storage, replication, placement, wrapRanges, observer, EXPIRING_AT_ONCE);
+    this(
+        storage,
+        replication,
+        placement,
+        wrapRanges,
+        observer,
+        EXPIRING_AT_ONCE,
+        UnaryOperator.identity());
   }
 
   /** With buffers that fit the heap, and that much memory outside it for the records' filters. */
@@ -58,6 +68,7 @@ public record Tuning(
         placement,
         wrapRanges,
         observer,
-        expiringAtOnce);
+        expiringAtOnce,
+        wrapMessenger);
   }
 }

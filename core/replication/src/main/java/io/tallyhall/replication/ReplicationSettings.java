@@ -13,6 +13,8 @@ package io.tallyhall.replication;
  * @param leaderSearchesAtOnce how many leaderless replicas ask for votes or answers at one time,
  *     not counting those that a peer has called; and how many sleepers a peer's failure wakes in a
  *     tick
+ * @param applyBytesPerStep a replica that is catching up must not hold up the groups that its node
+ *     leads
  */
 public record ReplicationSettings(
     long checkpointBytes,
@@ -20,9 +22,11 @@ public record ReplicationSettings(
     long snapshotBytesPerSecond,
     int snapshotsAtOnce,
     long pinnedLogBytes,
-    int leaderSearchesAtOnce) {
+    int leaderSearchesAtOnce,
+    int applyBytesPerStep) {
   private static final long PINNED_LOG_BYTES = 256 << 20;
   private static final int LEADER_SEARCHES_AT_ONCE = 256;
+  private static final int APPLY_BYTES_PER_STEP = 64 << 10;
 
   public static final ReplicationSettings DEFAULTS =
       new ReplicationSettings(48 << 20, 48 << 20, 64 << 20, 2);
@@ -39,7 +43,8 @@ public record ReplicationSettings(
         snapshotBytesPerSecond,
         snapshotsAtOnce,
         PINNED_LOG_BYTES,
-        LEADER_SEARCHES_AT_ONCE);
+        LEADER_SEARCHES_AT_ONCE,
+        APPLY_BYTES_PER_STEP);
   }
 
   public ReplicationSettings withLeaderSearchesAtOnce(int searches) {
@@ -49,7 +54,19 @@ public record ReplicationSettings(
         snapshotBytesPerSecond,
         snapshotsAtOnce,
         pinnedLogBytes,
-        searches);
+        searches,
+        applyBytesPerStep);
+  }
+
+  public ReplicationSettings withApplyBytesPerStep(int bytes) {
+    return new ReplicationSettings(
+        checkpointBytes,
+        keptLogBytes,
+        snapshotBytesPerSecond,
+        snapshotsAtOnce,
+        pinnedLogBytes,
+        leaderSearchesAtOnce,
+        bytes);
   }
 
   /** A snapshot is urgent if its group cannot commit without it. */
@@ -65,6 +82,7 @@ public record ReplicationSettings(
         snapshotBytesPerSecond,
         snapshotsAtOnce,
         Math.min(pinnedLogBytes, heapBytes / 16),
-        leaderSearchesAtOnce);
+        leaderSearchesAtOnce,
+        applyBytesPerStep);
   }
 }

@@ -1,10 +1,13 @@
 package io.tallyhall.simulation;
 
+import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
 import static java.util.stream.Collectors.toCollection;
 
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.simulation.faults.Nemesis;
+import io.tallyhall.simulation.load.RandomWorkload;
+import io.tallyhall.simulation.watch.ReplicaWatch;
 import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.SimulatedCluster;
@@ -14,6 +17,7 @@ import io.tallyhall.simulation.world.World;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -23,6 +27,9 @@ import java.util.stream.Stream;
 final class Lull {
   /** An election's timeout, and time for a few split votes. */
   private static final long FAILOVER = 3 * SECOND;
+
+  /** Longer than the cluster may take to fall asleep. */
+  private static final long HOLD_MS = 90_000;
 
   private final World world;
   private final SimulatedCluster cluster;
@@ -39,9 +46,16 @@ final class Lull {
   }
 
   /** On a healed cluster, which it leaves healed. */
-  void run() {
-    progress.demand("falling asleep", this::isAsleep);
+  void run(RandomWorkload workload, ReplicaWatch watch) {
+    LongSupplier left = random.chance(0.5) ? workload.leaveHolds(HOLD_MS) : () -> 0;
+    progress.demand("falling asleep", () -> workload.isIdle() && isAsleep());
     world.reached("whole cluster asleep");
+    if (left.getAsLong() > 0) {
+      long others = watch.openHolds() - left.getAsLong();
+      cluster.skipTime(HOLD_MS * MILLI);
+      progress.demand("ending holds with no call", () -> watch.openHolds() <= others);
+      progress.demand("falling asleep once holds have ended", this::isAsleep);
+    }
     if (random.chance(0.5)) {
       silenceALeader(random.pick(cluster.machinesInService()));
     } else {

@@ -18,6 +18,7 @@ import io.tallyhall.simulation.world.StrandedRanges;
 import io.tallyhall.simulation.world.Violation;
 import io.tallyhall.simulation.world.World;
 import java.time.Instant;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
@@ -36,6 +37,9 @@ final class Simulation {
 
   private static final long LAST_HOLDS_MS = 2_000;
   private static final double LULL_CHANCE = 0.4;
+  private static final double SCARCITY_CHANCE = 0.5;
+  private static final List<Fault> SCARCITY_FAULTS =
+      List.of(Fault.SPLIT, Fault.LOST_RANGE_MESSAGES);
   private static final int OUTAGE_KEYS = 40;
   private static final int PROBES_PER_WORKSPACE = 6;
 
@@ -43,6 +47,7 @@ final class Simulation {
   private final SeededRandom random;
   private final Scenario scenario;
   private final History history = new History();
+  private final ReplicaWatch watch;
   private final SimulatedCluster cluster;
   private final RandomWorkload workload;
   private final Nemesis nemesis;
@@ -54,14 +59,14 @@ final class Simulation {
     random = world.newRandom();
     scenario = Scenario.draw(random, allowed);
     world.trace(scenario::toString);
+    watch = new ReplicaWatch(world, history.periods());
     cluster =
         new SimulatedCluster(
             world,
             scenario.nodes(),
             scenario.replicas(),
             scenario.latencyNanos(),
-            new SmallSizes(
-                world.newRandom(), scenario, new ReplicaWatch(world, history.periods())));
+            new SmallSizes(world.newRandom(), scenario, watch));
     workload = new RandomWorkload(world, cluster, history);
     nemesis = new Nemesis(world, cluster, scenario.faults(), workload.workspaces());
     progress = new ProgressWatch(world, cluster, nemesis, workload::describe);
@@ -97,9 +102,13 @@ final class Simulation {
       runRound(round);
     }
     progress.demand("restoring every replica", cluster::isWhole);
+    if (scenario.faults().containsAll(SCARCITY_FAULTS) && random.chance(SCARCITY_CHANCE)) {
+      new Scarcity(world, cluster, nemesis, progress, workload).run();
+      progress.demand("restoring every replica after scarcity", cluster::isWhole);
+    }
     if (random.chance(LULL_CHANCE)) {
       long lullMs = world.epochMillis();
-      new Lull(world, cluster, nemesis, progress).run();
+      new Lull(world, cluster, nemesis, progress).run(workload, watch);
       healAndAudit(lullMs);
       progress.demand("restoring every replica after a lull", cluster::isWhole);
     }

@@ -38,7 +38,8 @@ final class SmallSizes implements SimulatedCluster.Tuner {
                 random.scaleBetween(1 << 8, 64 << 10),
                 random.scaleBetween(64 << 10, 4 << 20),
                 random.pickInt(1, 2))
-            .withLeaderSearchesAtOnce(random.pickInt(2, 8, 256, 256));
+            .withLeaderSearchesAtOnce(random.pickInt(2, 8, 256, 256))
+            .withApplyBytesPerStep(random.pickInt(1, 256, 64 << 10, 64 << 10));
     placement =
         new PlacementSettings(
             random.pickInt(1, 1, 2),
@@ -59,6 +60,7 @@ final class SmallSizes implements SimulatedCluster.Tuner {
         placement,
         ranges -> watch.watch(machine, ranges),
         listener,
-        expiringAtOnce);
+        expiringAtOnce,
+        messenger -> machine.rangeMessages().around(machine, messenger));
   }
 }

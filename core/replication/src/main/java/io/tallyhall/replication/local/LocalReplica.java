@@ -61,9 +61,6 @@ public final class LocalReplica implements Replica, RaftHost {
 
   private record AwaitingTime(long question, Runnable action) {}
 
-  /** A replica that is catching up must not hold up the groups that this node leads. */
-  private static final int APPLY_BYTES_PER_STEP = 64 << 10;
-
   private final long group;
   private final HostContext host;
   private final Owner owner;
@@ -347,7 +344,7 @@ public final class LocalReplica implements Replica, RaftHost {
   /** Returns true if it stopped at a split. */
   boolean applySome() {
     int bytes = 0;
-    while (bytes < APPLY_BYTES_PER_STEP) {
+    while (bytes < host.settings().applyBytesPerStep()) {
       Entry entry = raft.nextCommitted();
       if (entry == null) {
         break;

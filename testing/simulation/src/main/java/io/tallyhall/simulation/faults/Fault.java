@@ -12,6 +12,8 @@ public enum Fault {
   INSPECTION,
   GRACEFUL_RESTART,
   LOSS,
+  /** Some kinds of message between a split workspace's ranges are all lost. */
+  LOST_RANGE_MESSAGES,
   DUPLICATION,
   REORDERING,
   /** Frames to or from a node wait, and then all arrive, as when TCP retransmits. */

@@ -4,9 +4,11 @@ import static io.tallyhall.simulation.world.World.MICRO;
 import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
 
+import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.simulation.world.FaultPoint;
 import io.tallyhall.simulation.world.Machine;
+import io.tallyhall.simulation.world.RangeMessages;
 import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.SimulatedCluster;
 import io.tallyhall.simulation.world.SimulatedNetwork;
@@ -18,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +47,13 @@ public final class Nemesis {
   private static final List<FaultPoint> CLAIM_POINTS =
       List.of(FaultPoint.GATHER_OR_SCATTER, FaultPoint.PENDING_CLAIM, FaultPoint.VERDICT);
   private static final List<Fault> CLAIM_FAULTS =
-      List.of(Fault.SPLIT, Fault.KILL, Fault.PAUSE, Fault.PARTITION, Fault.ONE_WAY_PARTITION);
+      List.of(
+          Fault.SPLIT,
+          Fault.KILL,
+          Fault.PAUSE,
+          Fault.PARTITION,
+          Fault.ONE_WAY_PARTITION,
+          Fault.LOST_RANGE_MESSAGES);
 
   private final World world;
   private final SimulatedCluster cluster;
@@ -62,6 +71,7 @@ public final class Nemesis {
   private final Set<Runnable> undos = new LinkedHashSet<>();
   private final List<OldDiskAtSplit> ambushes = new ArrayList<>();
   private final List<ForgottenHandover> handovers = new ArrayList<>();
+  private final List<MutedAtAVerdict> mutings = new ArrayList<>();
   private List<Fault> faults = List.of();
   private BooleanSupplier clusterIsUsed = () -> true;
   private boolean active;
@@ -160,6 +170,25 @@ public final class Nemesis {
     return rots || cuts;
   }
 
+  public void splitInTwo(String workspace) {
+    operator.ask(anyMachine(), new AdminRequest.Split(workspace, 2, null, 0), _ -> {});
+  }
+
+  /** Has some machine lead every range that it can. */
+  public void changeLeaders() {
+    operator.makeLeader(anyMachine());
+  }
+
+  /** See {@link MutedAtAVerdict}. Returns what ends it. */
+  public Runnable muteAtTheNextVerdict() {
+    var muting = new MutedAtAVerdict(world, cluster);
+    mutings.add(muting);
+    return () -> {
+      muting.end();
+      mutings.remove(muting);
+    };
+  }
+
   /** Sometimes begins a {@link LastingFault}. End it, and then {@link #heal}. */
   public Optional<LastingFault.Demand> beginLastingFault(LongConsumer startLoad) {
     // Peers keep to the last budget that a dead node gave, so that it can return.
@@ -189,6 +218,7 @@ public final class Nemesis {
 
   private void strikeAt(FaultPoint point, Machine machine) {
     ambushes.forEach(oldDiskAtSplit -> oldDiskAtSplit.reached(point, machine));
+    mutings.forEach(muting -> muting.reached(point, machine));
     handovers.forEach(handover -> handover.reached(point, machine));
     if (active && CLAIM_POINTS.contains(point) && aimedAtClaimsLeft > 0 && random.chance(0.05)) {
       strikeAtClaims(point, machine);
@@ -227,7 +257,10 @@ public final class Nemesis {
     undos.add(undo);
     boolean staged = fault == Fault.OLD_DISK_AT_A_SPLIT || fault == Fault.OLD_DISK_AT_A_HANDOVER;
     boolean suspends = fault == Fault.SUSPENSION || fault == Fault.MINORITY_SUSPENSION;
-    long least = staged ? 3 * SECOND : suspends ? SECOND / 2 : 5 * MILLI;
+    long least =
+        staged
+            ? 3 * SECOND
+            : suspends || fault == Fault.LOST_RANGE_MESSAGES ? SECOND / 2 : 5 * MILLI;
     world.after(random.scaleBetween(least, 6 * SECOND), () -> undo(undo));
   }
 
@@ -250,6 +283,7 @@ public final class Nemesis {
       case INSPECTION -> once(operator::inspect);
       case GRACEFUL_RESTART -> until(() -> stopGracefully(target), target::start);
       case LOSS -> until(() -> network.setLoss(rate()), () -> network.setLoss(0));
+      case LOST_RANGE_MESSAGES -> loseRangeMessages();
       case DUPLICATION ->
           until(() -> network.setDuplication(rate()), () -> network.setDuplication(0));
       case REORDERING -> until(() -> network.setReordering(rate()), () -> network.setReordering(0));
@@ -331,6 +365,14 @@ public final class Nemesis {
       }
     }
     return () -> repairs.forEach(Runnable::run);
+  }
+
+  private Runnable loseRangeMessages() {
+    List<RangeMessages.Kind> all = List.of(RangeMessages.Kind.values());
+    Set<RangeMessages.Kind> kinds = new TreeSet<>(random.some(all, 0.2));
+    kinds.add(random.pick(all));
+    world.trace(() -> "range messages of the kinds " + kinds + " are lost");
+    return cluster.rangeMessages().lose(kinds);
   }
 
   private Runnable stallLinks(Machine target) {

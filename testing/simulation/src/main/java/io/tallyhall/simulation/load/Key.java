@@ -110,7 +110,7 @@ final class Key {
         : admission.ownedBy(random.pick(List.of("", "rival")));
   }
 
-  private void commit() {
+  void commit() {
     commitSent = true;
     send(call(Op.COMMIT, commitAmounts, 0));
   }

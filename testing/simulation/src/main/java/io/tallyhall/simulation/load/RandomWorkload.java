@@ -9,6 +9,7 @@ import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
+import io.tallyhall.api.Status;
 import io.tallyhall.client.Reservation;
 import io.tallyhall.simulation.history.History;
 import io.tallyhall.simulation.world.SeededRandom;
@@ -95,6 +96,26 @@ public final class RandomWorkload {
             keys.getLast().admit();
           }
         });
+  }
+
+  /**
+   * Opens a hold in each workspace that has room, for nobody to settle.
+   *
+   * @return how many have been allowed
+   */
+  public LongSupplier leaveHolds(long ttlMs) {
+    long[] allowed = {0};
+    for (Workspace workspace : workspaces) {
+      callers.askUntilDecided(
+          admission(workspace, Op.RESERVE, workspace.someAmounts(), ttlMs),
+          answer -> allowed[0] += answer.status() == Status.ALLOWED ? 1 : 0);
+    }
+    return () -> allowed[0];
+  }
+
+  /** It gets no random load, but its keys are settled with the rest. */
+  public ScarceWorkspace addScarceWorkspace(String name) {
+    return new ScarceWorkspace(name, world, callers, keys::add);
   }
 
   /** Enough requests in a few milliseconds to fill batches and queues, and to be refused. */

@@ -26,6 +26,7 @@ public final class ReplicaWatch {
   private static final class Lineage {
     final List<Integer> digests = new ArrayList<>();
     List<Balance> balances = List.of();
+    long openHolds;
   }
 
   final World world;
@@ -67,6 +68,11 @@ public final class ReplicaWatch {
     return used;
   }
 
+  /** In all ranges, after their newest steps. */
+  public long openHolds() {
+    return lineages.values().stream().mapToLong(lineage -> lineage.openHolds).sum();
+  }
+
   void noteTime(long timeMs) {
     used |= timeMs != 0;
   }
@@ -86,8 +92,9 @@ public final class ReplicaWatch {
   }
 
   /** Takes a range's budget after its newest step. */
-  void account(Machine host, String name, List<Balance> balances) {
+  void account(Machine host, String name, List<Balance> balances, long openHolds) {
     Lineage lineage = lineage(name);
+    lineage.openHolds = openHolds;
     if (!balances.equals(lineage.balances)) {
       world.trace(() -> host.name() + " holds " + balances);
       balances.forEach(this::notePeriod);

@@ -125,7 +125,7 @@ final class WatchedRange implements StateMachine {
     }
     boolean first = watch.stepped(host, lineage, steps++, digest[0]);
     if (first) {
-      watch.account(host, lineage, balances);
+      watch.account(host, lineage, balances, range.openHolds());
     }
     return first;
   }

@@ -73,6 +73,10 @@ public final class Machine {
     return settings;
   }
 
+  public RangeMessages rangeMessages() {
+    return cluster.rangeMessages();
+  }
+
   public MemoryDisk disk() {
     return disk;
   }

@@ -27,6 +27,7 @@ public final class SimulatedCluster {
   private final int replicas;
   private final Tuner tuner;
   private final ForkCheck forkCheck = new ForkCheck();
+  private final RangeMessages rangeMessages = new RangeMessages();
   private final List<Machine> machines = new ArrayList<>();
   private final Map<String, Machine> byAddress = new HashMap<>();
   private BiConsumer<FaultPoint, Machine> onFaultPoint = (_, _) -> {};
@@ -146,6 +147,10 @@ public final class SimulatedCluster {
 
   public SimulatedNetwork network() {
     return network;
+  }
+
+  public RangeMessages rangeMessages() {
+    return rangeMessages;
   }
 
   /** Cuts a machine off from all the others, until the action returned is run. */

@@ -1,0 +1,48 @@
+package io.tallyhall.simulation.world;
+
+import io.tallyhall.replication.RangeMessenger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loses messages between ranges, while their logs go on. Lost frames would stop both, and never
+ * part a home from a holder that the same node leads.
+ */
+public final class RangeMessages {
+  /** As numbered on the wire. */
+  public enum Kind {
+    REPORT,
+    NOTICE,
+    CLAIMS,
+    VERDICTS
+  }
+
+  /** A message begins with its format. */
+  private static final int KIND_OFFSET = 1;
+
+  private final List<Set<Kind>> losses = new ArrayList<>();
+  private @Nullable Machine lastClaimant;
+
+  /** Until the action returned is run. */
+  public Runnable lose(Set<Kind> kinds) {
+    losses.add(kinds);
+    return () -> losses.remove(kinds);
+  }
+
+  /** The machine that last sent claims to a home. */
+  public @Nullable Machine lastClaimant() {
+    return lastClaimant;
+  }
+
+  public RangeMessenger around(Machine sender, RangeMessenger messenger) {
+    return (to, message) -> {
+      Kind kind = Kind.values()[message[KIND_OFFSET]];
+      lastClaimant = kind == Kind.CLAIMS ? sender : lastClaimant;
+      if (losses.stream().noneMatch(kinds -> kinds.contains(kind))) {
+        messenger.send(to, message);
+      }
+    };
+  }
+}
