@@ -132,14 +132,25 @@ public final class Router {
    */
   public long allowanceMs(Request request, Position position) {
     Route route = anyAnswerWasLate || nodes.anyIsSlow() ? routes.get(position) : null;
-    if (route == null || route.leader() == null) {
+    if (route == null) {
       return 0;
     }
+    String leader = route.leader();
+    long allowanceMs = leader == null ? 0 : allowanceMs(request, leader);
+    if (leader == null || nodes.at(leader).trouble != null) {
+      // Attempts then go to any replica, and a successor that decides them sends no new route.
+      for (String replica : route.replicas()) {
+        allowanceMs = Math.max(allowanceMs, allowanceMs(request, replica));
+      }
+    }
+    return allowanceMs;
+  }
+
+  private long allowanceMs(Request request, String leader) {
     int roundTrips = request instanceof Request.LimitChange ? 2 : 1;
-    long lateMs = nodes.at(route.leader()).lateAnswers.longestMs(scheduler.nanos());
+    long lateMs = nodes.at(leader).lateAnswers.longestMs(scheduler.nanos());
     // A read may meet a census that is under way, and then takes twice as long as the last.
-    return roundTrips * nodes.slowRoundTripMs(route.leader())
-        + Math.min(2 * lateMs, LATE_ANSWER_MS);
+    return roundTrips * nodes.slowRoundTripMs(leader) + Math.min(2 * lateMs, LATE_ANSWER_MS);
   }
 
   /** For a change of cluster: the old one's routes may outrank the new one's for good. */

@@ -69,6 +69,18 @@ class RouterTest {
   }
 
   @Test
+  void theLateAnswersOfADeadLeadersSuccessorAreAllowedFor() {
+    Request charge = RoutingFixture.charge("k");
+    stage.responsive.remove("a");
+    stage.router.unreachable("a", "refused");
+    stage.attempt("one", 2_000);
+    stage.pass(4_000);
+    stage.keepAnswering(RoutingFixture.ALLOWED, 1);
+
+    assertThat(stage.router.allowanceMs(charge, charge.position())).isBetween(7_900L, 8_100L);
+  }
+
+  @Test
   void withoutADirectoryAnyNodeIsAsked() {
     RoutingFixture cold = new RoutingFixture();
     cold.attempt("k", 1_000);
