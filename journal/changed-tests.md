@@ -215,3 +215,7 @@ In [the list of limits](weaker-promises.md), rows 8, 10, 11 and 26 said too much
 - `HttpClusterAccessTest` failed once: it names nodes of two clusters, and the foreign one answered the first probe soonest. That node is now unready. The assertions are the same.
 - `RefusedDemandTest` was looser for a while. It has its old bound of three leaders back, on four seeds, since [the product is fixed](bugs/overloaded-followers-take-no-lead.md).
 - The history check's short form failed once because no key was dropped after a refusal, so P6 was never exercised; a passing run had only 7. Its stalled split now strikes four workspaces, not one. That gave only 10. A first guess, that the split had been no split, changed nothing. The cause is in the callers: each waits for one call at a time, only a third of their calls outwait the two seconds for which a node hides a refusal, and half of those are resent. One more caller now sends batches, waits and resends nothing, and the stall always strikes its workspace: 16 and 33 in two runs.
+- The simulated log of work now has a `release` line for each hold that billed nothing, as the runbook asks where there is no `period_limit`. Without them seed 66019693 blamed a restore for not knowing where a cut had stopped. Such a hold must not be open afterwards.
+- `StatusCheck` judges a first readiness even if it ended between two looks. With a working directory, it no longer demands a count of the children of a split that only stopped nodes have applied.
+- A charge of all that remains may be denied in the period before the one that was read, as it already might in the one after. In seed 66024878 two right clocks were 40 ms apart at a period's end.
+- The simulated operator, who comes only after a loss, sets the clocks if `status` says that every range waits for an agreed time. In seed 66102574 one machine of four was lost, another's clock was two days off, and a power cut made all forget the time. Two nodes then saw one right clock and one wrong, and the third saw two right of four. They refused, and `status` said why. Letting half of the clocks start the time would have ended it, but two machines that were suspended together could then be believed.

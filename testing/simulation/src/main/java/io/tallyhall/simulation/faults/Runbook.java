@@ -61,9 +61,21 @@ final class Runbook {
           if (reply instanceof AdminReply.Health health && reachable.contains(machine)) {
             health.unavailable().forEach(wait -> takeAdvice(machine, wait));
             health.recovering().forEach(wait -> takeAdvice(machine, wait));
+            setClocksIfNoneAgree(health);
           }
         });
     world.after(LOOK_EVERY, this::look);
+  }
+
+  /** After a power cut everywhere, a wrong clock beside a lost machine can leave only ties. */
+  private void setClocksIfNoneAgree(AdminReply.Health health) {
+    if (health.unavailableRanges() == health.ranges()
+        && !health.unavailable().isEmpty()
+        && health.unavailable().stream()
+            .allMatch(wait -> wait.waitsFor().contains("agreed time"))) {
+      world.reached("the operator set the clocks");
+      reachable.forEach(machine -> machine.setClockJump(0));
+    }
   }
 
   private void takeAdvice(Machine through, AdminReply.Wait wait) {
