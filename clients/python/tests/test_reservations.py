@@ -148,6 +148,13 @@ def test_waiting_work_is_logged_as_it_will_be_recorded(status: Status) -> None:
     assert not any("answered" in line for line in tally.log_lines())
 
 
+def test_work_is_recorded_if_a_restored_cluster_lacks_its_hold() -> None:
+    script = Script(ALLOWED, {"status": "not_found", "message": "no"}, COMMITTED)
+    with script.client().reservation("w", NINE, key="k"):
+        pass
+    assert script.bodies()[-1]["key"] == record_key("k")
+
+
 def test_later_work_does_not_take_the_record_key_of_a_commit_logged_unanswered() -> None:
     tally = Tally(CallBuilder().reserve("w", NINE, key="k"), releases_unused=True)
     tally.used = {"tokens": 3}

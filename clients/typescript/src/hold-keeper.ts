@@ -238,11 +238,10 @@ export class HoldKeeper {
 
   /** The scope waits for one timeout. After that the call is resent in the background. */
   async #bill({ call, workspace, key, amounts }: Bill): Promise<Settled> {
-    const options = { includeUsage: this.#options.includeUsage };
-    const firstSentAt = new Date();
+    const options = { includeUsage: this.#options.includeUsage, firstSentAt: new Date() };
     const send = (): Promise<Settled> => {
       if (call === "record") {
-        return this.#calls.record(workspace, amounts, { ...options, key, firstSentAt });
+        return this.#calls.record(workspace, amounts, { ...options, key });
       }
       return Object.keys(amounts).length > 0
         ? this.#calls.commit(workspace, key, amounts, options)

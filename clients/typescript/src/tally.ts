@@ -149,10 +149,10 @@ export class Tally {
   }
 }
 
+/** A restored cluster may lack the hold. If the commit is older than that, it gets `too_old`. */
 function findsHoldGone(answer: Settled): boolean {
-  return (
-    answer.status === "expired" || (answer.status === "conflict" && answer.hold === "released")
-  );
+  const isReleased = answer.status === "conflict" && answer.hold === "released";
+  return isReleased || answer.status === "expired" || answer.status === "not_found";
 }
 
 /** The message of `no_limit` ends with the meter's name. Empty after any other answer. */

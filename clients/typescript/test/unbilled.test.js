@@ -22,6 +22,22 @@ test("work on a meter that lost its limit is logged", async (t) => {
   assert.ok(logged.mock.calls[0].arguments[0].includes(JSON.stringify(bill)));
 });
 
+test("work is recorded if a restored cluster lacks its hold", async () => {
+  const unknownKey = { status: "not_found", message: "no" };
+  const { client, sent } = scripted(60_000, ALLOWED, unknownKey, COMMITTED);
+  await client.withReservation("w", ONE, { key: "k" }, () => {});
+  assert.equal(sent.at(-1).body.key, await recordKey("k"));
+});
+
+test("a commit keeps its age in the background, so that a restore cannot make it new", async () => {
+  const { client, sent } = scripted(100, ALLOWED, { status: "busy", message: "down" });
+  await assert.rejects(client.withReservation("w", ONE, {}, () => {}));
+  await assert.rejects(client.close());
+  const ages = sent.filter(({ op }) => op === "commit").map(({ body }) => body.first_sent_at);
+  assert.equal(new Set(ages).size, 1);
+  assert.ok(ages[0]);
+});
+
 test("an exit names the work that was counted after closing", async () => {
   const program = `
     import { ALLOWED, COMMITTED, scripted } from "${new URL("script.js", import.meta.url)}";

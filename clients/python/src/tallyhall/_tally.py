@@ -154,7 +154,9 @@ class Tally:
 
 
 def _finds_hold_gone(answer: Answer) -> bool:
-    return answer.status == "expired" or (answer.status == "conflict" and answer.hold == "released")
+    """A restored cluster may lack the hold. If the commit is older than that, it gets `too_old`."""
+    is_released = answer.status == "conflict" and answer.hold == "released"
+    return is_released or answer.status in ("expired", "not_found")
 
 
 def _without_uncapped_meter(amounts: Amounts, answer: Answer) -> Amounts:

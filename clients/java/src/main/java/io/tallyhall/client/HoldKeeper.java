@@ -215,7 +215,7 @@ final class HoldKeeper {
     }
     stopBillingIfExiting();
     if (tally.hasRest()) {
-      String key = keys.ofRestAfterLosing(underWay);
+      String key = keys.promiseForRest();
       giveUp(Request.Decide.record(reserve.workspace(), key, tally.rest()), "no time to send it");
     }
   }
@@ -323,8 +323,10 @@ final class HoldKeeper {
     return ownBill;
   }
 
+  /** A restored cluster may lack the hold. If the commit is older than that, it gets too_old. */
   static boolean findsHoldGone(Decision decision) {
     return decision.status() == Status.EXPIRED
+        || decision.status() == Status.NOT_FOUND
         || (decision.answer() instanceof Answer.Conflict conflict
             && conflict.hold() == HoldState.RELEASED);
   }

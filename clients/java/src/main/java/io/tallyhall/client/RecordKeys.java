@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class RecordKeys {
   private String last;
 
-  /** Where later work goes, once the log's lines have been read. */
+  /** Where later work goes, once a log has named its key. */
   private @Nullable String promised;
 
   RecordKeys(String holdKey) {
@@ -40,18 +40,11 @@ final class RecordKeys {
     return takePromisedOr(TallyhallClient.newKey());
   }
 
-  /** What {@link #takeForRest} will give if that call is {@link #lost}. */
-  String ofRestAfterLosing(Request.@Nullable Decide call) {
-    return promised != null ? promised : recordKey(lastAfterLosing(call));
-  }
-
-  void lost(Request.Decide call) {
-    last = lastAfterLosing(call);
-  }
-
   /** Whoever makes a lost commit later may need its record key. */
-  private String lastAfterLosing(Request.@Nullable Decide call) {
-    return call != null && call.op() == Op.COMMIT ? recordKey(call.key()) : last;
+  void lost(Request.Decide call) {
+    if (call.op() == Op.COMMIT) {
+      last = recordKey(call.key());
+    }
   }
 
   private String takePromisedOr(String otherwise) {

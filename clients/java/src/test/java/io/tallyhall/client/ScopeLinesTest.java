@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.HoldState;
+import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import java.util.List;
@@ -49,6 +50,55 @@ class ScopeLinesTest {
         } while (lines.get(lines.size() - 1).contains("\"answered\":false"));
         assertThat(lines.get(lines.size() - 1)).contains("\"record\"", "\"shortfall\":{}");
       }
+    }
+  }
+
+  @Test
+  void workIsRecordedIfARestoredClusterLacksItsHold() throws Exception {
+    Answer unknownKey = new Answer.Refused(Status.NOT_FOUND, "nothing is recorded under this key");
+    try (var node =
+            new ScriptedNode(
+                r -> ((Request.Decide) r).op() == Op.COMMIT ? unknownKey : expireHolds(r));
+        var client = new TallyhallClient(node.settings())) {
+      var began = new CompletableFuture<Reservation>();
+      var unused = start(client, "k", began);
+      Reservation hold = began.get(30, SECONDS);
+
+      assertThat(hold.commit().key()).isEqualTo(Reservation.recordKey("k"));
+      assertThat(hold.logLines()).last().asString().contains("\"record\"", FOUR);
+    }
+  }
+
+  @Test
+  void workThatIsLoggedAsOwedIsBilledUnderThatKey() throws Exception {
+    var closing = new CompletableFuture<HoldKeeper>();
+    var owed = new CompletableFuture<List<Request.Decide>>();
+    try (var node =
+            new ScriptedNode(
+                request -> {
+                  Request.Decide call = (Request.Decide) request;
+                  if (call.op() != Op.COMMIT) {
+                    return expireHolds(call);
+                  }
+                  closing.join().use("tokens", 2);
+                  closing.join().logOwed();
+                  owed.complete(closing.join().unbilled());
+                  return new Answer.Committed(call.amounts(), Amounts.NONE, false);
+                });
+        var client = new TallyhallClient(node.settings())) {
+      var reserve = Request.Decide.reserve("w", "k", Amounts.of("tokens", 9), 60_000);
+      var keeper = new HoldKeeper(client, reserve, false, false, HoldKeeper.MIN_IDLE_MS);
+      closing.complete(keeper);
+      var unused = keeper.keep(false);
+      keeper.reserved.get(30, SECONDS);
+      keeper.use("tokens", 4);
+      keeper.billNow().get(30, SECONDS);
+      keeper.end(true).get(30, SECONDS);
+
+      assertThat(node.received)
+          .last()
+          .extracting(record -> ((Request.Decide) record).key())
+          .isEqualTo(owed.get().get(1).key());
     }
   }
 
