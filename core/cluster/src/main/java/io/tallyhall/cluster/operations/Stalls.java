@@ -155,6 +155,7 @@ public final class Stalls implements HandoffHook {
           new Stall(random.nextLong(), split.stallMs(), Position.home(split.workspace()), 0, "");
       case AdminRequest.Move move when move.stallMs() > 0 ->
           new Stall(random.nextLong(), move.stallMs(), null, move.range(), move.to());
+      case AdminRequest.FromCaller from -> stallOf(from.change());
       default -> null;
     };
   }
