@@ -131,7 +131,10 @@ def billed(cluster: Cluster, workspace: str, since: datetime) -> Counter[str]:
     rows = [cluster.usage(workspace)["tokens"]]
     for minute in range(minutes + 1):
         at = since + timedelta(minutes=minute)
-        rows.append(cluster.usage(workspace, at=at.isoformat())["tpm"])
+        usage = cluster.usage(workspace, at=at.isoformat())
+        # The limit may have been put only once the first minute was over.
+        if minute > 0 or "tpm" in usage:
+            rows.append(usage["tpm"])
     figures: Counter[str] = Counter()
     for row in rows:
         figures.update({f"{row['name']}.{name}": row[name] for name in ("used", "overage", "held")})
