@@ -14,12 +14,11 @@ Its `charter` file says how it was founded, so this holds for folders of earlier
 
 **What remains.**
 
-- An old disk that comes back *with* its old settings sees just what a lone node sees. No rule can stop the one and let the other run.
-- The check does not cover a cluster that was founded larger, shrank to one node and grew again, nor a seed that is another name for the node itself. There the runbook's advice stands alone.
+- An old disk that comes back [with its old settings](first-disk-with-old-settings.md).
+- The check does not cover a seed that is another name for the node itself. There the runbook's advice stands alone. It was not tried on processes.
 - Nodes of 0.3.0 believe any copy of a folder. That is their code, and the upgrade to 0.5.0 is from 0.4.0 or with all nodes stopped.
 
-The cases `first-disk-with-old-settings` and `old-disk-of-regrown-cluster` show the first two on processes. With the peers frozen, each decided 24 of 24 keys again, and none with the seeds kept.
-The second has two founders, since a drain does not shrink ranges of three replicas. Another name for the node itself was not tried.
+[A later fix](old-disk-of-regrown-cluster.md) covers a cluster that shrank to one node and grew again.
 
 Setting that up showed [another stall](survivor-waits-for-removed-node.md).
 

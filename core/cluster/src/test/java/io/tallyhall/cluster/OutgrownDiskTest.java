@@ -116,6 +116,32 @@ class OutgrownDiskTest {
         });
   }
 
+  @ParameterizedTest
+  @CsvSource({"3", "8"})
+  void anOldDiskWithItsOldSettingsLeadsNothingBesideRunningPeers(int grownTo) {
+    TestNode node = cluster.plan(1).startAll().node("n1");
+    cluster.run(2_000);
+    MemoryDisk old = node.disk.copy();
+    BootstrapSettings oldSettings = node.bootstrap;
+    restartWithSeeds(node, "n1:1", "n2:1");
+    cluster.plan(grownTo - 1).startAll();
+    cluster.await("every group has three voters", 60_000, () -> cluster.isWhole(3));
+    node.kill();
+    cluster.run(3_000);
+
+    node.disk = old;
+    node.bootstrap = oldSettings;
+    node.start();
+
+    cluster.await(
+        "it has caught up",
+        60_000,
+        () -> {
+          assertThat(node.cluster.replicas().led()).noneMatch(led -> led.voters().size() == 1);
+          return node.isReady() && cluster.isWhole(3);
+        });
+  }
+
   @Test
   void anOldDiskDoesNotLeadARangeThatHasMovedToTheSecondNode() {
     TestNode first = cluster.plan(1).startAll().node("n1");

@@ -65,6 +65,27 @@ class SeedsAfterGrowthTest {
   }
 
   @Test
+  void soDoesOneThatWasLeftAloneAndHasPeersAgain() {
+    TestNode first = cluster.plan(2).startAll().node("n1");
+    TestNode second = cluster.node("n2");
+    cluster.admin(first, new AdminRequest.Drain("n2", false), AdminReply.Done.class);
+    cluster.await("it is drained", 60_000, () -> second.cluster.replicas().all().isEmpty());
+    cluster.run(10_000);
+    cluster.admin(first, new AdminRequest.Remove("n2"), AdminReply.Done.class);
+    second.kill();
+    cluster.run(5_000);
+    stopAndSetSeeds(first, "n1:1", "n3:1");
+    cluster.plan(2);
+    List.of("n3", "n4").forEach(name -> cluster.node(name).bootstrap = first.bootstrap);
+    List.of("n1", "n3", "n4").forEach(name -> cluster.node(name).start());
+    cluster.await("every group has three voters", 60_000, () -> cluster.isWhole(3));
+
+    stopAndSetSeeds(first);
+
+    assertThatThrownBy(first::start).hasMessageContaining("its seeds must name another");
+  }
+
+  @Test
   void oneOfSeveralFoundersNeedsNoSeed() {
     TestNode first = cluster.plan(3).startAll().node("n1");
     stopAndSetSeeds(first);

@@ -30,7 +30,8 @@ import org.slf4j.LoggerFactory;
  * The restart rule for a group's only voter, which has no member to ask whether its disk is old. It
  * asks witnesses whether the group has gained voters since: the nodes that the disk remembers, and
  * the seeds that are new to it. Any one of them may have been down at the time, so all must answer.
- * A node without witnesses is sure only because it admits nobody.
+ * A node without witnesses admits nobody. Its settings may be as old as its disk, though, so it
+ * first listens, and takes any member that calls for a witness.
  */
 public final class SoleReplicaCheck {
   private record Question(Member asker) {}
@@ -51,6 +52,10 @@ public final class SoleReplicaCheck {
   private static final RpcMethod<Question, Testimony> TESTIFY =
       new RpcMethod<>("testify", Question.class, Testimony.class);
   private static final long ROUND_MILLIS = 250;
+
+  /** Members call a peer that is down several times a second. */
+  private static final int LISTENING_ROUNDS = 8;
+
   private static final int ROUNDS_PER_WARNING = 40;
 
   private final Timers timers;
@@ -65,6 +70,7 @@ public final class SoleReplicaCheck {
   /** Without this node's address, and the other names for it that have been found. */
   private final Set<String> seeds;
 
+  private final Set<String> callers = new TreeSet<>();
   private final Set<String> answered = new HashSet<>();
 
   /** Witnesses that run, but whose answer does not count yet. */
@@ -74,6 +80,7 @@ public final class SoleReplicaCheck {
   private @Nullable String replacedAt;
   private boolean outgrown;
   private int rounds;
+  private int roundsToListen;
 
   public SoleReplicaCheck(
       Timers timers,
@@ -93,6 +100,7 @@ public final class SoleReplicaCheck {
     this.directory = directory;
     this.file = file;
     this.isMember = isMember;
+    this.roundsToListen = file.isNewIdentity() ? 0 : LISTENING_ROUNDS;
     this.seeds = new TreeSet<>(seeds);
     this.seeds.remove(book.self().peer());
     rpc.serveGuests(TESTIFY, (_, question, reply) -> reply.accept(testify(question.asker())));
@@ -104,7 +112,8 @@ public final class SoleReplicaCheck {
 
   /** Whether this node's replica may end its recovery as the group's only voter. */
   public boolean confirms(long group) {
-    return isMember.getAsBoolean() && (!hasWitnesses() || confirmed.contains(group));
+    boolean isOnItsOwn = !hasWitnesses() && roundsToListen == 0 && callers.isEmpty();
+    return isMember.getAsBoolean() && (isOnItsOwn || confirmed.contains(group));
   }
 
   /** Whether a copy of this folder as it is now could find out that the cluster has grown. */
@@ -145,10 +154,16 @@ public final class SoleReplicaCheck {
   }
 
   private void round() {
+    if (roundsToListen > 0) {
+      roundsToListen--;
+      if (!hasWitnesses()) {
+        callers.addAll(book.addressesHeard());
+      }
+    }
     List<ReplicaView> waiting = soleReplicas().filter(this::waitsFor).toList();
     if (isMember.getAsBoolean() && (!waiting.isEmpty() || !mayAdmitNodes())) {
       unheard().forEach(this::ask);
-      if (unheard().isEmpty() && !outgrown) {
+      if (unheard().isEmpty() && !outgrown && (hasWitnesses() || roundsToListen == 0)) {
         waiting.forEach(this::askDirectory);
       }
     }
@@ -187,9 +202,11 @@ public final class SoleReplicaCheck {
       known.addAll(Objects.requireNonNullElse(knownSeeds(), seeds));
       known.addAll(file.content().formerAddresses());
     }
-    return Stream.concat(
+    return Stream.of(
             book.members(ids).stream().map(Member::peer),
-            seeds.stream().filter(seed -> !known.contains(seed)))
+            seeds.stream().filter(seed -> !known.contains(seed)),
+            callers.stream())
+        .flatMap(addresses -> addresses)
         .filter(address -> !answered.contains(address))
         .distinct()
         .toList();

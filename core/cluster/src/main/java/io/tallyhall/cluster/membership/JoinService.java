@@ -139,7 +139,9 @@ public final class JoinService {
   /** A copy of this folder from when it was alone knows no other node, so the settings must. */
   private void requireWitnessOfGrowth() throws IOException {
     List<Member> others = file.content().others();
-    if (bootstrapper.hasFoundedAlone() && !others.isEmpty() && seeds.equals(List.of(self.peer()))) {
+    // Earlier releases did not note that a node was alone.
+    boolean wasAlone = file.content().wasAlone() || bootstrapper.hasFoundedAlone();
+    if (wasAlone && !others.isEmpty() && seeds.equals(List.of(self.peer()))) {
       throw new IOException(
           ("the cluster has grown from this node, so its seeds must name another: only then can a"
                   + " disk from when it was alone find out that it is old. Start it with seeds=%s,%s")

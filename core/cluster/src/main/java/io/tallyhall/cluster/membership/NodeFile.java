@@ -35,6 +35,7 @@ public final class NodeFile {
    * @param admission null until the node is admitted; its contacts are kept up to date
    * @param settled whether the node has ever been ready
    * @param alone whether it has the only replica of some group
+   * @param wasAlone whether it has ever had such a replica and known no other member
    * @param home the peer address at which it was last ready, if it has another now; else empty
    * @param formerAddresses the last few peer addresses that it has left, oldest first
    * @param knownSeeds the other seeds that it has served with; empty only if it has always been
@@ -49,6 +50,7 @@ public final class NodeFile {
       @Nullable JoinResponse admission,
       boolean settled,
       boolean alone,
+      boolean wasAlone,
       SharedSettings settings,
       String home,
       List<String> formerAddresses,
@@ -82,6 +84,7 @@ public final class NodeFile {
           newAdmission,
           settled,
           alone,
+          wasAlone,
           settings,
           newHome,
           formerAddresses,
@@ -97,6 +100,7 @@ public final class NodeFile {
           admission,
           settled,
           alone,
+          wasAlone,
           settings,
           home,
           formerAddresses,
@@ -107,7 +111,7 @@ public final class NodeFile {
 
     private Content withAddresses(List<String> former, @Nullable List<String> seeds) {
       return new Content(
-          format, self, admission, settled, alone, settings, home, former, seeds, vouched,
+          format, self, admission, settled, alone, wasAlone, settings, home, former, seeds, vouched,
           displaced);
     }
 
@@ -157,6 +161,7 @@ public final class NodeFile {
               FORMAT,
               self,
               null,
+              false,
               false,
               false,
               SharedSettings.EMPTY,
@@ -214,6 +219,8 @@ public final class NodeFile {
       boolean alone,
       SharedSettings settings,
       Runnable done) {
+    boolean knowsNoOther =
+        admission.contacts().members().stream().allMatch(m -> m.id() == content.self().id());
     Content next =
         new Content(
             FORMAT,
@@ -221,6 +228,7 @@ public final class NodeFile {
             admission,
             settled,
             alone,
+            content.wasAlone() || (alone && knowsNoOther),
             settings,
             content.home(),
             content.formerAddresses(),

@@ -89,6 +89,14 @@ public final class AddressBook {
     return contacts.values().stream().anyMatch(contact -> contact.heardMillis != NEVER);
   }
 
+  /** The peer addresses of all that it has heard in this run. */
+  public List<String> addressesHeard() {
+    return contacts.values().stream()
+        .filter(contact -> contact.heardMillis != NEVER)
+        .map(contact -> contact.member.peer())
+        .toList();
+  }
+
   public long selfId() {
     return self.id();
   }
