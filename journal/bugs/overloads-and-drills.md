@@ -29,7 +29,7 @@ The drills are unchanged, and the README lists them.
 
 ## Tests that flip with other changes
 
-A model looked for a fault of the balancer behind them. `RefusedDemandTest` [had one](overloaded-followers-take-no-lead.md).
+A model looked for a fault of the balancer behind them. `RefusedDemandTest` [had one](overloaded-followers-take-no-lead.md). `FullNodeTest` had [one of another kind](damaged-node-reports-to-itself.md), and no other in four rounds of new seeds.
 
 `SpreadTest` has none. Its split was run on 60 seeds, and looked at after 10, 20 and 30 s. In each the ranges outside the sets and the peers no longer changed after 10 s, and no node led more than 10,003 requests a second, of a mean of about 8,300.
 52 runs left no range outside the founders' sets; the others left 1, 1, 1, 2, 3, 3, 4 and 5. The last two were traced. Slices go one by one to the emptiest node, so one set got nine and the first set seven.

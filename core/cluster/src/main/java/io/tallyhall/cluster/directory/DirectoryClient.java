@@ -208,6 +208,9 @@ public final class DirectoryClient {
           } else if (from == From.ONLY_LEADER && caller.hops() == 0 && !reachesLeader()) {
             // Only this node's link to the leader may be cut.
             passTo(otherVoter(), method, question, caller.hops(), reply);
+          } else if (from == From.LEADER && caller.hops() == 0 && standsInThoughDamaged()) {
+            // It may not hear a leader that the others have. Without one, the call comes back.
+            passTo(otherVoter(), method, question, caller.hops(), reply);
           } else if (from == From.ANY_REPLICA
               || actingLeader() == book.selfId()
               || caller.hops() >= MAX_HOPS) {
@@ -246,6 +249,11 @@ public final class DirectoryClient {
   private boolean reachesLeader() {
     ReplicaView view = replicas.view(Groups.DIRECTORY);
     return view != null && book.isReachable(view.leader());
+  }
+
+  private boolean standsInThoughDamaged() {
+    ReplicaView view = replicas.view(Groups.DIRECTORY);
+    return view != null && view.damaged() && !reachesLeader() && actingLeader() == book.selfId();
   }
 
   /** This node, if no other answers. */

@@ -21,6 +21,7 @@ import io.tallyhall.simulation.load.SimulatedCaller;
 import io.tallyhall.storage.StorageSettings;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -173,6 +174,29 @@ class FullNodeTest {
         .containsExactly("drained");
   }
 
+  /** Without a leader, reports go to the directory's voter with the lowest id. */
+  @Test
+  void aDamagedNodeOnAFullDiskIsReportedThoughItWouldStandInForTheDirectory() {
+    start();
+    charge(300);
+    List<Machine> byId =
+        cluster.machines().stream()
+            .sorted(Comparator.comparingLong(machine -> requireNonNull(machine.process()).id()))
+            .toList();
+    Machine full = byId.getFirst();
+    full.kill();
+    full.disk().rot("checkpoint", 20);
+    full.disk().setCapacity(0);
+
+    full.start();
+    world.runFor(15 * SECOND);
+
+    for (Machine asked : byId) {
+      assertThat(admin(asked, new AdminRequest.ReadStatus(), AdminReply.Health.class).full())
+          .containsExactly(new AdminReply.FullNode(full.name(), "disk"));
+    }
+  }
+
   private void start() {
     start(3);
   }
@@ -242,8 +266,11 @@ class FullNodeTest {
   }
 
   private <T extends AdminReply> T admin(AdminRequest request, Class<T> expected) {
+    return admin(cluster.machines().getFirst(), request, expected);
+  }
+
+  private <T extends AdminReply> T admin(Machine asked, AdminRequest request, Class<T> expected) {
     List<AdminReply> replies = new ArrayList<>();
-    Machine asked = cluster.machines().getFirst();
     asked.input(node -> node.admin(request, replies::add));
     assertThat(world.runUntil(() -> !replies.isEmpty(), 20 * SECOND)).isTrue();
     return expected.cast(replies.getFirst());
