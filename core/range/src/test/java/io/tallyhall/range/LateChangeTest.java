@@ -11,6 +11,9 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -213,6 +216,30 @@ class LateChangeTest {
 
     assertThat(rig.usage().limit()).isEqualTo(7);
     assertThat(nearChange()).isEqualTo(Status.OK);
+  }
+
+  /** A known issue: once such a caller gets its turn, this fails, and should demand that. */
+  @Test
+  void expectedToFailAFarCallerGetsATurnBesideOnesThatAreOverHalfAsFar() {
+    int farMs = 400;
+    int nearMs = 250;
+    Deque<Request> nearUnderWay = new ArrayDeque<>();
+    List<Status> farAnswers = new ArrayList<>();
+    Request far = ticketed(sized("tokens", 7));
+    for (int passed = 10; passed <= 20 * farMs; passed += 10) {
+      rig.pass(10);
+      nearUnderWay.add(ticketed(sized("tokens", 1_000)));
+      if (passed > nearMs) {
+        rig.ask(nearUnderWay.remove());
+      }
+      if (passed % (2 * farMs) == farMs) {
+        farAnswers.add(rig.ask(far).status());
+      } else if (passed % (2 * farMs) == 0) {
+        far = ticketed(sized("tokens", 7));
+      }
+    }
+
+    assertThat(farAnswers).hasSize(10).containsOnly(Status.BUSY);
   }
 
   @Test

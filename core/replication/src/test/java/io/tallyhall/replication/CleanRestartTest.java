@@ -198,6 +198,24 @@ class CleanRestartTest {
     assertWaitsFor(c);
   }
 
+  /** Neither the seal's date nor its holder's clock ends it, as with a holder of 0.4.0. */
+  @Test
+  void aRunThatWasVouchedForSpendsALastingSealOnceItsHolderIsBack() throws IOException {
+    cluster.founders().forEach(node -> node.besideEarlierRelease = true);
+    Map<String, byte[]> sealed = stopAndCopy();
+    cluster.isolate(a);
+    cluster.run(2_000);
+    a.suspended = true;
+    decideWithoutTheHolder();
+    a.suspended = false;
+    cluster.heal();
+    cluster.run(2_000);
+    c.cutPower();
+    restore(sealed);
+
+    assertWaitsFor(c);
+  }
+
   @Test
   void aRunThatTookACheckpointAndCrashedStillOutwaitsTheSeal() throws IOException {
     b.stopCleanly();

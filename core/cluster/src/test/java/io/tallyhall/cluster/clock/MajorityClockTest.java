@@ -103,6 +103,22 @@ class MajorityClockTest {
     assertThat(agreed.isKnown()).isFalse();
   }
 
+  /** A known issue: once such a node finds a time, this fails, and should demand that. */
+  @Test
+  void expectedToFailTwoOfFourThatHaveAllRestartedOutvoteOneBesideADeadOne() {
+    for (int second = 0; second < 60; second++) {
+      monotonicMillis += 1_000;
+      agreed.vote(1, report(0, false), monotonicMillis);
+      agreed.vote(2, report(2 * 86_400_000, false), monotonicMillis);
+      agreed.tally(Set.of(1L, 2L, 3L), false);
+    }
+    assertThat(agreed.isKnown()).isFalse();
+
+    agreed.vote(2, report(0, false), monotonicMillis);
+    agreed.tally(Set.of(1L, 2L, 3L), false);
+    assertThat(agreed.isKnown()).as("once that clock is set").isTrue();
+  }
+
   @Test
   void aStepAheadCountsOnlyFromTheLatestStamp() {
     long day = 86_400_000;

@@ -10,6 +10,7 @@ import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -74,6 +75,22 @@ class SlowLinksTest extends ShopOnThreeNodes {
     patienceNanos = 2 * roundTrips * 3 * SECOND + SECOND;
 
     expect(new Request.ReadUsage(SHOP, null), Status.OK);
+  }
+
+  /** A known issue: once no election comes first, this fails, and should demand that. */
+  @Test
+  void expectedToFailARangeThatIsBusyWhenItsNearVoterDiesLosesNoMoreTime() {
+    start(1);
+    abandonHolds(0);
+    cluster.network().delay(cluster.machines().get(1), 0, 3 * SECOND);
+    world.runFor(20 * SECOND);
+    cluster.machines().get(2).kill();
+    long diedAt = world.elapsed();
+    patienceNanos = 120 * SECOND;
+
+    expect(new Request.ReadUsage(SHOP, null), Status.OK);
+
+    assertThat(world.elapsed() - diedAt).isGreaterThan(13 * SECOND);
   }
 
   private void abandonHolds(int number) {
