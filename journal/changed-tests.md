@@ -210,12 +210,41 @@ It only read them, except where the table says "ran". Changes of signatures and 
 
 In [the list of limits](weaker-promises.md), rows 8, 10, 11 and 26 said too much or were out of date, and are corrected. Row 10 was run, and is now [a known issue](bugs/both-identity-files-lost.md).
 
-## Without a second check
+## The fourth check
 
-- `HttpClusterAccessTest` failed once: it names nodes of two clusters, and the foreign one answered the first probe soonest. That node is now unready. The assertions are the same.
-- `RefusedDemandTest` was looser for a while. It has its old bound of three leaders back, on four seeds, since [the product is fixed](bugs/overloaded-followers-take-no-lead.md).
-- The history check's short form failed once because no key was dropped after a refusal, so P6 was never exercised; a passing run had only 7. Its stalled split now strikes four workspaces, not one. That gave only 10. A first guess, that the split had been no split, changed nothing. The cause is in the callers: each waits for one call at a time, only a third of their calls outwait the two seconds for which a node hides a refusal, and half of those are resent. One more caller now sends batches, waits and resends nothing, and the stall always strikes its workspace: 16 and 33 in two runs.
-- The simulated log of work now has a `release` line for each hold that billed nothing, as the runbook asks where there is no `period_limit`. Without them seed 66019693 blamed a restore for not knowing where a cut had stopped. Such a hold must not be open afterwards.
-- `StatusCheck` judges a first readiness even if it ended between two looks. With a working directory, it no longer demands a count of the children of a split that only stopped nodes have applied.
-- A charge of all that remains may be denied in the period before the one that was read, as it already might in the one after. In seed 66024878 two right clocks were 40 ms apart at a period's end.
-- The simulated operator, who comes only after a loss, sets the clocks if `status` says that every range waits for an agreed time. In seed 66102574 one machine of four was lost, another's clock was two days off, and a power cut made all forget the time. Two nodes then saw one right clock and one wrong, and the third saw two right of four. They refused, and `status` said why. Letting half of the clocks start the time would have ended it, but two machines that were suspended together could then be believed.
+Another model, which wrote none of these changes, read every test, checker and case that changed after d706e9de, and four changes from before. It only read them, except where the table says "ran".
+What it restored or added has had no further check.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `RefusedDemandTest` | Three leaders again, on four seeds | Stricter than the original, with its workload. Ran |
+| `HttpClusterAccessTest` | The foreign node was made unready, and then became a busy one | As strict. The first change hid a fault, [since fixed](bugs/backup-picks-one-of-two-clusters.md) and tested |
+| History check | Stalls up to five workspaces; one more caller gives up at refusals | Stricter. No checker or minimum changed |
+| The three cases of c0a4edb5 | New | Fair. Ran those of the two old disks before their fixes: 24 of 24 keys decided again, and none in their controls |
+| `CleanRestartTest`, and the planted `skipped-holder-is-not-asked` | Tests of silence became tests of a seal's life; the bug was deleted | **Looser; restored.** Seals of 0.4.0 do not expire, and no test needed the question that spends them. Ran: only the restored test catches the bug. The rest are as strict, but for the seal's 30 s |
+| `SlowLinksTest` | The expected failure became two tests that pass | **Looser.** A forwarder gets 13 s, not 7, and takes 12.6, which its protocol explains. But a busy range's first read took 38 s, and 81 s if split, with no test. **An expected failure again** |
+| `TimeWitnessTest` | Bounds what may be stamped, not what is committed | As strict together with `LeapingLeaderTest`, which has the promised second. Ran without the cap: only that one fails, in one row of six |
+| `RouterTest` | Twice a late answer, not 1.25 times | As strict: the same tolerance, for a new rule |
+| `MoveTest` | No longer expected to fail | Stricter |
+| `FullNodeTest` | Judges a refused call by its attempts | As strict about the node: no attempt may be in doubt. The call itself may now end `unknown` |
+| `HoldRules`, `KeyOutcome` | An extension counts from its call's first attempt | Looser by the call's length, and right: the contract's "now" is any time within the call |
+| `RestoreDifferentialTest` | More seeds and checks | Stricter. Old seeds keep their histories |
+| `test_reconciliation.py` | The first minute may have no row | As strict: the rows must still add up to the log |
+| `StatusCheck`, readiness | Also judges one that ended between two looks | Stricter |
+| `StatusCheck`, `ClusterTruth` | Two excuses for a split that only stopped nodes have applied | Looser, and the old form was wrong: no running node can count those children. Only the count is excused |
+| `CallersLog`, `RestoredKey` | The log has `release` lines, as the runbook asks (seed 66019693) | As strict for such a log. One without them is no longer simulated |
+| Simulation, P8 | What remained may be denied in the period before the read's (seed 66024878) | Looser, and right: two clocks may differ, and every stamp must still be within a second |
+| `Runbook` | The operator sets the clocks if no range has a time (seed 66102574) | **Looser: it excuses [a stall](bugs/four-nodes-one-dead-one-wrong-clock.md).** That is now an expected failure and a known issue |
+| `restart.pml`, other planted bugs | Follow the code | As strict |
+| Case `large-founding-loses-first-disk` | One seed | Fair. Ran the old form once: it passes |
+| Case `trial-of-two-passes` | Deleted; its copy stops the node when `status` asks for a choice | Ran both. The old form loses nothing, but fails since the cluster waits, which is the fix's cost. The copy keeps all 24 |
+| Deleted cases `far-change-kept-out`, `both-identity-files-lost` | Fixed | Ran: they pass. **Each fix leaves a part**, [one](bugs/far-change-kept-out.md) and [the other](bugs/both-identity-files-lost.md), now known issues again |
+| Deleted cases `alone-refused-beside-far-learner`, `no-seal-from-far-holder`, `restore-bills-unanswered-commit-twice`, `seal-outlives-wrong-vouch`, `survivor-waits-for-removed-node` | Fixed | Ran each once, unchanged: they pass |
+
+| Argument that no fix is possible | Verdict |
+|---|---|
+| [The first disk with its old settings](bugs/first-disk-with-old-settings.md) | Right while no peer can reach it, if the whole machine is rolled back. **Not shown for a removed node**, which peers could go on calling. Ran that: 24 of 24 keys were decided again, and none without the removal |
+| [No way back](bugs/no-way-back.md), under any rule of repair | Right: a rule can shorten the time of doubt, but not remove it |
+| [A Node.js worker that is stopped](bugs/node-worker-exit-logs-nothing.md) | Right for code in the worker. Help from the main thread would be a new interface |
+
+One promise is weaker than in 0.4.0: a clean restart beside a dead node goes unaided only within 30 s. That is the cost of [a fix for lost charges](bugs/seal-outlives-vouch.md).

@@ -1,6 +1,6 @@
 # The first disk of a grown cluster decides keys again if it comes back with its old settings
 
-**Narrowed; the rest cannot be fixed.**
+**Narrowed. Beside peers that cannot reach it, it cannot be fixed.**
 
 **Found by** a model, in what [an earlier fix](first-disk-without-seeds.md) had left.
 
@@ -13,7 +13,9 @@ It then finds out that it is old, and is rebuilt.
 
 **Cost.** A cluster of one is ready 2 s later after each restart.
 
-**Why the rest cannot be fixed.** It is left if no peer's call arrives in those 2 s: all are down, frozen or cut off, or none has the node as a member any more. Take two runs.
+**What could still be fixed.** Nobody calls a node that has been removed, and its old disk then decided 24 of 24 keys again beside running peers. Members could go on calling the address of a removed node that has been alone. That was not built.
+
+**Why the rest cannot be fixed.** It is left if all peers are down, frozen or cut off for those 2 s. Take two runs.
 
 1. A lone node is stopped, and started again.
 2. It is stopped, its machine is copied, and the cluster grows and decides. The copy is started, and nothing from a peer reaches it.

@@ -11,6 +11,8 @@
 **Left as it is.** A node of 0.4.0 does not report the time that it carries. If its clock is wrong and the third node is down, an upgraded node sees a tie and refuses
 (`upgrade-beside-wrong-clock`). No fix is possible on the new node, so the changelog says to check the clocks first.
 
+**Still open.** If all three restart, none finds a time until the wrong clock is set (seed 66102574). `expectedToFailTwoOfFourThatHaveAllRestartedOutvoteOneBesideADeadOne` shows it.
+
 **Cost.** None.
 
 **Test.** `MajorityClockTest.twoOfFourOutvoteOneBesideADeadOneButNotTwo`.

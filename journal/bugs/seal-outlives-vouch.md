@@ -26,6 +26,6 @@ A `vouch` still asks the other members, and gives up on no node that one of them
 Each replica writes one more small record after a clean restart. Silence of the third node during a short restart no longer costs the seal.
 
 **What it rests on.** Either the holder's clock runs or the stopped node's time of day is right, and the vouched run's monotonic clock does not leap. While a node of 0.4.0 is a member, seals have no date, and those that it holds do not expire.
-Only for those does a vouched run still need to ask the members that it skipped, so the planted bug `skipped-holder-is-not-asked` could no longer be caught, and is gone.
+Only for those does a vouched run still need to ask the members that it skipped. `aRunThatWasVouchedForSpendsALastingSealOnceItsHolderIsBack` catches the planted `skipped-holder-is-not-asked`.
 
 **Test.** `CleanRestartTest`, from `aVouchPastTheHolderEndsItsWaitOnceThatIsBack` to `aSealLastsItsLifeWhateverTheThirdDoes`, and `VouchingTest.aNodeThatAnotherMemberHearsIsNotTakenForLost`. The model's rows with `SEAL=3`.
