@@ -231,7 +231,7 @@ What it restored or added has had no further check.
 | `RestoreDifferentialTest` | More seeds and checks | Stricter. Old seeds keep their histories |
 | `test_reconciliation.py` | The first minute may have no row | As strict: the rows must still add up to the log |
 | `StatusCheck`, readiness | Also judges one that ended between two looks | Stricter |
-| `StatusCheck`, `ClusterTruth` | Two excuses for a split that only stopped nodes have applied | Looser, and the old form was wrong: no running node can count those children. Only the count is excused |
+| `StatusCheck`, `ClusterTruth` | Two excuses for a split that only stopped nodes have applied | Looser, and the old form was wrong: no running node can count those children. The one in `ClusterTruth` held even if the directory knew the child, and **is removed**. Ran: 200 seeds pass |
 | `CallersLog`, `RestoredKey` | The log has `release` lines, as the runbook asks (seed 66019693) | As strict for such a log. One without them is no longer simulated |
 | Simulation, P8 | What remained may be denied in the period before the read's (seed 66024878) | Looser, and right: two clocks may differ, and every stamp must still be within a second |
 | `Runbook` | The operator sets the clocks if no range has a time (seed 66102574) | **Looser: it excuses [a stall](bugs/four-nodes-one-dead-one-wrong-clock.md).** That is now an expected failure and a known issue |

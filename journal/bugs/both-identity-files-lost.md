@@ -10,8 +10,7 @@
 The node then moves its files to a subfolder, and joins as an empty one does. Nothing is deleted, so a second loss during the rebuild is no worse than before.
 
 **What still refuses.** A node with no other seed, or with no yes in 30 s, exits with its folder untouched. It may then have a range's only replica, or be needed for a majority, and a new member would take its name.
-A cluster's only seed exits even beside sound peers, which the case `only-seed-loses-identity` shows.
-A folder with another node's identity is refused too, since that is more likely a wrong `name` or `data` than damage.
+So does a folder with another node's identity, which is more likely a wrong `name` or `data` than damage.
 
 **Not taken.** Rebuilding the identity from `control`, which has the id. The lost files also have the revision and the former addresses, by which a copy or a trial's folder is found out.
 

@@ -16,4 +16,4 @@ and as many members are known as the directory last counted. Otherwise they are 
 
 **Tests.** `OutageReportTest.rangesThatDiedJustAfterASplitAreCountedOrSaidToBeMissing` and `aDeadNodeThatWasReplacedIsNotDroppedFromTheCountUnsaid`.
 
-**Beside a working directory.** The simulation's `StatusCheck` was made looser in one case. A range was split 460 ms before two of its three nodes died, and neither the third nor the directory had heard of it. `status` counted the parent, with the same keys, and the check demanded the child too. A child with no running replica, whose remaining voter still has it inside a leaderless parent, now counts with that parent. `status` does not say `partial` there.
+**Beside a working directory.** The simulation's `StatusCheck` was made looser in one case. A range was split 460 ms before two of its three nodes died, and neither the third nor the directory had heard of it. `status` counted the parent, with the same keys, and the check demanded the child too. A child with no running replica that the directory does not list now counts with its parent. `status` does not say `partial` there.

@@ -1,9 +1,5 @@
 package io.tallyhall.simulation.world;
 
-import static java.util.Objects.requireNonNull;
-
-import io.tallyhall.platform.Peers;
-import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaProgress;
 import io.tallyhall.replication.ReplicaView;
 import java.util.Collection;
@@ -46,26 +42,8 @@ final class ClusterTruth {
     }
   }
 
-  /** A child whose split no running node has heard of counts as a part of its parent. */
   Collection<Group> groups() {
-    return groups.values().stream().filter(group -> !isKnownOnlyToTheDead(group)).toList();
-  }
-
-  private boolean isKnownOnlyToTheDead(Group child) {
-    return child.id() != Groups.DIRECTORY
-        && replicasOf(child.id()).isEmpty()
-        && replicasByGroup.values().stream()
-            .flatMap(replicas -> replicas.values().stream())
-            .anyMatch(replica -> hasMissedTheSplit(replica, child.view()));
-  }
-
-  private static boolean hasMissedTheSplit(Replica replica, ReplicaView child) {
-    ReplicaView parent = replica.view();
-    return parent.group() != Groups.DIRECTORY
-        && child.voters().contains(replica.process().id())
-        && parent.leader() == Peers.NOBODY
-        && parent.bounds() != null
-        && parent.bounds().covers(requireNonNull(child.bounds()));
+    return groups.values();
   }
 
   Collection<Replica> replicasOf(long group) {
