@@ -125,6 +125,10 @@ A node's first readiness must also come with every entry that was applied before
 
 With a working directory, the children of a split that only stopped nodes have applied need not be counted: `status` gives their keys to the parent, and no running node knows better.
 
+A node may stay ready for 11 s while it still waits for a leader that is gone, since a follower's timeout grows to 8 s and readiness has 2 s of grace. Seed 66030846 took 5.6 s. Once it sees no leader, or has no time, the 5 s hold.
+
+A second clock jumps only in seeds without a power cut everywhere. In seed 66031088 two clocks were both two days ahead when every node started. That is no minority, and looks like two days of downtime. The cluster stamped that time, and refused once the clocks were set back.
+
 ## Scarcity
 
 Four planted bugs in claims and expiry, and one real deadlock, were out of the seeds' reach. Lost frames stop a range's log too, so home never went unheard while its holders worked.

@@ -32,9 +32,11 @@ final class WrongClocks {
     this.random = world.newRandom();
     this.machine = machine;
     this.joinerMayBeWrong = faults.stream().noneMatch(Fault::spoilsOneClock);
+    // Two clocks that are equally ahead when every node starts look like that much downtime.
     this.jumpsAnyClock =
         faults.stream().filter(Fault::spoilsOneClock).allMatch(Fault.CLOCK_JUMP::equals)
-            && random.chance(0.5);
+            && random.chance(0.5)
+            && !faults.contains(Fault.POWER_CUT_EVERYWHERE);
   }
 
   /** The time of day may stay wrong for good. In some runs another machine's jumps too, briefly. */
