@@ -6,13 +6,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LostIdentityTest {
-  @Test
-  void aNodeWithoutItsIdentityRejoinsBesideSoundPeersAndKeepsItsOldFiles(@TempDir Path dir)
-      throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeWithoutItsIdentityRejoinsBesideSoundPeersAndKeepsItsOldFiles(
+      boolean isOnlySeed, @TempDir Path dir) throws Exception {
     try (ProcessCluster cluster = ProcessCluster.start(dir, 3)) {
       String workspace = cluster.workspace(100);
       cluster.http(0).charge(workspace, "before", 30).expect(200, "allowed");
@@ -22,7 +24,8 @@ class LostIdentityTest {
       Files.delete(data.resolve("node-2"));
       byte[] control = Files.readAllBytes(data.resolve("control"));
 
-      cluster.restart(1);
+      cluster.restart(
+          1, word -> isOnlySeed && word.contains(cluster.peer(0)) ? cluster.peer(1) : word);
       cluster.awaitReady(1);
 
       cluster.kill(2);

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -135,9 +136,14 @@ public final class ProcessCluster implements AutoCloseable {
 
   /** Runs the node's command from cluster.json, without waiting for it to be ready. */
   public void restart(int node) throws IOException {
+    restart(node, UnaryOperator.identity());
+  }
+
+  /** The same, with each word of the command passed through {@code change}. */
+  public void restart(int node, UnaryOperator<String> change) throws IOException {
     restarted.put(
         node,
-        new ProcessBuilder(member(node).command())
+        new ProcessBuilder(member(node).command().stream().map(change).toList())
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(Path.of(member(node).log()).toFile()))
             .start());

@@ -70,17 +70,18 @@ final class LostIdentity {
     Member self = settings.node().profile();
     List<String> seeds =
         settings.node().seeds().stream().filter(seed -> !seed.equals(self.peer())).toList();
-    if (seeds.isEmpty()) {
+    // With those settings, an emptied folder could found a cluster by itself.
+    if (seeds.isEmpty() && (settings.node().seeds().isEmpty() || settings.node().founders() == 1)) {
       throw loss;
     }
     log.warn(
-        "node-1 and node-2 are damaged or missing. Asking {} whether every range decides without this node",
+        "node-1 and node-2 are damaged or missing. Asking {}, and any member that calls, whether every range decides without this node",
         seeds);
     var asker =
         new LostIdentity(self, seeds, world, credentials == null ? null : credentials.toNodes());
     if (!asker.isSpare(peerPort, credentials == null ? null : credentials.forPeers(), world)) {
       throw new IOException(
-          "no seed has said in %d s that every range decides without this folder: %s"
+          "no member has said in %d s that every range decides without this folder: %s"
               .formatted(PATIENCE_SECONDS, loss.getMessage()));
     }
     Path aside = disk.setAside(loss.dataFiles(), "set-aside-" + world.clock().wallMillis());

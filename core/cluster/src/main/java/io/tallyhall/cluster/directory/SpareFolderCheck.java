@@ -8,7 +8,10 @@ import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Timers;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -23,6 +26,7 @@ public final class SpareFolderCheck {
 
   private static final RpcMethod<Question, Verdict> IS_SPARE =
       new RpcMethod<>("is-spare", Question.class, Verdict.class);
+  private static final int MAX_SIGHTED = 8;
   private static final long ROUND_MILLIS = 1_000;
   private static final long TIMEOUT_MILLIS = 10_000;
 
@@ -48,12 +52,20 @@ public final class SpareFolderCheck {
 
   /** Goes on for as long as the timers run, and runs {@code isSpare} at each yes. */
   public void ask(List<String> seeds, String name, Runnable isSpare) {
-    ask(timers, rpc, seeds, name, isSpare);
+    // A cluster's only seed has none to ask, but its peers keep writing to its address.
+    Set<String> asked = new TreeSet<>(seeds);
+    transport.listenToSightings(
+        (sender, _) -> {
+          if (asked.size() < seeds.size() + MAX_SIGHTED) {
+            asked.add(sender.peer());
+          }
+        });
+    ask(timers, rpc, asked, name, isSpare);
   }
 
   /** The same, through any endpoint. */
   public static void ask(
-      Timers timers, RpcEndpoint rpc, List<String> seeds, String name, Runnable isSpare) {
+      Timers timers, RpcEndpoint rpc, Collection<String> seeds, String name, Runnable isSpare) {
     for (String seed : seeds) {
       rpc.callAddress(
           seed,
