@@ -18,3 +18,5 @@ The directory's changes have no turns, since nobody changes one token several ti
 **Measured.** At 400 ms, beside changes every 10 ms from 210 to 300 ms away, it made 0 of 37 tries; from 190 ms, 12. `expectedToFailAFarCallerGetsATurnBesideOnesThatAreOverHalfAsFar` shows it.
 
 **Tests.** In `LateChangeTest`: `aFarCallerGetsATurnBesideANearOneThatKeepsChanging`, `aTurnThatIsNotTakenEndsAndLetsNoOvertakenChangeIn` and `changesThatWereHeldUpTogetherKeepNoTurn`.
+
+**What is left.** One turn is kept for a limit, and only against callers at under half the round trip. A tester and a checker, both models, starved a far caller beside farther ones, and beside one nearly as far that overlapped its changes.

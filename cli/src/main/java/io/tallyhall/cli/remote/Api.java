@@ -111,7 +111,7 @@ final class Api {
    * Under one key, and a ticket for each attempt, so that a late copy cannot undo a later change.
    */
   JsonNode changeLimit(String method, String path, @Nullable JsonNode body) throws IOException {
-    Map<String, String> key = Map.of("Idempotency-Key", UUID.randomUUID().toString());
+    Map<String, String> key = Map.of(Call.KEY_HEADER, UUID.randomUUID().toString());
     return run(new Call(Call.Kind.CHANGE, method, path, key, body).withTicket("none"));
   }
 

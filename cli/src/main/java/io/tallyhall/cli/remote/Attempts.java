@@ -9,11 +9,13 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +33,8 @@ final class Attempts {
   private static final Set<String> FROM_THE_RECORD =
       Set.of("denied", "voided", "expired", "conflict");
 
-  private record Attempt(String url, CompletableFuture<AttemptResult> outcome) {}
+  private record Attempt(
+      String url, @Nullable String ticket, CompletableFuture<AttemptResult> outcome) {}
 
   private final Endpoints endpoints;
   private final Call call;
@@ -46,6 +49,7 @@ final class Attempts {
   private long awaitedUntil;
   private int failures;
   private @Nullable String ticket;
+  private @Nullable String ticketInDoubt;
   private @Nullable String doubt;
   private Api.@Nullable Refusal refusal;
   private IOException lastFailure = new IOException("no attempt was made in time");
@@ -96,8 +100,9 @@ final class Attempts {
     if (now() < dueAt) {
       return dueAt;
     }
+    String sent = ticketToSend();
     Attempt attempt =
-        new Attempt(url, endpoints.attempt(url, ticket == null ? call : call.withTicket(ticket)));
+        new Attempt(url, sent, endpoints.attempt(url, sent == null ? call : call.withTicket(sent)));
     ticket = null;
     open.add(attempt);
     var _ = attempt.outcome().thenRun(() -> ended.add(attempt));
@@ -106,6 +111,22 @@ final class Attempts {
     // Doubling keeps the attempts that are open at one address to a few.
     due.put(url, now() + (silence << open.stream().filter(it -> it.url().equals(url)).count()));
     return awaitedUntil;
+  }
+
+  /** A change that may have been made keeps its ticket, or it could undo one that followed it. */
+  private @Nullable String ticketToSend() {
+    if (call.hasIdempotencyKey()) {
+      return ticket;
+    }
+    return Stream.concat(Stream.ofNullable(ticketInDoubt), open.stream().map(Attempt::ticket))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(ticket);
+  }
+
+  private void noteDoubt(Attempt attempt, String problem) {
+    doubt = problem;
+    ticketInDoubt = ticketInDoubt == null ? attempt.ticket() : ticketInDoubt;
   }
 
   /** Returns a success, or throws a refusal that no other attempt can overturn. */
@@ -129,7 +150,7 @@ final class Attempts {
             ((ObjectNode) answer)
                 .put("message", Answer.Retry.forRead(answer.path("message").asText()));
           }
-          postpone(url, new Api.Refusal(answer));
+          postpone(attempt, new Api.Refusal(answer));
         } else {
           refused(new Api.Refusal(answer));
         }
@@ -142,19 +163,20 @@ final class Attempts {
       }
       case AttemptResult.Lost(String problem) -> {
         unanswered(url, problem);
-        doubt = problem;
+        noteDoubt(attempt, problem);
       }
     }
     return null;
   }
 
-  private void postpone(String url, Api.Refusal temporary) {
+  private void postpone(Attempt attempt, Api.Refusal temporary) {
     lastFailure = temporary;
     if (temporary.is("unknown")) {
-      doubt = temporary.answer.path("message").asText();
+      noteDoubt(attempt, temporary.answer.path("message").asText());
     }
     long asked = TimeUnit.MILLISECONDS.toNanos(temporary.answer.path("retry_after_ms").asLong());
-    due.put(url, now() + Math.max(MIN_PAUSE_NANOS, Math.min(asked, (deadline - now()) / 2)));
+    due.put(
+        attempt.url(), now() + Math.max(MIN_PAUSE_NANOS, Math.min(asked, (deadline - now()) / 2)));
   }
 
   private void refused(Api.Refusal answered) throws Api.Refusal {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 record Call(
     Kind kind, String method, String path, Map<String, String> headers, @Nullable JsonNode body) {
   static final String TICKET_HEADER = "Tallyhall-Ticket";
+  static final String KEY_HEADER = "Idempotency-Key";
 
   private static final Pattern ON_WORKSPACE = Pattern.compile("/v1/workspaces/([^/?]+)(.*)");
 
@@ -29,6 +30,11 @@ record Call(
         "/v1/workspaces/-%s%sworkspace=%s"
             .formatted(parts.group(2), path.contains("?") ? "&" : "?", parts.group(1));
     return Optional.of(new Call(kind, method, moved, headers, body));
+  }
+
+  /** Without one, a repeat is made again, and only its ticket can order it. */
+  boolean hasIdempotencyKey() {
+    return headers.containsKey(KEY_HEADER);
   }
 
   Call withTicket(String ticket) {

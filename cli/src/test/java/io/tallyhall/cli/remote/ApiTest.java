@@ -53,6 +53,14 @@ class ApiTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"unknown", "drop", "hang"})
+  void aChangeWithoutAKeyKeepsTheTicketOfAnAttemptInDoubt(String fault) throws IOException {
+    api(AMPLE_SECONDS, node("6 moving 7 " + fault + " moving ok"))
+        .send("POST", "/v1/x", null, true);
+    assertThat(tickets).containsExactly("none", "6", "none", "7", "7", "7");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"dead", "hang", "drop", "busy", "unknown", "proxy"})
   void everyKindOfCallGetsPastOneBadNode(String fault) throws IOException {
     String bad = fault.equals("dead") ? deadNode() : node(fault);

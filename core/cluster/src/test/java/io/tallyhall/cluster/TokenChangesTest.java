@@ -122,6 +122,40 @@ class TokenChangesTest {
   }
 
   @Test
+  void aChangeWhoseAnswerIsLateIsNotMadeAgainAfterALaterOne() {
+    TestNode leader = cluster.directoryLeader();
+    TestNode asked = aFollower();
+    var making = new AdminRequest.PutSetting("token/app", "secret");
+    AdminCaller losesTheAnswer =
+        new AdminCaller() {
+          private boolean tried;
+
+          @Override
+          public void confirm(long ticket, Consumer<Boolean> waits) {
+            waits.accept(true);
+            if (!tried) {
+              tried = true;
+              // By then the change has reached the leader, which has yet to commit it.
+              cluster.at(
+                  cluster.nanos() + cluster.latencyNanos * 2,
+                  () -> cluster.severed.add(List.of(asked.address, leader.address)));
+            }
+          }
+        };
+    List<AdminReply> replies =
+        cluster.ask(asked, new AdminRequest.FromCaller(making, losesTheAnswer));
+    cluster.await("it is made", 200, () -> !leader.cluster.sharedSettings().values().isEmpty());
+    cluster.ask(leader, new AdminRequest.PutSetting("token/app", null));
+    cluster.await("it is revoked", 200, () -> leader.cluster.sharedSettings().values().isEmpty());
+    cluster.severed.clear();
+
+    cluster.run(8_000);
+
+    assertThat(leader.cluster.sharedSettings().values()).isEmpty();
+    assertThat(((Failed) replies.getFirst()).status()).isEqualTo(Status.UNKNOWN);
+  }
+
+  @Test
   void aChangeWhoseCallerHasGoneIsNotMade() {
     var change = new AdminRequest.PutSetting("token/app", "secret");
 

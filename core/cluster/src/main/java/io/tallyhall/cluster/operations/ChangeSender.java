@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gets one change to the directory. Each try has a ticket that was taken while the caller still
- * waited, so whatever the caller does next has a later one, and no try can undo that.
+ * waited, so whatever the caller does next has a later one, and no try can undo that. Once a try
+ * may have been made, the rest have its ticket, or they could undo another caller's reply to it.
  */
 final class ChangeSender {
   private static final Retry.Policy RETRY = Retry.Policy.every(100);
@@ -36,6 +37,8 @@ final class ChangeSender {
   /** A try that goes unanswered may have made the change, whatever a later one is told. */
   private boolean inDoubt;
 
+  private long lastTicket;
+
   /** {@code made} gets a version of the settings from after the change. */
   ChangeSender(
       DirectoryClient directory,
@@ -50,6 +53,7 @@ final class ChangeSender {
     this.hasTickets = hasTickets;
     this.reply = reply;
     this.made = made;
+    lastTicket = caller.ticket();
   }
 
   void start(Timers timers) {
@@ -69,8 +73,8 @@ final class ChangeSender {
   }
 
   private void attempt(Retry retry) {
-    if (caller.ticket() != NO_TICKET || !hasTickets) {
-      confirm(caller.ticket(), retry);
+    if (keepsItsTicket() || !hasTickets) {
+      confirm(lastTicket, retry);
       return;
     }
     directory.call(
@@ -85,7 +89,12 @@ final class ChangeSender {
         });
   }
 
+  private boolean keepsItsTicket() {
+    return inDoubt || caller.ticket() != NO_TICKET;
+  }
+
   private void confirm(long ticket, Retry retry) {
+    lastTicket = ticket;
     Consumer<@Nullable Outcome> answered = outcome -> hear(outcome, retry);
     caller.confirm(
         ticket,
@@ -107,10 +116,10 @@ final class ChangeSender {
       retry.again();
     } else if (!outcome.equals(ChangeOrder.OVERTAKEN)) {
       conclude(outcome);
-    } else if (caller.ticket() == NO_TICKET) {
+    } else if (!keepsItsTicket()) {
       retry.again();
     } else {
-      fail(Status.BUSY, outcome.refusal() + "; take a new ticket");
+      fail(Status.BUSY, outcome.refusal() + (inDoubt ? "" : "; take a new ticket"));
     }
   }
 
