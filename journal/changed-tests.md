@@ -235,11 +235,14 @@ What it restored or added has had no further check.
 | `CallersLog`, `RestoredKey` | The log has `release` lines, as the runbook asks (seed 66019693) | As strict for such a log. One without them is no longer simulated |
 | Simulation, P8 | What remained may be denied in the period before the read's (seed 66024878) | Looser, and right: two clocks may differ, and every stamp must still be within a second |
 | `Runbook` | The operator sets the clocks if no range has a time (seed 66102574) | **Looser: it excuses [a stall](bugs/four-nodes-one-dead-one-wrong-clock.md).** That is now an expected failure and a known issue |
+| `StatusCheck`, a lost leader | A node that still waits for one may be ready for 11 s, not 5 (seed 66030846) | **Looser, and not restored.** The manual's 2 s hold only from when the node notices. No answer is excused |
+| `WrongClocks` | No second clock jumps in seeds with a power cut everywhere (seed 66031088) | Looser than just before, and as strict as 0.4.0. Two equally wrong clocks were no minority there. Seeds in which two are a minority lose the combination too |
 | `restart.pml`, other planted bugs | Follow the code | As strict |
 | Case `large-founding-loses-first-disk` | One seed | Fair. Ran the old form once: it passes |
 | Case `trial-of-two-passes` | Deleted; its copy stops the node when `status` asks for a choice | Ran both. The old form loses nothing, but fails since the cluster waits, which is the fix's cost. The copy keeps all 24 |
-| Deleted cases `far-change-kept-out`, `both-identity-files-lost` | Fixed | Ran: they pass. **Each fix leaves a part**, [one](bugs/far-change-kept-out.md) and [the other](bugs/both-identity-files-lost.md), now known issues again |
+| Deleted cases `far-change-kept-out`, `both-identity-files-lost` | Fixed | Ran: they pass. **Each fix left a part.** [One](bugs/far-change-kept-out.md) is a known issue again, and [the other](bugs/both-identity-files-lost.md) has been fixed since |
 | Deleted cases `alone-refused-beside-far-learner`, `no-seal-from-far-holder`, `restore-bills-unanswered-commit-twice`, `seal-outlives-wrong-vouch`, `survivor-waits-for-removed-node` | Fixed | Ran each once, unchanged: they pass |
+| Deleted case `old-disk-of-regrown-cluster` | Fixed | Not run since its fix. A cluster that regrew under 0.4.0 is still unguarded |
 
 | Argument that no fix is possible | Verdict |
 |---|---|
