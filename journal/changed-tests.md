@@ -251,3 +251,4 @@ What it restored or added has had no further check.
 | [A Node.js worker that is stopped](bugs/node-worker-exit-logs-nothing.md) | Right for code in the worker. Help from the main thread would be a new interface |
 
 One promise is weaker than in 0.4.0: a clean restart beside a dead node goes unaided only within 30 s. That is the cost of [a fix for lost charges](bugs/seal-outlives-vouch.md).
+- `test_a_stalled_workspace_does_not_hold_up_its_neighbour` failed once on a crowded machine. It took one missed timeout of 100 ms as proof that the stall had begun; in ten runs on two cores, one burst came before it had. The probe now waits 1 s. The assertions are the same.

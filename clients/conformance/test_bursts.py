@@ -45,7 +45,8 @@ def test_a_stalled_workspace_does_not_hold_up_its_neighbour(
     assert cluster.post("/v1/admin/split", workspace=stalled, ways=2)["status"] == "ok"
 
     def is_stalled() -> bool:
-        answer = client("charge", stalled, amounts={"tokens": 0}, timeout_ms=100)
+        """A crowded machine alone can miss a short timeout, before the stall has begun."""
+        answer = client("charge", stalled, amounts={"tokens": 0}, timeout_ms=1_000)
         return not answer["allowed"]
 
     calls = [
