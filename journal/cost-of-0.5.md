@@ -23,4 +23,15 @@ The same at 05f26612, with no run left out. Every audit was clean, with nothing 
 | Its p99 in the worst second, ms | 202, 23, 29 | 175, 33, 68 |
 | The other limits' worst second, ms | 19, 22, 21 | 17, 20, 38 |
 
-The CPU is 2% more in each pair. This time the waits' ranges overlap. Single fixes were not timed.
+The CPU is 2% more in each pair. This time the waits' ranges overlap.
+
+The same at 76c5cda0. Every audit was clean, with nothing undecided.
+
+| | 0.4.0 | 76c5cda0 |
+|---|---|---|
+| CPU a decision, µs | 119, 109, 114 | 120, 111, 111 |
+| The hot limit's p99, ms | 137, 11, 14 | 61, 12, 21 |
+| Its p99 in the worst second, ms | 422, 19, 28 | 202, 49, 41 |
+| The other limits' worst second, ms | 37, 15, 28 | 17, 15, 48 |
+
+No difference stands out from the spread. Single fixes were not timed.
