@@ -4,12 +4,13 @@ import asyncio
 import json
 import threading
 from collections.abc import AsyncIterator
+from contextlib import suppress
 from datetime import datetime
 from typing import Any
 
 import pytest
 from script import ALLOWED, AT, BUSY, COMMITTED, LOST, RELEASED, Script
-from tallyhall import Answer, Refused, Status, record_key
+from tallyhall import Answer, Refused, Status, Unbilled, record_key
 from tallyhall._calls import CallBuilder
 from tallyhall._tally import Tally
 
@@ -146,6 +147,24 @@ def test_waiting_work_is_logged_as_it_will_be_recorded(status: Status) -> None:
     assert records[lines[1]["key"]] == {"tokens": 4}
     assert [it["answered"] for it in lines] == [False, False]
     assert not any("answered" in line for line in tally.log_lines())
+
+
+def test_a_resent_commit_that_is_not_found_does_not_become_a_record() -> None:
+    emptied, refused = threading.Event(), threading.Event()
+
+    def node(_: Any) -> object:
+        if not emptied.is_set():
+            return BUSY
+        refused.set()
+        return {"status": "not_found", "message": "no"}
+
+    script = Script(ALLOWED, node)
+    with suppress(Unbilled), script.client(timeout=0.1) as client:
+        with pytest.raises(Refused), client.reservation("w", NINE, key="k"):
+            pass
+        emptied.set()
+        assert refused.wait(30)
+    assert "record" not in script.calls()
 
 
 def test_work_is_recorded_if_a_restored_cluster_lacks_its_hold() -> None:

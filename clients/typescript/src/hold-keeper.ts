@@ -254,7 +254,9 @@ export class HoldKeeper {
       this.#report({ ...undecided("unknown", message), key: first.key });
       this.#isDelayed = true;
       this.#reportDelay();
-      answer = await this.#resend(send, first, RESEND_MS);
+      const last = await this.#resend(send, first, RESEND_MS);
+      // An earlier try may be in a backup that is yet to be restored.
+      answer = last.status === "not_found" ? first : last;
       this.#isDelayed = false;
     }
     if (!isUndecided(first) || isBilled(answer)) {

@@ -29,6 +29,18 @@ test("work is recorded if a restored cluster lacks its hold", async () => {
   assert.equal(sent.at(-1).body.key, await recordKey("k"));
 });
 
+test("a resent commit that is not found does not become a record", async (t) => {
+  const logged = new Promise((resolve) => t.mock.method(console, "error", resolve));
+  let answer = { status: "busy", message: "down" };
+  const { client, sent } = scripted(100, ALLOWED, () => answer);
+  await assert.rejects(client.withReservation("w", ONE, { key: "k" }, () => {}));
+  answer = { status: "not_found", message: "no" };
+  const keepAlive = setInterval(() => {}, 1_000);
+  assert.match(await logged, /"call":"commit"/);
+  clearInterval(keepAlive);
+  assert.ok(sent.every(({ op }) => op !== "record"));
+});
+
 test("a commit keeps its age in the background, so that a restore cannot make it new", async () => {
   const { client, sent } = scripted(100, ALLOWED, { status: "busy", message: "down" });
   await assert.rejects(client.withReservation("w", ONE, {}, () => {}));

@@ -250,7 +250,9 @@ class HoldKeeper(Generic[Event]):
                 self._report(Answer("unknown", call.key, f"{message}{answer.message}"))
             if is_delayed and not self.is_closing:
                 self.reported.set()
-                answer = yield from self._resend(call, answer, _RESEND_SECONDS)
+                last = yield from self._resend(call, answer, _RESEND_SECONDS)
+                # An earlier try may be in a backup that is yet to be restored.
+                answer = answer if last.status == "not_found" else last
                 self.reported.clear()
             if answer or not is_delayed:
                 self._report(answer)

@@ -451,6 +451,10 @@ final class HoldKeeper {
                   .thenApply(
                       last -> {
                         reported = new CompletableFuture<>();
+                        if (last.status() == Status.NOT_FOUND) {
+                          // An earlier try may be in a backup that is yet to be restored.
+                          return first;
+                        }
                         return isBilled(last) ? report(last) : last;
                       });
             });

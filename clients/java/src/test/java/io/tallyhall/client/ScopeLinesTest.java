@@ -9,8 +9,10 @@ import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 /** Once a scope is over, its lines have its work, at whatever instant they are read. */
@@ -66,6 +68,27 @@ class ScopeLinesTest {
 
       assertThat(hold.commit().key()).isEqualTo(Reservation.recordKey("k"));
       assertThat(hold.logLines()).last().asString().contains("\"record\"", FOUR);
+    }
+  }
+
+  @Test
+  void aResentCommitThatIsNotFoundDoesNotBecomeARecord() throws Exception {
+    var answer = new AtomicReference<Answer>(new Answer.Retry(Status.BUSY, "down", 100, null));
+    try (var node =
+            new ScriptedNode(
+                r -> ((Request.Decide) r).op() == Op.COMMIT ? answer.get() : expireHolds(r));
+        var client = new TallyhallClient(node.settings().withTimeout(Duration.ofSeconds(3)))) {
+      var reserve = Request.Decide.reserve("w", "k", Amounts.of("tokens", 9), 60_000);
+      var keeper = new HoldKeeper(client, reserve, false, false, HoldKeeper.MIN_IDLE_MS);
+      CompletableFuture<Void> kept = keeper.keep(false);
+      keeper.reserved.get(30, SECONDS);
+      keeper.end(true).get(30, SECONDS);
+      answer.set(new Answer.Refused(Status.NOT_FOUND, "the workspace has never had a limit"));
+      kept.get(30, SECONDS);
+
+      assertThat(node.received)
+          .extracting(r -> ((Request.Decide) r).op())
+          .doesNotContain(Op.RECORD);
     }
   }
 
