@@ -9,13 +9,16 @@ All of it on one machine of 32 cores, mostly crowded, and by models. None of it 
 | 99, nearly all of faults that had been fixed | 9f0ff42e | 98 right. `rebuild-is-slow-by-range` took 60 s, just over its limit |
 | 94: those fixed since, and those that 0.4.0 passes | fb91bebb | 92 right. `charged-after-no-limit` timed out in its set-up, and was right in two more runs. `restore-bills-overage-after-plan-change` is now refused, since `--limits` has no times, and is right with `--accept-guesses` |
 | 163, in the order of their names; the last 30 or so were not run | 05f26612 | 151 right. `no-way-back` is open. Eight ask for steps that the manual has changed, and have [adapted copies](changed-tests.md) or options. `slow-leader-never-hands-over` failed its set-up, and `out-of-heap` and `full-disk-keeps-expired-keys` were cut off after 10 minutes; those three were not run again |
+| Those last 30 and the three | d706e9de | Right, but for `slow-peer-election`, whose last row took 19 s against 15 on shared cores, and `vouch-revives-replaced-original`, which has an adapted copy. `slow-leader-never-hands-over` failed its set-up again, and was right in a third run |
 
 Of the first two rows, six ran as [adapted copies](changed-tests.md). Rerunning those that 0.4.0 passes found two new faults: [async-head-of-line](bugs/async-head-of-line.md) and [tz-update-breaks-next-month](bugs/tz-update-breaks-next-month.md).
 
 ## Simulated
 
 - 2,000 seeds from 66,001,000 at fb91bebb: one failed, for want of [an excuse](changed-tests.md) that has been put back.
-- 7,500 seeds between 66,003,000 and 66,016,000, on five builds from 14969798 to 59fd051b. Twelve failed, most on the new checks of `status` and readiness. One wrong stamp is fixed, and [early readiness](bugs/ready-after-a-missed-promotion.md) is open, at about one seed in 1,000. Five failures were not replayed after their fixes.
+- 7,500 seeds between 66,003,000 and 66,016,000, on five builds from 14969798 to 59fd051b. Twelve failed, most on the new checks of `status` and readiness. One wrong stamp is fixed, and so is [early readiness](bugs/ready-after-a-missed-promotion.md). Five failures were not replayed after their fixes.
+- 9,400 seeds from 66,017,000 on nine builds, and 4,500 from 66,100,000 on two: twelve failed, and each was traced to a fault that is fixed or listed, or to a [check](changed-tests.md) that was changed. Then 3,000 from 66,110,000 at 9ea20e6a: [five failed](bugs/open-seeds.md).
+- About 60,000 more differential histories gave six unnamed differences, all fixed; the last 16,500 gave none.
 - 3,000 new histories of `RestoreDifferentialTest`, from seed 7000, each restored twice: no row differed unnamed. A fifth of the rows were named.
 - `FleetFaultsTest` and `ScaleTest` with 600 nodes at 5ee7f0c4: no range stayed without a leader.
 
