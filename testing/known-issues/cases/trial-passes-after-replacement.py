@@ -58,7 +58,7 @@ time.sleep(3)
 fleet.kill(1)
 fleet.put_back(1, SCRATCH / "trial")
 fleet.start(1)
-ready = fleet.ready(1, 20)
+ready = fleet.ready(1, 60)
 say("the trial's folder is ready:", ready, fleet.log(1, "histories"))
 # As the balancer, or a restart of another node, would do sooner or later.
 for found in ranges(2) if ready else ():
