@@ -1,5 +1,6 @@
 package io.tallyhall.cluster.directory;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -151,6 +153,14 @@ public final class HealthCheck {
             .ifPresent(recovering::add);
       }
     }
+    for (long child : stalledOutside(groups)) {
+      ranges++;
+      underReplicated++;
+      unavailable++;
+      if (waits.size() < MAX_WAITS) {
+        waits.add(waitForAMajorityToStore(child));
+      }
+    }
     return new AdminReply.Health(
         nodes,
         up.size(),
@@ -165,11 +175,25 @@ public final class HealthCheck {
         slow);
   }
 
+  /** A split's child is listed once a leader serves it, which a stalled one may never have done. */
+  private List<Long> stalledOutside(List<RangeDescriptor> groups) {
+    Set<Long> outside = new TreeSet<>(stalledLeaders.keySet());
+    outside.remove(Groups.DIRECTORY);
+    groups.forEach(group -> outside.remove(group.group()));
+    return List.copyOf(outside);
+  }
+
+  private AdminReply.Wait waitForAMajorityToStore(long group) {
+    String leader = names.apply(requireNonNull(stalledLeaders.get(group)));
+    String text =
+        "a majority to store what %s has logged: its replicas are being copied, or their disks are slow or full";
+    return new AdminReply.Wait(group, text.formatted(leader), List.of(leader), null);
+  }
+
   /** Null if it decides. Only the first waits are put into words. */
   private @Nullable Supplier<AdminReply.Wait> whyUnavailable(
       RangeDescriptor group, Set<Long> withoutMajority) {
     List<Long> lacking = votersLackingRecords(group);
-    Long stalledLeader = stalledLeaders.get(group.group());
     if (withoutMajority.contains(group.group())) {
       boolean isDirectoryDown = withoutMajority.contains(Groups.DIRECTORY);
       List<StuckOn> stuck = stuckAmong(group, group.voters());
@@ -179,13 +203,11 @@ public final class HealthCheck {
       return () -> waitForRecords(group, lacking);
     } else if (group.group() != Groups.DIRECTORY && withoutTime.contains(group.leader())) {
       return () -> waitForTime(group);
+    } else if (stalledLeaders.containsKey(group.group())) {
+      return () -> waitForAMajorityToStore(group.group());
     } else if (hasLostItsLeader(group)) {
       String text = "a new leader or, if its other nodes have no replica of it, for %1$s: %3$s";
       return () -> waitOf(group, List.of(group.leader()), text);
-    } else if (stalledLeader != null) {
-      String text =
-          "a majority to store what %s has logged: its replicas are being copied, or their disks are slow or full";
-      return () -> waitOf(group, List.of(stalledLeader), text);
     }
     return null;
   }

@@ -230,6 +230,20 @@ class DiagnosisTest {
   }
 
   @Test
+  void aStalledChildOfASplitIsCountedThoughNobodyHasListedIt() {
+    long child = RANGE + 1;
+    leading(2, 1, new Arrears(List.of(), List.of(child)));
+    List.of(3, 4).forEach(node -> healthCheck.up(node, null));
+
+    Health health = healthLedBy2();
+
+    assertThat(health.state()).isEqualTo("partly_unavailable");
+    assertThat(health.ranges()).isEqualTo(2);
+    assertThat(health.unavailableRanges()).isEqualTo(1);
+    assertThat(health.unavailable()).map(Wait::range).containsExactly(child);
+  }
+
+  @Test
   void nobodyIsAdvisedToGoOnAloneWithoutTheDirectoryWhereverThatIsListed() {
     up(2, LEADERLESS);
     var pair = new RangeDescriptor(RANGE, Bounds.ALL, 1, 1, 0, List.of(1L, 2L), List.of());
