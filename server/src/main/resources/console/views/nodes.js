@@ -90,6 +90,9 @@ function stateText(status) {
   if (state === "unavailable" && mayBeCutOff(status)) {
     return "Unavailable through this node";
   }
+  if (partial && state === "degraded") {
+    return "Degraded, or worse";
+  }
   return partial && state === "unavailable"
     ? "Unavailable: no range that this node knows of can decide"
     : (STATES[state] ?? state);

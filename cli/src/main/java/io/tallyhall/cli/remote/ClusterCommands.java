@@ -39,13 +39,17 @@ public final class ClusterCommands {
       boolean mayBeCutOff =
           health.path("stale").asBoolean()
               && 2 * health.path("nodes_up").asInt() <= health.path("nodes").asInt();
+      boolean isPartial = health.path("partial").asBoolean();
       out.println(
           switch (health.path("state").asText()) {
             case "healthy" -> "healthy";
-            case "degraded" -> "degraded, but every range decides";
+            case "degraded" ->
+                isPartial ? "degraded, or worse" : "degraded, but every range decides";
             case "restoring" -> "restoring: " + RestoreMark.UNFINISHED + ", so no range decides";
             case "unavailable" ->
-                mayBeCutOff ? "unavailable through this node" : "unavailable: no range can decide";
+                mayBeCutOff || health.path("ranges").asInt(-1) == 0
+                    ? "unavailable through this node"
+                    : "unavailable: no range can decide";
             default -> "unavailable in part";
           });
       out.printf("nodes:      %s of %s up%n", health.path("nodes_up"), health.path("nodes"));
@@ -76,7 +80,7 @@ public final class ClusterCommands {
               ? "led by " + health.path("directory_leader").asText()
               : "no leader, so these figures may be out of date",
           health.path("directory_under_replicated").asBoolean() ? "; short of replicas" : "");
-      if (health.path("partial").asBoolean()) {
+      if (isPartial) {
         out.println("Only part of the cluster could be asked. More may be down than is counted.");
       }
       if (!succeeded(health)) {

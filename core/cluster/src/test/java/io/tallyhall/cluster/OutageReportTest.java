@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.directory.DirectoryProtocol;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RangePage;
 import io.tallyhall.replication.Groups;
@@ -222,6 +223,40 @@ class OutageReportTest {
     assertThat(health.partial()).isTrue();
     assertThat(ranges(cluster, asked).partial()).isTrue();
     assertThat(health.state()).isIn("partly_unavailable", "unavailable");
+  }
+
+  @Test
+  void aNodeThatKnowsNoRangeDoesNotCallAnOutageHealthy() {
+    TestCluster cluster = TestCluster.ready(3);
+    List<TestNode> all = cluster.running();
+    TestNode asked = all.getFirst();
+    var first = asked.disk;
+    asked.wipe();
+    restart(all);
+    cluster.run(2_000);
+    var secondWithoutReplicas = asked.disk;
+    // The first disk ends the outage, and is replaced by one that the second has not heard of.
+    asked.kill();
+    asked.disk = first;
+    asked.start();
+    cluster.run(5_000);
+    asked.wipe();
+    asked.start();
+    cluster.await("the repair", 90_000, () -> cluster.isWhole(3));
+    all.forEach(TestNode::kill);
+    asked.disk = secondWithoutReplicas;
+    for (TestNode node : all) {
+      node.start();
+      node.ignoreDirectoryCalls();
+      node.cluster.base().rpc.serve(DirectoryProtocol.HEALTH, (_, _, _) -> {});
+    }
+    cluster.run(500);
+
+    AdminReply.Health health = health(cluster, asked);
+
+    assertThat(health.state()).as("%s", health).isEqualTo("unavailable");
+    assertThat(health.partial()).isTrue();
+    assertThat(health.unavailable()).map(AdminReply.Wait::range).containsExactly(Groups.DIRECTORY);
   }
 
   @Test

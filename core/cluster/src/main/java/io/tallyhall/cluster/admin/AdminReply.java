@@ -4,6 +4,7 @@ import io.tallyhall.api.Status;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to an {@link AdminRequest}. In snake case, each record is its own JSON body. */
@@ -133,8 +134,16 @@ public sealed interface AdminReply {
       return with(unavailable.isEmpty() ? "restoring" : state, stale, partial, unavailable);
     }
 
+    /** Part of a cluster cannot show that all of it is healthy. */
     public Health unconfirmed(boolean partial) {
-      return with(state, true, partial, unavailable);
+      boolean isUnproven = partial && state.equals("healthy");
+      return with(isUnproven ? "degraded" : state, true, partial, unavailable);
+    }
+
+    /** With a wait of the directory, which is not counted among the ranges. */
+    public Health withDirectory(Wait wait) {
+      List<Wait> waits = Stream.concat(Stream.of(wait), unavailable.stream()).toList();
+      return with(stateOf(unavailableRanges == ranges, true, true), stale, partial, waits);
     }
 
     public Health withEachUnavailable(UnaryOperator<Wait> change) {

@@ -34,6 +34,13 @@ public final class SurveyedListings {
   /** Each may cost a new connection. This node's peers are asked however many they are. */
   static final int MAX_ASKED = 128;
 
+  private static final AdminReply.Wait UNHEARD_DIRECTORY =
+      new AdminReply.Wait(
+          Groups.DIRECTORY,
+          "an answer from the directory, without which this node knows too little: ask another node",
+          List.of(),
+          null);
+
   private final AddressBook book;
   private final RpcEndpoint rpc;
   private final LocalReplicas replicas;
@@ -161,6 +168,9 @@ public final class SurveyedListings {
                   judged,
                   ReplicationPolicy.wanted(nodes, configuredReplicas),
                   listed == null ? null : listed.directoryLeader());
+          if (listed == null && judged.stream().noneMatch(it -> it.group() == Groups.DIRECTORY)) {
+            found = found.withDirectory(UNHEARD_DIRECTORY);
+          }
           boolean partial =
               !whole
                   || mayMissRanges(survey)

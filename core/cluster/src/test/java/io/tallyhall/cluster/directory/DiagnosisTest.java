@@ -230,6 +230,14 @@ class DiagnosisTest {
   }
 
   @Test
+  void aPartialAnswerIsNeverHealthy() {
+    List.of(2, 3, 4).forEach(node -> healthCheck.up(node, null));
+
+    assertThat(healthLedBy2().unconfirmed(false).state()).isEqualTo("healthy");
+    assertThat(healthLedBy2().unconfirmed(true).state()).isEqualTo("degraded");
+  }
+
+  @Test
   void aStalledChildOfASplitIsCountedThoughNobodyHasListedIt() {
     long child = RANGE + 1;
     leading(2, 1, new Arrears(List.of(), List.of(child)));
