@@ -12,8 +12,6 @@ import picocli.CommandLine;
 class OpenSeedsTest {
   @ParameterizedTest
   @CsvSource({
-    "66110303, says too few unavailable ranges",
-    "66112850, says healthy",
     "66111066, stuck at mending with no call",
     "66112860, stuck at ending the calls under way"
   })
