@@ -10,6 +10,7 @@ All of it on one machine of 32 cores, mostly crowded, and by models. None of it 
 | 94: those fixed since, and those that 0.4.0 passes | fb91bebb | 92 right. `charged-after-no-limit` timed out in its set-up, and was right in two more runs. `restore-bills-overage-after-plan-change` is now refused, since `--limits` has no times, and is right with `--accept-guesses` |
 | 163, in the order of their names; the last 30 or so were not run | 05f26612 | 151 right. `no-way-back` is open. Eight ask for steps that the manual has changed, and have [adapted copies](changed-tests.md) or options. `slow-leader-never-hands-over` failed its set-up, and `out-of-heap` and `full-disk-keeps-expired-keys` were cut off after 10 minutes; those three were not run again |
 | Those last 30 and the three | d706e9de | Right, but for `slow-peer-election`, whose last row took 19 s against 15 on shared cores, and `vouch-revives-replaced-original`, which has an adapted copy. `slow-leader-never-hands-over` failed its set-up again, and was right in a third run |
+| 192 of 193 | 76c5cda0 | 180 right. `no-way-back` and `slow-peer-election` (21 s) are open. Nine have adapted copies or options, which were not run again, and `slow-leader-never-hands-over` failed its set-up |
 
 Of the first two rows, six ran as [adapted copies](changed-tests.md). Rerunning those that 0.4.0 passes found two new faults: [async-head-of-line](bugs/async-head-of-line.md) and [tz-update-breaks-next-month](bugs/tz-update-breaks-next-month.md).
 

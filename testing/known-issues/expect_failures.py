@@ -24,6 +24,7 @@ QUICK = [
 # These do not show in every run.
 RACES = {
     "large-founding-loses-first-disk",
+    "slow-peer-election",
     "trial-passes-after-replacement",
 }
 

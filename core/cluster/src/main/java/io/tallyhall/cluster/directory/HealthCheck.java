@@ -186,8 +186,9 @@ public final class HealthCheck {
   private AdminReply.Wait waitForAMajorityToStore(long group) {
     String leader = names.apply(requireNonNull(stalledLeaders.get(group)));
     String text =
-        "a majority to store what %s has logged: its replicas are being copied, or their disks are slow or full";
-    return new AdminReply.Wait(group, text.formatted(leader), List.of(leader), null);
+        "a majority to store what %s has logged: its replicas are being copied, or their disks are slow or full"
+            .formatted(leader);
+    return new AdminReply.Wait(group, text, List.of(leader), null);
   }
 
   /** Null if it decides. Only the first waits are put into words. */
