@@ -53,37 +53,7 @@ public record NodeSettings(
     check(founders == 1 || !seeds.isEmpty(), "seeds are needed unless founders is 1");
   }
 
-  /** With no vouch for a move. */
-  public NodeSettings(
-      String name,
-      String http,
-      String binary,
-      String peer,
-      String zone,
-      String host,
-      List<String> seeds,
-      int founders,
-      int replicas,
-      long retentionMs,
-      boolean testing,
-      long maxClockJumpMs) {
-    this(
-        name,
-        http,
-        binary,
-        peer,
-        zone,
-        host,
-        seeds,
-        founders,
-        replicas,
-        retentionMs,
-        testing,
-        maxClockJumpMs,
-        false);
-  }
-
-  /** With the default limit on jumps of the clocks. */
+  /** With the default limit on jumps of the clocks, and no vouch for a move. */
   public NodeSettings(
       String name,
       String http,
@@ -108,7 +78,8 @@ public record NodeSettings(
         replicas,
         retentionMs,
         testing,
-        defaultClockJumpMs(testing));
+        defaultClockJumpMs(testing),
+        false);
   }
 
   /** A smaller jump makes no key be forgotten early. Tests step through months. */

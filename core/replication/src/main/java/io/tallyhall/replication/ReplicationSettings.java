@@ -47,28 +47,6 @@ public record ReplicationSettings(
         APPLY_BYTES_PER_STEP);
   }
 
-  public ReplicationSettings withLeaderSearchesAtOnce(int searches) {
-    return new ReplicationSettings(
-        checkpointBytes,
-        keptLogBytes,
-        snapshotBytesPerSecond,
-        snapshotsAtOnce,
-        pinnedLogBytes,
-        searches,
-        applyBytesPerStep);
-  }
-
-  public ReplicationSettings withApplyBytesPerStep(int bytes) {
-    return new ReplicationSettings(
-        checkpointBytes,
-        keptLogBytes,
-        snapshotBytesPerSecond,
-        snapshotsAtOnce,
-        pinnedLogBytes,
-        leaderSearchesAtOnce,
-        bytes);
-  }
-
   /** A snapshot is urgent if its group cannot commit without it. */
   public int snapshotPlaces(boolean urgent) {
     return snapshotsAtOnce + (urgent ? 1 : 0);

@@ -34,12 +34,13 @@ final class SmallSizes implements SimulatedCluster.Tuner {
             tiny.reserveBytes());
     replication =
         new ReplicationSettings(
-                random.scaleBetween(1 << 10, 64 << 10),
-                random.scaleBetween(1 << 8, 64 << 10),
-                random.scaleBetween(64 << 10, 4 << 20),
-                random.pickInt(1, 2))
-            .withLeaderSearchesAtOnce(random.pickInt(2, 8, 256, 256))
-            .withApplyBytesPerStep(random.pickInt(1, 256, 64 << 10, 64 << 10));
+            random.scaleBetween(1 << 10, 64 << 10),
+            random.scaleBetween(1 << 8, 64 << 10),
+            random.scaleBetween(64 << 10, 4 << 20),
+            random.pickInt(1, 2),
+            ReplicationSettings.DEFAULTS.pinnedLogBytes(),
+            random.pickInt(2, 8, 256, 256),
+            random.pickInt(1, 256, 64 << 10, 64 << 10));
     placement =
         new PlacementSettings(
             random.pickInt(1, 1, 2),

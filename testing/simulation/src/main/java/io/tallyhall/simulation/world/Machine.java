@@ -273,7 +273,8 @@ public final class Machine {
         settings.replicas(),
         retentionMs,
         settings.testing(),
-        settings.maxClockJumpMs());
+        settings.maxClockJumpMs(),
+        settings.moveIsVouchedFor());
   }
 
   public void setDiskSlowdown(long factor) {

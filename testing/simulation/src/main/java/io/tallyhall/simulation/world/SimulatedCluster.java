@@ -68,7 +68,8 @@ public final class SimulatedCluster {
             replicas,
             NodeSettings.MIN_RETENTION_MS,
             true,
-            NodeSettings.defaultClockJumpMs(false));
+            NodeSettings.defaultClockJumpMs(false),
+            false);
     Machine machine = new Machine(this, world, name, settings);
     if (index > 0) {
       machine.setSeeds(machines.getFirst().settings().seeds());
