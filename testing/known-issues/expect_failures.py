@@ -23,6 +23,7 @@ QUICK = [
 ]
 # These do not show in every run.
 RACES = {
+    "drills-miss-their-steps",
     "large-founding-loses-first-disk",
     "slow-peer-election",
     "trial-passes-after-replacement",
