@@ -67,7 +67,10 @@ record DirectoryQueries(
     return new NodeListing(nodes, leaderName(), isStale());
   }
 
-  /** Descriptors lag, so the node too must say that it has nothing and takes nothing. */
+  /**
+   * Descriptors lag, so the node too must say that it has nothing and takes nothing. One that is
+   * only starting says that too, and then opens.
+   */
   boolean isDrained(long node) {
     Listed listed = state.listed(node);
     Report report = liveness.report(node);
@@ -75,6 +78,7 @@ record DirectoryQueries(
         && listed.draining()
         && state.replicasOn(node) == 0
         && report != null
+        && liveness.knowsOfDrain(node)
         && !report.load().open()
         && report.load().replicas() == 0
         && (directory == null || !directory.nodes().contains(node));

@@ -43,7 +43,12 @@ final class NodeLiveness {
   /** The directory may have needed an election before it could miss anybody. */
   private static final long NOTICE_MILLIS = 4_000;
 
-  private record Received(Report report, long atMillis) {}
+  /**
+   * @param toldToDrain the reply to this report says so
+   * @param knowsOfDrain so did the reply to the one before
+   */
+  private record Received(
+      Report report, long atMillis, boolean toldToDrain, boolean knowsOfDrain) {}
 
   private record Named(RangeLoad load, long byNode, long atMillis) {}
 
@@ -96,9 +101,13 @@ final class NodeLiveness {
     report
         .led()
         .forEach(led -> lastNamed.put(led.group(), new Named(led, report.member().id(), now)));
-    boolean first =
-        reports.put(report.member().id(), new Received(report.spelledOut(), now)) == null;
-    if (now - surveyedMillis >= SURVEY_MILLIS || (first && members <= NODES_PER_RELAY)) {
+    long node = report.member().id();
+    Received before = reports.get(node);
+    Listed listed = state.listed(node);
+    boolean drains = listed != null && listed.draining();
+    boolean knows = drains && before != null && before.toldToDrain();
+    reports.put(node, new Received(report.spelledOut(), now, drains, knows));
+    if (now - surveyedMillis >= SURVEY_MILLIS || (before == null && members <= NODES_PER_RELAY)) {
       surveyedMillis = now;
       survey(state);
     }
@@ -110,6 +119,12 @@ final class NodeLiveness {
     return received == null || clock.monotonicMillis() - received.atMillis() > overdueMillis()
         ? null
         : received.report();
+  }
+
+  /** Whether its last report came after it had been told to drain. */
+  boolean knowsOfDrain(long node) {
+    Received received = reports.get(node);
+    return received != null && received.knowsOfDrain();
   }
 
   /** Null unless a node that is up has named it. One that its last report left out is idle. */

@@ -101,7 +101,9 @@ public final class MoveCommand {
       case UNDER_WAY, BLOCKED, ABANDONED ->
           new Failed(
               Status.UNKNOWN,
-              "the move was given up, because " + move.to() + " is silent or behind");
+              "the move was given up, because "
+                  + move.to()
+                  + " is silent, behind or draining; a step that was under way may still take effect");
     };
   }
 }

@@ -24,8 +24,8 @@ public final class MoveExecutor {
 
   private static final double BUSY_RATE = 2_000;
 
-  /** {@code refused}: its records do not fit on the taker. */
-  record Copy(boolean complete, boolean refused) {}
+  /** {@code refused}: its records do not fit on the taker. {@code drains}: the taker is leaving. */
+  record Copy(boolean complete, boolean refused, boolean drains) {}
 
   static final RpcMethod<Move, Copy> HAS_COPY = new RpcMethod<>("has-copy", Move.class, Copy.class);
 
@@ -65,7 +65,8 @@ public final class MoveExecutor {
             move ->
                 new Copy(
                     site.host().machine(move.group()) != null,
-                    site.host().room().hasRefusedCopy(move.group())));
+                    site.host().room().hasRefusedCopy(move.group()),
+                    site.meter().isDraining()));
     site.rpc()
         .serve(
             STEP,

@@ -51,7 +51,7 @@ public final class MoveRequester {
       this.votersToKeep = votersToKeep;
 
       this.unfinishedMillis = nowMillis;
-      this.copyCheckedMillis = nowMillis;
+      this.copyCheckedMillis = nowMillis - COPY_CHECK_MILLIS;
       this.done = done;
     }
   }
@@ -142,8 +142,8 @@ public final class MoveRequester {
       end(job, Move.State.ABANDONED);
       return;
     }
-    if (range.learners().contains(move.to())) {
-      checkCopy(job);
+    if (move.to() != Peers.NOBODY && !range.voters().contains(move.to())) {
+      checkCopy(job, range.learners().contains(move.to()));
     }
     if (job.blocked
         || range.voters().contains(move.from())
@@ -174,8 +174,11 @@ public final class MoveRequester {
         });
   }
 
-  /** A taker that has no room would otherwise be waited for, though another has. */
-  private void checkCopy(Job job) {
+  /**
+   * A taker that has no room would otherwise be waited for, though another has. One that drains may
+   * be listed as drained already, and be stopped at any moment.
+   */
+  private void checkCopy(Job job, boolean isLearner) {
     if (timers.nowMillis() - job.copyCheckedMillis >= COPY_CHECK_MILLIS) {
       job.copyCheckedMillis = timers.nowMillis();
       rpc.call(
@@ -183,7 +186,11 @@ public final class MoveRequester {
           MoveExecutor.HAS_COPY,
           job.move,
           CALL_TIMEOUT_MILLIS,
-          copy -> job.copyRefused = copy != null && copy.refused() && !copy.complete());
+          copy ->
+              job.copyRefused =
+                  copy != null
+                      && !copy.complete()
+                      && (copy.drains() || (isLearner && copy.refused())));
     }
   }
 

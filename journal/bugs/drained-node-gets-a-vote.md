@@ -1,0 +1,22 @@
+# A node that was listed as drained was given a vote
+
+**Found by** a model, from a lead that `drained` flickered back to `draining`.
+
+**How it showed.** On five real nodes, a move waited its turn behind a slow one. Its destination was drained meanwhile, and `drain --wait` ended. 7 s later that node had a vote, until the drain moved it away again.
+An operator could have stopped it then. In a cluster of two that vote is the range's only replica.
+
+**Cause.** Two. A taker was asked only before a move began, and an operator's move did not ask. And a node that is still starting reports what a drained one does, that it has nothing and takes nothing.
+That was the flicker, in 4 of 12 drains of a node that had just joined a cluster in memory. It gave no vote by itself.
+
+**Fix.** A move asks its taker at its start, and each second until that votes. It is given up if the taker drains and has no copy yet. The directory lists a node as drained only by a report that came after it had told the node to drain.
+
+**Not taken.** Giving up a complete copy too. Such a node is not drained, and a repair may have removed the dead voter already.
+Waiting for the taker's word before each promotion would cost every move a round trip.
+
+**What remains.** A lost answer is asked for again only after a second, and a small copy can be done by then. A move that is given up can leave a learner for a moment, so `draining` may show again. Nodes of 0.4.0 neither ask nor tell.
+
+**Cost.** One small call for each move. An empty node is `drained` up to two reports later, also after the directory's leader has changed.
+
+**Test.** `DrainedNodeTest`.
+
+**A lead that was no fault.** A move that was "given up" was made later. Its status was `unknown`, and a step that has been sent cannot be called back. The message now says so.
