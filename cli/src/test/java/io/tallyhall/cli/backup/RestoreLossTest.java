@@ -76,6 +76,25 @@ class RestoreLossTest {
     assertThat(later.ask(Decide.charge("w", "new", tokens(1))).status()).isEqualTo(Status.ALLOWED);
   }
 
+  /** A client dates a release by the call, since it does not know when the key was first sent. */
+  @Test
+  void aReleaseDoesNotVoidAKeyThatWasLost() throws IOException {
+    source.ask(Decide.reserve("w", "job", tokens(5), 60_000));
+    source.ask(Decide.commit("w", "job", tokens(5)));
+    rig.backUp(false);
+    rig.folder.list().stream().filter(it -> it.endsWith(".records")).forEach(rig.folder::rot);
+    MemoryAccess copy = rig.newCluster(0);
+    rig.restore(copy, skipping(List.of()));
+    copy.pause(5_000);
+
+    Decide release = Decide.release("w", "job").firstSentAt(copy.cluster.clock().wallMillis());
+
+    assertThat(copy.ask(release).status()).isEqualTo(Status.TOO_OLD);
+    assertThat(copy.ask(Decide.reserve("w", "job", tokens(5), 60_000)).status())
+        .isEqualTo(Status.TOO_OLD);
+    assertThat(figures(copy, "w", startMs)).containsExactly(5L, 0L, 0L);
+  }
+
   @Test
   void workWhoseKeysWereInADamagedFileIsNotBilledAgain() throws IOException {
     source.ask(charges.subList(0, 150));

@@ -262,11 +262,14 @@ public final class KeyCalls implements CallRows {
 
   private boolean mayBeForgotten(Position position, Request.Decide request) {
     RestoreState restore = ledger.restoreState();
-    if (request.firstSentAtMs() != 0) {
-      return request.firstSentAtMs() < Math.max(remembersSinceMs, restore.finishedAtMs());
+    long sentMs = request.firstSentAtMs();
+    if (sentMs != 0 && sentMs < Math.max(remembersSinceMs, restore.finishedAtMs())) {
+      return true;
     }
-    // Without its age, a new key cannot be told from one that the backup lost.
+    // Without its age, a new key cannot be told from one that the backup lost. A release's time is
+    // that of the call, and it would void the key.
     return !restore.lostKeys().isEmpty()
+        && (sentMs == 0 || request.op() == Op.RELEASE)
         && request.op() != Op.LOOKUP
         && LostKeys.throughMsAt(restore.lostKeys(), position) >= remembersSinceMs;
   }
