@@ -34,9 +34,10 @@ is no worse than an old disk, which the restart rule covers.
 | Until it is ready again, a run that has raised its revision counts as moving | Originals that were left behind pass for nodes whose move others have accepted, and need no majority |
 | A move adds 65,536 to the revision | Two upgrades of the live node would outrank the trial cluster's, and hide the fork |
 | A group's only voter hears from all the nodes that its disk remembers, and from the seeds that are new to it (`SoleReplicaCheck`) | It decides keys again |
+| The directory's nodes keep calling each address at which a node was alone (`OnceAlone`) | That machine, rolled back after its node has left, [decides keys again](bugs/first-disk-of-removed-node.md) |
 | A lone node admits nobody until a seed other than itself has answered | A copy of its disk would have no witness |
 
-Only the last two, and a majority's move, cost anything in ordinary use. Growing from one node takes a restart with seeds, and one of two nodes cannot restart
+Only the last three, and a majority's move, cost anything in ordinary use. Growing from one node takes a restart with seeds, and one of two nodes cannot restart
 while the other is down without a `vouch`. A move takes 3 s more, 10 s if a seed is silent, and 30 s if the old address is silent too.
 
 ## Options not taken

@@ -13,7 +13,7 @@ It then finds out that it is old, and is rebuilt.
 
 **Cost.** A cluster of one is ready 2 s later after each restart.
 
-**What could still be fixed.** Nobody calls a node that has been removed, and its old disk then decided 24 of 24 keys again beside running peers. Members could go on calling the address of a removed node that has been alone. That was not built.
+[A later fix](first-disk-of-removed-node.md) covers a node that has been removed or replaced.
 
 **Why the rest cannot be fixed.** It is left if all peers are down, frozen or cut off for those 2 s. Take two runs.
 

@@ -9,7 +9,7 @@ The third node had run all along, and had followed the second in every range aft
 
 **Fix.** `DiskWitness`. Every 150 ms, and before any answer to a recovering replica, a node tells those that share a range with it the last commit that it has synced,
 and what it remembers of theirs. A disk that lacks that entry is old. The node logs that (`FoundOld`) and counts as damaged, so the rules for damage do the rest:
-no seal, no `vouch` without a sound majority, no `--alone`. All of it waits for format 5.
+no seal, no `vouch` without a sound majority, no `--alone`. It [works during an upgrade](vouch-for-old-disk-during-upgrade.md) too.
 
 **A hole in the first fix.** A mark in a range that the copy had dropped proved nothing, and a tester lost 21 of 21 charges by moving the busiest range away and back.
 The mark now also names its last change of members, and one that is later than the tombstone shows that the range came back. The log's index would not do: a tombstone can be older than the log that it replaced.

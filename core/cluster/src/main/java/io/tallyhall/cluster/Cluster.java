@@ -157,7 +157,7 @@ public final class Cluster implements ReplicaListener {
           identity.watch(this::isReady);
           member = new MemberServices(base, host, ranges, file, soleReplicas, settings, joined);
           member.start();
-          soleReplicas.start();
+          soleReplicas.start(member.directory());
         },
         () -> member == null ? null : member.joinResponse(),
         soleReplicas::mayAdmitNodes);
@@ -168,6 +168,7 @@ public final class Cluster implements ReplicaListener {
     base.replicas.changed(replica);
     base.routes.observe(replica);
     announcer.changed(replica);
+    soleReplicas.changed(replica);
     if (member != null) {
       member.changed(replica);
     }

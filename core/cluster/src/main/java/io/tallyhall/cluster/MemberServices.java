@@ -229,6 +229,10 @@ final class MemberServices {
     base.timers.after(WARNING_MILLIS, this::warnUnlessReady);
   }
 
+  DirectoryService directory() {
+    return directory;
+  }
+
   void changed(ReplicaView view) {
     meter.changed(view);
     directory.changed(view);

@@ -1,15 +1,24 @@
 package io.tallyhall.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallyhall.api.Bounds;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.directory.DirectoryState;
+import io.tallyhall.cluster.identity.DisplacedException;
 import io.tallyhall.cluster.membership.BootstrapSettings;
 import io.tallyhall.platform.fake.MemoryDisk;
+import io.tallyhall.replication.Groups;
+import io.tallyhall.replication.StateMachine;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Disks from when ranges had one replica. */
 class OutgrownDiskTest {
@@ -140,6 +149,95 @@ class OutgrownDiskTest {
           assertThat(node.cluster.replicas().led()).noneMatch(led -> led.voters().size() == 1);
           return node.isReady() && cluster.isWhole(3);
         });
+  }
+
+  /** What has become of the node that was alone, by the time that its old machine comes back. */
+  enum Fate {
+    DOWN,
+    DRAINED,
+    REMOVED,
+    REPLACED
+  }
+
+  @ParameterizedTest
+  @EnumSource(Fate.class)
+  void anOldMachineLeadsNothingWhateverHasBecomeOfItsNode(Fate fate) {
+    TestNode old = rollBackFirstOfEight(fate);
+    old.start();
+
+    for (int step = 0; step < 300; step++) {
+      cluster.run(100);
+      assertThat(old.cluster.replicas().led()).noneMatch(led -> led.voters().size() == 1);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(Fate.class)
+  void anOldMachineThatWasCutOffStopsOnceItIsReached(Fate fate) {
+    TestNode old = rollBackFirstOfEight(fate);
+    cluster.cutOff.add(old);
+    old.start();
+    cluster.await("it goes on alone", 5_000, old::isReady);
+
+    cluster.cutOff.clear();
+
+    assertThatThrownBy(() -> cluster.run(2_000)).isInstanceOf(DisplacedException.class);
+  }
+
+  @Test
+  void anImageOfTheLastReleaseTakesItsOldestMemberForOnceAlone() {
+    TestNode first = cluster.plan(1).startAll().node("n1");
+    restartWithSeeds(first, "n1:1", "n2:1");
+    cluster.plan(2).startAll().await("it has grown", 20_000, () -> cluster.isWhole(3));
+    cluster.run(2_000);
+
+    assertThat(piecesOf(asStoredByTheLastRelease(first)).getFirst())
+        .containsPattern("\"onceAlone\":\\[\\{\"id\":" + first.id());
+  }
+
+  private static StateMachine asStoredByTheLastRelease(TestNode node) {
+    return DirectoryState.factory()
+        .restore(
+            Bounds.ALL,
+            piecesOf(node.host.machine(Groups.DIRECTORY)).stream()
+                .map(piece -> piece.replace("onceAlone", "unknown").getBytes(UTF_8))
+                .iterator());
+  }
+
+  private static List<String> piecesOf(StateMachine directory) {
+    List<String> pieces = new ArrayList<>();
+    directory.freeze().encode(piece -> pieces.add(new String(piece, UTF_8)));
+    return pieces;
+  }
+
+  private TestNode rollBackFirstOfEight(Fate fate) {
+    TestNode first = cluster.plan(1).startAll().node("n1");
+    cluster.run(2_000);
+    MemoryDisk oldDisk = first.disk.copy();
+    BootstrapSettings oldSettings = first.bootstrap;
+    restartWithSeeds(first, "n1:1", "n2:1");
+    TestNode second = cluster.plan(7).startAll().node("n2");
+    cluster.await("every group has three voters", 60_000, () -> cluster.isWhole(3));
+    if (fate == Fate.REPLACED) {
+      first.wipe();
+      cluster.startAll().run(20_000);
+    } else if (fate != Fate.DOWN) {
+      cluster.admin(second, new AdminRequest.Drain("n1", false), AdminReply.Done.class);
+      cluster.await("it is drained", 60_000, () -> first.cluster.replicas().all().isEmpty());
+      cluster.run(10_000);
+    }
+    if (fate == Fate.REMOVED) {
+      cluster.admin(second, new AdminRequest.Remove("n1"), AdminReply.Done.class);
+    }
+    first.kill();
+    List<TestNode> others = cluster.running();
+    cluster.run(fate == Fate.DOWN ? 0 : 60_000);
+    others.forEach(TestNode::kill);
+    others.forEach(TestNode::start);
+    cluster.run(10_000);
+    first.disk = oldDisk;
+    first.bootstrap = oldSettings;
+    return first;
   }
 
   @Test

@@ -65,6 +65,23 @@ class SeedsAfterGrowthTest {
   }
 
   @Test
+  void theLastNodeDoesNotWaitForARemovedOneThatCalledAsItStarted() {
+    TestNode first = cluster.plan(2).startAll().node("n1");
+    TestNode second = cluster.node("n2");
+    cluster.admin(first, new AdminRequest.Drain("n2", false), AdminReply.Done.class);
+    cluster.await("it is drained", 60_000, () -> second.cluster.replicas().all().isEmpty());
+    cluster.run(10_000);
+    cluster.admin(first, new AdminRequest.Remove("n2"), AdminReply.Done.class);
+    stopAndSetSeeds(first, "n1:1");
+    first.start();
+    cluster.await("it has called", 2_000, () -> first.cluster.base().book.hasHeardAnybody());
+
+    second.kill();
+
+    cluster.await("it is ready", 20_000, first::isReady);
+  }
+
+  @Test
   void soDoesOneThatWasLeftAloneAndHasPeersAgain() {
     TestNode first = cluster.plan(2).startAll().node("n1");
     TestNode second = cluster.node("n2");

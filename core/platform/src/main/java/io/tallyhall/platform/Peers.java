@@ -42,6 +42,11 @@ public interface Peers {
     return true;
   }
 
+  /** Whether that node does. Until all do, it may go back to a release that does not. */
+  default boolean reads(long node, Topic topic) {
+    return allRead(topic);
+  }
+
   /**
    * Whether other nodes have confirmed that a group of which this is the only voter has no more.
    */

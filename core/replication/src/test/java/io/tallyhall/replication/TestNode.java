@@ -42,6 +42,9 @@ final class TestNode implements Peers, ReplicaListener {
 
   boolean besideEarlierRelease;
 
+  /** It stands for a node of that release, so the others send it nothing newer. */
+  boolean runsEarlierRelease;
+
   /** It takes no turns, and its clocks stand still. */
   boolean suspended;
 
@@ -199,6 +202,11 @@ final class TestNode implements Peers, ReplicaListener {
   @Override
   public boolean allRead(Topic topic) {
     return !besideEarlierRelease;
+  }
+
+  @Override
+  public boolean reads(long node, Topic topic) {
+    return !runsEarlierRelease && !cluster.node(node).runsEarlierRelease;
   }
 
   @Override

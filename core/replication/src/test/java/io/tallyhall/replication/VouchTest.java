@@ -193,6 +193,38 @@ class VouchTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void twoUpgradedNodesWitnessEachOtherBeforeTheLastIsUpgraded(boolean allRestart)
+      throws IOException {
+    beginUpgradeOfAllBut(a);
+    aDiskThatIsBehindWhatAPeerHasSeenIsNotVouchedFor(allRestart);
+  }
+
+  @Test
+  void aWitnessKeepsItsMemoryBeforeTheLastNodeIsUpgraded() throws IOException {
+    beginUpgradeOfAllBut(a);
+    aPeerRemembersADiskAcrossItsOwnRestart(false);
+  }
+
+  @Test
+  void aNodeDoesNotWaitForTheWordOfPeersThatHaveGoneBack() {
+    beginUpgradeOfAllBut(a);
+    cluster.add(0, 10);
+    cluster.run(1_000);
+    c.runsEarlierRelease = true;
+
+    restart(b);
+
+    assertThat(b.host().mayBeFromATrial()).isFalse();
+    cluster.await("its recovery", () -> b.view(RANGE).waitsFor() == ReplicaView.Wait.NOTHING);
+  }
+
+  private void beginUpgradeOfAllBut(TestNode last) {
+    cluster.nodes.forEach(node -> node.besideEarlierRelease = true);
+    last.runsEarlierRelease = true;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void snapshotsOfDifferentInstantsStillMakeACluster(boolean restarts) throws IOException {
     var first = a.backUp();
     var second = b.backUp();

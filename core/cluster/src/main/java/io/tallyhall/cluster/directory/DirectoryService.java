@@ -134,10 +134,27 @@ public final class DirectoryService {
     DirectoryState state = state();
     return state == null
         ? earlier
-        : Stream.concat(earlier.stream(), state.members().stream().map(each -> each.member().id()))
+        : Stream.concat(
+                earlier.stream(),
+                state.members().stream()
+                    .map(each -> each.member().id())
+                    .filter(id -> !isLeaving(id)))
             .filter(id -> !state.isGone(id))
             .distinct()
             .toList();
+  }
+
+  /** See {@link OnceAlone}. Empty unless this node has a replica of the directory. */
+  public List<Member> onceAlone() {
+    DirectoryState state = state();
+    return state == null ? List.of() : state.onceAlone();
+  }
+
+  /** Removed, or draining: after a restart its removal may be in the log, and not yet applied. */
+  public boolean isLeaving(long node) {
+    DirectoryState state = state();
+    Listed listed = state == null ? null : state.listed(node);
+    return listed == null ? state != null && state.wasRemoved(node) : listed.draining();
   }
 
   private <Q, R> void read(RpcMethod<Q, R> method, BiFunction<DirectoryQueries, Q, R> answer) {

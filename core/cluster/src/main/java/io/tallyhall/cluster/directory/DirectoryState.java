@@ -8,6 +8,7 @@ import io.tallyhall.cluster.net.RecordJson;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RangeIndex;
 import io.tallyhall.platform.Peers;
+import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.Replica;
 import io.tallyhall.replication.StateMachine;
 import java.util.Collection;
@@ -29,13 +30,17 @@ public final class DirectoryState implements StateMachine {
   /** Identities that are no longer members. Only a replaced one may come back. */
   private record Former(long id, boolean removed, String name) {}
 
+  /**
+   * @param onceAlone null in all but the first piece, and from release 0.4.0
+   */
   private record Piece(
       int format,
       List<Listed> members,
       List<Former> former,
       List<RangeDescriptor> ranges,
       @Nullable SharedSettings settings,
-      List<GoOnAlone> alone) {}
+      List<GoOnAlone> alone,
+      @Nullable List<Member> onceAlone) {}
 
   private record OnApplied(Runnable applied) {}
 
@@ -49,6 +54,7 @@ public final class DirectoryState implements StateMachine {
   private final RangeFeed feed = new RangeFeed();
   private final Map<Long, Integer> replicaCounts = new HashMap<>();
   private final Map<Long, GoOnAlone> goingAlone = new TreeMap<>();
+  private final OnceAlone onceAlone = new OnceAlone();
   private SharedSettings settings = SharedSettings.EMPTY;
   private @Nullable Replica leading;
 
@@ -67,7 +73,15 @@ public final class DirectoryState implements StateMachine {
       @Override
       public StateMachine restore(Bounds bounds, Iterator<byte[]> pieces) {
         DirectoryState state = new DirectoryState();
-        pieces.forEachRemaining(piece -> state.load(RecordJson.read(piece, Piece.class)));
+        boolean saysWhoWasAlone = false;
+        while (pieces.hasNext()) {
+          Piece piece = RecordJson.read(pieces.next(), Piece.class);
+          saysWhoWasAlone |= piece.onceAlone() != null;
+          state.load(piece);
+        }
+        if (!saysWhoWasAlone) {
+          state.guessWhoWasAlone();
+        }
         return state;
       }
     };
@@ -114,6 +128,10 @@ public final class DirectoryState implements StateMachine {
         && (listed == null
             || listed.nodes().contains(claim.node())
             || listed.generation() <= claim.generation());
+  }
+
+  List<Member> onceAlone() {
+    return onceAlone.all();
   }
 
   RangeIndex ranges() {
@@ -191,6 +209,7 @@ public final class DirectoryState implements StateMachine {
       }
       case DirectoryCommand.SetSetting set -> settings = settings.with(set.key(), set.value());
     }
+    noteWhoIsAlone();
     if (proposal instanceof OnApplied(Runnable applied)) {
       applied.run();
     }
@@ -212,7 +231,8 @@ public final class DirectoryState implements StateMachine {
             List.copyOf(former.values()),
             List.of(),
             settings,
-            List.copyOf(goingAlone.values()));
+            List.copyOf(goingAlone.values()),
+            onceAlone.all());
     return pieces -> {
       pieces.accept(RecordJson.write(head));
       for (int at = 0;
@@ -226,7 +246,8 @@ public final class DirectoryState implements StateMachine {
                     List.of(),
                     part(frozenRanges, at),
                     null,
-                    List.of())));
+                    List.of(),
+                    null)));
       }
     };
   }
@@ -254,7 +275,27 @@ public final class DirectoryState implements StateMachine {
     piece.former().forEach(entry -> former.put(entry.id(), entry));
     piece.ranges().forEach(this::publish);
     piece.alone().forEach(claim -> goingAlone.put(claim.group(), claim));
+    if (piece.onceAlone() != null) {
+      piece.onceAlone().forEach(onceAlone::add);
+    }
     settings = Objects.requireNonNullElse(piece.settings(), settings);
+  }
+
+  private void noteWhoIsAlone() {
+    RangeDescriptor own = ranges.get(Groups.DIRECTORY);
+    Member only = own == null || own.voters().size() > 1 ? null : member(own.voters().getFirst());
+    if (only != null) {
+      onceAlone.add(only);
+    }
+  }
+
+  /** A member that was alone is the oldest, and the directory has changed its voters since. */
+  private void guessWhoWasAlone() {
+    RangeDescriptor own = ranges.get(Groups.DIRECTORY);
+    if (own != null && own.generation() > 1) {
+      members.values().stream().limit(1).forEach(oldest -> onceAlone.add(oldest.member()));
+    }
+    noteWhoIsAlone();
   }
 
   private void register(Member member) {

@@ -2,6 +2,7 @@ package io.tallyhall.cluster.identity;
 
 import io.tallyhall.cluster.directory.DirectoryClient;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
+import io.tallyhall.cluster.directory.DirectoryService;
 import io.tallyhall.cluster.membership.NodeFile;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
@@ -21,6 +22,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,7 +34,8 @@ import org.slf4j.LoggerFactory;
  * asks witnesses whether the group has gained voters since: the nodes that the disk remembers, and
  * the seeds that are new to it. Any one of them may have been down at the time, so all must answer.
  * A node without witnesses admits nobody. Its settings may be as old as its disk, though, so it
- * first listens, and takes any member that calls for a witness.
+ * first listens, and takes any member that calls for a witness. The directory's nodes keep calling
+ * each address at which a node was once alone, whatever has become of that node.
  */
 public final class SoleReplicaCheck {
   private record Question(Member asker) {}
@@ -48,9 +52,14 @@ public final class SoleReplicaCheck {
       boolean hasAskerElsewhere,
       @Nullable String askerRunsAt) {}
 
+  /** To the address at which that node was once alone: what the directory is now. */
+  private record Growth(long node, RangeDescriptor directory) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(SoleReplicaCheck.class);
   private static final RpcMethod<Question, Testimony> TESTIFY =
       new RpcMethod<>("testify", Question.class, Testimony.class);
+  private static final RpcMethod<Growth, RpcMethod.Nothing> TELL_OF_GROWTH =
+      new RpcMethod<>("growth", Growth.class, RpcMethod.Nothing.class);
   private static final long ROUND_MILLIS = 250;
 
   /** Members call a peer that is down several times a second. */
@@ -77,8 +86,15 @@ public final class SoleReplicaCheck {
   private final Set<String> objecting = new HashSet<>();
 
   private final Set<Long> confirmed = new HashSet<>();
+  private Supplier<List<Member>> onceAlone = List::of;
+  private LongPredicate isLeaving = _ -> false;
+
+  /** The directory's replica here as this run found it, with no witness, until it grows here. */
+  private @Nullable ReplicaView startedAlone;
+
   private @Nullable String replacedAt;
   private boolean outgrown;
+  private boolean wentOnItsOwn;
   private int rounds;
   private int roundsToListen;
 
@@ -104,16 +120,34 @@ public final class SoleReplicaCheck {
     this.seeds = new TreeSet<>(seeds);
     this.seeds.remove(book.self().peer());
     rpc.serveGuests(TESTIFY, (_, question, reply) -> reply.accept(testify(question.asker())));
+    rpc.serveGuests(
+        TELL_OF_GROWTH,
+        (_, growth, reply) -> {
+          hear(growth);
+          reply.accept(RpcMethod.NOTHING);
+        });
   }
 
-  public void start() {
+  public void start(DirectoryService listing) {
+    onceAlone = listing::onceAlone;
+    isLeaving = listing::isLeaving;
+    startedAlone =
+        soleReplicas()
+            .filter(view -> view.group() == Groups.DIRECTORY && !hasWitnesses())
+            .findAny()
+            .orElse(null);
     timers.after(0, this::round);
+  }
+
+  public void changed(ReplicaView view) {
+    if (view.group() == Groups.DIRECTORY && view.serving() && !view.learners().isEmpty()) {
+      startedAlone = null;
+    }
   }
 
   /** Whether this node's replica may end its recovery as the group's only voter. */
   public boolean confirms(long group) {
-    boolean isOnItsOwn = !hasWitnesses() && roundsToListen == 0 && callers.isEmpty();
-    return isMember.getAsBoolean() && (isOnItsOwn || confirmed.contains(group));
+    return isMember.getAsBoolean() && (isOnItsOwn() || confirmed.contains(group));
   }
 
   /** Whether a copy of this folder as it is now could find out that the cluster has grown. */
@@ -134,6 +168,10 @@ public final class SoleReplicaCheck {
     }
     confirmed.add(group);
     return VouchOutcome.ACCEPTED;
+  }
+
+  private boolean isOnItsOwn() {
+    return !hasWitnesses() && roundsToListen == 0 && callers.isEmpty() && !outgrown;
   }
 
   private boolean hasWitnesses() {
@@ -157,9 +195,13 @@ public final class SoleReplicaCheck {
     if (roundsToListen > 0) {
       roundsToListen--;
       if (!hasWitnesses()) {
-        callers.addAll(book.addressesHeard());
+        book.membersHeard().stream()
+            .filter(caller -> !isLeaving.test(caller.id()))
+            .forEach(caller -> callers.add(caller.peer()));
       }
     }
+    wentOnItsOwn |= isOnItsOwn();
+    onceAlone.get().forEach(this::tellOfGrowth);
     List<ReplicaView> waiting = soleReplicas().filter(this::waitsFor).toList();
     if (isMember.getAsBoolean() && (!waiting.isEmpty() || !mayAdmitNodes())) {
       unheard().forEach(this::ask);
@@ -181,6 +223,31 @@ public final class SoleReplicaCheck {
     }
     // Any node may become an only voter later.
     timers.after(ROUND_MILLIS, this::round);
+  }
+
+  private void tellOfGrowth(Member lone) {
+    RangeDescriptor now = routes.get(Groups.DIRECTORY);
+    if (now != null && lone.id() != book.selfId() && isMember.getAsBoolean()) {
+      rpc.callAddress(
+          lone.peer(),
+          TELL_OF_GROWTH,
+          new Growth(lone.id(), now),
+          RollCall.TIMEOUT_MILLIS,
+          _ -> {});
+    }
+  }
+
+  /** One that has led in the meantime must end: only a restart asks what it has missed. */
+  private void hear(Growth growth) {
+    if (growth.node() != book.selfId()
+        || startedAlone == null
+        || !outgrows(growth.directory(), startedAlone)) {
+      return;
+    }
+    if (wentOnItsOwn) {
+      throw new DisplacedException("it is from before the cluster grew");
+    }
+    outgrown = true;
   }
 
   private String whyItWaits() {

@@ -30,8 +30,14 @@ public final class AddressBook {
     long ownRevisionWhenFirstHeard;
     boolean suspect;
 
+    /**
+     * By its last greeting, if any: on an old disk it may have a lower revision than others tell.
+     */
+    int format;
+
     Contact(Member member) {
       this.member = member;
+      this.format = member.format();
       this.addressMark = PeerFrame.markOf(member.peer());
     }
   }
@@ -89,11 +95,11 @@ public final class AddressBook {
     return contacts.values().stream().anyMatch(contact -> contact.heardMillis != NEVER);
   }
 
-  /** The peer addresses of all that it has heard in this run. */
-  public List<String> addressesHeard() {
+  /** All that it has heard in this run. */
+  public List<Member> membersHeard() {
     return contacts.values().stream()
         .filter(contact -> contact.heardMillis != NEVER)
-        .map(contact -> contact.member.peer())
+        .map(contact -> contact.member)
         .toList();
   }
 
@@ -169,6 +175,12 @@ public final class AddressBook {
     }
   }
 
+  /** The newest format that the node reads; 0 if it is unknown. */
+  int formatOf(long id) {
+    Contact contact = contacts.get(id);
+    return contact == null ? 0 : contact.format;
+  }
+
   void heard(long id) {
     Contact contact = contacts.get(id);
     if (contact != null) {
@@ -210,7 +222,7 @@ public final class AddressBook {
       claimed.accept(known, sender);
       return false;
     }
-    put(sender);
+    put(sender).format = sender.format();
     return true;
   }
 
@@ -220,7 +232,7 @@ public final class AddressBook {
     return contact == null || Arrays.equals(contact.addressMark, addressMark);
   }
 
-  private void put(Member member) {
+  private Contact put(Member member) {
     Contact contact = contacts.computeIfAbsent(member.id(), _ -> new Contact(member));
     if (!contact.member.equals(member)) {
       contact.member = member;
@@ -231,5 +243,6 @@ public final class AddressBook {
     if (contacts.size() > CAPACITY) {
       contacts.pollFirstEntry();
     }
+    return contact;
   }
 }

@@ -81,10 +81,23 @@ public final class PeerTransport implements Peers {
 
   @Override
   public boolean allRead(Topic topic) {
+    return format.inUse() >= firstFormatWith(topic);
+  }
+
+  /** What comes of a message may be stored in a form that only the release before can skip. */
+  @Override
+  public boolean reads(long node, Topic topic) {
+    int needed = firstFormatWith(topic);
+    return allRead(topic)
+        || (format.inUse() == needed - 1
+            && Math.min(book.self().format(), book.formatOf(node)) >= needed);
+  }
+
+  private static int firstFormatWith(Topic topic) {
     return switch (topic) {
-      case CLUSTER, RAFT, SNAPSHOT, RANGE_MESSAGE -> true;
-      case PULSE, SNAPSHOT_ORDER -> format.inUse() >= ClusterFormat.RELEASE_0_4;
-      case DISK_WORD -> format.inUse() >= ClusterFormat.RELEASE_0_5;
+      case CLUSTER, RAFT, SNAPSHOT, RANGE_MESSAGE -> ClusterFormat.OLDEST;
+      case PULSE, SNAPSHOT_ORDER -> ClusterFormat.RELEASE_0_4;
+      case DISK_WORD -> ClusterFormat.RELEASE_0_5;
     };
   }
 

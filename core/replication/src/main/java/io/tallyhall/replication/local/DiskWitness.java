@@ -117,7 +117,9 @@ public final class DiskWitness {
 
   /** Not before that peer has shown that this folder has the cluster's history, or may have. */
   boolean mayRecoverWith(long node) {
-    return forks.hasHeard(node) ? !forks.isRival(node) : !stored.containsKey(node);
+    return forks.hasHeard(node)
+        ? !forks.isRival(node)
+        : !stored.containsKey(node) || !readsWords(node);
   }
 
   /** Whether one of the two folders may have run in a trial. */
@@ -127,7 +129,9 @@ public final class DiskWitness {
 
   /** A trial's folder remembers peers, and the first of them that it hears disowns it. */
   public boolean mayBeFromATrial() {
-    return !stored.isEmpty() && !forks.isAcceptedByAllHeard();
+    return host.peers().allRead(Peers.Topic.DISK_WORD)
+        && !stored.isEmpty()
+        && !forks.isAcceptedByAllHeard();
   }
 
   /** A node that asks may have restarted, and must have the word before any answer. */
@@ -213,7 +217,7 @@ public final class DiskWitness {
   }
 
   private void tell(long node, Peer peer) {
-    if (peer.toldTick != tick && host.peers().allRead(Peers.Topic.DISK_WORD)) {
+    if (peer.toldTick != tick && readsWords(node)) {
       peer.toldTick = tick;
       boolean hasMark = peer.hasTestified && !synced.equals(DiskMark.NONE);
       var word =
@@ -229,10 +233,7 @@ public final class DiskWitness {
 
   private void store(long node, Peer peer) {
     DiskMark heard = peer.heard;
-    if (heard != null
-        && !heard.equals(stored.get(node))
-        && host.replicaLog().hasRoom()
-        && host.peers().allRead(Peers.Topic.DISK_WORD)) {
+    if (heard != null && !heard.equals(stored.get(node)) && host.replicaLog().hasRoom()) {
       stored.put(node, heard);
       host.replicaLog().write(new Witnessed(node, heard.withOnly(heard.lastStamp())));
     }
@@ -253,6 +254,11 @@ public final class DiskWitness {
       }
     }
     forks.keepOnly(members);
+  }
+
+  /** During an upgrade only some do, and one that did may have gone back. */
+  private boolean readsWords(long node) {
+    return host.peers().reads(node, Peers.Topic.DISK_WORD);
   }
 
   private long run() {

@@ -118,7 +118,7 @@ public record Checkpoint(
               new LogPosition(contents.fixed64(), logStart),
               StoreVersion.read(contents));
     }
-    // Before cluster format 5, it ends here.
+    // Release 0.4.0 writes and reads no more.
     boolean onlyRecalled = contents.remaining() > 0 && contents.bool();
     Testimony testimony = contents.remaining() > 0 ? Testimony.read(contents) : new Testimony();
     return new Stored(

@@ -13,6 +13,9 @@ import java.util.List;
 
 /** One event in the life of a replica, as the shared log holds it. */
 public sealed interface ReplicaLogRecord {
+  /** No group has this id. */
+  long NO_GROUP = -1;
+
   long group();
 
   /** An entry, and how far the log was known to be committed when it came. */
@@ -114,13 +117,21 @@ public sealed interface ReplicaLogRecord {
           r.seal().write(out.u8(14).fixed64(group()).fixed64(r.wallMillis()));
       case Sealed r -> r.seal().write(out.u8(8).fixed64(group()));
       case FoundForked _ -> out.u8(10).fixed64(group());
-      case FoundOld r -> out.u8(9).fixed64(group()).bool(r.recalled());
+      case FoundOld r -> skippable(out).u8(9).fixed64(group()).bool(r.recalled());
       case Lacking r -> out.u8(15).fixed64(r.node()).bool(r.lacks());
       case Echoed r -> out.u8(16).fixed64(r.time());
       case Promised r -> r.promise().write(out.u8(12).fixed64(group()));
       case Stamped r -> r.stamp().write(out.u8(13).fixed64(r.excusedThrough()));
-      case Witnessed r -> r.mark().write(out.u8(11).fixed64(r.node()));
+      case Witnessed r -> r.mark().write(skippable(out).u8(11).fixed64(r.node()));
     }
+  }
+
+  /**
+   * Begins a record that may be written while a node can still go back to release 0.4.0. That takes
+   * it for the repair of a group which it does not have, and reads no further.
+   */
+  private static ByteWriter skippable(ByteWriter out) {
+    return out.u8(6).fixed64(NO_GROUP);
   }
 
   static ReplicaLogRecord read(ByteReader in) {
@@ -136,7 +147,7 @@ public sealed interface ReplicaLogRecord {
       case 3 -> new SplitApplied(id, in.varint(), in.list(ByteReader::fixed64));
       case 4 -> new Started(SavedReplica.read(in), id);
       case 5 -> new Dropped(id, Membership.read(in));
-      case 6 -> new Repaired(id);
+      case 6 -> id == NO_GROUP ? read(in) : new Repaired(id);
       case 7 -> new StoreSaved(new StoreVersion(id, in.varint()));
       case 8 -> new Sealed(id, Seal.read(in), Sealed.UNDATED);
       case 9 -> new FoundOld(in.bool());

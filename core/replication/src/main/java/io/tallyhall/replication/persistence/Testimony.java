@@ -6,8 +6,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * What this node keeps on its disk about other nodes, and to answer them. It is empty before format
- * 5.
+ * What this node keeps on its disk about other nodes, and to answer them. Release 0.4.0 skips it,
+ * and drops it with its next checkpoint.
  *
  * @param marks by node, for those that share a group with this one
  * @param promises by group, the last that this node gave as its learner
