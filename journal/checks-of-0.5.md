@@ -11,6 +11,7 @@ All of it on one machine of 32 cores, mostly crowded, and by models. None of it 
 | 163, in the order of their names; the last 30 or so were not run | 05f26612 | 151 right. `no-way-back` is open. Eight ask for steps that the manual has changed, and have [adapted copies](changed-tests.md) or options. `slow-leader-never-hands-over` failed its set-up, and `out-of-heap` and `full-disk-keeps-expired-keys` were cut off after 10 minutes; those three were not run again |
 | Those last 30 and the three | d706e9de | Right, but for `slow-peer-election`, whose last row took 19 s against 15 on shared cores, and `vouch-revives-replaced-original`, which has an adapted copy. `slow-leader-never-hands-over` failed its set-up again, and was right in a third run |
 | 192 of 193 | 76c5cda0 | 180 right. `no-way-back` and `slow-peer-election` (21 s) are open. Nine have adapted copies or options, which were not run again, and `slow-leader-never-hands-over` failed its set-up |
+| Those nine, adapted anew by a model that had not written their fixes | 5c89bd56 | All right. On 0.4.0 five show their fault, the two of `export` lack their options, and `restore-bills-overage-after-plan-change` is right. So is `growth-waits-for-absent-seed`, whose copy asks for [another answer](bugs/growth-waits-for-absent-seed.md) than the original |
 
 Of the first two rows, six ran as [adapted copies](changed-tests.md). Rerunning those that 0.4.0 passes found two new faults: [async-head-of-line](bugs/async-head-of-line.md) and [tz-update-breaks-next-month](bugs/tz-update-breaks-next-month.md).
 
