@@ -258,14 +258,37 @@ test("looks up a key that was pasted with a tab", async () => {
   assert.equal(await page.getByRole("alert").count(), 0);
 });
 
+const recordKey = (key) => `record:${createHash("sha256").update(key).digest("hex")}`;
+
+test("adds the work that was recorded after a commit, past skipped keys", async () => {
+  const job = { workspace: "shop", key: "paused stream" };
+  await api("POST", "reserve", { ...job, amounts: { tokens: 50 }, ttl_ms: 60_000 });
+  await api("POST", "commit", { ...job, amounts: { tokens: 3 } });
+  const first = recordKey(job.key);
+  const fourth = recordKey(recordKey(recordKey(first)));
+  await api("POST", "record", { ...job, key: first, amounts: { tokens: 5 } });
+  await api("POST", "record", { ...job, key: fourth, amounts: { tokens: 7 } });
+  await open(`key?${new URLSearchParams(job)}`);
+  await see("Charged once: 3 tokens, on a hold of 50 tokens.");
+  await see("Work was recorded later. Charged once: 5 tokens.");
+  await see("Work was recorded later. Charged once: 7 tokens.");
+});
+
+test("shows the work of a hold that is missing", async () => {
+  const job = { workspace: "shop", key: "lost in a restore" };
+  await api("POST", "record", { ...job, key: recordKey(job.key), amounts: { tokens: 9 } });
+  await open(`key?${new URLSearchParams(job)}`);
+  await see("Work was recorded later. Charged once: 9 tokens.");
+});
+
 test("follows an expired hold to the record of its work", async () => {
   const key = "late é";
-  const later = `record:${createHash("sha256").update(key).digest("hex")}`;
+  const later = recordKey(key);
   await api("POST", "reserve", { workspace: "shop", key, amounts: { tokens: 50 }, ttl_ms: 1 });
   await open(`key?${new URLSearchParams({ workspace: "shop", key })}`);
   await see("No later work is recorded under");
   await api("POST", "record", { workspace: "shop", key: later, amounts: { tokens: 42 } });
-  await see("Its work was recorded later. Charged once: 42 tokens.");
+  await see("Work was recorded later. Charged once: 42 tokens.");
   await screenshot("expired");
   await page.getByRole("link", { name: later }).click();
   await see(/^Charged once: 42 tokens\.$/);

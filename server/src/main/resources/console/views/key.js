@@ -3,6 +3,9 @@ import { withoutSpaces } from "../pasted.js";
 import { patch } from "../patch.js";
 import { address, addressForm, amounts, count, element, note, table, verdict } from "../widgets.js";
 
+const MAX_RECORD_KEYS = 32;
+const MAX_SKIPPED_RECORD_KEYS = 3;
+
 /** @type {(parameters: URLSearchParams) => import("../widgets.js").View} */
 export const keyView = (parameters) => {
   const workspace = parameters.get("workspace");
@@ -52,7 +55,7 @@ async function describe(workspace, key) {
   if (found.status === "found") {
     return [
       verdict(outcome(found)),
-      ...(await laterWork(workspace, key, found.hold)),
+      ...(mayHaveLaterWork(found) ? await laterWork(workspace, key) : []),
       ...grants,
       ...(granted.failure ? [note("Grants under this key could not be looked up.")] : []),
       ...evidence(found),
@@ -96,36 +99,59 @@ async function describe(workspace, key) {
         note(
           "Keys are compared exactly, and belong to one workspace. This one was never decided here, or is older than keys are kept (at least 24 hours).",
         ),
+        ...(await laterWork(workspace, key)),
       ];
 }
 
+/** @param {any} found */
+function mayHaveLaterWork({ hold }) {
+  return hold && hold !== "open";
+}
+
 /**
- * A client whose hold ended before its work did records the work under a key of its own.
+ * A client whose hold ended before its work did records the rest under a chain of keys, each the
+ * hash of the one before. It may skip some.
  * @param {string} workspace
  * @param {string} key
- * @param {string} hold
  * @returns {Promise<Node[]>}
  */
-async function laterWork(workspace, key, hold) {
-  if (hold !== "expired" && hold !== "released") {
-    return [];
-  }
+async function laterWork(workspace, key) {
   // Browsers offer no hash to a page that came over plain HTTP from another machine.
   if (!isSecureContext) {
     return [
       note("Work that ended later is under “record:” and this key's SHA-256 in hexadecimal."),
     ];
   }
+  /** @type {Node[]} */
+  const shown = [];
+  const later = { workspace, key };
+  for (let asked = 0, missing = 0; missing <= MAX_SKIPPED_RECORD_KEYS; asked++) {
+    later.key = await recordKey(later.key);
+    const link = element("a", { href: address("key", later) }, later.key);
+    const found =
+      asked < MAX_RECORD_KEYS &&
+      (await call("lookup", { body: later, tolerated: ["not_found"] }).catch(() => null));
+    if (!found) {
+      const warning = "Later work may be missing here. The look-up stopped at ";
+      return [...shown, element("p", { className: "warning" }, warning, link)];
+    }
+    if (found.status === "found") {
+      missing = 0;
+      shown.push(
+        verdict(`Work was recorded later. ${outcome(found)}`),
+        element("p", {}, "See ", link),
+      );
+    } else {
+      missing++;
+    }
+  }
+  return shown.length > 0 ? shown : [note("No later work is recorded under its “record:” keys.")];
+}
+
+/** @param {string} key */
+async function recordKey(key) {
   const hash = new Uint8Array(await crypto.subtle.digest("SHA-256", new TextEncoder().encode(key)));
-  const later = {
-    workspace,
-    key: `record:${Array.from(hash, (byte) => byte.toString(16).padStart(2, "0")).join("")}`,
-  };
-  const found = await call("lookup", { body: later, tolerated: ["not_found"] });
-  const link = element("a", { href: address("key", later) }, later.key);
-  return found.status === "found"
-    ? [verdict(`Its work was recorded later. ${outcome(found)}`), element("p", {}, "See ", link)]
-    : [element("p", { className: "note" }, "No later work is recorded under ", link)];
+  return `record:${Array.from(hash, (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
 }
 
 /** @param {any} found */
