@@ -1,14 +1,16 @@
-# Honest folders are taken for a trial's (open)
+# Honest folders were taken for a trial's
 
-**Found by** the simulation: 2 of 3,000 seeds from 66,110,000, at 9ea20e6a. A model traced them. Neither loses or miscounts a charge, and neither has been shown on real processes.
+**Found by** the simulation: 8 of 15,000 seeds from 66,110,000. A model traced two. None lost or miscounted a charge; ranges waited for "a choice between the folders".
+It came with [the fix for trials of two](trial-of-two-passes.md).
 
-| Seeds | What happens | Cause |
-|---|---|---|
-| 66111066 | Honest ranges wait for "a choice between the folders" | A node on a copy that remembered no peer stamped a commit before any had answered, so a later copy seemed to have bypassed that run |
-| 66112860 | The same | A damaged node lost its list of runs, and was excused only what one peer remembered. Another returned with 2 s more of that run. An old copy in place of the damage looks just like a trial of two |
+| Seed | Cause | Fix | Why no trial gets past it |
+|---|---|---|---|
+| 66111066 | A copy that remembered no peer stamped a commit before any had answered, so a later copy seemed to have bypassed that run | Stamp nothing until a peer has answered | The stamp is only put off, and no peer was told of one before it had answered |
+| 66112860 | A damaged disk lost its list of runs, and was excused only what one peer remembered. Another returned with 2 s more | Such a disk's new list begins at its first stamp, and it has bypassed nothing before that | It still says that it lacks the run. A damaged replica recovers only beside a sound majority, so some sound voter was in both histories |
 
-Both came with [the fix for trials of two](trial-of-two-passes.md).
+A run's later stamps also begin after whatever a late witness has excused. With these three changes alone all eight seeds pass.
 
-**Left to try.** Stamp nothing before a peer has answered, and excuse a disk that has no list of runs the whole of the run that it lost. Both loosen a guard against lost charges, so they need an attempt to break them.
+**What is left (open).** An old copy goes on while the only peer that saw its lost run is down, or is later replaced by a copy from that run. The disks then hold the same stamps as after a trial of those two nodes,
+so no rule about stamps can tell them apart. They wait for a choice. With disk, move and crash faults only, about 1 seed in 1,500 ends so.
 
-**Test.** `OpenSeedsTest`, which is expected to fail.
+**Test.** `TrialFolderTest`, from `aCopyThatRemembersNoPeerStampsNothingUntilOneAnswers` on. `expectedToFailTheOnlyWitnessOfAnOldDisksLostRunGoesOn` shows what is left.

@@ -40,15 +40,14 @@ Any commit made a stamp. An old disk followed its leader before the first answer
 **Cost.** A peer that restarted together with the folder waits for a `vouch`, as beside any lost disk. A restart waits for one more word from each peer, which comes every 150 ms.
 A busy node writes one more small record a second, and each word is about 50 bytes longer. The list has 256 runs.
 
-**What still passes.**
+**What still passes.** [A later fix](trial-passes-after-replacement.md) covers a vouch, a replaced partner and a trial of many restarts.
 
 | Case | Why | Shown |
 |---|---|---|
 | The cluster has committed nothing since the snapshot | It is then an older state of the trial, byte for byte, and must catch up as from any old disks. No fix is possible | `trial-folder-continues-stopped-cluster`: nothing lost, 24 of 24 keys gained |
 | No voter of the range has its real folder | Nothing that runs knows of the real history. No fix is possible | Not staged. Two trial folders beside one real one decided nothing, in two runs |
 | The trial ran before format 5 | It wrote no stamps, and that release cannot be changed | Not staged |
-| The trial ended just after its first commit | Its stamps had not been stored by the peers and echoed. Only holding back each run's first answer until then would close that; not tried | Not staged: the window is under a second |
-| It is vouched for, and the node that has another history is down | The vouch is false, and the third node shows no fork by itself. Left to try: compare what the two remember of the node that is down | `trial-folder-passes`: 6 and 8 of 24 charges gone, and the rest out of reach |
-| The trial was restarted over 30 times, the cluster was down throughout, and the real node never ran again | Peers keep 32 runs, so it has forgotten where it parted, and the real disks look like copies from before those. A longer list only moves the bound; merging the oldest runs would condemn sound old disks | `trial-folder-passes` with `WAY=restarts`: 20 of 24 gone |
+| The trial ended just after its first commit | Its stamps had not been stored by the peers and echoed. Only holding back each run's first answer until then would close that; not tried | `expectedToFailAFolderFromATrialOfAnInstantIsKeptOut` |
+| Every node that saw the cluster decide since the copy is down or replaced | The nodes that run have the bytes that they would have if the trial were the real history. No fix is possible | Not staged |
 
 **Test.** `TrialFolderTest` and `TrialSettingsTest`. The simulation does not have this fault, since its checks follow one history. Its old and damaged disks would show a false verdict.

@@ -1,11 +1,41 @@
-# A trial's folder passes once the trial's other node has been replaced (open)
+# A trial's folder passed once the trial's other node could not speak
 
-**Found by** a model that tried to break the fix for trials of two.
+**Found by** models that tried to break [the fix for trials of two](trial-of-two-passes.md).
 
-**How it showed.** Two of three folders ran as a trial. The real cluster went on, and one of those two nodes got an empty disk. The other then started on its trial folder, was ready in seconds, and 11 of 24 keys of the trial counted as charged. In three runs 12, 18 and 30 of 72 confirmed keys were gone. A shorter trial only added keys, and a longer one was not ready within 20 s. On a crowded machine the case needed a minute.
+**How it showed.** Two of three folders ran as a trial, and one of them was put back. On real processes:
 
-**Cause.** Read in the code: `ForkWatch` keeps a rival only while some voter is unheard or lacks the trial's run, and only the replaced node could. The folder takes snapshots while it waits, those take that node out of the voters, and both rivals are dropped. The trial's key records outlive the snapshots.
+| Meanwhile | Before | Now |
+|---|---|---|
+| The other node of the trial got an empty disk | 18 of 72 confirmed keys gone, 11 of 24 keys of the trial charged | The folder exits; none gone, none charged |
+| That node was lost, and the operator vouched | 6 and 8 of 24 gone | The range waits, and `status` advises no vouch |
+| All three were in a trial of 34 starts, and the cluster was down | 20 of 24 gone | The range waits |
 
-**Left to try.** Condemn a folder that a quorum of today's voters has bypassed, or drop its key records when it takes a rival's snapshot. Honest old disks must not be caught by that.
+**Cause.** Only a partner in the trial could say that it lacks a run which the folder remembers. One that was lost or replaced said nothing, and one that had been rebuilt was excused the run.
+The rivals were then dropped, and the trial's key records outlived the snapshots.
 
-**Test.** The case `trial-passes-after-replacement`, which is expected to fail.
+**Fix.** After a start a node also asks each peer what it remembers of third nodes, and recovers with it only after the answer (`Hearsay`). The runs of one history never overlap.
+
+| The peer never heard of a third node's last run, and | So |
+|---|---|
+| Saw that node in another run meanwhile, or knew this node on another branch | It is a rival, unless that node answers and has the run |
+| Last saw that voter before all the 32 runs that this disk keeps | The same, since the place of a fork may be forgotten |
+| Knew this node on another branch, and a quorum outranks the folder | The folder exits, whatever that node says |
+
+A node keeps the stamps of 32 former peers. Once it has stamped without one, they are only for others to compare with.
+A backup is no longer read from a replica that still waits for its peers: a trial's folder follows the leader, and so had the barrier's index. That was read in the code.
+An old disk now says that it lacks a run before it excuses itself; its first answer could come after that.
+
+**Fixes that failed.** The simulation has no trial, so each failure is a false verdict. These ran with disk, move and crash faults only.
+
+| Tried | What happened |
+|---|---|
+| Hold a former peer's stamps against it for good | 2 of 1,200 seeds: a drained node's old disk asks no former peer what it has lost |
+| Exit if one peer knew another branch and a quorum outranks the folder | 2 of 1,500 seeds condemned a disk that was rolled back twice. The peer must now also have missed a run |
+| Take marks from a former peer that denies its run | After one restart they had replaced the evidence |
+
+Dropping the key records at a rival's snapshot was not built: a trial's folder that is not behind gets no snapshot.
+
+**Cost.** A restart waits for up to one more word, 150 ms. Until then, and beside a rival, words carry the stamps of up to 64 nodes.
+`status` also names the nodes that only remember the other history. After a trial of over 30 starts the real disks count as old, so the range needs a salvage.
+
+**Test.** `TrialFolderTest`, from `itWaitsOnceItsPartnerInTheTrialHasBeenReplaced` to `aVouchDoesNotOutweighWhatAPeerRemembersOfTheLostNode`.

@@ -26,7 +26,6 @@ RACES = {
     "drills-miss-their-steps",
     "large-founding-loses-first-disk",
     "slow-peer-election",
-    "trial-passes-after-replacement",
 }
 
 

@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.raft.VouchOutcome;
 import io.tallyhall.replication.persistence.DiskMark;
+import io.tallyhall.replication.persistence.RunHistory;
 import io.tallyhall.replication.persistence.RunHistory.Stamp;
+import io.tallyhall.replication.persistence.RunHistory.Verdict;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,6 +27,7 @@ class TrialFolderTest {
   private final TestNode a = cluster.node(1);
   private final TestNode b = cluster.node(2);
   private final TestNode c = cluster.node(3);
+  private final TestNode newcomer = cluster.node(4);
 
   @ParameterizedTest
   @CsvSource({"5,0", "5,1", "5,2", "200,0", "200,1", "200,2"})
@@ -57,19 +61,9 @@ class TrialFolderTest {
   void itStopsEvenIfTheClusterWasDownThroughoutTheTrial(int starts) throws IOException {
     decideAndRest(0, 10);
     b.kill();
-    var trial = new TestCluster(2, ReplicationSettings.TINY);
-    trial.run(60_000);
-    for (TestNode node : trial.founders()) {
-      putBack(node, cluster.node(node.id).backUp());
-    }
-    for (int start = 0; start < starts; start++) {
-      trial.founders().forEach(TestNode::kill);
-      trial.founders().forEach(TestNode::start);
-      trial.run(5_000);
-    }
-    decideAndRest(10, 50);
+    Map<String, byte[]> trial = tryOutWhileTheClusterIsDown(starts);
     List.of(a, c).forEach(TestNode::kill);
-    putBack(b, trial.node(b.id).backUp());
+    putBack(b, trial);
     List.of(a, c).forEach(TestNode::start);
 
     assertThatItStopsAndTheOthersGoOn(List.of(a, c));
@@ -170,7 +164,7 @@ class TrialFolderTest {
     putBack(b, trial);
     restarted.forEach(TestNode::start);
 
-    assertThatItWaitsForAChoiceBeside(a);
+    assertThatItWaitsForAChoiceBeside(a, c);
     b.kill();
     cluster.run(2_000);
     restarted.forEach(node -> node.host().vouch(RANGE, List.of(b.id)));
@@ -212,6 +206,121 @@ class TrialFolderTest {
     b.start();
 
     assertThatItWaitsForAChoiceBeside(a);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itWaitsOnceItsPartnerInTheTrialHasBeenReplaced(boolean partnerRunsOn) throws IOException {
+    decideAndRest(0, 10);
+    b.kill();
+    Map<String, byte[]> trial = tryOutWithout(c);
+    decideAndRest(10, 50);
+    // So that no log shows the fork by its term.
+    for (int election = 0; election < 2; election++) {
+      cluster.isolate(a);
+      cluster.run(5_000);
+      cluster.heal();
+      cluster.awaitLeader(RANGE);
+    }
+    replace(a);
+    if (!partnerRunsOn) {
+      a.kill();
+    }
+    decideAndRest(50, 300);
+    putBack(b, trial);
+
+    for (int start = 0; start < 3; start++) {
+      cluster.run(10_000);
+      assertThat(b.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.RIVALS);
+      assertThat(b.view(RANGE).unheard()).contains(c.id);
+      b.kill();
+      b.start();
+    }
+  }
+
+  @Test
+  void itWaitsIfOnlyItsOwnNodeWentAnotherWayAndItsPartnerHasBeenRemoved() throws IOException {
+    decideAndRest(0, 10);
+    a.kill();
+    Map<String, byte[]> trial = tryOutWithout(c);
+    decideAndRest(10, 50);
+    cluster.lead(RANGE, host -> host.remove(RANGE, a.id));
+    decideAndRest(50, 60);
+    putBack(b, trial);
+    cluster.run(10_000);
+
+    assertThatItWaitsForAChoiceBeside(c);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itStopsIfAQuorumKnewItsNodeOnAnotherBranch(boolean partnerIsReplaced) throws IOException {
+    decideAndRest(0, 10);
+    Map<String, byte[]> oldOfA = a.backUp();
+    Map<String, byte[]> trial = tryOutWithout(c);
+    decideAndRest(10, 50);
+    if (partnerIsReplaced) {
+      replace(a);
+      a.kill();
+    } else {
+      putBack(a, oldOfA);
+    }
+    decideAndRest(50, 300);
+    putBack(b, trial);
+
+    assertThatThrownBy(() -> cluster.run(10_000)).hasMessageContaining(VERDICT);
+  }
+
+  @Test
+  void itStopsThoughItsPartnerHasLostItsDiskAndAllThatItKnew() throws IOException {
+    decideAndRest(0, 10);
+    Map<String, byte[]> trial = tryOutWithout(c);
+    restartAll(10);
+    restartAll(20);
+    Map<String, byte[]> damaged = a.backUp();
+    damaged.keySet().removeIf(name -> name.startsWith("log") || name.startsWith("checkpoint"));
+    putBack(a, damaged);
+    decideAndRest(30, 300);
+    putBack(b, trial);
+
+    assertThatThrownBy(() -> cluster.run(10_000)).hasMessageContaining(VERDICT);
+  }
+
+  @Test
+  void itWaitsIfItHasForgottenWhereItPartedFromTheCluster() throws IOException {
+    decideAndRest(0, 10);
+    b.kill();
+    Map<String, byte[]> trial = tryOutWhileTheClusterIsDown(DiskMark.MAX_STAMPS + 2);
+    List.of(a, c).forEach(TestNode::kill);
+    putBack(b, trial);
+    List.of(a, c).forEach(TestNode::start);
+    cluster.run(10_000);
+
+    assertThatItWaitsForAChoiceBeside(a, c);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aVouchDoesNotOutweighWhatAPeerRemembersOfTheLostNode(boolean isFromTrial)
+      throws IOException {
+    decideAndRest(0, 10);
+    b.kill();
+    Map<String, byte[]> trial = tryOutWithout(c);
+    decideAndRest(10, 50);
+    List.of(a, c).forEach(TestNode::kill);
+    putBack(b, isFromTrial ? trial : b.backUp());
+    c.start();
+    cluster.run(2_000);
+    List.of(b, c).forEach(node -> node.host().vouch(RANGE, List.of(a.id)));
+    cluster.run(10_000);
+
+    if (isFromTrial) {
+      assertThat(cluster.serving(RANGE)).isEmpty();
+      assertThatItWaitsForAChoiceBeside(c);
+    } else {
+      cluster.add(50, 60);
+      List.of(b, c).forEach(cluster::assertComplete);
+    }
   }
 
   @Test
@@ -258,6 +367,87 @@ class TrialFolderTest {
   }
 
   @Test
+  void aCopyThatRemembersNoPeerStampsNothingUntilOneAnswers() throws IOException {
+    Map<String, byte[]> earliest = b.backUp();
+    decideAndRest(0, 10);
+    Map<String, byte[]> later = b.backUp();
+    cluster.loses = packet -> packet.topic() == Peers.Topic.DISK_WORD && packet.to() == b.id;
+    putBack(b, earliest);
+    decideAndRest(10, 20);
+    cluster.heal();
+    cluster.run(2_000);
+
+    putBack(b, later);
+
+    decideAndRest(20, 30);
+    cluster.assertFoundersComplete();
+  }
+
+  @Test
+  void aDiskThatLostItsListHasBypassedOnlyWhatBeganAfterItsRepair() {
+    var history = new RunHistory();
+    history.add(Stamp.NONE, 100);
+    history.add(history.next(2, 500), 0);
+    history.add(history.next(2, 900), 0);
+    history.noteEcho(900);
+
+    assertThat(history.weigh(List.of(new Stamp(1, 200, 0)))).isEqualTo(Verdict.NOT_REACHED);
+    assertThat(history.weigh(List.of(new Stamp(3, 700, 600)))).isEqualTo(Verdict.BYPASSED);
+  }
+
+  @Test
+  void aRunBeginsAfterWhatALateWitnessHasExcused() {
+    var history = new RunHistory();
+    history.add(new Stamp(1, 100, 0), 0);
+    history.add(history.next(2, 500), 0);
+    history.add(history.last(), 200);
+
+    assertThat(history.next(2, 900).since()).isEqualTo(200);
+  }
+
+  /** A known issue: it ends before any peer has stored one of its stamps. */
+  @Test
+  void expectedToFailAFolderFromATrialOfAnInstantIsKeptOut() throws IOException {
+    decideAndRest(0, 10);
+    var trial = new TestCluster(2, ReplicationSettings.TINY);
+    trial.run(10_000);
+    for (TestNode node : trial.founders()) {
+      putBack(node, cluster.node(node.id).backUp());
+    }
+    trial.add(2_000, 2_003);
+    trial.run(10);
+    restartAll(10);
+
+    putBack(b, trial.node(b.id).backUp());
+    cluster.run(10_000);
+
+    assertThat(b.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.NOTHING);
+    assertThat(b.hasRecord(2_000L)).isTrue();
+  }
+
+  /** A known issue: no disk differs from those after a trial of the first two nodes. */
+  @Test
+  void expectedToFailTheOnlyWitnessOfAnOldDisksLostRunGoesOn() throws IOException {
+    decideAndRest(0, 10);
+    Map<String, byte[]> old = b.backUp();
+    b.stopCleanly();
+    cluster.loses = packet -> packet.topic() == Peers.Topic.DISK_WORD && packet.touches(c);
+    b.start();
+    decideAndRest(10, 20);
+    a.kill();
+    putBack(b, old);
+    cluster.heal();
+    cluster.run(2_000);
+    b.host().vouch(RANGE, List.of(a.id));
+    decideAndRest(20, 30);
+
+    a.start();
+    cluster.run(10_000);
+
+    assertThat(a.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.RIVALS);
+  }
+
+  @Test
   void aPeerKeepsTheRunsThatAnOldDiskHasLost() {
     var lost = new Stamp(2, 200, 100);
     DiskMark remembered = DiskMark.NONE.withOnly(lost);
@@ -267,14 +457,27 @@ class TrialFolderTest {
     assertThat(afterOldDisk.stamps()).containsExactly(lost);
   }
 
-  private void assertThatItWaitsForAChoiceBeside(TestNode rival) {
+  private void assertThatItWaitsForAChoiceBeside(TestNode... rivals) {
     for (int start = 0; start < 2; start++) {
       b.kill();
       b.start();
       cluster.run(10_000);
       assertThat(b.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.RIVALS);
-      assertThat(b.view(RANGE).unheard()).containsExactly(rival.id);
+      assertThat(b.view(RANGE).unheard())
+          .containsExactlyInAnyOrderElementsOf(Stream.of(rivals).map(one -> one.id).toList());
     }
+  }
+
+  private void replace(TestNode voter) {
+    cluster.lead(RANGE, host -> host.addLearner(RANGE, newcomer.id));
+    cluster.run(2_000);
+    newcomer.host().vouch(RANGE, newcomer.view(RANGE).unheard());
+    cluster.lead(RANGE, host -> host.swap(RANGE, newcomer.id, voter.id));
+    cluster.run(2_000);
+    if (cluster.awaitLeader(RANGE) == voter) {
+      cluster.lead(RANGE, host -> host.transferLeadership(RANGE, c.id));
+    }
+    cluster.lead(RANGE, host -> host.remove(RANGE, voter.id));
   }
 
   /** Returns the second node's folder from a trial that was vouched for. */
@@ -317,6 +520,22 @@ class TrialFolderTest {
     trial.add(2_000, 2_000 + keys);
     trial.run(2_000);
     cluster.run(20_000);
+    return trial.node(b.id).backUp();
+  }
+
+  /** The trial's clocks are ahead, so all that the cluster decides comes before it. */
+  private Map<String, byte[]> tryOutWhileTheClusterIsDown(int starts) throws IOException {
+    var trial = new TestCluster(2, ReplicationSettings.TINY);
+    trial.run(60_000);
+    for (TestNode node : trial.founders()) {
+      putBack(node, cluster.node(node.id).backUp());
+    }
+    for (int start = 0; start < starts; start++) {
+      trial.founders().forEach(TestNode::kill);
+      trial.founders().forEach(TestNode::start);
+      trial.run(5_000);
+    }
+    decideAndRest(10, 50);
     return trial.node(b.id).backUp();
   }
 

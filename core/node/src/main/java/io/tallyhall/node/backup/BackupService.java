@@ -1,5 +1,7 @@
 package io.tallyhall.node.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.InvalidRequestException;
@@ -171,6 +173,8 @@ public final class BackupService {
       reply.accept(new BackupReply.Failed(Status.INVALID, "bounds must not end before they begin"));
     } else if (log.applied() < request.index()) {
       reply.accept(busy("this replica is behind its leader"));
+    } else if (!request.salvage() && mayHaveAnotherHistory(request.range())) {
+      reply.accept(busy("this replica has yet to hear from its peers"));
     } else if (ledger.restoreState().isLoading()) {
       reply.accept(
           new BackupReply.Failed(Status.CONFLICT, "a restore into this cluster has not finished"));
@@ -183,6 +187,12 @@ public final class BackupService {
       List<byte[]> tail = request.salvage() ? log.unapplied() : List.of();
       export.open(ledger, tail, ranges.version1(), environment.workers(), reply);
     }
+  }
+
+  /** A folder from a trial has the barrier's index too, with other content. */
+  private boolean mayHaveAnotherHistory(long range) {
+    ReplicaView.Wait wait = requireNonNull(host.view(range)).waitsFor();
+    return wait == ReplicaView.Wait.PEERS || wait == ReplicaView.Wait.RIVALS;
   }
 
   private void read(long id, Consumer<BackupReply> reply, Consumer<ReplicaExport> read) {

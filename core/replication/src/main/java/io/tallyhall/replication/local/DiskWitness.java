@@ -10,11 +10,14 @@ import io.tallyhall.replication.persistence.RunHistory.Verdict;
 import io.tallyhall.replication.persistence.Testimony;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +40,9 @@ public final class DiskWitness {
 
   private static final int TICKS_PER_LISTING = 12 * TICKS_PER_WORD;
 
+  private static final int MAX_FORMER_PEERS = 32;
+  private static final int MAX_OTHERS_IN_A_WORD = 64;
+
   /** That this disk is old, from the weakest to the strongest. */
   private enum Evidence {
     NONE,
@@ -54,6 +60,7 @@ public final class DiskWitness {
     /** What it last said it remembers of this node. */
     DiskMark recalls = DiskMark.NONE;
 
+    boolean asksAboutOthers;
     long toldTick = -1;
   }
 
@@ -64,7 +71,7 @@ public final class DiskWitness {
   /** Those that share a group with this node, and until the next listing any that says so. */
   private final Map<Long, Peer> peers = new TreeMap<>();
 
-  /** What this node's disk has about those peers. */
+  /** What this node's disk has about those peers, and the stamps of the last former ones. */
   private final Map<Long, DiskMark> stored;
 
   private final Long2LongMap lastIndexAtStart = new Long2LongOpenHashMap();
@@ -111,15 +118,17 @@ public final class DiskWitness {
       peers.forEach(this::tell);
       peers.forEach(this::store);
     }
-    forks.tick();
+    if (forks.tick()) {
+      outliveFormerPeers();
+    }
     markLastCommit();
   }
 
   /** Not before that peer has shown that this folder has the cluster's history, or may have. */
   boolean mayRecoverWith(long node) {
     return forks.hasHeard(node)
-        ? !forks.isRival(node)
-        : !stored.containsKey(node) || !readsWords(node);
+        ? !forks.isInDoubt(node)
+        : !isRememberedPeer(node) || !readsWords(node);
   }
 
   /** Whether one of the two folders may have run in a trial. */
@@ -130,8 +139,12 @@ public final class DiskWitness {
   /** A trial's folder remembers peers, and the first of them that it hears disowns it. */
   public boolean mayBeFromATrial() {
     return host.peers().allRead(Peers.Topic.DISK_WORD)
-        && !stored.isEmpty()
+        && stored.keySet().stream().anyMatch(this::isRememberedPeer)
         && !forks.isAcceptedByAllHeard();
+  }
+
+  private boolean isRememberedPeer(long node) {
+    return peers.containsKey(node) && !stored.getOrDefault(node, DiskMark.NONE).isOutlived();
   }
 
   /** A node that asks may have restarted, and must have the word before any answer. */
@@ -146,11 +159,20 @@ public final class DiskWitness {
     DiskWord word = DiskWord.decode(bytes);
     Peer peer = peers.computeIfAbsent(from, _ -> new Peer());
     peer.recalls = word.yours();
+    peer.asksAboutOthers = word.asksAboutOthers();
     forks.rememberedByAPeer(peer.recalls.lastStamp());
+    if (word.others() != null && forks.isInDoubt(from)) {
+      forks.compare(from, stampsOfAllBut(from, mark -> !mark.isOutlived()), word);
+    }
     Stamp remembered = remembered(from, peer).lastStamp();
     boolean isAnswer = remembered.equals(Stamp.NONE) || word.weighedRun() == remembered.run();
     Verdict theirs = isAnswer && !remembered.equals(Stamp.NONE) ? word.verdict() : Verdict.HAD;
     if (isAnswer) {
+      if (!forks.hasHeard(from) && forks.weigh(peer.recalls).lacksTheRun()) {
+        // Once this disk has taken itself for old, it no longer says that it lacks the run.
+        peer.toldTick = -1;
+        tell(from, peer);
+      }
       forks.hear(from, word, theirs);
     } else if (!forks.hasHeard(from) || forks.weigh(peer.recalls).lacksTheRun()) {
       return;
@@ -158,15 +180,31 @@ public final class DiskWitness {
     if (!forks.isOfAnotherHistory(word, theirs)) {
       weigh(from, word);
     }
-    // What the two remember of each other is the evidence of a fork, so a rival's is kept.
-    peer.hasTestified = !forks.isRival(from);
+    peer.hasTestified = forks.mayExchangeMarksWith(from);
     if (peer.hasTestified && !word.mine().equals(DiskMark.NONE)) {
       peer.heard = remembered(from, peer).then(word.mine());
     }
   }
 
   private DiskMark remembered(long node, Peer peer) {
-    return peer.heard == null ? stored.getOrDefault(node, DiskMark.NONE) : peer.heard;
+    DiskMark mark = peer.heard == null ? stored.getOrDefault(node, DiskMark.NONE) : peer.heard;
+    return mark.isOutlived() ? DiskMark.NONE : mark;
+  }
+
+  /** Those that have been silent the longest come first, since they cannot answer themselves. */
+  private Map<Long, List<Stamp>> stampsOfAllBut(long node, Predicate<DiskMark> counts) {
+    Map<Long, List<Stamp>> stamps = new TreeMap<>();
+    storedOldestFirst()
+        .filter(one -> one.getKey() != node && one.getValue().hasStamps())
+        .filter(one -> counts.test(one.getValue()))
+        .limit(MAX_OTHERS_IN_A_WORD)
+        .forEach(one -> stamps.put(one.getKey(), one.getValue().stamps()));
+    return stamps;
+  }
+
+  private Stream<Map.Entry<Long, DiskMark>> storedOldestFirst() {
+    return stored.entrySet().stream()
+        .sorted(Comparator.comparingLong(one -> one.getValue().lastStamp().time()));
   }
 
   private void weigh(long from, DiskWord word) {
@@ -226,7 +264,9 @@ public final class DiskWitness {
               remembered(node, peer),
               peer.heard == null,
               peer.recalls.lastStamp().run(),
-              forks.weigh(peer.recalls));
+              forks.weigh(peer.recalls),
+              forks.isInDoubt(node),
+              peer.asksAboutOthers ? stampsOfAllBut(node, _ -> true) : null);
       host.peers().send(node, Peers.Topic.DISK_WORD, word.encode());
     }
   }
@@ -250,15 +290,28 @@ public final class DiskWitness {
     for (long node : List.copyOf(peers.keySet())) {
       if (!members.contains(node)) {
         peers.remove(node);
-        stored.remove(node);
+        stored.computeIfPresent(node, (_, mark) -> mark.hasStamps() ? mark.withoutCommit() : null);
       }
     }
+    List<Long> former =
+        storedOldestFirst().map(Map.Entry::getKey).filter(one -> !members.contains(one)).toList();
+    former.reversed().stream().skip(MAX_FORMER_PEERS).forEach(stored::remove);
     forks.keepOnly(members);
   }
 
   /** During an upgrade only some do, and one that did may have gone back. */
   private boolean readsWords(long node) {
     return host.peers().reads(node, Peers.Topic.DISK_WORD);
+  }
+
+  private void outliveFormerPeers() {
+    for (Map.Entry<Long, DiskMark> one : stored.entrySet()) {
+      if (!peers.containsKey(one.getKey()) && !one.getValue().isOutlived()) {
+        DiskMark mark = one.getValue().outlived();
+        one.setValue(mark);
+        host.replicaLog().write(new Witnessed(one.getKey(), mark.withOnly(mark.lastStamp())));
+      }
+    }
   }
 
   private long run() {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,9 @@ import org.slf4j.LoggerFactory;
  * other side remembers. The two signs together show a fork. This node then does not recover with a
  * <b>rival</b>, a peer that shows the second, and stops for good if a quorum <b>outranks</b> it by
  * not being merely older. Otherwise either side may be the trial, and only an operator knows which.
+ *
+ * <p>A voter that is down or has been replaced shows neither sign, so {@link Hearsay} stands in for
+ * it.
  */
 final class ForkWatch {
   private static final Logger LOG = LoggerFactory.getLogger(ForkWatch.class);
@@ -65,9 +69,22 @@ final class ForkWatch {
   /** Peers that diverge, while a fork is not ruled out. */
   private final Set<Long> rivals = new HashSet<>();
 
+  /** Peers whose hearsay shows a fork. */
+  private final Set<Long> disputing = new HashSet<>();
+
   /** On the disk, since such a peer takes itself for old, and then no longer says so. */
   private final Set<Long> lacking;
 
+  /** By peer. A disk that began without a peer's stamps has been in no trial, and needs none. */
+  private final Map<Long, Hearsay> hearsay = new HashMap<>();
+
+  /** What this disk remembered of its peers before any of them spoke. */
+  private final Map<Long, List<Stamp>> stampsAtStart = new HashMap<>();
+
+  /** Peers that never heard of one of those runs, though its node may since be excused it. */
+  private final Set<Long> missedARun = new HashSet<>();
+
+  private Set<Long> members = Set.of();
   private Stamp synced;
   private boolean hasNewCommits;
   private long nextStampNanos = Long.MIN_VALUE;
@@ -80,6 +97,14 @@ final class ForkWatch {
     this.replicas = replicas;
     this.history = testimony.runs();
     this.lacking = testimony.lacking();
+    testimony
+        .marks()
+        .forEach(
+            (node, mark) -> {
+              if (mark.hasStamps() && !mark.isOutlived()) {
+                stampsAtStart.put(node, mark.stamps());
+              }
+            });
     this.synced = history.last();
   }
 
@@ -96,15 +121,20 @@ final class ForkWatch {
     hasNewCommits = true;
   }
 
-  void tick() {
-    if (hasNewCommits && !awaitsExcuse() && host.nanos() >= nextStampNanos && mayWrite()) {
+  /** Returns whether it made a stamp. */
+  boolean tick() {
+    // Until a peer has answered, this disk cannot know that it is old.
+    boolean knowsItsAge = !answers.isEmpty() && !awaitsExcuse() && disputing.isEmpty();
+    if (hasNewCommits && knowsItsAge && host.nanos() >= nextStampNanos && mayWrite()) {
       hasNewCommits = false;
       nextStampNanos = host.nanos() + STAMP_NANOS;
       long run = replicas.peerNodes().ownRun();
       Stamp stamp = history.next(run, host.environment().clock().wallMillis());
       save(stamp, 0);
       host.replicaLog().whenDurable(() -> synced = stamp);
+      return true;
     }
+    return false;
   }
 
   void rememberedByAPeer(Stamp stamp) {
@@ -120,7 +150,18 @@ final class ForkWatch {
   }
 
   boolean isAcceptedByAllHeard() {
-    return !answers.isEmpty() && rivals.isEmpty();
+    return !answers.isEmpty() && answers.keySet().stream().noneMatch(this::isInDoubt);
+  }
+
+  /** Whether that peer is a rival, or its hearsay may yet make it one. */
+  boolean isInDoubt(long node) {
+    return isRival(node) || lacksHearsay(node);
+  }
+
+  /** What two nodes remember of each other is the evidence of a fork, so it may have to stay. */
+  boolean mayExchangeMarksWith(long node) {
+    return !isInDoubt(node)
+        && !(lacking.contains(node) && (isHeardOutsider(node) || isInDispute(node)));
   }
 
   /** A trial's folder remembers the trial, and hears no mark from a disk that disowns it. */
@@ -129,7 +170,22 @@ final class ForkWatch {
   }
 
   boolean isRival(long node) {
-    return rivals.contains(node);
+    return rivals.contains(node) || disputing.contains(node);
+  }
+
+  /** Takes what this disk remembers of third nodes, and the peer's word on them. */
+  void compare(long node, Map<Long, List<Stamp>> ours, DiskWord word) {
+    // No peer outside a trial has heard of the folder's run in it.
+    boolean knowsThisDisk = Hearsay.hasRunOf(word.yours().stamps(), history.last());
+    Map<Long, List<Stamp>> theirs = knowsThisDisk ? Map.of() : requireNonNull(word.others());
+    long since = history.last().since();
+    if (!Hearsay.compare(stampsAtStart, theirs, since).ranUnseen().isEmpty()) {
+      missedARun.add(node);
+    }
+    Hearsay found = Hearsay.compare(ours, theirs, since);
+    if (!found.equals(hearsay.put(node, found))) {
+      judge();
+    }
   }
 
   /**
@@ -165,69 +221,157 @@ final class ForkWatch {
 
   /** Call it whenever the members may have changed. */
   void keepOnly(Set<Long> members) {
+    this.members = members;
     answers.keySet().retainAll(members);
     rivals.retainAll(members);
+    hearsay.keySet().retainAll(members);
+    missedARun.retainAll(members);
     judge();
   }
 
   private void judge() {
     if (!rivals.isEmpty()) {
       replicas.all().stream()
-          .filter(replica -> condemn(votersOf(replica), this::disowns, this::outranks))
+          .filter(replica -> condemn(votersOf(replica), this::accuses, this::outranks))
           .findFirst()
           .ifPresent(replica -> replicas.stopAsForked(replica.group()));
     }
+    weighHearsay();
     rivals.removeIf(node -> !mayBeAcrossAFork(node));
     for (long node : List.copyOf(lacking)) {
-      if (!mayBeAcrossAFork(node)) {
+      if (!mayBeAcrossAFork(node) && !isHeardOutsider(node)) {
         lacking.remove(node);
         saveLacking(node);
       }
     }
     // Or a peer's older disk could later take the lost runs for a fork of its own.
-    if (awaitsExcuse() && mayWrite() && rivals.isEmpty() && !mayYetBeCondemned()) {
+    if (awaitsExcuse()
+        && mayWrite()
+        && rivals.isEmpty()
+        && disputing.isEmpty()
+        && !mayYetBeCondemned()) {
       save(history.last(), lostThrough);
     }
   }
 
+  private void weighHearsay() {
+    for (Hearsay one : hearsay.values()) {
+      one.forget(node -> !mayHaveBeenInATrial(node));
+    }
+    disputing.removeIf(node -> !showsAFork(node));
+    for (long node : hearsay.keySet()) {
+      if (showsAFork(node) && disputing.add(node)) {
+        LOG.warn(
+            "This data folder and that of {} may have different histories: they remember other runs of nodes {}",
+            host.peers().nameOf(node),
+            requireNonNull(hearsay.get(node)).ranUnseen());
+      }
+    }
+  }
+
+  private boolean showsAFork(long peer) {
+    Hearsay told = hearsay.get(peer);
+    if (told == null || told.ranUnseen().isEmpty()) {
+      return false;
+    }
+    boolean hasDiverged =
+        (!told.wentAnotherWay().isEmpty() && !isMerelyOlder(peer)) || knewAnotherBranch(peer);
+    return isInAGroup(
+        peer,
+        voters ->
+            (hasDiverged && told.ranUnseen().size() >= partnersInATrial(voters))
+                || couldBeATrial(voters, told.tooLongAgo()::contains));
+  }
+
   private boolean mayBeAcrossAFork(long peer) {
+    return (hasHeard(peer) && lacksHearsay(peer))
+        || disputing.contains(peer)
+        || isInDispute(peer)
+        || isInAGroup(peer, this::mayBeSplitByAFork);
+  }
+
+  private boolean isInDispute(long node) {
+    return disputing.stream()
+        .anyMatch(peer -> requireNonNull(hearsay.get(peer)).ranUnseen().contains(node));
+  }
+
+  private boolean isHeardOutsider(long node) {
+    return hasHeard(node) && !members.contains(node);
+  }
+
+  private boolean mayBeSplitByAFork(List<Long> voters) {
+    return (couldBeATrial(voters, this::mayHaveBeenInATrial)
+            && voters.stream().anyMatch(node -> isUnheard(node) || isHeardAndInDoubt(node)))
+        || mayYetBeCondemned(voters);
+  }
+
+  private boolean isInAGroup(long peer, Predicate<List<Long>> suits) {
     return replicas.all().stream()
         .map(ForkWatch::votersOf)
-        .anyMatch(
-            voters ->
-                voters.contains(peer)
-                    && couldBeATrial(voters, node -> isUnheard(node) || lacking.contains(node))
-                    && voters.stream().anyMatch(node -> isUnheard(node) || isRival(node)));
+        .anyMatch(voters -> voters.contains(peer) && suits.test(voters));
   }
 
   private boolean mayYetBeCondemned() {
-    return replicas.all().stream()
-        .map(ForkWatch::votersOf)
-        .anyMatch(
-            voters -> condemn(voters, this::isUnheard, node -> isUnheard(node) || outranks(node)));
+    return replicas.all().stream().map(ForkWatch::votersOf).anyMatch(this::mayYetBeCondemned);
   }
 
-  private static boolean condemn(List<Long> voters, LongPredicate disowns, LongPredicate outranks) {
-    return couldBeATrial(voters, disowns)
+  private boolean mayYetBeCondemned(List<Long> voters) {
+    return condemn(
+        voters,
+        node -> isUnheard(node) || accuses(node),
+        node -> isUnheard(node) || outranks(node));
+  }
+
+  private static boolean condemn(List<Long> voters, LongPredicate accuses, LongPredicate outranks) {
+    return couldBeATrial(voters, accuses)
         && 2 * voters.stream().filter(outranks::test).count() > voters.size();
   }
 
-  /** A trial needs that many beside this node to commit. Fewer may just have old disks too. */
   private static boolean couldBeATrial(List<Long> voters, LongPredicate tookPart) {
-    return voters.stream().filter(tookPart::test).count() >= Math.max(1, voters.size() / 2);
+    return voters.stream().filter(tookPart::test).count() >= partnersInATrial(voters);
+  }
+
+  /** A trial needs that many beside this node to commit. Fewer may just have old disks too. */
+  private static int partnersInATrial(List<Long> voters) {
+    return Math.max(1, voters.size() / 2);
   }
 
   private static List<Long> votersOf(LocalReplica replica) {
     return replica.raft().membership().voters();
   }
 
-  private boolean disowns(long node) {
-    return isRival(node) && requireNonNull(answers.get(node)).disowns();
+  private boolean accuses(long node) {
+    return rivals.contains(node)
+        && (requireNonNull(answers.get(node)).disowns()
+            || (knewAnotherBranch(node) && missedARun.contains(node)));
+  }
+
+  /** It remembers this node in a run that this disk has gone past without. */
+  private boolean knewAnotherBranch(long node) {
+    Answer answer = answers.get(node);
+    return answer != null && answer.ours().hasGoneAnotherWay();
+  }
+
+  private boolean isMerelyOlder(long node) {
+    Answer answer = answers.get(node);
+    return answer != null && answer.theirs() != Verdict.HAD && !answer.diverges();
+  }
+
+  private boolean mayHaveBeenInATrial(long node) {
+    return isUnheard(node) || lacking.contains(node);
   }
 
   private boolean outranks(long node) {
     Answer answer = answers.get(node);
     return answer != null && answer.outranks();
+  }
+
+  private boolean lacksHearsay(long node) {
+    return !stampsAtStart.isEmpty() && !hearsay.containsKey(node);
+  }
+
+  private boolean isHeardAndInDoubt(long node) {
+    return hasHeard(node) && isInDoubt(node);
   }
 
   private boolean isUnheard(long node) {

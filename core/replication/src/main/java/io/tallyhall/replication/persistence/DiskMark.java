@@ -16,10 +16,31 @@ public record DiskMark(long run, long group, long index, long membersSince, List
   /** Every disk has this much. */
   public static final DiskMark NONE = new DiskMark(0, 0, 0, 0, List.of());
 
-  private static final int MAX_STAMPS = 32;
+  public static final int MAX_STAMPS = 32;
 
   public Stamp lastStamp() {
     return stamps.isEmpty() ? Stamp.NONE : stamps.getLast();
+  }
+
+  public boolean hasStamps() {
+    return !lastStamp().equals(Stamp.NONE);
+  }
+
+  /** All that stays true of a node once it may have dropped the group. */
+  public DiskMark withoutCommit() {
+    return new DiskMark(run, 0, 0, 0, stamps);
+  }
+
+  /**
+   * Of a former peer, once this disk has gone on without it. An old copy of that peer's disk does
+   * not ask here what it has lost, so the stamps are only for others to compare with.
+   */
+  public DiskMark outlived() {
+    return new DiskMark(0, 0, 0, 0, stamps);
+  }
+
+  public boolean isOutlived() {
+    return run == 0;
   }
 
   public DiskMark withOnly(Stamp stamp) {

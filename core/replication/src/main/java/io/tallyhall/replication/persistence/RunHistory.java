@@ -77,7 +77,13 @@ public final class RunHistory {
     } else if (reached != null) {
       return echoedThrough > reached.time() ? Verdict.BRANCHED : Verdict.CUT_SHORT;
     }
-    return echoedThrough > stamp.since() ? Verdict.BYPASSED : Verdict.NOT_REACHED;
+    return echoedThrough > stamp.since() && stamp.time() > listedSince()
+        ? Verdict.BYPASSED
+        : Verdict.NOT_REACHED;
+  }
+
+  private long listedSince() {
+    return lastByRun.isEmpty() ? 0 : lastByRun.firstEntry().getValue().since();
   }
 
   public Stamp last() {
@@ -97,8 +103,13 @@ public final class RunHistory {
 
   public Stamp next(long run, long wallMillis) {
     long latest = Math.max(last().time(), excusedThrough);
-    long since = last().run() == run ? last().since() : latest;
-    return new Stamp(run, Math.max(wallMillis, latest + 1), since);
+    long time = Math.max(wallMillis, latest + 1);
+    if (last().run() == run) {
+      return new Stamp(run, time, Math.max(last().since(), excusedThrough));
+    }
+    // An absent peer may remember more of a lost list than the disk was excused.
+    boolean hasLostItsList = lastByRun.isEmpty() && excusedThrough > 0;
+    return new Stamp(run, time, hasLostItsList ? time - 1 : latest);
   }
 
   public void add(Stamp stamp, long excused) {
