@@ -11,6 +11,7 @@
 | A key of 256 bytes "may have been charged" | Any refusal was a failed look-up | `invalid` says that no such key can exist |
 | An earlier hold was blamed for a limit that was put after it | Holds did not name their limits | [They do](retry-after-counts-old-plans-holds.md) |
 | An allotment's "Used" was 1,900 where the usage was 4,900 | Overage that later finds room stays overage on its range, and only home knows | A range's figure includes its overage, so the ranges add up to `used + overage` |
+| A meter named `constructor` showed NaN (a later tester) | A missing amount was looked up on an object, which has that property | Only its own entries count |
 | A dead node had 0 replicas | It reports none | It shows "?" |
 | A hold of 9,999 on 10,000 read 100% | Rounding | At most 99.9% |
 | "The first range is home" under a filter | | The range is named |

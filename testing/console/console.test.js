@@ -274,6 +274,15 @@ test("adds the work that was recorded after a commit, past skipped keys", async 
   await see("Work was recorded later. Charged once: 7 tokens.");
 });
 
+test("counts a meter that is named like an object's property", async () => {
+  await api("PUT", "workspaces/builders/limits/constructor", { limit: 100, period: "lifetime" });
+  const job = { workspace: "builders", key: "job", amounts: { constructor: 5 } };
+  await api("POST", "reserve", { ...job, ttl_ms: 60_000 });
+  await api("POST", "commit", job);
+  await open("key?workspace=builders&key=job");
+  await see("Charged once: 5 constructor,");
+});
+
 test("shows the work of a hold that is missing", async () => {
   const job = { workspace: "shop", key: "lost in a restore" };
   await api("POST", "record", { ...job, key: recordKey(job.key), amounts: { tokens: 9 } });

@@ -31,6 +31,15 @@ export function amounts(byMeter) {
     .join(", ");
 }
 
+/**
+ * A meter may be named like a property that every object has.
+ * @param {import("./api.js").Amounts} byMeter
+ * @param {string} meter
+ */
+export function amountOf(byMeter, meter) {
+  return new Map(Object.entries(byMeter)).get(meter) ?? 0;
+}
+
 /** @param {string} text */
 export function note(text) {
   return element("p", { className: "note" }, text);

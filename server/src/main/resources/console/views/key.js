@@ -1,7 +1,17 @@
 import { call } from "../api.js";
 import { withoutSpaces } from "../pasted.js";
 import { patch } from "../patch.js";
-import { address, addressForm, amounts, count, element, note, table, verdict } from "../widgets.js";
+import {
+  address,
+  addressForm,
+  amountOf,
+  amounts,
+  count,
+  element,
+  note,
+  table,
+  verdict,
+} from "../widgets.js";
 
 const MAX_RECORD_KEYS = 32;
 const MAX_SKIPPED_RECORD_KEYS = 3;
@@ -183,7 +193,10 @@ function outcome(found) {
  */
 function billed({ committed, shortfall = {} }) {
   return Object.fromEntries(
-    Object.entries(committed).map(([meter, fitted]) => [meter, fitted + (shortfall[meter] ?? 0)]),
+    Object.entries(committed).map(([meter, fitted]) => [
+      meter,
+      fitted + amountOf(shortfall, meter),
+    ]),
   );
 }
 

@@ -3,6 +3,7 @@ import { patch } from "../patch.js";
 import {
   address,
   addressForm,
+  amountOf,
   amounts,
   count,
   element,
@@ -160,7 +161,7 @@ function largestFirst(holds, usage) {
       .filter(
         ({ period_start: start }) => !start || Date.parse(start) <= Date.parse(hold.decided_at),
       )
-      .map(({ meter, limit }) => (hold.amounts[meter] ?? 0) / (limit || 1));
+      .map(({ meter, limit }) => amountOf(hold.amounts, meter) / (limit || 1));
     return shares.length === 0 ? null : Math.max(...shares);
   };
   return holds
