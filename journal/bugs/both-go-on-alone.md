@@ -7,7 +7,7 @@
 **Cause.** Each side sees what a true survivor sees. No rule that both apply alone can let a survivor go on and refuse these two.
 
 **Fix.** A third party decides (`PairArbiter`).
-- A range first commits its claim in the directory. The first claim stands until the range has a leader in a later term. This waits for format 5.
+- A range first commits its claim in the directory. The first claim stands until the range has a leader in a later term. Before format 5 it is [refused](both-alone-during-upgrade.md).
 - If the directory does not answer, a learner that both voters know of will do. Both must ask it already, and it tells the second of the first's new membership.
 - The directory, as a pair without a learner, has nobody. Only its voter with the lower id may go on. `status` advises accordingly.
 

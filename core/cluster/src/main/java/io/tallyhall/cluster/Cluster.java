@@ -156,6 +156,7 @@ public final class Cluster implements ReplicaListener {
           identity.enter(joined.cluster());
           identity.watch(this::isReady);
           member = new MemberServices(base, host, ranges, file, soleReplicas, settings, joined);
+          joinService.requireWitnessOfEarlierGrowth(member.directory());
           member.start();
           soleReplicas.start(member.directory());
         },

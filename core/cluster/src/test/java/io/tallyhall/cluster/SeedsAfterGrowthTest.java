@@ -1,11 +1,15 @@
 package io.tallyhall.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.membership.BootstrapSettings;
+import io.tallyhall.cluster.net.ClusterFormat;
+import io.tallyhall.storage.PieceFile;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,7 +87,40 @@ class SeedsAfterGrowthTest {
 
   @Test
   void soDoesOneThatWasLeftAloneAndHasPeersAgain() {
-    TestNode first = cluster.plan(2).startAll().node("n1");
+    TestNode first = shrinkAndGrowAgain(cluster.plan(2));
+
+    stopAndSetSeeds(first);
+
+    assertThatThrownBy(first::start).hasMessageContaining("its seeds must name another");
+  }
+
+  @Test
+  void soDoesOneThatWasLeftAloneOnTheLastRelease() throws IOException {
+    cluster.plan(2).nodes.forEach(node -> node.format = ClusterFormat.RELEASE_0_4);
+    TestNode first = shrinkAndGrowAgain(cluster);
+    stopAndSetSeeds(first);
+    for (String copy : List.of("node-1", "node-2")) {
+      String content = new String(PieceFile.read(first.disk, copy).orElseThrow().getFirst(), UTF_8);
+      PieceFile.write(first.disk, copy, content.replace("wasAlone", "unknown").getBytes(UTF_8));
+    }
+    first.format = ClusterFormat.NEWEST;
+
+    assertThatThrownBy(first::start).hasMessageContaining("its seeds must name another");
+  }
+
+  @Test
+  void oneOfTwoFoundersOfTheLastReleaseNeedsNoSeedAfterGrowth() {
+    cluster.seeds = 1;
+    cluster.plan(2).nodes.forEach(node -> node.format = ClusterFormat.RELEASE_0_4);
+    cluster.startAll().plan(1).startAll().await("it has grown", 60_000, () -> cluster.isWhole(3));
+    cluster.node("n1").kill();
+    cluster.node("n1").format = ClusterFormat.NEWEST;
+
+    assertThat(cluster.startAll().listedNodes()).hasSize(3);
+  }
+
+  private static TestNode shrinkAndGrowAgain(TestCluster cluster) {
+    TestNode first = cluster.startAll().node("n1");
     TestNode second = cluster.node("n2");
     cluster.admin(first, new AdminRequest.Drain("n2", false), AdminReply.Done.class);
     cluster.await("it is drained", 60_000, () -> second.cluster.replicas().all().isEmpty());
@@ -96,10 +133,7 @@ class SeedsAfterGrowthTest {
     List.of("n3", "n4").forEach(name -> cluster.node(name).bootstrap = first.bootstrap);
     List.of("n1", "n3", "n4").forEach(name -> cluster.node(name).start());
     cluster.await("every group has three voters", 60_000, () -> cluster.isWhole(3));
-
-    stopAndSetSeeds(first);
-
-    assertThatThrownBy(first::start).hasMessageContaining("its seeds must name another");
+    return first;
   }
 
   @Test

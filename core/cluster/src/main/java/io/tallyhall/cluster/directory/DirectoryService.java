@@ -134,14 +134,16 @@ public final class DirectoryService {
     DirectoryState state = state();
     return state == null
         ? earlier
-        : Stream.concat(
-                earlier.stream(),
-                state.members().stream()
-                    .map(each -> each.member().id())
-                    .filter(id -> !isLeaving(id)))
+        : Stream.concat(earlier.stream(), memberIds().filter(id -> !isLeaving(id)))
             .filter(id -> !state.isGone(id))
             .distinct()
             .toList();
+  }
+
+  /** Empty unless this node has a replica of the directory. */
+  public Stream<Long> memberIds() {
+    DirectoryState state = state();
+    return state == null ? Stream.empty() : state.members().stream().map(one -> one.member().id());
   }
 
   /** See {@link OnceAlone}. Empty unless this node has a replica of the directory. */

@@ -283,7 +283,7 @@ public final class DirectoryState implements StateMachine {
 
   private void noteWhoIsAlone() {
     RangeDescriptor own = ranges.get(Groups.DIRECTORY);
-    Member only = own == null || own.voters().size() > 1 ? null : member(own.voters().getFirst());
+    Member only = own == null || own.voters().size() != 1 ? null : member(own.voters().getFirst());
     if (only != null) {
       onceAlone.add(only);
     }

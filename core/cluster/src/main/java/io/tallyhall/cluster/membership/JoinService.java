@@ -1,6 +1,8 @@
 package io.tallyhall.cluster.membership;
 
+import io.tallyhall.cluster.directory.DirectoryService;
 import io.tallyhall.cluster.directory.SharedSettings;
+import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.PeerTransport;
 import io.tallyhall.cluster.net.Retry;
@@ -8,6 +10,7 @@ import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.platform.Environment;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -97,7 +100,10 @@ public final class JoinService {
     long startedMillis = environment.clock().monotonicMillis();
     this.seeds = bootstrap.seeds().isEmpty() ? List.of(self.peer()) : bootstrap.seeds();
     this.isSeed = seeds.contains(self.peer());
-    requireWitnessOfGrowth();
+    // Earlier releases did not note that a node was alone.
+    if (file.content().wasAlone() || bootstrapper.hasFoundedAlone()) {
+      requireWitnessOfGrowth();
+    }
     this.seedSelector =
         new SeedSelector(seeds, bootstrap.founders(), environment.random(), startedMillis);
     rpc.serveGuests(APPLY, (_, application, reply) -> receive(application, reply));
@@ -136,17 +142,40 @@ public final class JoinService {
     }
   }
 
+  /**
+   * Earlier releases did not note that a cluster had shrunk to one node. The directory can tell
+   * that it may have, and a fellow founder that is still a member shows that it did not.
+   */
+  public void requireWitnessOfEarlierGrowth(DirectoryService directory) {
+    boolean mayHaveBeenAlone =
+        directory.onceAlone().stream()
+            .anyMatch(then -> then.id() == self.id() && then.format() < ClusterFormat.RELEASE_0_5);
+    boolean hasFellowFounder =
+        directory.memberIds().anyMatch(id -> id != self.id() && isFounder(id));
+    if (mayHaveBeenAlone && !hasFellowFounder) {
+      try {
+        requireWitnessOfGrowth();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e.getMessage(), e);
+      }
+    }
+  }
+
   /** A copy of this folder from when it was alone knows no other node, so the settings must. */
   private void requireWitnessOfGrowth() throws IOException {
     List<Member> others = file.content().others();
-    // Earlier releases did not note that a node was alone.
-    boolean wasAlone = file.content().wasAlone() || bootstrapper.hasFoundedAlone();
-    if (wasAlone && !others.isEmpty() && seeds.equals(List.of(self.peer()))) {
+    if (!others.isEmpty() && seeds.equals(List.of(self.peer()))) {
       throw new IOException(
           ("the cluster has grown from this node, so its seeds must name another: only then can a"
                   + " disk from when it was alone find out that it is old. Start it with seeds=%s,%s")
               .formatted(self.peer(), others.getFirst().peer()));
     }
+  }
+
+  private boolean isFounder(long node) {
+    JoinResponse own = file.content().admission();
+    return bootstrapper.responseFor(node) != null
+        || (own != null && own.founded().stream().anyMatch(group -> group.voters().contains(node)));
   }
 
   private boolean isMember() {

@@ -23,7 +23,8 @@ import java.util.stream.Stream;
  * <p>Neither can tell a dead peer from a cut, so a third party decides, and it must be the same for
  * both. Each needs the promise of every learner that it knows of. One that cannot be sure that the
  * other knows of such a learner needs the directory too. If the pair is the directory, only one of
- * its voters, fixed in advance, may then go on.
+ * its voters, fixed in advance, may then go on. An arbiter that cannot keep a claim, as in release
+ * 0.4.0, lets nobody go on.
  */
 public final class PairArbiter {
   record Request(long group, long term, long committedTerm) {}
@@ -74,16 +75,17 @@ public final class PairArbiter {
   }
 
   private void decide(ReplicaView pair, Claim claim, Consumer<VouchOutcome> verdict) {
-    boolean keepsClaims = format.inUse() >= ClusterFormat.RELEASE_0_5;
     var request = new Request(pair.group(), claim.term(), claim.committedTerm());
-    Runnable askLearners = () -> ask(keepsClaims ? claim.learners() : List.of(), request, verdict);
+    Runnable askLearners = () -> ask(claim.learners(), request, verdict);
     if (claim.sharesALearner()) {
       askLearners.run();
     } else if (pair.group() == Groups.DIRECTORY
         && HealthCheck.tieBreaker(pair.electors()) != self) {
       verdict.accept(VouchOutcome.OTHERS_RIGHT);
-    } else if (pair.group() == Groups.DIRECTORY || !keepsClaims) {
+    } else if (pair.group() == Groups.DIRECTORY) {
       askLearners.run();
+    } else if (format.inUse() < ClusterFormat.RELEASE_0_5) {
+      verdict.accept(VouchOutcome.UPGRADE_UNFINISHED);
     } else {
       directory.callUntilAnswered(
           DirectoryProtocol.CHANGE,

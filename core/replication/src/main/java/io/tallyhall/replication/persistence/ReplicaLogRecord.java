@@ -120,7 +120,7 @@ public sealed interface ReplicaLogRecord {
       case FoundOld r -> skippable(out).u8(9).fixed64(group()).bool(r.recalled());
       case Lacking r -> out.u8(15).fixed64(r.node()).bool(r.lacks());
       case Echoed r -> out.u8(16).fixed64(r.time());
-      case Promised r -> r.promise().write(out.u8(12).fixed64(group()));
+      case Promised r -> r.promise().write(skippable(out).u8(12).fixed64(group()));
       case Stamped r -> r.stamp().write(out.u8(13).fixed64(r.excusedThrough()));
       case Witnessed r -> r.mark().write(skippable(out).u8(11).fixed64(r.node()));
     }
