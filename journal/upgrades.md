@@ -31,6 +31,9 @@ settings reached it, and pass the entry on under the old one.
 Version 1 is the exception. Its nodes report no version and drop frames of any other, so they are upgraded together,
 once. The layout of a frame up to the sender's greeting never changes, which is how a refused node is named.
 
+Founders register one by one, so a cluster that is founded by nodes of two releases can begin the new format before an older founder has registered.
+That one is refused until it is upgraded. Waiting for every founder was not built: nothing has been decided yet, and one that never starts would hold the format back unlisted.
+
 ## Testing against the last release
 
 `UpgradeTest` rolls through a cluster whose nodes merely claim to read the next version, so it cannot show that real releases agree.

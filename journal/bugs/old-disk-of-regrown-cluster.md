@@ -9,8 +9,13 @@
 **Fix.** The node file notes for good that the node has had an only replica and known no other member, in the same write that makes it so. Such a node does not start beside peers unless its seeds name another address.
 If they are taken out together with the disk's return, that is [the case of the old settings](first-disk-with-old-settings.md).
 
-**What is left.** A cluster that shrank and grew again under 0.4.0 has no such note.
+**Second fix.** A cluster that shrank and grew again under 0.4.0 has no such note. Its directory can tell that its oldest member [may have been alone](first-disk-of-removed-node.md).
+That node needs the seeds too, unless one of its fellow founders is still a member. On processes it was refused at its upgrade and started with seeds, and one of three founders needed none.
 
-**Cost.** None beyond the setting.
+**Not taken.** The demand on every node of 0.4.0 that is no founder, or on every oldest member: founders that share one seed would stop at their upgrade.
 
-**Test.** `SeedsAfterGrowthTest.soDoesOneThatWasLeftAloneAndHasPeersAgain`.
+**What is left.** The check reads the node's own replica of the directory. A node that has given that away starts without seeds, and then is a case of the old settings.
+
+**Cost.** The setting. The oldest member of a cluster from 0.4.0 also needs it once all its fellow founders have been replaced, though it was never alone.
+
+**Test.** `SeedsAfterGrowthTest.soDoesOneThatWasLeftAloneAndHasPeersAgain`, `soDoesOneThatWasLeftAloneOnTheLastRelease` and `oneOfTwoFoundersOfTheLastReleaseNeedsNoSeedAfterGrowth`.

@@ -146,6 +146,12 @@ public final class DirectoryService {
     return state == null ? Stream.empty() : state.members().stream().map(one -> one.member().id());
   }
 
+  /** Whether a replica of the directory here lacks the details of a node that has left. */
+  public boolean hasUnknownFormerMembers() {
+    DirectoryState state = state();
+    return state != null && state.hasUnknownFormerMembers();
+  }
+
   /** See {@link OnceAlone}. Empty unless this node has a replica of the directory. */
   public List<Member> onceAlone() {
     DirectoryState state = state();

@@ -120,6 +120,11 @@ public final class DirectoryState implements StateMachine {
     return entry == null ? "" : entry.name();
   }
 
+  /** Those that left before release 0.5.0 come first. */
+  boolean hasUnknownFormerMembers() {
+    return !former.isEmpty() && former.values().iterator().next().name().isEmpty();
+  }
+
   /** False if the other voter has the right, or has used it. */
   boolean allows(GoOnAlone claim) {
     GoOnAlone standing = goingAlone.get(claim.group());

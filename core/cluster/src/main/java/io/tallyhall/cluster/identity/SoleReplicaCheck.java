@@ -52,8 +52,8 @@ public final class SoleReplicaCheck {
       boolean hasAskerElsewhere,
       @Nullable String askerRunsAt) {}
 
-  /** To the address at which that node was once alone: what the directory is now. */
-  private record Growth(long node, RangeDescriptor directory) {}
+  /** To an address at which a node may once have been alone: what the directory is now. */
+  private record Growth(RangeDescriptor directory) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(SoleReplicaCheck.class);
   private static final RpcMethod<Question, Testimony> TESTIFY =
@@ -86,7 +86,7 @@ public final class SoleReplicaCheck {
   private final Set<String> objecting = new HashSet<>();
 
   private final Set<Long> confirmed = new HashSet<>();
-  private Supplier<List<Member>> onceAlone = List::of;
+  private Supplier<Stream<String>> onceAlone = Stream::empty;
   private LongPredicate isLeaving = _ -> false;
 
   /** The directory's replica here as this run found it, with no witness, until it grows here. */
@@ -129,7 +129,7 @@ public final class SoleReplicaCheck {
   }
 
   public void start(DirectoryService listing) {
-    onceAlone = listing::onceAlone;
+    onceAlone = () -> whereNodesWereAlone(listing);
     isLeaving = listing::isLeaving;
     startedAlone =
         soleReplicas()
@@ -225,23 +225,25 @@ public final class SoleReplicaCheck {
     timers.after(ROUND_MILLIS, this::round);
   }
 
-  private void tellOfGrowth(Member lone) {
+  /** Release 0.4.0 kept no address of a node that left, but the seeds may still name it. */
+  private Stream<String> whereNodesWereAlone(DirectoryService listing) {
+    return Stream.concat(
+            listing.onceAlone().stream().map(Member::peer),
+            listing.hasUnknownFormerMembers() ? seeds.stream() : Stream.empty())
+        .filter(address -> !address.equals(book.self().peer()))
+        .distinct();
+  }
+
+  private void tellOfGrowth(String address) {
     RangeDescriptor now = routes.get(Groups.DIRECTORY);
-    if (now != null && lone.id() != book.selfId() && isMember.getAsBoolean()) {
-      rpc.callAddress(
-          lone.peer(),
-          TELL_OF_GROWTH,
-          new Growth(lone.id(), now),
-          RollCall.TIMEOUT_MILLIS,
-          _ -> {});
+    if (now != null && isMember.getAsBoolean()) {
+      rpc.callAddress(address, TELL_OF_GROWTH, new Growth(now), RollCall.TIMEOUT_MILLIS, _ -> {});
     }
   }
 
   /** One that has led in the meantime must end: only a restart asks what it has missed. */
   private void hear(Growth growth) {
-    if (growth.node() != book.selfId()
-        || startedAlone == null
-        || !outgrows(growth.directory(), startedAlone)) {
+    if (startedAlone == null || !outgrows(growth.directory(), startedAlone)) {
       return;
     }
     if (wentOnItsOwn) {
