@@ -253,3 +253,4 @@ What it restored or added has had no further check.
 One promise is weaker than in 0.4.0: a clean restart beside a dead node goes unaided only within 30 s. That is the cost of [a fix for lost charges](bugs/seal-outlives-vouch.md).
 - `test_a_stalled_workspace_does_not_hold_up_its_neighbour` failed once on a crowded machine. It took one missed timeout of 100 ms as proof that the stall had begun; in ten runs on two cores, one burst came before it had. The probe now waits 1 s. The assertions are the same.
 - `TrialFolderTest.afterATrialOfTwoItWaitsThoughNoQuorumOutranksIt` expects the third node among the rivals too, since it now [speaks for the partner](bugs/trial-passes-after-replacement.md). `OpenSeedsTest` and the cases `trial-passes-after-replacement` and `trial-folder-passes` are fixed and deleted.
+- The four broken variants of `trial.pml` now run with hearsay switched off, since it hid two of them. The unbroken model holds that way too.

@@ -25,13 +25,14 @@ A node keeps the stamps of 32 former peers. Once it has stamped without one, the
 A backup is no longer read from a replica that still waits for its peers: a trial's folder follows the leader, and so had the barrier's index. That was read in the code.
 An old disk now says that it lacks a run before it excuses itself; its first answer could come after that.
 
-**Fixes that failed.** The simulation has no trial, so each failure is a false verdict. These ran with disk, move and crash faults only.
+**Fixes that failed.** The simulation has no trial, so its failures are false verdicts. It ran with disk, move and crash faults only.
 
 | Tried | What happened |
 |---|---|
 | Hold a former peer's stamps against it for good | 2 of 1,200 seeds: a drained node's old disk asks no former peer what it has lost |
 | Exit if one peer knew another branch and a quorum outranks the folder | 2 of 1,500 seeds condemned a disk that was rolled back twice. The peer must now also have missed a run |
 | Take marks from a former peer that denies its run | After one restart they had replaced the evidence |
+| Count only third nodes as partners | The model `trial.pml` let a trial of three of five through, with one partner lost |
 
 Dropping the key records at a rival's snapshot was not built: a trial's folder that is not behind gets no snapshot.
 

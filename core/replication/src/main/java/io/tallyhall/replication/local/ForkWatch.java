@@ -276,10 +276,11 @@ final class ForkWatch {
     }
     boolean hasDiverged =
         (!told.wentAnotherWay().isEmpty() && !isMerelyOlder(peer)) || knewAnotherBranch(peer);
+    int partners = told.ranUnseen().size() + (lacking.contains(peer) ? 1 : 0);
     return isInAGroup(
         peer,
         voters ->
-            (hasDiverged && told.ranUnseen().size() >= partnersInATrial(voters))
+            (hasDiverged && partners >= partnersInATrial(voters))
                 || couldBeATrial(voters, told.tooLongAgo()::contains));
   }
 
