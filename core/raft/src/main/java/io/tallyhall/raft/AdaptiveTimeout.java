@@ -32,7 +32,11 @@ final class AdaptiveTimeout {
   void tick(boolean prompt) {
     promptTicks = prompt ? Math.min(promptTicks + 1, Timeouts.PROMPT) : 0;
     if (promptTicks == Timeouts.PROMPT) {
-      ticks = base;
+      fallBack();
     }
+  }
+
+  void fallBack() {
+    ticks = base;
   }
 }

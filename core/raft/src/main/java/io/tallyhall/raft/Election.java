@@ -56,8 +56,11 @@ final class Election {
 
   private int leaderlessTicks;
 
-  /** The leader of this term, if this replica has timed out on it. */
-  private long silentLeader = Raft.NOBODY;
+  /** The node that this replica has voted for in this term, or the leader that it timed out on. */
+  private long awaited = Raft.NOBODY;
+
+  /** Since that vote, or the leader's last word. */
+  private int awaitedTicks;
 
   Election(
       ReplicaId self,
@@ -95,8 +98,11 @@ final class Election {
 
   void heardFrom(long node) {
     if (leader != node) {
-      if (node == silentLeader) {
-        leaderTimeout.raiseTo(2 * leaderTimeout.ticks());
+      if (node == self.node()) {
+        // No tick would lower it while this replica leads.
+        leaderTimeout.fallBack();
+      } else if (node == awaited) {
+        leaderTimeout.raiseTo(2 * awaitedTicks);
       }
       withdraw();
       answers.clear();
@@ -105,6 +111,11 @@ final class Election {
       waitTicks(0, Timeouts.ELECTION_JITTER);
     }
     quietTicks = 0;
+  }
+
+  /** How long it has come to wait for a slow leader; 0 beside a prompt one. */
+  int raisedTimeoutTicks() {
+    return leaderTimeout.isRaised() ? leaderTimeout.ticks() : 0;
   }
 
   /** The leader's node was heard that long ago, which does for a follower that sleeps. */
@@ -148,6 +159,7 @@ final class Election {
     }
     suspicionTicksLeft = Math.max(suspicionTicksLeft - 1, 0);
     nominatedTicksLeft = Math.max(nominatedTicksLeft - 1, 0);
+    awaitedTicks = Math.min(awaitedTicks + 1, Timeouts.LONGEST);
     preVotes.tick();
     answers.tick();
     leaderTimeout.tick(leader != Raft.NOBODY && quietTicks < leaderTimeout.promptWithin());
@@ -155,8 +167,7 @@ final class Election {
       if (durability.isVoteSynced()
           && ++quietTicks >= leaderTimeout.ticks() + timeoutTicks
           && !backsAnother()) {
-        silentLeader = leader;
-        stand();
+        giveUpOnLeader();
       }
     } else if (mayStand()) {
       leaderlessTicks = Math.min(leaderlessTicks + 1, Timeouts.LONGEST);
@@ -196,8 +207,7 @@ final class Election {
     if (leader != Raft.NOBODY) {
       if (request.last().isBefore(log.last()) && !hearsLeader() && mayStand()) {
         // Both have lost the leader, and only this one can win.
-        silentLeader = leader;
-        stand();
+        giveUpOnLeader();
       }
     } else if (granted || !better) {
       if (!request.preVote() && request.term() == durability.term()) {
@@ -269,6 +279,12 @@ final class Election {
         && recovery.allowsVoteFor(log.last());
   }
 
+  private void giveUpOnLeader() {
+    awaited = leader;
+    awaitedTicks = quietTicks;
+    stand();
+  }
+
   private void stand() {
     boolean hadLeader = leader != Raft.NOBODY;
     leader = Raft.NOBODY;
@@ -325,6 +341,8 @@ final class Election {
     }
     durability.vote(request.term(), from);
     back(from, request.last(), Timeouts.VOTE);
+    awaited = from;
+    awaitedTicks = 0;
     return true;
   }
 
@@ -378,7 +396,7 @@ final class Election {
     votes.clear();
     preVotes.clear();
     isPreCandidate = false;
-    silentLeader = Raft.NOBODY;
+    awaited = Raft.NOBODY;
     back(Raft.NOBODY, LogId.NONE, 0);
   }
 

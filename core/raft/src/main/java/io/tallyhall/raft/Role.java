@@ -314,8 +314,11 @@ final class Role {
   }
 
   private void lead(@Nullable Succession succession) {
+    // A starved leader misses ticks, so its transfer seems quicker to it than it was.
     int electionTicks =
-        succession == null ? election.leaderlessTicks() : succession.transferTicks();
+        succession == null
+            ? election.leaderlessTicks()
+            : Math.max(succession.transferTicks(), election.raisedTimeoutTicks());
     election.heardFrom(self.node());
     firstTermLed = Math.min(firstTermLed, durability.term());
     witnesses.beginTerm(succession != null && succession.showsQuickLinks());

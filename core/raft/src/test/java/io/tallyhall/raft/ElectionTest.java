@@ -85,6 +85,75 @@ class ElectionTest {
   }
 
   @Test
+  void besideAStarvedVoterTheFirstLeaderIsKept() {
+    for (int seed = 1; seed <= SEEDS; seed++) {
+      TestGroup group = withCrashedLeader(3, seed);
+      group.starved = 3;
+      // Answers keep their order, and none comes within the run that asked for it.
+      group.jitterMillis = 0;
+      group.delayMillis = 20;
+      Raft free = group.raft(2);
+
+      group.await(() -> free.leader() > 1);
+
+      assertKeepsItsLeader(group, free);
+    }
+  }
+
+  @Test
+  void aStarvedLeaderIsGivenUpOnOnlyOnce() {
+    var group = new TestGroup(3);
+    group.node(3).crash();
+    group.starved = 1;
+    Raft free = group.raft(2);
+
+    group.await(() -> free.leader() == Raft.NOBODY);
+    group.await(() -> free.leader() == 1);
+
+    assertKeepsItsLeader(group, free);
+  }
+
+  @Test
+  void theSuccessorOfAStarvedLeaderWaitsForItsAnswers() {
+    var group = new TestGroup(3);
+    group.node(3).crash();
+    group.starved = 1;
+    group.run(10_000);
+
+    group.node(1).act(raft -> assertThat(raft.transferPatientlyTo(2)).isTrue());
+    group.await(group.node(2)::isServing);
+
+    assertKeepsItsLeader(group, group.raft(2));
+  }
+
+  @Test
+  void aLeaderForgetsHowLongItOnceWaitedAsAFollower() {
+    var group = new TestGroup(3);
+    group.sleeps = false;
+    group.isolate(2);
+    group.run(8_000);
+    group.heal();
+    group.await(() -> group.raft(1).transferTo(2));
+    group.await(group.node(2)::isServing);
+    group.run(60_000);
+    group.await(() -> group.raft(2).transferTo(1));
+    group.await(group.node(1)::isServing);
+
+    group.node(1).crash();
+    group.node(3).crash();
+
+    assertThat(group.await(() -> group.raft(2).leader() == Raft.NOBODY)).isLessThan(800);
+  }
+
+  private static void assertKeepsItsLeader(TestGroup group, Raft replica) {
+    long leader = replica.leader();
+    for (int tick = 0; tick < 400; tick++) {
+      group.run(Raft.TICK_MILLIS);
+      assertThat(replica.leader()).as("seed %d, tick %d", group.id, tick).isEqualTo(leader);
+    }
+  }
+
+  @Test
   void aVoteLeavesOnlyOnceSynced() {
     var group = new TestGroup(3);
     group.isolate(2);

@@ -19,6 +19,8 @@ import java.util.stream.LongStream;
 /** One group on a seeded virtual clock and network. Nodes count from 1, and node 1 leads first. */
 final class TestGroup {
   static final int NODES = 8;
+  private static final int STARVED_TURN_MILLIS = 2_000;
+  private static final int STARVED_RUN_MILLIS = 30;
 
   record Envelope(long from, long to, Message message) {}
 
@@ -32,6 +34,9 @@ final class TestGroup {
   int lossPercent;
   int snapshotMillis = 20;
   int delayMillis = 1;
+
+  /** This node runs only for a moment every 2 s, and then makes up few of its ticks. */
+  long starved = Raft.NOBODY;
 
   /** Whether followers check their leader's time. */
   boolean witnessesTime;
@@ -150,14 +155,34 @@ final class TestGroup {
     var envelope = new Envelope(from, to, Message.read(new ByteReader(bytes.toArray())));
     onSend.accept(envelope);
     if (!blocked.test(envelope)) {
-      carry(() -> deliver(envelope));
+      carry(() -> whenItRuns(to, () -> deliver(envelope)));
     }
   }
 
   void send(long from, long to, Pulse pulse) {
     if (connects(from, to)) {
-      carry(() -> node(to).receive(from, Pulse.decode(pulse.encode())));
+      carry(() -> whenItRuns(to, () -> node(to).receive(from, Pulse.decode(pulse.encode()))));
     }
+  }
+
+  /** After the ticks of that run, as on a node. */
+  private void whenItRuns(long node, Runnable action) {
+    if (node == starved && millis() % STARVED_TURN_MILLIS >= STARVED_RUN_MILLIS) {
+      after(millisToNextRun() + 1, action);
+    } else {
+      action.run();
+    }
+  }
+
+  private int millisToNextRun() {
+    return (int) (STARVED_TURN_MILLIS - millis() % STARVED_TURN_MILLIS);
+  }
+
+  private int millisToNextTick(TestNode node, long number) {
+    if (node.id != starved) {
+      return Raft.TICK_MILLIS;
+    }
+    return number % Raft.MAX_TICKS_PER_TURN == 0 ? millisToNextRun() : 0;
   }
 
   private void carry(Runnable delivery) {
@@ -198,7 +223,7 @@ final class TestGroup {
         millis,
         () -> {
           node.tick(number);
-          tickLater(node, number + 1, Raft.TICK_MILLIS);
+          tickLater(node, number + 1, millisToNextTick(node, number));
         });
   }
 }
