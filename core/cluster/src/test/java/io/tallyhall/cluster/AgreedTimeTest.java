@@ -220,6 +220,20 @@ class AgreedTimeTest {
   }
 
   @Test
+  void statusSaysWhenOnlyTwoClocksOfFourAgreeAfterARestart() {
+    TestCluster four = TestCluster.ready(4);
+    four.nodes.forEach(TestNode::kill);
+    four.node("n1").skewMillis = TWO_DAYS;
+    four.nodes.subList(0, 3).forEach(TestNode::start);
+    four.run(20_000);
+
+    assertThat(
+            four.admin(four.node("n3"), new AdminRequest.ReadStatus(), AdminReply.Health.class)
+                .unavailable())
+        .anyMatch(wait -> wait.waitsFor().startsWith("an agreed time"));
+  }
+
+  @Test
   void aJoiningNodeWithNoReplicasIsOutvotedToo() {
     cluster.plan(1).node("n4").skewMillis = TWO_DAYS;
     cluster.node("n4").start();
