@@ -254,3 +254,5 @@ One promise is weaker than in 0.4.0: a clean restart beside a dead node goes una
 - `test_a_stalled_workspace_does_not_hold_up_its_neighbour` failed once on a crowded machine. It took one missed timeout of 100 ms as proof that the stall had begun; in ten runs on two cores, one burst came before it had. The probe now waits 1 s. The assertions are the same.
 - `TrialFolderTest.afterATrialOfTwoItWaitsThoughNoQuorumOutranksIt` expects the third node among the rivals too, since it now [speaks for the partner](bugs/trial-passes-after-replacement.md). `OpenSeedsTest` and the cases `trial-passes-after-replacement` and `trial-folder-passes` are fixed and deleted.
 - The four broken variants of `trial.pml` now run with hearsay switched off, since it hid two of them. The unbroken model holds that way too.
+- The case `slow-peer-election` has one more row, at its start: the last one, on nodes that have just started. Stricter, since only that one [still fails](bugs/slow-peer-election.md).
+- `slow-leader-never-hands-over` moved a busy range's leadership and required it to stay. Balancing may undo a move, as the manual says: it undid 3 of 9 within 6 s, and 2 of 9 in 0.4.0. A copy repeats the move until it has lasted 3 s, and also requires that the node knew it was slow. It passed three runs of three, with handovers after 2.2 to 2.5 s.

@@ -16,8 +16,8 @@ backed the dead leader for 12 s. Every test healed its faults before it demanded
 | **Wait as long as the replica has been leaderless** | That is at least a round trip by the time of a vote, needs no new message, and is near 0 on a good network. | After a long outage a second fault may cost up to 8 s. |
 
 So the pre-vote keeps its short rounds. A replica that has voted, or lost a tie, waits that long before it stands, and
-a new leader gives its quorum twice that. A follower that gave up on a leader and hears it again doubles its own
-timeout. All fall back after 5 s of prompt answers. That made it safe to lower the base from 800 to 600 ms.
+a new leader gives its quorum twice that. A follower waits twice as long as its leader [has taken](bugs/slow-peer-election.md) to be heard,
+after its vote or after giving up on it. All fall back after 5 s of prompt answers. That made it safe to lower the base from 800 to 600 ms.
 
 Missed ticks are made up, but at most six in a turn. With no cap, a pause of the whole cluster would depose every
 leader before anyone had read its sockets.

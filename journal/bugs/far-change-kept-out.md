@@ -20,3 +20,5 @@ The directory's changes have no turns, since nobody changes one token several ti
 **Tests.** In `LateChangeTest`: `aFarCallerGetsATurnBesideANearOneThatKeepsChanging`, `aTurnThatIsNotTakenEndsAndLetsNoOvertakenChangeIn` and `changesThatWereHeldUpTogetherKeepNoTurn`.
 
 **What is left.** One turn is kept for a limit, and only against callers at under half the round trip. A tester and a checker, both models, starved a far caller beside farther ones, and beside one nearly as far that overlapped its changes.
+A leader knows a caller only by its ticket's age. A bound nearer to the far caller's age would refuse that caller itself whenever its delay varies, and would still let in those just beyond the bound.
+A whole fix needs a ticket's request to name its limit and caller, which changes the protocol. This was reasoned, and not built. Each refusal says that a later change came first, and changes nothing; `status` is silent, since the range is well.

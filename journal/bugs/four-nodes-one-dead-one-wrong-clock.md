@@ -13,6 +13,10 @@
 
 **Still open.** If all three restart, none finds a time until the wrong clock is set (seed 66102574). `expectedToFailTwoOfFourThatHaveAllRestartedOutvoteOneBesideADeadOne` shows it.
 
+It is not the only behaviour that keeps the promises: if one clock at most is wrong, the two that agree are right. But after a restart no node has watched that time pass, and
+a node cannot tell this from two equally wrong clocks beside a right one and a dead one. Machines that start together can share an error. Believing them could stamp up to 180 days ahead, which nothing undoes,
+while the stall ends when one clock is set. So it stays. `status` says that the ranges wait for "an agreed time" (`AgreedTimeTest.statusSaysWhenOnlyTwoClocksOfFourAgreeAfterARestart`), and the runbook says to put the clocks right.
+
 **Cost.** None.
 
 **Test.** `MajorityClockTest.twoOfFourOutvoteOneBesideADeadOneButNotTwo`.
