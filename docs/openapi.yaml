@@ -1320,7 +1320,7 @@ components:
     Health:
       type: object
       additionalProperties: false
-      required: [status, state, stale, partial, nodes, nodes_up, ranges, under_replicated, directory_under_replicated, moving, unavailable_ranges, directory_leader, unavailable, recovering, slow, full]
+      required: [status, state, stale, partial, nodes, nodes_up, ranges, under_replicated, directory_under_replicated, moving, unavailable_ranges, directory_leader, unavailable, recovering, slow, full, expired]
       properties:
         status: { enum: [ok] }
         state: { enum: [healthy, degraded, restoring, partly_unavailable, unavailable] }
@@ -1359,6 +1359,10 @@ components:
             properties:
               node: { type: string }
               cause: { enum: [network, cpu, disk] }
+        expired:
+          type: array
+          description: Up to 100 nodes whose certificates have expired or are not yet valid, by their own clocks.
+          items: { type: string }
     Token:
       type: object
       additionalProperties: false

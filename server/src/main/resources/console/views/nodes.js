@@ -63,6 +63,9 @@ export const nodesView = () => {
       ...status.slow.map((/** @type {{node: string, cause: string}} */ slow) =>
         note(`${slow.node} is slow (${slow.cause}), and hands over its leadership.`),
       ),
+      ...(status.expired ?? []).map((/** @type {string} */ node) =>
+        note(`${node} takes no new connection: by its clock, its certificate is not valid.`),
+      ),
       ...waits(status),
     );
     // Unhealthy nodes go first, because only the first rows are shown.

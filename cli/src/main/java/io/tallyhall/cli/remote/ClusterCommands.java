@@ -63,6 +63,11 @@ public final class ClusterCommands {
             "slow:       %s (%s), which hands over its leadership%n",
             slow.path("node").asText(), slow.path("cause").asText());
       }
+      for (JsonNode expired : health.path("expired")) {
+        out.printf(
+            "expired:    %s, which takes no new connection: check its certificate and clock%n",
+            expired.asText());
+      }
       for (JsonNode full : health.path("full")) {
         out.printf(
             "full:       %s (%s), which has no room for new keys%n",

@@ -70,6 +70,7 @@ final class PlacementServices {
     splitter.spreadBy(balancer);
     var splitPolicy = new SplitPolicy(site, base.settings, splitter, tolerance, settings);
     placement =
-        new Placement(site, relocations, settings, repairer, regrouper, balancer, splitPolicy);
+        new Placement(
+            site, relocations, handover, settings, repairer, regrouper, balancer, splitPolicy);
   }
 }

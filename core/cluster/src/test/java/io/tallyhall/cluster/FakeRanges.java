@@ -23,6 +23,7 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
   final List<String> messages = new ArrayList<>();
   final List<Bounds> stalls = new ArrayList<>();
   boolean full;
+  boolean expired;
   boolean overloaded;
   long lookups;
 
@@ -191,5 +192,10 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
   @Override
   public boolean hasRoom() {
     return !full;
+  }
+
+  @Override
+  public boolean hasValidCertificate() {
+    return !expired;
   }
 }

@@ -9,10 +9,12 @@ import io.tallyhall.replication.local.NodeRoom;
 import io.tallyhall.storage.records.RecordStore;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Shows the cluster logic the ranges' load and size. */
-record StoredRanges(RangeService ranges, RecordStore records, NodeRoom room)
+record StoredRanges(
+    RangeService ranges, RecordStore records, NodeRoom room, BooleanSupplier certificateHolds)
     implements LocalRanges {
   @Override
   public @Nullable LedRange led(long group) {
@@ -42,6 +44,11 @@ record StoredRanges(RangeService ranges, RecordStore records, NodeRoom room)
   @Override
   public boolean hasRoom() {
     return records.hasRoom() && !room.rationsNeedlessly();
+  }
+
+  @Override
+  public boolean hasValidCertificate() {
+    return certificateHolds.getAsBoolean();
   }
 
   @Override

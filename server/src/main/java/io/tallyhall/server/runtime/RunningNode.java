@@ -143,9 +143,10 @@ public final class RunningNode {
     return done;
   }
 
-  /** The node is ready only while this holds. */
+  /** The node is ready, and keeps its leadership, only while this holds. */
   public void watchCertificate(BooleanSupplier holds) {
     certificateHolds = holds;
+    thread.execute(() -> node.watchCertificate(holds));
   }
 
   public boolean hasValidCertificate() {

@@ -49,6 +49,7 @@ public sealed interface AdminReply {
    *     node
    * @param slow up to a hundred nodes that are much slower than their peers
    * @param full up to a hundred nodes that have no room for new keys
+   * @param expired up to a hundred nodes whose certificates do not hold
    */
   record Health(
       String state,
@@ -65,7 +66,8 @@ public sealed interface AdminReply {
       List<Wait> unavailable,
       List<Wait> recovering,
       List<SlowNode> slow,
-      List<FullNode> full)
+      List<FullNode> full,
+      List<String> expired)
       implements AdminReply {
     public Health {
       // A directory of 0.3.0 leaves it out.
@@ -83,7 +85,8 @@ public sealed interface AdminReply {
         @Nullable String directoryLeader,
         List<Wait> unavailable,
         List<Wait> recovering,
-        List<SlowNode> slow) {
+        List<SlowNode> slow,
+        List<String> expired) {
       this(
           stateOf(
               unavailableRanges == ranges,
@@ -91,7 +94,8 @@ public sealed interface AdminReply {
               nodesUp < nodes
                   || underReplicated > 0
                   || directoryUnderReplicated
-                  || !slow.isEmpty()),
+                  || !slow.isEmpty()
+                  || !expired.isEmpty()),
           directoryLeader == null,
           false,
           nodes,
@@ -105,7 +109,8 @@ public sealed interface AdminReply {
           unavailable,
           recovering,
           slow,
-          List.of());
+          List.of(),
+          expired);
     }
 
     /** With these nodes, and all the ranges that now wait. */
@@ -126,7 +131,8 @@ public sealed interface AdminReply {
           unavailable,
           recovering,
           slow,
-          full);
+          full,
+          expired);
     }
 
     /** While a restore is unfinished. A range that waits is the graver news, and stays. */
@@ -166,7 +172,8 @@ public sealed interface AdminReply {
           unavailable,
           recovering,
           slow,
-          full);
+          full,
+          expired);
     }
 
     private static String stateOf(boolean allWait, boolean someWait, boolean degraded) {

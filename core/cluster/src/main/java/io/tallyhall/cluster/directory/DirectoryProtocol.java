@@ -58,6 +58,7 @@ public final class DirectoryProtocol {
    * @param shortage null while it has room for key records
    * @param lackingRecords the groups for which it has lost key records, or cannot read them
    * @param arrears of the groups that it leads; null from a node of 0.4.0
+   * @param expired its certificate does not hold, so nobody can make a new connection to it
    */
   public record Report(
       Member member,
@@ -69,7 +70,8 @@ public final class DirectoryProtocol {
       boolean knowsTime,
       @Nullable Shortage shortage,
       List<Long> lackingRecords,
-      @Nullable Arrears arrears) {
+      @Nullable Arrears arrears,
+      boolean expired) {
 
     /** The same, with every stuck replica in {@code stuck}. */
     Report spelledOut() {
@@ -78,7 +80,17 @@ public final class DirectoryProtocol {
         alike.groups().forEach(group -> all.add(alike.pattern().inBriefAs(group)));
       }
       return new Report(
-          member, load, led, all, List.of(), silent, knowsTime, shortage, lackingRecords, arrears);
+          member,
+          load,
+          led,
+          all,
+          List.of(),
+          silent,
+          knowsTime,
+          shortage,
+          lackingRecords,
+          arrears,
+          expired);
     }
   }
 
@@ -148,7 +160,7 @@ public final class DirectoryProtocol {
   /** Ranges that have changed since a cursor. */
   public record RangeChanges(RangePage page, Cursor next, boolean more) {}
 
-  /** {@code members} are those that it names, for a relay that may not know them. */
+  /** {@code members} are those that it names, which a relay or the directory may not know. */
   public record Proposal(
       DirectoryCommand change, List<Member> members, @Nullable TokenTerms terms) {
     public Proposal(DirectoryCommand change, List<Member> members) {

@@ -46,6 +46,7 @@ public final class HealthCheck {
   private final Set<String> upNames = new HashSet<>();
   private final List<AdminReply.SlowNode> slow = new ArrayList<>();
   private final Set<Long> withoutTime = new HashSet<>();
+  private final Set<Long> expired = new HashSet<>();
   private final Map<Long, List<StuckOn>> stuckByGroup = new TreeMap<>();
   private final Map<Long, List<Long>> lackingRecordsByGroup = new TreeMap<>();
 
@@ -77,6 +78,9 @@ public final class HealthCheck {
     }
     if (!report.knowsTime()) {
       withoutTime.add(node);
+    }
+    if (report.expired()) {
+      expired.add(node);
     }
     for (long group : report.lackingRecords()) {
       lackingRecordsByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(node);
@@ -172,7 +176,8 @@ public final class HealthCheck {
         directoryLeader,
         waits,
         recovering,
-        slow);
+        slow,
+        expired.stream().map(names::apply).sorted().limit(MAX_WAITS).toList());
   }
 
   /** A split's child is listed once a leader serves it, which a stalled one may never have done. */
@@ -204,6 +209,9 @@ public final class HealthCheck {
       return () -> waitForRecords(group, lacking);
     } else if (group.group() != Groups.DIRECTORY && withoutTime.contains(group.leader())) {
       return () -> waitForTime(group);
+    } else if (group.group() != Groups.DIRECTORY && expired.contains(group.leader())) {
+      String text = "a leader that new callers can connect to: renew the certificate of %s";
+      return () -> waitOf(group, List.of(group.leader()), text);
     } else if (stalledLeaders.containsKey(group.group())) {
       return () -> waitForAMajorityToStore(group.group());
     } else if (hasLostItsLeader(group)) {

@@ -213,7 +213,8 @@ public final class NodeReporter {
         agreedClock.isKnown(),
         host.room().reportedShortage(),
         host.groupsLackingRecords(),
-        host.arrears());
+        host.arrears(),
+        meter.isExpired());
   }
 
   private void receive(@Nullable ReportReply reply) {

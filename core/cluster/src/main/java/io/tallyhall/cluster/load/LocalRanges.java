@@ -25,6 +25,9 @@ public interface LocalRanges {
 
   boolean hasRoom();
 
+  /** Without one, nobody can make a new connection to call them. */
+  boolean hasValidCertificate();
+
   /** Whether a range has lately had more requests than it could decide. */
   boolean isOverloaded();
 }

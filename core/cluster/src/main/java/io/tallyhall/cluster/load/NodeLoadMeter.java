@@ -62,6 +62,7 @@ public final class NodeLoadMeter {
   private long roomyMillis;
   private boolean overloaded;
   private boolean draining;
+  private boolean expired;
 
   /** A mean node's. A range that alone is as much work is too hot to share a node. */
   private double hotWork;
@@ -85,13 +86,18 @@ public final class NodeLoadMeter {
     this.roomyMillis = measuredMillis;
   }
 
-  /** Sets what {@link Load#open} depends on, beside the disk. */
+  /** Sets what {@link Load#open} depends on, beside the disk and the certificate. */
   public void openWhile(BooleanSupplier condition) {
     willing = condition;
   }
 
   public void setSlow(@Nullable SlowResource resource) {
     slow = resource;
+  }
+
+  /** Whether its certificate does not hold, so that nobody can make a new connection to it. */
+  public boolean isExpired() {
+    return expired;
   }
 
   public void setDraining(boolean isDraining) {
@@ -166,6 +172,7 @@ public final class NodeLoadMeter {
   public void measure() {
     long now = clock.monotonicMillis();
     judgeOverload(now);
+    expired = !ranges.hasValidCertificate();
     double usualPrice = peerLoads.usualPrice(price.value());
     resources
         .takePrice()
@@ -310,7 +317,7 @@ public final class NodeLoadMeter {
         standby += traffic.leading();
       }
     }
-    boolean open = willing.getAsBoolean() && ranges.hasRoom();
+    boolean open = willing.getAsBoolean() && ranges.hasRoom() && !expired;
     return new Load(
         led,
         leading,

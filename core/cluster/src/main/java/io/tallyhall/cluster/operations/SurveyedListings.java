@@ -236,6 +236,7 @@ public final class SurveyedListings {
         listed.directoryLeader(),
         List.copyOf(waits.values()),
         near.recovering(),
-        near.slow());
+        near.slow(),
+        near.expired());
   }
 }

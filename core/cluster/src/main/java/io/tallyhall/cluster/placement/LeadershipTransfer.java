@@ -4,6 +4,7 @@ import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.net.Retry;
 import io.tallyhall.replication.ReplicaView;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /** Gives leadership away: of one group, or of everything when this node is unfit or stops. */
 public final class LeadershipTransfer {
@@ -13,6 +14,9 @@ public final class LeadershipTransfer {
   private static final Retry.Policy STOP_RETRY = Retry.Policy.every(20).within(4_000);
   private static final long UNFIT_DELAY_MILLIS = 3_000;
 
+  /** Long enough to hear from the peers whose certificates have expired at the same time. */
+  private static final long EXPIRED_DELAY_MILLIS = 1_500;
+
   /** After the last handover, callers need a moment to be sent on to the new leaders. */
   private static final long REDIRECT_MILLIS = 300;
 
@@ -20,10 +24,12 @@ public final class LeadershipTransfer {
 
   private int turn;
   private long fitMillis;
+  private long certifiedMillis;
 
   public LeadershipTransfer(Site site) {
     this.site = site;
     this.fitMillis = site.nowMillis();
+    this.certifiedMillis = fitMillis;
   }
 
   /** False unless this node serves the group, and that voter has caught up. */
@@ -53,8 +59,12 @@ public final class LeadershipTransfer {
 
   /** Prefers a follower that is fit to lead, but uses any that has caught up. */
   void toAnyFollower(ReplicaView view) {
+    toFitFollowerOr(view, _ -> true);
+  }
+
+  private void toFitFollowerOr(ReplicaView view, LongPredicate secondChoice) {
     if (!site.host().transferLeadership(view.group(), this::canLead)) {
-      site.host().transferLeadership(view.group(), _ -> true);
+      site.host().transferLeadership(view.group(), secondChoice);
     }
   }
 
@@ -62,6 +72,15 @@ public final class LeadershipTransfer {
   public void stepAside() {
     ledWithASuccessor()
         .forEach(view -> site.host().transferLeadership(view.group(), this::canLead));
+  }
+
+  /** Callers cannot connect to such a node, so even a slow follower serves them better. */
+  void stepAsideIfExpired() {
+    if (!site.meter().isExpired()) {
+      certifiedMillis = site.nowMillis();
+    } else if (site.nowMillis() - certifiedMillis > EXPIRED_DELAY_MILLIS) {
+      ledWithASuccessor().forEach(view -> toFitFollowerOr(view, this::isOpen));
+    }
   }
 
   /** A node that lacks the time refuses everything, so it hands its groups to followers. */

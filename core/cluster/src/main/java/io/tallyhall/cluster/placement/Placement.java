@@ -11,6 +11,7 @@ public final class Placement {
   private final PlacementSettings settings;
 
   private final Relocations relocations;
+  private final LeadershipTransfer handover;
 
   private final Repairer repairer;
   private final Regrouper regrouper;
@@ -23,6 +24,7 @@ public final class Placement {
   public Placement(
       Site site,
       Relocations relocations,
+      LeadershipTransfer handover,
       PlacementSettings settings,
       Repairer repairer,
       Regrouper regrouper,
@@ -30,6 +32,7 @@ public final class Placement {
       SplitPolicy splitPolicy) {
     this.site = site;
     this.relocations = relocations;
+    this.handover = handover;
 
     this.settings = settings;
 
@@ -49,6 +52,7 @@ public final class Placement {
   public boolean tick(Departure departure, boolean stopping) {
     boolean leaving = departure != Departure.NONE;
     site.meter().setDraining(departure == Departure.DRAINING);
+    handover.stepAsideIfExpired();
 
     long now = site.nowMillis();
     if (leaving

@@ -277,7 +277,8 @@ class DiagnosisTest {
             true,
             null,
             List.of(),
-            arrears));
+            arrears,
+            false));
   }
 
   private void missing(long node, long silent, List<RangeLoad> led) {
@@ -293,7 +294,8 @@ class DiagnosisTest {
             true,
             null,
             List.of(),
-            null));
+            null,
+            false));
   }
 
   private Health healthLedBy2() {
@@ -326,7 +328,8 @@ class DiagnosisTest {
             true,
             null,
             lackingRecords,
-            null));
+            null,
+            false));
   }
 
   private Health health(List<Long> voters, List<Long> learners) {

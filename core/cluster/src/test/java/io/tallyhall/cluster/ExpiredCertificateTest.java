@@ -1,0 +1,66 @@
+package io.tallyhall.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.routes.RangeDescriptor;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Open links outlast a certificate, so such a node could go on leading where no caller reaches. */
+class ExpiredCertificateTest {
+  @ParameterizedTest
+  @CsvSource({"3, 1", "3, 2", "7, 1"})
+  void itsNodeIsNamedAndLeadsNothingUntilItHolds(int nodes, int expiring) {
+    TestCluster cluster = TestCluster.ready(nodes);
+    cluster.run(10_000);
+    List<TestNode> expired = cluster.nodes.subList(0, expiring);
+    expired.forEach(node -> node.ranges.expired = true);
+
+    cluster.run(3_000);
+    for (int tenth = 0; tenth < 300; tenth++) {
+      cluster.run(100);
+      assertThat(expired).allMatch(node -> node.cluster.replicas().led().isEmpty());
+    }
+    assertThat(status(cluster).state()).isEqualTo("degraded");
+    assertThat(status(cluster).expired())
+        .isEqualTo(expired.stream().map(node -> node.name).toList());
+
+    expired.forEach(node -> node.ranges.expired = false);
+    cluster.run(30_000);
+    assertThat(expired).noneMatch(node -> node.cluster.replicas().led().isEmpty());
+    assertThat(status(cluster).state()).isEqualTo("healthy");
+  }
+
+  @Test
+  void nothingMovesWhenEveryCertificateExpires() {
+    TestCluster cluster = TestCluster.ready(3);
+    cluster.run(10_000);
+    List<RangeDescriptor> before = cluster.groups();
+
+    cluster.nodes.forEach(node -> node.ranges.expired = true);
+    cluster.run(60_000);
+
+    assertThat(cluster.groups()).hasSize(13).isEqualTo(before);
+  }
+
+  @Test
+  void aRangeWithNoOtherReplicaWaitsForTheRenewal() {
+    TestCluster cluster = TestCluster.ready(2);
+    cluster.node("n1").ranges.expired = true;
+    cluster.run(5_000);
+
+    assertThat(status(cluster).state()).isEqualTo("partly_unavailable");
+    assertThat(status(cluster).unavailable())
+        .hasSize(4)
+        .allMatch(wait -> wait.waitsFor().endsWith("renew the certificate of n1"));
+  }
+
+  private static AdminReply.Health status(TestCluster cluster) {
+    return cluster.admin(
+        cluster.nodes.getLast(), new AdminRequest.ReadStatus(), AdminReply.Health.class);
+  }
+}
