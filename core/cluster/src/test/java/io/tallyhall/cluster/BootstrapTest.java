@@ -129,6 +129,30 @@ class BootstrapTest {
     assertThat(cluster.groups()).allMatch(group -> group.nodes().contains(wiped.id()));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 9, 70})
+  void aFounderThatNeverReportedIsListedAndItsHeirWaitsForItsReplicas(int founders) {
+    TestCluster cluster = new TestCluster().plan(founders);
+    TestNode lost = cluster.nodes.get(founders == 3 ? 2 : founders - 2);
+    cluster.nodes.forEach(TestNode::start);
+    cluster.await("it is told", 60_000, () -> lost.cluster.id() != 0);
+    long former = lost.id();
+    lost.wipe();
+    cluster.await(
+        "the rest are ready", 60_000, () -> cluster.running().stream().allMatch(TestNode::isReady));
+    cluster.run(5_000);
+    List<AdminReply.NodeInfo> listed = cluster.listedNodes();
+
+    lost.start();
+    cluster.await("it is ready", 15_000, lost::isReady);
+
+    assertThat(cluster.groups()).noneMatch(group -> group.nodes().contains(former));
+    assertThat(listed)
+        .filteredOn(node -> node.state().equals("down"))
+        .map(AdminReply.NodeInfo::name)
+        .containsExactly(lost.name);
+  }
+
   @Test
   void aReplacedIdentityMayReturnFromItsOldDisk() {
     TestCluster cluster = TestCluster.ready(3);

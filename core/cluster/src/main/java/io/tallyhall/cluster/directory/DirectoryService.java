@@ -275,6 +275,9 @@ public final class DirectoryService {
       reply.accept(unmet);
       return;
     }
+    if (change instanceof DirectoryCommand.Publish) {
+      asked.members().forEach(member -> registerIfUnknown(state, member));
+    }
     String refusal = refusal(state, change);
     long drained =
         change instanceof DirectoryCommand.SetDraining(long node, boolean draining)
@@ -301,6 +304,15 @@ public final class DirectoryService {
       reply.accept(null);
     } else if (drained != Peers.NOBODY) {
       drainsInTheLog.add(drained);
+    }
+  }
+
+  /** A founder has replicas before it reports, and a node that takes its name must inherit them. */
+  private static void registerIfUnknown(DirectoryState state, Member member) {
+    if (state.listed(member.id()) == null
+        && !state.isGone(member.id())
+        && !state.byName().containsKey(member.name())) {
+      state.propose(new DirectoryCommand.Register(member), () -> {});
     }
   }
 

@@ -7,6 +7,7 @@ import io.tallyhall.cluster.directory.DirectoryProtocol.Outcome;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Proposal;
 import io.tallyhall.cluster.directory.DirectoryProtocol.RangeChanges;
 import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.RangeDescriptor;
@@ -18,6 +19,7 @@ import io.tallyhall.replication.Groups;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,7 +39,10 @@ final class Relay {
   private static final long GATHER_MILLIS = 150;
   private static final int MISSES_AT_ONCE = 2;
 
-  private record Batch(List<RangeDescriptor> ranges, List<Consumer<@Nullable Outcome>> replies) {}
+  private record Batch(
+      List<RangeDescriptor> ranges,
+      Set<Member> members,
+      List<Consumer<@Nullable Outcome>> replies) {}
 
   private final Timers timers;
   private final RandomGenerator random;
@@ -90,7 +95,7 @@ final class Relay {
     }
     routeCache.learn(new RangePage(ranges, proposal.members()));
     if (batch == null) {
-      Batch next = new Batch(new ArrayList<>(), new ArrayList<>());
+      Batch next = new Batch(new ArrayList<>(), new LinkedHashSet<>(), new ArrayList<>());
       batch = next;
       timers.after(GATHER_MILLIS, () -> publish(next));
     }
@@ -98,6 +103,7 @@ final class Relay {
       reply.accept(null);
     } else {
       batch.ranges().addAll(ranges);
+      batch.members().addAll(proposal.members());
       batch.replies().add(reply);
     }
   }
@@ -106,7 +112,8 @@ final class Relay {
     batch = null;
     directory.passOn(
         DirectoryProtocol.CHANGE,
-        new Proposal(new DirectoryCommand.Publish(gathered.ranges())),
+        new Proposal(
+            new DirectoryCommand.Publish(gathered.ranges()), List.copyOf(gathered.members())),
         0,
         outcome -> gathered.replies().forEach(reply -> reply.accept(outcome)));
   }
