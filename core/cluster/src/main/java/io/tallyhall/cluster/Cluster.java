@@ -233,9 +233,16 @@ public final class Cluster implements ReplicaListener {
           answer ->
               reply.accept(
                   answer instanceof AdminReply.Health health
-                      ? identity.explain(isRestoring() ? health.restoring() : health)
+                      ? identity.explain(withStage(health))
                       : answer));
     }
+  }
+
+  private AdminReply.Health withStage(AdminReply.Health health) {
+    if (member != null && member.joinResponse() == null) {
+      return health.founding();
+    }
+    return isRestoring() ? health.restoring() : health;
   }
 
   /** Gives the settings as soon as they are known, and after every change. */

@@ -159,7 +159,8 @@ final class Readiness {
   void logWhyNotReady() {
     ReportReply lastReply = reporter.lastReply();
     LOG.warn(
-        "Not ready yet. Time agreed: {}. Status: {}. Inherited replicas to rebuild: {}. Ranges missing here: {}. Waiting here: {}",
+        "Not ready yet. Founding complete: {}. Time agreed: {}. Status: {}. Inherited replicas to rebuild: {}. Ranges missing here: {}. Waiting here: {}",
+        founded,
         agreedClock.isKnown(),
         reporter.status(),
         lastReply == null ? 0 : lastReply.inherited(),

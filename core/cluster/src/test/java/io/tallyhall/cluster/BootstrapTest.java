@@ -154,6 +154,29 @@ class BootstrapTest {
   }
 
   @Test
+  void statusSaysThatAFoundingLacksRangesWhoseFoundersNeverReported() {
+    TestCluster cluster = new TestCluster().plan(6);
+    cluster.nodes.forEach(TestNode::start);
+    for (int step = 0; step < 5_000; step++) {
+      cluster.run(1);
+      cluster.nodes.subList(3, 6).stream()
+          .filter(node -> node.isUp() && node.cluster.id() != 0)
+          .forEach(TestNode::kill);
+    }
+    cluster.run(10_000);
+    var ask = new AdminRequest.ReadStatus();
+
+    AdminReply.Health half = cluster.admin(cluster.node("n1"), ask, AdminReply.Health.class);
+    assertThat(half.state()).isEqualTo("partly_unavailable");
+    assertThat(half.partial()).isTrue();
+    assertThat(half.unavailable()).anyMatch(wait -> wait.waitsFor().endsWith("every founder"));
+
+    cluster.startAll().run(5_000);
+    assertThat(cluster.admin(cluster.node("n1"), ask, AdminReply.Health.class).state())
+        .isEqualTo("healthy");
+  }
+
+  @Test
   void aReplacedIdentityMayReturnFromItsOldDisk() {
     TestCluster cluster = TestCluster.ready(3);
     TestNode node = cluster.node("n2");

@@ -1,6 +1,7 @@
 package io.tallyhall.cluster.admin;
 
 import io.tallyhall.api.Status;
+import io.tallyhall.replication.Groups;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -138,6 +139,16 @@ public sealed interface AdminReply {
     /** While a restore is unfinished. A range that waits is the graver news, and stays. */
     public Health restoring() {
       return with(unavailable.isEmpty() ? "restoring" : state, stale, partial, unavailable);
+    }
+
+    /** Founders and ranges are counted only once they report, so any number may be missing. */
+    public Health founding() {
+      String text =
+          "the end of the founding, since some ranges have yet to report: start every founder";
+      boolean directoryWaits = unavailable.stream().anyMatch(it -> it.range() == Groups.DIRECTORY);
+      Health waiting =
+          directoryWaits ? this : withDirectory(new Wait(Groups.DIRECTORY, text, List.of(), null));
+      return with(waiting.state(), stale, true, waiting.unavailable());
     }
 
     /** Part of a cluster cannot show that all of it is healthy. */
