@@ -31,6 +31,7 @@ An old disk now says that it lacks a run before it excuses itself; its first ans
 |---|---|
 | Hold a former peer's stamps against it for good | 2 of 1,200 seeds: a drained node's old disk asks no former peer what it has lost |
 | Exit if one peer knew another branch and a quorum outranks the folder | 2 of 1,500 seeds condemned a disk that was rolled back twice. The peer must now also have missed a run |
+| Weigh any peer's hearsay | 2 of 1,500 seeds stalled over a third node's old disk. A peer that knows this disk's last run, or is merely older, is no longer heeded |
 | Take marks from a former peer that denies its run | After one restart they had replaced the evidence |
 | Count only third nodes as partners | The model `trial.pml` let a trial of three of five through, with one partner lost |
 

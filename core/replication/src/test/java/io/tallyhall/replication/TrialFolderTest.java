@@ -367,7 +367,7 @@ class TrialFolderTest {
   }
 
   @Test
-  void aCopyThatRemembersNoPeerStampsNothingUntilOneAnswers() throws IOException {
+  void aCopyThatRanBeforeAnyPeerAnsweredMakesNoLaterCopyAFork() throws IOException {
     Map<String, byte[]> earliest = b.backUp();
     decideAndRest(0, 10);
     Map<String, byte[]> later = b.backUp();
@@ -375,11 +375,13 @@ class TrialFolderTest {
     putBack(b, earliest);
     decideAndRest(10, 20);
     cluster.heal();
-    cluster.run(2_000);
-
-    putBack(b, later);
-
     decideAndRest(20, 30);
+
+    List.of(a, c).forEach(TestNode::kill);
+    putBack(b, later);
+    List.of(a, c).forEach(TestNode::start);
+
+    decideAndRest(30, 40);
     cluster.assertFoundersComplete();
   }
 
