@@ -209,7 +209,7 @@ final class MemberServices {
             listings),
         new MoveCommand(
             base.timers, base.random, base.routes, base.directory, listings, moveRequester),
-        new VouchCommand(base.book, base.rpc));
+        new VouchCommand(base.environment.clock(), base.book, base.rpc));
   }
 
   void start() {

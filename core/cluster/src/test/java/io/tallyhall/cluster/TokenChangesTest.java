@@ -217,7 +217,7 @@ class TokenChangesTest {
     TestNode asked = four.directoryLeader();
     TestNode named = four.node("n4");
     var drain = new AdminRequest.Drain(named.name, false);
-    AdminCaller heldUp = withTicket(four, asked, drain);
+    AdminCaller heldUp = Callers.withTicket(four, asked, drain);
     named.kill();
     named.wipe();
     named.start();
@@ -226,31 +226,8 @@ class TokenChangesTest {
     four.admin(asked, new AdminRequest.FromCaller(drain, heldUp), Failed.class);
     assertThat(four.listedNodes()).allMatch(node -> node.state().equals("up"));
 
-    AdminCaller prompt = withTicket(four, asked, drain);
+    AdminCaller prompt = Callers.withTicket(four, asked, drain);
     four.admin(asked, new AdminRequest.FromCaller(drain, prompt), Done.class);
-  }
-
-  /** A caller that has asked for a ticket for that change, and brings it. */
-  private static AdminCaller withTicket(
-      TestCluster cluster, TestNode asked, AdminRequest.DirectoryChange change) {
-    List<Long> taken = new ArrayList<>();
-    AdminCaller asking =
-        (ticket, waits) -> {
-          taken.add(ticket);
-          waits.accept(false);
-        };
-    cluster.admin(asked, new AdminRequest.FromCaller(change, asking), Failed.class);
-    return new AdminCaller() {
-      @Override
-      public void confirm(long ticket, Consumer<Boolean> waits) {
-        waits.accept(true);
-      }
-
-      @Override
-      public long ticket() {
-        return taken.getFirst();
-      }
-    };
   }
 
   private TestNode aFollower() {

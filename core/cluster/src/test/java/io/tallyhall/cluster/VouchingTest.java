@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Status;
+import io.tallyhall.cluster.admin.AdminCaller;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminReply.Advice;
 import io.tallyhall.cluster.admin.AdminReply.Failed;
@@ -12,6 +13,7 @@ import io.tallyhall.cluster.admin.AdminReply.ReplicaNote;
 import io.tallyhall.cluster.admin.AdminReply.Vouched;
 import io.tallyhall.cluster.admin.AdminReply.Wait;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.admin.AdminRequest.FromCaller;
 import io.tallyhall.cluster.admin.AdminRequest.Vouch;
 import io.tallyhall.cluster.admin.AdminRequest.VouchAlone;
 import io.tallyhall.cluster.net.ClusterFormat;
@@ -44,6 +46,39 @@ class VouchingTest {
 
     assertThat(reply.changed()).hasSize(GROUPS);
     cluster.await("every group is served", 5_000, () -> cluster.groups().size() == GROUPS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aVouchThatWasHeldUpMissesALaterRun(boolean all) {
+    TestCluster cluster = withN3DeadAndN2Restarted();
+    TestNode asked = cluster.node("n1");
+    TestNode named = cluster.node("n2");
+    Vouch vouch = new Vouch(all ? null : named.name);
+    AdminCaller heldUp = Callers.withTicket(cluster, asked, vouch);
+    named.kill();
+    named.start();
+    cluster.run(5_000);
+
+    cluster.admin(asked, new FromCaller(vouch, heldUp), Failed.class);
+    cluster.admin(asked, new FromCaller(vouch, (_, waits) -> waits.accept(false)), Failed.class);
+
+    AdminCaller prompt = Callers.withTicket(cluster, asked, vouch);
+    assertThat(cluster.admin(named, new FromCaller(vouch, prompt), Vouched.class).changed())
+        .hasSize(GROUPS);
+  }
+
+  @Test
+  void aVouchsTicketExpires() {
+    TestCluster cluster = withN3DeadAndN2Restarted();
+    TestNode asked = cluster.node("n1");
+    Vouch vouch = new Vouch("n2");
+    FromCaller copy = new FromCaller(vouch, Callers.withTicket(cluster, asked, vouch));
+
+    cluster.run(14_000);
+    cluster.admin(asked, copy, Vouched.class);
+    cluster.run(16_000);
+    cluster.admin(asked, copy, Failed.class);
   }
 
   @Test

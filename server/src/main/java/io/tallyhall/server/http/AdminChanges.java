@@ -31,7 +31,7 @@ final class AdminChanges implements AdminCaller {
 
   private void start(AdminRequest request, Consumer<AdminReply> reply) {
     AdminRequest asked =
-        request instanceof AdminRequest.DirectoryChange change
+        request instanceof AdminRequest.TicketedChange change
             ? new AdminRequest.FromCaller(change, this)
             : request;
     call.forwarded()

@@ -2,7 +2,7 @@ package io.tallyhall.cluster.admin;
 
 import java.util.function.Consumer;
 
-/** Who asks for a change of the directory. One that has given up may have made a later change. */
+/** Who asks for a change of the cluster. One that has given up may have made a later change. */
 public interface AdminCaller {
   long NO_TICKET = 0;
 

@@ -14,9 +14,9 @@ public sealed interface AdminRequest {
   int MAX_SETTING_LENGTH = 1_024;
 
   /** By itself, it is one of {@link AdminCaller#LOCAL}. */
-  sealed interface DirectoryChange extends AdminRequest {}
+  sealed interface TicketedChange extends AdminRequest {}
 
-  record FromCaller(DirectoryChange change, AdminCaller caller) implements AdminRequest {}
+  record FromCaller(TicketedChange change, AdminCaller caller) implements AdminRequest {}
 
   /**
    * Gives a workspace at least {@code ways} ranges of its own; answered by its {@link
@@ -27,7 +27,7 @@ public sealed interface AdminRequest {
    * @param stallMs how long the ranges answer {@code moving}; only on a node started for testing
    */
   record Split(String workspace, int ways, @Nullable Boolean pin, long stallMs)
-      implements DirectoryChange {
+      implements TicketedChange {
     public Split {
       Rules.checkWorkspace(given("workspace", workspace));
       checkRange("ways", ways, 1, MAX_WAYS);
@@ -79,7 +79,7 @@ public sealed interface AdminRequest {
    * @param node null for all nodes
    * @param range null for all of the node's ranges
    */
-  record Vouch(@Nullable String node, @Nullable Long range) implements AdminRequest {
+  record Vouch(@Nullable String node, @Nullable Long range) implements TicketedChange {
     public Vouch(@Nullable String node) {
       this(node, null);
     }
@@ -96,17 +96,17 @@ public sealed interface AdminRequest {
    *
    * @param range null for each pair without a leader, provided that all lack the same voter
    */
-  record VouchAlone(String node, @Nullable Long range) implements AdminRequest {}
+  record VouchAlone(String node, @Nullable Long range) implements TicketedChange {}
 
   /** Starts moving everything off a node, or with {@code undo} lets it take replicas again. */
-  record Drain(String node, boolean undo) implements DirectoryChange {
+  record Drain(String node, boolean undo) implements TicketedChange {
     public Drain {
       Rules.checkText("node", given("node", node));
     }
   }
 
   /** Forgets a node that is drained or dead; its identity can never return. */
-  record Remove(String node) implements DirectoryChange {
+  record Remove(String node) implements TicketedChange {
     public Remove {
       Rules.checkText("node", given("node", node));
     }
@@ -114,7 +114,7 @@ public sealed interface AdminRequest {
 
   /** Sets, or with a null {@code value} deletes, a setting that every node keeps a copy of. */
   record PutSetting(String key, @Nullable String value, @Nullable TokenTerms terms)
-      implements DirectoryChange {
+      implements TicketedChange {
     public PutSetting(String key, @Nullable String value) {
       this(key, value, null);
     }

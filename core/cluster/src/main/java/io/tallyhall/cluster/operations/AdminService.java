@@ -68,17 +68,18 @@ public final class AdminService {
               reply);
       case AdminRequest.ListNodes _ -> surveyed.nodes(reply);
       case AdminRequest.ReadStatus _ -> surveyed.health(reply);
-      case AdminRequest.Vouch vouch -> vouch(vouch.node(), new Scope(vouch.range(), false), reply);
-      case AdminRequest.VouchAlone alone ->
-          vouch(alone.node(), new Scope(alone.range(), true), reply);
-      case AdminRequest.DirectoryChange change -> change(change, AdminCaller.LOCAL, reply);
+      case AdminRequest.TicketedChange change -> change(change, AdminCaller.LOCAL, reply);
       case AdminRequest.FromCaller from -> change(from.change(), from.caller(), reply);
     }
   }
 
   private void change(
-      AdminRequest.DirectoryChange change, AdminCaller caller, Consumer<AdminReply> reply) {
+      AdminRequest.TicketedChange change, AdminCaller caller, Consumer<AdminReply> reply) {
     switch (change) {
+      case AdminRequest.Vouch vouch ->
+          vouch(vouch.node(), new Scope(vouch.range(), false), caller, reply);
+      case AdminRequest.VouchAlone alone ->
+          vouch(alone.node(), new Scope(alone.range(), true), caller, reply);
       case AdminRequest.Split split ->
           changes.pin(split, caller, reply, () -> splits.run(split, reply));
       case AdminRequest.Drain drain ->
@@ -93,14 +94,16 @@ public final class AdminService {
     }
   }
 
-  private void vouch(@Nullable String name, Scope scope, Consumer<AdminReply> reply) {
+  private void vouch(
+      @Nullable String name, Scope scope, AdminCaller caller, Consumer<AdminReply> reply) {
     if (name != null) {
-      listings.named(name, reply, member -> vouchCommand.vouch(List.of(member), scope, reply));
+      listings.named(
+          name, reply, member -> vouchCommand.vouch(List.of(member), scope, caller, reply));
     } else {
       listings.nodes(
           all ->
               vouchCommand.vouch(
-                  all.nodes().stream().map(ListedNode::member).toList(), scope, reply));
+                  all.nodes().stream().map(ListedNode::member).toList(), scope, caller, reply));
     }
   }
 }

@@ -1,6 +1,11 @@
 package io.tallyhall.cluster.operations;
 
+import static io.tallyhall.cluster.admin.AdminCaller.NO_TICKET;
+
+import io.tallyhall.api.Status;
+import io.tallyhall.cluster.admin.AdminCaller;
 import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminReply.Failed;
 import io.tallyhall.cluster.gossip.NodeReporter;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
@@ -10,8 +15,10 @@ import io.tallyhall.cluster.operations.VouchService.Nodes;
 import io.tallyhall.cluster.operations.VouchService.Prepared;
 import io.tallyhall.cluster.operations.VouchService.Scope;
 import io.tallyhall.cluster.operations.VouchService.Statement;
+import io.tallyhall.platform.Clock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -30,30 +37,63 @@ public final class VouchCommand {
 
   private static final int AT_ONCE = 32;
 
+  private record Target(Member member, Prepared peers) {}
+
   private final AddressBook book;
   private final RpcEndpoint rpc;
+  private final VouchTickets tickets;
 
-  public VouchCommand(AddressBook book, RpcEndpoint rpc) {
+  public VouchCommand(Clock clock, AddressBook book, RpcEndpoint rpc) {
     this.book = book;
     this.rpc = rpc;
+    this.tickets = new VouchTickets(clock);
   }
 
-  void vouch(List<Member> members, Scope scope, Consumer<AdminReply> done) {
+  void vouch(List<Member> members, Scope scope, AdminCaller caller, Consumer<AdminReply> reply) {
     VouchReport report = new VouchReport();
-    vouch(members, scope, report, () -> done.accept(report.reply(members.size())));
+    List<Target> targets = new ArrayList<>();
+    Runnable end = () -> reply.accept(report.reply(members.size()));
+    Runnable vouch =
+        () -> inBatches(targets, (target, next) -> vouch(target, scope, report, next), end);
+    inBatches(
+        members,
+        (member, next) -> {
+          book.learn(List.of(member));
+          prepare(identitiesOf(member), scope, targets, report, next);
+        },
+        () -> confirm(targets, caller, reply, vouch));
   }
 
-  private void vouch(List<Member> rest, Scope scope, VouchReport report, Runnable done) {
+  /** Goes on only if the caller still waits now that the runs are known, or its ticket has them. */
+  private void confirm(
+      List<Target> targets, AdminCaller caller, Consumer<AdminReply> reply, Runnable then) {
+    List<Long> runs = targets.stream().map(target -> target.peers().run()).toList();
+    if (runs.isEmpty()) {
+      then.run();
+    } else if (caller.ticket() != NO_TICKET && !tickets.admits(caller.ticket(), runs)) {
+      reply.accept(
+          new Failed(Status.BUSY, "the ticket is old, or a node has started or stopped since"));
+    } else {
+      caller.confirm(
+          tickets.next(runs),
+          waits -> {
+            if (waits) {
+              then.run();
+            } else {
+              reply.accept(new Failed(Status.INVALID, "the caller no longer waits"));
+            }
+          });
+    }
+  }
+
+  private static <T> void inBatches(List<T> rest, BiConsumer<T, Runnable> step, Runnable done) {
     if (rest.isEmpty()) {
       done.run();
       return;
     }
-    List<Member> batch = rest.subList(0, Math.min(AT_ONCE, rest.size()));
-    book.learn(batch);
+    List<T> batch = rest.subList(0, Math.min(AT_ONCE, rest.size()));
     AsyncSteps.forAll(
-        batch,
-        (member, next) -> prepare(identitiesOf(member), scope, report, next),
-        () -> vouch(rest.subList(batch.size(), rest.size()), scope, report, done));
+        batch, step, () -> inBatches(rest.subList(batch.size(), rest.size()), step, done));
   }
 
   /**
@@ -68,7 +108,8 @@ public final class VouchCommand {
         .toList();
   }
 
-  private void prepare(List<Member> identities, Scope scope, VouchReport report, Runnable done) {
+  private void prepare(
+      List<Member> identities, Scope scope, List<Target> found, VouchReport report, Runnable done) {
     Member member = identities.getFirst();
     rpc.call(
         member.id(),
@@ -77,14 +118,20 @@ public final class VouchCommand {
         TIMEOUT_MILLIS,
         peers -> {
           if (peers == null && identities.size() > 1) {
-            prepare(identities.subList(1, identities.size()), scope, report, done);
+            prepare(identities.subList(1, identities.size()), scope, found, report, done);
           } else if (peers == null) {
             report.silent(member.name());
             done.run();
           } else {
-            probe(peers, scope, statement -> deliver(member, peers, statement, report, done));
+            found.add(new Target(member, peers));
+            done.run();
           }
         });
+  }
+
+  private void vouch(Target target, Scope scope, VouchReport report, Runnable done) {
+    Prepared peers = target.peers();
+    probe(peers, scope, statement -> deliver(target.member(), peers, statement, report, done));
   }
 
   private void probe(Prepared peers, Scope scope, Consumer<Statement> done) {
