@@ -9,7 +9,7 @@ the copy came back, and the holder gave it the seal: 24 of 24 charges were gone 
 
 **Fix.** A seal lives 30 s, and a vouch passes over its holder only once the run is that old (`HeldSeals`, `StoredSeal`). So no run that the holder missed can have decided anything while the seal lives.
 
-- The holder times the life on its monotonic clock. The node that shows the seal also checks its own time of day against the stop's (log record 14), since the holder may have been suspended.
+- The holder times the life on its monotonic clock. The node that shows the seal also checks its own time of day against the stop's, since the holder may have been suspended.
 - The vouched run waits on its monotonic clock, from its start. The vouch is accepted at once, and is needed only once.
 - The seal stays in the log until a recovery ends, also across a checkpoint or a snapshot, so a crash does not skip the wait. It is then marked as spent, so later vouches do not wait.
 
@@ -25,7 +25,7 @@ A `vouch` still asks the other members, and gives up on no node that one of them
 **Cost.** A node that is down for 30 s beside a dead one needs a `vouch`; there was no limit before. A vouch past the holder of an unspent seal takes up to 30 s.
 Each replica writes one more small record after a clean restart. Silence of the third node during a short restart no longer costs the seal.
 
-**What it rests on.** Either the holder's clock runs or the stopped node's time of day is right, and the vouched run's monotonic clock does not leap. While a node of 0.4.0 is a member, seals have no date, and those that it holds do not expire.
-Only for those does a vouched run still need to ask the members that it skipped. `aRunThatWasVouchedForSpendsALastingSealOnceItsHolderIsBack` catches the planted `skipped-holder-is-not-asked`.
+**What it rests on.** Either the holder's clock runs or the stopped node's time of day is right, and the vouched run's monotonic clock does not leap. A holder of 0.4.0 lets no seal expire, which [leaves the date](seal-outlives-vouch-during-upgrade.md).
+Only if both fail does a vouched run still need to ask the members that it skipped. `aRunThatWasVouchedForSpendsALastingSealOnceItsHolderIsBack` catches the planted `skipped-holder-is-not-asked`.
 
 **Test.** `CleanRestartTest`, from `aVouchPastTheHolderEndsItsWaitOnceThatIsBack` to `aSealLastsItsLifeWhateverTheThirdDoes`, and `VouchingTest.aNodeThatAnotherMemberHearsIsNotTakenForLost`. The model's rows with `SEAL=3`.

@@ -16,7 +16,7 @@ What it hears, and the verdict that its own disk is old, are stored at once. Bot
 
 **Cost.** 9 more bytes in each of those records. Words flow from the second upgraded node on.
 
-**What is left.** A node of 0.4.0 sends no word and hears none, which is [a disk with no witness](old-disk-with-no-witness.md). Seals have no date before format 5.
+**What is left.** A node of 0.4.0 sends no word and hears none, which is [a disk with no witness](old-disk-with-no-witness.md).
 
 **Test.** `VouchTest.twoUpgradedNodesWitnessEachOtherBeforeTheLastIsUpgraded`, `aWitnessKeepsItsMemoryBeforeTheLastNodeIsUpgraded` and `aNodeDoesNotWaitForTheWordOfPeersThatHaveGoneBack`. The upgrade test takes a node back.
 On processes, the former known-issues case now leaves all 48 keys out of reach and none gone.

@@ -168,23 +168,28 @@ class CleanRestartTest {
       c.cutPower();
       cluster.run(5_000);
     }
-    // An undated seal leaves it to the holder's clock.
     cluster.founders().forEach(node -> node.besideEarlierRelease = true);
     Map<String, byte[]> sealed = stopAndCopy();
+    long stoppedAt = b.machine.clock().wallMillis();
     cluster.isolate(a);
     if (thirdWasOff) {
       c.start();
     }
     decideWithoutTheHolder();
     c.cutPower();
+    // That leaves it to the holder's clock.
+    b.setWallMillis(stoppedAt);
     restore(sealed);
     cluster.heal();
 
     assertWaitsFor(c);
   }
 
-  @Test
-  void aHolderWhoseClocksStoodStillProvesNothing() throws IOException {
+  /** Like one of 0.4.0, it lets no seal expire. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHolderWhoseClocksStoodStillProvesNothing(boolean duringUpgrade) throws IOException {
+    cluster.founders().forEach(node -> node.besideEarlierRelease = duringUpgrade);
     Map<String, byte[]> sealed = stopAndCopy();
     cluster.isolate(a);
     cluster.run(2_000);
@@ -198,11 +203,49 @@ class CleanRestartTest {
     assertWaitsFor(c);
   }
 
-  /** Neither the seal's date nor its holder's clock ends it, as with a holder of 0.4.0. */
+  @Test
+  void anUndatedSealProvesTheDiskSoonAfterItsLastEntry() {
+    c.cutPower();
+    cluster.add(0, 5);
+    b.latestStampMs = b.machine.clock().wallMillis();
+    b.stopWithUndatedSeals();
+    b.start();
+
+    cluster.add(5, 10);
+    cluster.assertComplete(b);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUndatedSealExpiresWhateverALaterRunLogs(boolean startedInTime) {
+    b.latestStampMs = b.machine.clock().wallMillis();
+    b.stopWithUndatedSeals();
+    cluster.isolate(a);
+    cluster.run(2_000);
+    a.suspended = true;
+    if (startedInTime) {
+      b.start();
+    }
+    cluster.run((int) Seal.LIFE_MILLIS);
+    if (startedInTime) {
+      b.cutPower();
+      b.latestStampMs = b.machine.clock().wallMillis();
+    }
+    c.cutPower();
+    a.suspended = false;
+    cluster.heal();
+    b.start();
+
+    assertWaitsFor(c);
+  }
+
+  /** Neither the seal's date nor its holder's clock ends it. */
   @Test
   void aRunThatWasVouchedForSpendsALastingSealOnceItsHolderIsBack() throws IOException {
+    a.runsEarlierRelease = true;
     cluster.founders().forEach(node -> node.besideEarlierRelease = true);
     Map<String, byte[]> sealed = stopAndCopy();
+    long stoppedAt = b.machine.clock().wallMillis();
     cluster.isolate(a);
     cluster.run(2_000);
     a.suspended = true;
@@ -211,6 +254,7 @@ class CleanRestartTest {
     cluster.heal();
     cluster.run(2_000);
     c.cutPower();
+    b.setWallMillis(stoppedAt);
     restore(sealed);
 
     assertWaitsFor(c);

@@ -168,6 +168,9 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
       }
       replica.previewUnapplied();
     }
+    for (LocalReplica replica : all()) {
+      replica.seal().dateIfUndated(replica.raft(), damage.affects(replica.group()));
+    }
     witness.noteStart(tombstones);
     ticks.queueSearches();
   }

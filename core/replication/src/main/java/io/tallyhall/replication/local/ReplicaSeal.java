@@ -1,6 +1,5 @@
 package io.tallyhall.replication.local;
 
-import io.tallyhall.platform.Peers;
 import io.tallyhall.raft.Raft;
 import io.tallyhall.raft.Seal;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Sealed;
@@ -18,18 +17,34 @@ public final class ReplicaSeal {
   }
 
   void store(Seal seal) {
-    boolean dated = host.peers().allRead(Peers.Topic.DISK_WORD);
-    host.replicaLog().write(new Sealed(group, seal, dated ? wallMillis() : Sealed.UNDATED));
+    host.replicaLog().write(new Sealed(group, seal, wallMillis()));
   }
 
-  /** The holder's clocks may have stood still, so this node's time of day must allow it too. */
+  /**
+   * The holder may run 0.4.0, which keeps a seal for ever, or its clocks may have stood still. So
+   * this node's time of day must allow it too.
+   */
   void found(Sealed stored, Raft raft, boolean damaged) {
     if (!stored.seal().equals(Seal.SPENT)) {
       boolean expired =
-          stored.wallMillis() != Sealed.UNDATED
-              && Seal.hasExpired(stored.wallMillis(), wallMillis());
+          stored.wallMillis() == Sealed.UNDATED
+              || Seal.hasExpired(stored.wallMillis(), wallMillis());
       unspent = stored;
       raft.restartedFrom(stored.seal(), !damaged && !expired);
+    }
+  }
+
+  /**
+   * Gives a seal of 0.4.0 the time of the node's last entry, since the stop came no earlier. That
+   * is stored, or an entry that this run logs could lengthen the seal's life on a later start.
+   */
+  void dateIfUndated(Raft raft, boolean damaged) {
+    if (unspent != null && unspent.wallMillis() == Sealed.UNDATED && !damaged) {
+      long stampMs = Math.max(host.machines().ranges().latestStampMs(), Sealed.UNDATED + 1);
+      found(new Sealed(group, unspent.seal(), stampMs), raft, false);
+      if (host.replicaLog().hasRoom()) {
+        logAgain();
+      }
     }
   }
 

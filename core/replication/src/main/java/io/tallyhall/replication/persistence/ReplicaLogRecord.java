@@ -90,7 +90,7 @@ public sealed interface ReplicaLogRecord {
 
   /** The replica stopped cleanly, at that time of day. */
   record Sealed(long group, Seal seal, long wallMillis) implements ReplicaLogRecord {
-    /** Before format 5. */
+    /** Stored by release 0.4.0, which also reads no further than the seal. */
     public static final long UNDATED = 0;
   }
 
@@ -113,9 +113,12 @@ public sealed interface ReplicaLogRecord {
       case Dropped r -> r.removedBy().write(out.u8(5).fixed64(group()));
       case Repaired _ -> out.u8(6).fixed64(group());
       case StoreSaved r -> r.version().write(out.u8(7));
-      case Sealed r when r.wallMillis() != Sealed.UNDATED ->
-          r.seal().write(out.u8(14).fixed64(group()).fixed64(r.wallMillis()));
-      case Sealed r -> r.seal().write(out.u8(8).fixed64(group()));
+      case Sealed r -> {
+        r.seal().write(out.u8(8).fixed64(group()));
+        if (r.wallMillis() != Sealed.UNDATED) {
+          out.fixed64(r.wallMillis());
+        }
+      }
       case FoundForked _ -> out.u8(10).fixed64(group());
       case FoundOld r -> skippable(out).u8(9).fixed64(group()).bool(r.recalled());
       case Lacking r -> out.u8(15).fixed64(r.node()).bool(r.lacks());
@@ -149,16 +152,12 @@ public sealed interface ReplicaLogRecord {
       case 5 -> new Dropped(id, Membership.read(in));
       case 6 -> id == NO_GROUP ? read(in) : new Repaired(id);
       case 7 -> new StoreSaved(new StoreVersion(id, in.varint()));
-      case 8 -> new Sealed(id, Seal.read(in), Sealed.UNDATED);
+      case 8 -> new Sealed(id, Seal.read(in), in.remaining() > 0 ? in.fixed64() : Sealed.UNDATED);
       case 9 -> new FoundOld(in.bool());
       case 10 -> new FoundForked(id);
       case 11 -> new Witnessed(id, DiskMark.read(in));
       case 12 -> new Promised(id, AlonePromise.read(in));
       case 13 -> new Stamped(RunHistory.Stamp.read(in), id);
-      case 14 -> {
-        long wallMillis = in.fixed64();
-        yield new Sealed(id, Seal.read(in), wallMillis);
-      }
       case 15 -> new Lacking(id, in.bool());
       case 16 -> new Echoed(id);
       default -> throw new MalformedException("no log record has the tag " + tag);
