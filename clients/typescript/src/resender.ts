@@ -33,6 +33,7 @@ const REFUSALS = new Set([
 export class Resender {
   readonly #timeoutMs: number;
   readonly #batcher: () => Batcher;
+  readonly #fetchMayResend: boolean;
 
   constructor(urls: string | readonly string[], options: ClientOptions) {
     const unknown = Object.keys(options).find((name) => !OPTIONS.includes(name));
@@ -51,6 +52,7 @@ export class Resender {
       headers.set("authorization", `Bearer ${options.token.trim()}`);
     }
     const http = { fetch: options.fetch ?? fetch, headers, logins: nodes.logins };
+    this.#fetchMayResend = !sendsOnce(http.fetch);
     const shared = new Batcher(nodes, http);
     this.#batcher = isolatesRequests() ? () => new Batcher(nodes, http) : () => shared;
   }
@@ -92,6 +94,7 @@ export class Resender {
       });
       timeouts = attempt.timeouts;
       inDoubt = attempt.inDoubt || answer.status === "unknown";
+      inDoubt ||= this.#fetchMayResend && mayHideEffect(answer, attempt);
       if (sent !== call && answer.message === NO_WORKSPACE_IN_QUERY) {
         sent = call;
         continue;
@@ -120,8 +123,25 @@ export class Resender {
  * There a call must not wait for a batch that another request started.
  */
 export function isolatesRequests(): boolean {
-  const { navigator } = globalThis as { navigator?: { userAgent?: string } };
-  return navigator?.userAgent === "Cloudflare-Workers" || "EdgeRuntime" in globalThis;
+  return userAgent() === "Cloudflare-Workers" || "EdgeRuntime" in globalThis;
+}
+
+/**
+ * True only of Node.js's own `fetch`. Deno's sends a request again when a reused connection breaks,
+ * and shows only the second reply. Runtimes that imitate `process` give their name in `navigator`.
+ */
+function sendsOnce(given: typeof fetch): boolean {
+  const isNode = globalThis.process?.versions?.undici && (userAgent() ?? "Node").startsWith("Node");
+  return Boolean(isNode) && given === globalThis.fetch;
+}
+
+function userAgent(): string | undefined {
+  return (globalThis as { navigator?: { userAgent?: string } }).navigator?.userAgent;
+}
+
+/** Whether an unseen copy of the request may have taken effect. A ticket is a step of every change. */
+function mayHideEffect(answer: AnyAnswer, { call, dropped }: Attempt): boolean {
+  return answer.ticket === undefined && isUndecided(answer) && !dropped && !isRead(call);
 }
 
 /** True if the answer comes from the key's record, which also governs a late attempt. */

@@ -2,8 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Client } from "tallyhall";
-import { ALLOWED, ONE, refusal } from "./script.js";
+import { ALLOWED, clientWithNodesFetch, ONE, refusal } from "./script.js";
 
 /** A request that has reached the node. */
 class Request {
@@ -55,7 +54,7 @@ class Node {
       this.#all.push(request);
       return request.response;
     };
-    this.client = new Client("http://a.invalid", { timeoutMs, fetch });
+    this.client = clientWithNodesFetch("http://a.invalid", timeoutMs, fetch);
   }
 
   charge(key, workspace = "w", options = {}) {

@@ -38,6 +38,20 @@ export function scripted(timeoutMs, ...outcomes) {
   };
   return {
     sent,
-    client: new Client(["http://a.invalid", "http://b.invalid"], { timeoutMs, fetch }),
+    client: clientWithNodesFetch(["http://a.invalid", "http://b.invalid"], timeoutMs, fetch),
   };
 }
+
+/** The client takes `fetch` for Node.js's own, which sends each request once. */
+export function clientWithNodesFetch(urls, timeoutMs, fetch) {
+  const real = globalThis.fetch;
+  globalThis.fetch = fetch;
+  try {
+    return new Client(urls, { timeoutMs });
+  } finally {
+    globalThis.fetch = real;
+  }
+}
+
+/** The JSON of a bill, up to its time. */
+export const startOfLogged = (bill) => `${JSON.stringify(bill).slice(0, -1)},"firstSentAt":"2`;
