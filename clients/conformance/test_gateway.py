@@ -141,6 +141,28 @@ def test_a_stream_whose_hold_was_released_is_billed_from_the_log(
     assert cluster.figures(workspace) == (3, 0)
 
 
+@pytest.mark.parametrize(
+    ("hold", "days_ago", "used"), [("missing", 0, 3), ("missing", 400, 0), ("released", 400, 0)]
+)
+def test_a_stream_is_recorded_from_the_log_unless_its_key_may_be_lost(
+    gateway: Gateway, cluster: Cluster, workspace: str, hold: str, days_ago: int, used: int
+) -> None:
+    if hold == "released":
+        cluster.post("/v1/reserve", workspace=workspace, key="k", amounts={"tokens": 10})
+        cluster.post("/v1/release", workspace=workspace, key="k")
+    at = round(1000 * (time.time() - days_ago * 86_400))
+    line = {"workspace": workspace, "key": "k", "tokens": 3, "at": at}
+    gateway.log.write_text(json.dumps(line) + "\n")
+    gateway.start()
+    assert cluster.figures(workspace) == (used, 0)
+
+
+def test_the_log_has_the_time_of_a_stream(gateway: Gateway, chat: str, workspace: str) -> None:
+    before = int(1000 * time.time())
+    httpx.get(chat, params={"workspace": workspace, "prompt": "word"}).raise_for_status()
+    assert before <= json.loads(gateway.log.read_text().splitlines()[0])["at"] <= 1000 * time.time()
+
+
 def test_a_caller_cannot_take_the_record_key_of_its_stream(
     chat: str, cluster: Cluster, workspace: str
 ) -> None:

@@ -4,6 +4,7 @@ import os
 import re
 import subprocess
 import sys
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import pytest
@@ -93,3 +94,31 @@ for _ in range(2):
     with start("python", block("python", "def make_again") + twice, cluster, workspace) as program:
         program.communicate()
     assert (program.returncode, cluster.figures(workspace)) == (0, (4, 0))
+
+
+@pytest.mark.parametrize(
+    ("call", "hold", "days_ago", "used"),
+    [
+        ("record", "missing", 0, 4),
+        ("commit", "missing", 0, 4),
+        ("commit", "missing", None, 0),
+        ("record", "missing", 400, 0),
+        ("commit", "missing", 400, 0),
+        ("commit", "released", 400, 0),
+    ],
+)
+def test_a_bill_whose_key_may_be_lost_is_not_made_again(
+    call: str, hold: str, days_ago: int | None, used: int, cluster: Cluster, workspace: str
+) -> None:
+    """A bill from before a restore meets the same rule as one from before the retention."""
+    if hold == "released":
+        cluster.post("/v1/reserve", workspace=workspace, key="k", amounts={"tokens": 4})
+        cluster.post("/v1/release", workspace=workspace, key="k")
+    sent = None if days_ago is None else (datetime.now(UTC) - timedelta(days_ago)).isoformat()
+    again = f"""
+bill = Bill("{call}", "quillbyte", "k", {{"tokens": 4}}, {sent!r})
+make_again(Client("http://127.0.0.1:7400"), bill)
+"""
+    with start("python", block("python", "def make_again") + again, cluster, workspace) as program:
+        program.communicate()
+    assert (program.returncode, cluster.figures(workspace)) == (0, (used, 0))

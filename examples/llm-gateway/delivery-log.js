@@ -18,23 +18,24 @@ export class DeliveryLog {
 
   constructor(path) {
     this.#file = openSync(path, "a+");
-    for (const { workspace, key, tokens, billed } of entriesOf(this.#lines())) {
+    for (const { workspace, key, tokens, at, billed } of entriesOf(this.#lines())) {
       if (billed) {
         this.#unbilled.delete(idOf(workspace, key));
       } else {
-        this.owes(workspace, key, tokens);
+        this.owes(workspace, key, tokens, at);
       }
     }
   }
 
-  /** Leaves those tokens of a stream that has ended to `recover`. */
-  owes(workspace, key, tokens) {
-    const before = this.#unbilled.get(idOf(workspace, key))?.tokens ?? 0;
-    this.#unbilled.set(idOf(workspace, key), { workspace, key, tokens: before + tokens });
+  /** Leaves those tokens of a stream that has ended to `recover`. `at` is when it began, in ms. */
+  owes(workspace, key, tokens, at) {
+    const stream = this.#unbilled.get(idOf(workspace, key)) ?? { workspace, key, tokens: 0, at };
+    stream.tokens += tokens;
+    this.#unbilled.set(idOf(workspace, key), stream);
   }
 
-  delivered(workspace, key, tokens) {
-    this.#append({ workspace, key, tokens });
+  delivered(workspace, key, tokens, at) {
+    this.#append({ workspace, key, tokens, at });
   }
 
   billed(workspace, key) {
@@ -48,23 +49,28 @@ export class DeliveryLog {
 
   /**
    * Bills the streams that ended unbilled. These are the calls that their scopes made, under
-   * the same keys, so one that did get through is not billed twice.
+   * the same keys, so one that did get through is not billed twice. They carry the stream's time,
+   * so a cluster that may have lost or forgotten such a key answers `too_old`.
    */
   async recover(tallyhall) {
     const streams = [...this.#unbilled.values()];
     this.#unbilled.clear();
     await Promise.all(
-      streams.map(async ({ workspace, key, tokens }) => {
-        let answer = await tallyhall.commit(workspace, key, { tokens });
-        if (answer.status === "expired" || answer.hold === "released") {
-          answer = await tallyhall.record(workspace, { tokens }, { key: await recordKey(key) });
+      streams.map(async ({ workspace, key, tokens, at }) => {
+        const firstSentAt = at && new Date(at);
+        let answer = await tallyhall.commit(workspace, key, { tokens }, { firstSentAt });
+        // Without a time, as in a log of 0.4.0, a missing hold may have been billed and forgotten.
+        const isMissing = answer.status === "not_found" && firstSentAt;
+        if (answer.status === "expired" || answer.hold === "released" || isMissing) {
+          const options = { key: await recordKey(key), firstSentAt };
+          answer = await tallyhall.record(workspace, { tokens }, options);
         }
         if (answer.status === "committed") {
           this.billed(workspace, key);
         } else {
           console.error(`${tokens} tokens are still unbilled: ${JSON.stringify(answer)}`);
           if (PASSING.has(answer.status)) {
-            this.owes(workspace, key, tokens);
+            this.owes(workspace, key, tokens, at);
           }
         }
       }),

@@ -43,6 +43,7 @@ export function createGateway(tallyhall, modelUrl, log) {
     const given = request.headers["idempotency-key"];
     const options = { key: given && `chat:${given}`, ttlMs: HOLD_MS, signal };
     let stream;
+    let beganAt;
     let tokens = 0;
     let isWhole = false;
     try {
@@ -52,11 +53,12 @@ export function createGateway(tallyhall, modelUrl, log) {
         options,
         async (hold) => {
           stream = hold;
+          beganAt = Date.now();
           for await (const token of ask(modelUrl, question, signal)) {
             await deliver(response, `${token} `, signal);
             hold.use("tokens", 1);
             tokens++;
-            log?.delivered(workspace, hold.key, 1);
+            log?.delivered(workspace, hold.key, 1, beganAt);
           }
           isWhole = true;
         },
@@ -70,7 +72,7 @@ export function createGateway(tallyhall, modelUrl, log) {
     if (stream?.settlement.status === "committed") {
       log?.billed(workspace, stream.key);
     } else if (tokens > 0) {
-      log?.owes(workspace, stream.key, tokens);
+      log?.owes(workspace, stream.key, tokens, beganAt);
     }
   });
 }

@@ -8,6 +8,6 @@
 
 **Fix.** They do so after `not_found` too. A commit that the old cluster may have seen has an older `first_sent_at`, and gets `too_old` instead. TypeScript gave each resend a new one, and now keeps the first.
 
-**Not taken.** The same in `make_again`. A logged bill has no age, so if the restore lost keys, `not_found` does not show that the work is unbilled. The manual says when to record it.
+`make_again` does the same, [now that a bill has its age](bill-made-again-after-lost-keys.md).
 
 **Test.** "Work is recorded if a restored cluster lacks its hold", in each client.

@@ -4,7 +4,7 @@ import json
 from typing import Any
 
 import httpx
-from tallyhall import AsyncClient, Client
+from tallyhall import AsyncClient, Bill, Client
 from tallyhall._batching import entry
 
 # A scripted answer is never late, however crowded the machine.
@@ -69,3 +69,8 @@ class Script(httpx.MockTransport):
 
     def calls(self) -> list[str]:
         return [request.url.path.removeprefix("/v1/") for request in self.requests]
+
+
+def start_of_logged(bill: Bill) -> str:
+    """A bill as the log shows it, up to its time."""
+    return repr(bill).replace("first_sent_at=None)", "first_sent_at='2")

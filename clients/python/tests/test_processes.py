@@ -14,7 +14,7 @@ from typing import Any
 
 import httpx
 import pytest
-from script import ALLOWED, COMMITTED, ONE, RELEASED, echo_of
+from script import ALLOWED, COMMITTED, ONE, RELEASED, echo_of, start_of_logged
 from tallyhall import Answer, AsyncClient, Bill, Client, record_key
 from tallyhall._batching import batch
 
@@ -240,7 +240,7 @@ started.wait()
 """
     command = [sys.executable, "-c", program]
     log = subprocess.run(command, check=True, timeout=60, capture_output=True, text=True).stderr
-    assert repr(Bill("record", "w", record_key("k"), ONE)) in log
+    assert start_of_logged(Bill("record", "w", record_key("k"), ONE)) in log
 
 
 def test_a_daemon_threads_use_after_the_last_bills_is_logged_as_a_new_record(node: Node) -> None:

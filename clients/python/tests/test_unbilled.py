@@ -1,10 +1,12 @@
 """Work that cannot be billed is never dropped in silence."""
 
 import asyncio
+import json
 import time
+from dataclasses import asdict
 
 import pytest
-from script import ALLOWED, BUSY, COMMITTED, LOST, Script, refusal
+from script import ALLOWED, BUSY, COMMITTED, LOST, Script, refusal, start_of_logged
 from tallyhall import Bill, Refused, Unbilled, record_key
 
 NINE = {"tokens": 9}
@@ -22,13 +24,17 @@ COMMIT = Bill("commit", "w", "k", {"tokens": 4})
 def test_closing_raises_and_logs_what_it_gave_up(
     outcomes: list[object], bill: Bill, caplog: pytest.LogCaptureFixture
 ) -> None:
-    client = Script(ALLOWED, *outcomes).client(timeout=0.1)
+    script = Script(ALLOWED, *outcomes)
+    client = script.client(timeout=0.1)
     with pytest.raises(Refused), client.reservation("w", NINE, key="k") as hold:
         hold.use("tokens", 4)
     with pytest.raises(Unbilled) as raised:
         client.close()
     assert raised.value.bills == [bill]
-    assert caplog.text.count(repr(bill)) == 1
+    [dated] = raised.value.bills
+    assert dated.first_sent_at == script.bodies()[script.calls().index(bill.call)]["first_sent_at"]
+    assert Bill(**json.loads(json.dumps(asdict(dated)))).first_sent_at == dated.first_sent_at
+    assert caplog.text.count(repr(dated)) == 1
     client.close()
 
 
@@ -47,14 +53,14 @@ def test_the_async_client_tells_even_if_its_loop_just_ends(
             assert raised.value.bills == [COMMIT]
 
     asyncio.run(work())
-    assert caplog.text.count(repr(COMMIT)) == 1
+    assert caplog.text.count(start_of_logged(COMMIT)) == 1
 
 
 def test_closing_does_not_replace_the_exception_that_ended_the_block() -> None:
     client = Script(ALLOWED, BUSY).client(timeout=0.1)
     with pytest.raises(Refused) as raised, client, client.reservation("w", NINE, key="k") as hold:
         hold.use("tokens", 4)
-    assert repr(COMMIT) in raised.value.__notes__[0]
+    assert start_of_logged(COMMIT) in raised.value.__notes__[0]
 
 
 def test_a_lost_release_is_no_bill(caplog: pytest.LogCaptureFixture) -> None:
@@ -68,7 +74,7 @@ def test_a_refused_bill_is_logged(caplog: pytest.LogCaptureFixture) -> None:
     client = Script(ALLOWED, refusal("unauthorized")).client()
     with pytest.raises(Refused), client.reservation("w", NINE, key="k") as hold:
         hold.use("tokens", 4)
-    assert repr(COMMIT) in caplog.text
+    assert start_of_logged(COMMIT) in caplog.text
 
 
 def test_work_after_a_lost_commit_is_recorded_under_a_key_that_the_commit_cannot_need() -> None:
@@ -95,7 +101,10 @@ def test_work_on_a_meter_that_lost_its_limit_is_logged(caplog: pytest.LogCapture
         pass
     last = script.bodies()[-1]
     assert (last["key"], last["amounts"]) == (record_key("k"), NINE)
-    assert repr(Bill("record", "w", record_key(record_key("k")), {"images": 2})) in caplog.text
+    assert (
+        start_of_logged(Bill("record", "w", record_key(record_key("k")), {"images": 2}))
+        in caplog.text
+    )
 
 
 def test_a_change_is_resent_under_the_key_of_its_answer() -> None:

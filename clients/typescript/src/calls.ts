@@ -15,6 +15,7 @@ import type {
 } from "./answers.js";
 import type {
   ChargeOptions,
+  CommitOptions,
   DecisionOptions,
   LimitOptions,
   RecordOptions,
@@ -81,7 +82,7 @@ export class Calls {
     workspace: string,
     key: string,
     amounts?: Amounts,
-    options?: DecisionOptions,
+    options?: CommitOptions,
   ): Promise<Settlement> {
     return this.#decide("commit", { workspace, key, amounts }, options);
   }

@@ -5,7 +5,7 @@ import { type AnyAnswer, isUndecided, undecided } from "./replies.js";
 import { flatten } from "./request.js";
 import { mayResend, RESEND_PAUSE_MS, resendInRound } from "./resend-round.js";
 import { isBilled, type Settled, Tally } from "./tally.js";
-import { type Bill, exitReports, logUnbilled } from "./unbilled.js";
+import { type DatedBill, exitReports, logUnbilled } from "./unbilled.js";
 
 const DEFAULT_TTL_MS = 60_000;
 /** Work that has counted and then falls silent for this long, or a time to live, is abandoned. */
@@ -29,7 +29,7 @@ export class HoldKeeper {
   readonly reserved: Promise<Decision>;
   readonly tally: Tally;
   /** What closing made it give up on. */
-  readonly unbilled: Bill[] = [];
+  readonly unbilled: DatedBill[] = [];
   key = "";
   expiresAt = new Date(0);
   usage?: Usage[];
@@ -237,8 +237,11 @@ export class HoldKeeper {
   }
 
   /** The scope waits for one timeout. After that the call is resent in the background. */
-  async #bill({ call, workspace, key, amounts }: Bill): Promise<Settled> {
-    const options = { includeUsage: this.#options.includeUsage, firstSentAt: new Date() };
+  async #bill({ call, workspace, key, amounts, firstSentAt }: DatedBill): Promise<Settled> {
+    const options = {
+      includeUsage: this.#options.includeUsage,
+      firstSentAt: new Date(firstSentAt),
+    };
     const send = (): Promise<Settled> => {
       if (call === "record") {
         return this.#calls.record(workspace, amounts, { ...options, key });
@@ -273,7 +276,7 @@ export class HoldKeeper {
     }
   }
 
-  #giveUp(bill: Bill, cause: unknown): void {
+  #giveUp(bill: DatedBill, cause: unknown): void {
     if (this.#isClosing()) {
       this.unbilled.push(bill);
     }

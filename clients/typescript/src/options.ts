@@ -8,7 +8,10 @@ export interface ClientOptions {
    * then resent finish-only for up to 2,000 more.
    */
   timeoutMs?: number;
-  /** Replaces the global `fetch`, for example to trust a private authority. */
+  /**
+   * Replaces the global `fetch`, for example to trust a private authority. It might resend, so a
+   * write that it has sent ends `unknown` rather than `busy` or `moving`.
+   */
   fetch?: typeof fetch;
 }
 
@@ -17,11 +20,14 @@ export interface DecisionOptions {
   includeUsage?: boolean;
 }
 
-export interface RecordOptions extends DecisionOptions {
+export interface CommitOptions extends DecisionOptions {
+  /** When the call was first sent, if not now. */
+  firstSentAt?: Date;
+}
+
+export interface RecordOptions extends CommitOptions {
   /** Made for you unless given. */
   key?: string;
-  /** When the key was first sent, if not now. */
-  firstSentAt?: Date;
 }
 
 export interface ChargeOptions extends RecordOptions {

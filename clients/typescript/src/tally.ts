@@ -1,6 +1,6 @@
 import type { Amounts, Recording, Settlement } from "./answers.js";
 import { ScopeLog } from "./scope-log.js";
-import { type Bill, hasWork } from "./unbilled.js";
+import { type DatedBill, hasWork } from "./unbilled.js";
 
 export const RECORD_PREFIX = "record:";
 
@@ -25,9 +25,9 @@ export class Tally {
   /** Undefined until the work ends. */
   succeeded?: boolean;
   /** The bill to send, less any meter that has lost its limit. Empty amounts are a release. */
-  underWay?: Bill;
+  underWay?: DatedBill;
   readonly #workspace: string;
-  #whole?: Bill;
+  #whole?: DatedBill;
   #billed?: Amounts;
   /** The next record keys, each derived from the key before it. An exit cannot wait for a hash. */
   readonly #spareKeys: string[] = [];
@@ -72,14 +72,14 @@ export class Tally {
   }
 
   /** Takes a bill's last answer, after which another may be under way. Gives what is lost. */
-  async conclude(answer: Settled): Promise<Bill | undefined> {
-    const [sent, whole] = [this.underWay as Bill, this.#whole as Bill];
+  async conclude(answer: Settled): Promise<DatedBill | undefined> {
+    const [sent, whole] = [this.underWay as DatedBill, this.#whole as DatedBill];
     if (!isBilled(answer)) {
       await this.#stockKeys();
     }
     if (sent.call === "commit" && findsHoldGone(answer)) {
       this.log.billedNothing(sent.key);
-      this.#whole = this.#send({ ...sent, call: "record", key: this.#takeKey() });
+      this.#whole = this.#send(this.#newBill("record", this.#takeKey(), sent.amounts));
       return undefined;
     }
     const capped = withoutUncappedMeter(sent.amounts, answer);
@@ -92,7 +92,7 @@ export class Tally {
     this.log.answered(sent.key, answer);
     if (isBilled(answer)) {
       const amounts = only(whole.amounts, (meter) => !Object.hasOwn(sent.amounts, meter));
-      return hasWork(amounts) ? { ...whole, key: this.#takeKey(), amounts } : undefined;
+      return hasWork(amounts) ? this.#newBill("record", this.#takeKey(), amounts) : undefined;
     }
     if (sent.call === "commit") {
       // Whoever makes this commit later may need its record key.
@@ -102,22 +102,26 @@ export class Tally {
   }
 
   /** The bills for all that is counted and not known to be billed. */
-  owed(): Bill[] {
+  owed(): DatedBill[] {
     const spareKey = this.#restKey ?? this.#spareKeys[this.#whole?.call === "commit" ? 1 : 0];
     const next = this.#billForRest(this.#billed && spareKey);
     return [this.#whole ?? [], next].flat().filter(({ amounts }) => hasWork(amounts));
   }
 
-  #send(bill: Bill): Bill {
+  #send(bill: DatedBill): DatedBill {
     this.underWay = bill;
     this.log.sent(bill);
     return bill;
   }
 
   /** Without a record key, it is the hold's commit. */
-  #billForRest(key: string | undefined): Bill {
-    const call = key === undefined ? "commit" : "record";
-    return { call, workspace: this.#workspace, key: key ?? this.key, amounts: this.#rest() };
+  #billForRest(key: string | undefined): DatedBill {
+    return this.#newBill(key === undefined ? "commit" : "record", key ?? this.key, this.#rest());
+  }
+
+  #newBill(call: DatedBill["call"], key: string, amounts: Amounts): DatedBill {
+    const firstSentAt = new Date().toISOString();
+    return { call, workspace: this.#workspace, key, amounts, firstSentAt };
   }
 
   /** Enough for a bill, the record that may replace or follow it, and the work after that. */

@@ -13,13 +13,20 @@ export interface Bill {
   workspace: string;
   key: string;
   amounts: Amounts;
+  /**
+   * In RFC 3339. No call billed this work before then. Pass it on, or a cluster that has lost the
+   * key would take the bill for new. Only a bill that an earlier release stored lacks it.
+   */
+  firstSentAt?: string;
 }
+
+export type DatedBill = Required<Bill>;
 
 /** The client is closed, and these `bills` may not have reached the cluster. */
 export class UnbilledError extends Error {
   override readonly name = "UnbilledError";
 
-  constructor(readonly bills: Bill[]) {
+  constructor(readonly bills: DatedBill[]) {
     super(`closing gave up on work that may be unbilled: ${JSON.stringify(bills)}`);
   }
 }
@@ -28,7 +35,7 @@ export function hasWork(amounts: Amounts): boolean {
   return Object.values(amounts).some((amount) => amount > 0);
 }
 
-export function logUnbilled(work: Bill, cause: unknown): void {
+export function logUnbilled(work: DatedBill, cause: unknown): void {
   const details = `${JSON.stringify(work)}, after ${JSON.stringify(cause)}`;
   const line = `tallyhall: gave up on work that may be unbilled: ${details}`;
   console.error(line);

@@ -69,9 +69,10 @@ test("closing throws and logs what it gave up", async (t) => {
     [[{ status: "expired" }, BUSY], "record", await recordKey("k")],
   ]) {
     log.resetCalls();
-    const { client } = scripted(100, ALLOWED, ...outcomes);
+    const { client, sent } = scripted(100, ALLOWED, ...outcomes);
     await assert.rejects(client.withReservation("w", NINE, { key: "k" }, useFour), isUnknown);
-    const bill = { call, workspace: "w", key, amounts: { tokens: 4 } };
+    const firstSentAt = sent.find(({ op }) => op === call).body.first_sent_at;
+    const bill = { call, workspace: "w", key, amounts: { tokens: 4 }, firstSentAt };
     await assert.rejects(client.close(), new UnbilledError([bill]));
     assert.equal(log.callCount(), 1);
     assert.ok(log.calls[0].arguments[0].includes(JSON.stringify(bill)));

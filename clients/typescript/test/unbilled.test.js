@@ -4,7 +4,7 @@ import { once } from "node:events";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { recordKey } from "tallyhall";
-import { ALLOWED, COMMITTED, ONE, scripted, withCode } from "./script.js";
+import { ALLOWED, COMMITTED, ONE, scripted, startOfLogged, withCode } from "./script.js";
 
 test("work on a meter that lost its limit is logged", async (t) => {
   const logged = t.mock.method(console, "error", () => {});
@@ -19,7 +19,7 @@ test("work on a meter that lost its limit is logged", async (t) => {
     key: await recordKey(key),
     amounts: { images: 2 },
   };
-  assert.ok(logged.mock.calls[0].arguments[0].includes(JSON.stringify(bill)));
+  assert.ok(logged.mock.calls[0].arguments[0].includes(startOfLogged(bill)));
 });
 
 test("work is recorded if a restored cluster lacks its hold", async () => {
@@ -66,7 +66,7 @@ test("an exit names the work that was counted after closing", async () => {
     key: await recordKey("k"),
     amounts: { tokens: 2 },
   };
-  assert.ok(String(stderr).includes(JSON.stringify(bill)), String(stderr));
+  assert.ok(String(stderr).includes(startOfLogged(bill)), String(stderr));
 });
 
 test("a program that ends in an outage exits, though its resends overlap", () => {

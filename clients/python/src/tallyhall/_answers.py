@@ -106,12 +106,17 @@ class Refused(Exception):
 
 @dataclass(frozen=True)
 class Bill:
-    """The commit or record that a scope's work needs. Making it twice bills once."""
+    """The commit or record that a scope's work needs. Making it twice bills once.
+
+    `first_sent_at` is RFC 3339 text, so that a bill can be stored as JSON. No call billed this work
+    before then. Pass it on, or a cluster that has lost the key would take the bill for new.
+    """
 
     call: Literal["commit", "record"]
     workspace: str
     key: str
     amounts: Amounts
+    first_sent_at: str | None = field(default=None, compare=False)
 
 
 class Unbilled(Exception):

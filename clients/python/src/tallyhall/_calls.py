@@ -67,10 +67,11 @@ class Calls(ABC, Generic[Result]):
         amounts: Amounts | None = None,
         *,
         include_usage: bool = False,
+        first_sent_at: datetime | None = None,
     ) -> Result:
         """Turns a hold into usage: these amounts of every reserved meter, or else all of it."""
         fields = {"key": key, "amounts": None if amounts is None else _copy_amounts(amounts)}
-        return self._decide("commit", workspace, fields, include_usage)
+        return self._decide("commit", workspace, fields, include_usage, first_sent_at)
 
     def record(
         self,

@@ -4,6 +4,8 @@ import hashlib
 import threading
 import uuid
 from dataclasses import dataclass, replace
+from datetime import UTC, datetime
+from typing import Literal
 
 from tallyhall._answers import Amounts, Answer, Bill
 from tallyhall._call import Call
@@ -73,13 +75,13 @@ class Tally:
             if last_key is not None:
                 self._rest_key = self._rest_key or record_key(record_key(record_key(last_key)))
                 if any(rest.values()):
-                    self._log_call(Bill("record", self.workspace, self._rest_key, rest))
+                    self._log_call(self._new_bill("record", self._rest_key, rest))
             return self.log.lines()
 
     def set_aside(self, work: Amounts) -> Bill:
         """A bill that is never sent, under a key that no call of this scope can take."""
         with self.lock:
-            bill = Bill("record", self.workspace, str(uuid.uuid4()), work)
+            bill = self._new_bill("record", str(uuid.uuid4()), work)
             self._log_call(bill)
             return bill
 
@@ -93,10 +95,10 @@ class Tally:
             if books.call:
                 return books.call
             if books.last_key is None and (self.has_begun or self._releases_unused):
-                self._begin(Bill("commit", self.workspace, self.key, due), due)
+                self._begin(self._new_bill("commit", self.key, due), due)
             elif books.last_key is not None and self.owes():
                 key, self._rest_key = self._rest_key or record_key(books.last_key), None
-                self._begin(Bill("record", self.workspace, key, self._rest(due)), due)
+                self._begin(self._new_bill("record", key, self._rest(due)), due)
             return self.under_way
 
     def conclude(self, call: Call, answer: Answer) -> Bill | None:
@@ -108,7 +110,8 @@ class Tally:
             sent = call.body.get("amounts", {})
             if call.op == "commit" and _finds_hold_gone(answer):
                 self.log.found_hold_gone(call)
-                self._begin(replace(bill, call="record", key=record_key(bill.key)), books.billed)
+                record = self._new_bill("record", record_key(bill.key), bill.amounts)
+                self._begin(record, books.billed)
                 return None
             if call.op == "record" and (capped := _without_uncapped_meter(sent, answer)):
                 # Under the same key, so that at most one of the two is ever billed.
@@ -117,7 +120,7 @@ class Tally:
             self.log.answered(call, answer)
             if answer:
                 left_out = {meter: n for meter, n in bill.amounts.items() if meter not in sent}
-                bill = Bill("record", self.workspace, record_key(bill.key), left_out)
+                bill = self._new_bill("record", record_key(bill.key), left_out)
             is_lost = any(bill.amounts.values())
             last_key = books.last_key
             if is_lost:
@@ -125,6 +128,9 @@ class Tally:
                 last_key = record_key(bill.key) if bill.call == "commit" else bill.key
             self._books = _Books(books.billed, last_key)
             return bill if is_lost else None
+
+    def _new_bill(self, call: Literal["commit", "record"], key: str, amounts: Amounts) -> Bill:
+        return Bill(call, self.workspace, key, amounts, datetime.now(UTC).isoformat())
 
     def _begin(self, bill: Bill, billed: Amounts) -> None:
         self._books = _Books(billed, bill.key, bill, self._log_call(bill))
@@ -135,11 +141,15 @@ class Tally:
         return call
 
     def _call_for(self, bill: Bill) -> Call:
-        usage = self._include_usage
+        usage, sent = self._include_usage, datetime.fromisoformat(str(bill.first_sent_at))
         if bill.call == "record":
-            return _CALLS.record(bill.workspace, bill.amounts, key=bill.key, include_usage=usage)
+            return _CALLS.record(
+                bill.workspace, bill.amounts, key=bill.key, include_usage=usage, first_sent_at=sent
+            )
         if bill.amounts:
-            return _CALLS.commit(bill.workspace, bill.key, bill.amounts, include_usage=usage)
+            return _CALLS.commit(
+                bill.workspace, bill.key, bill.amounts, include_usage=usage, first_sent_at=sent
+            )
         return _CALLS.release(bill.workspace, bill.key, include_usage=usage)
 
     def _due(self) -> Amounts:

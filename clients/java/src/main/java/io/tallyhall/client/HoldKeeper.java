@@ -216,7 +216,7 @@ final class HoldKeeper {
     stopBillingIfExiting();
     if (tally.hasRest()) {
       String key = keys.promiseForRest();
-      giveUp(Request.Decide.record(reserve.workspace(), key, tally.rest()), "no time to send it");
+      giveUp(recordOf(key, tally.rest()), "no time to send it");
     }
   }
 
@@ -476,8 +476,7 @@ final class HoldKeeper {
     if (isBilled(decision)) {
       Amounts leftOut = WorkTally.without(bill.amounts(), sent.toMap().keySet());
       if (WorkTally.hasWork(leftOut)) {
-        Request.Decide lost = Request.Decide.record(bill.workspace(), keys.takeNext(), leftOut);
-        giveUp(lost, "its meters had lost their limits");
+        giveUp(recordOf(keys.takeNext(), leftOut), "its meters had lost their limits");
       }
     } else if (!findsHoldGone(decision) && WorkTally.hasWork(bill.amounts())) {
       hasGivenUp = true;

@@ -320,6 +320,8 @@ class ReservationTest {
               });
       assertThat(bills(node)).containsExactly("k 9", key + " 9", key + " 9");
       assertThat(thrown.bills())
+          .allMatch(bill -> bill.firstSentAtMs() > 0)
+          .map(bill -> bill.firstSentAt(0))
           .containsExactly(
               Request.Decide.record("w", Reservation.recordKey(key), Amounts.of("images", 2)));
     }
