@@ -222,10 +222,11 @@ public final class Cluster implements ReplicaListener {
   }
 
   public void admin(AdminRequest request, Consumer<AdminReply> reply) {
-    AdminReply whileMoving = identity.intercept(request);
-    if (whileMoving != null) {
-      reply.accept(whileMoving);
-    } else if (member == null) {
+    identity.intercept(request, reply, answer -> serve(request, answer));
+  }
+
+  private void serve(AdminRequest request, Consumer<AdminReply> reply) {
+    if (member == null) {
       reply.accept(new AdminReply.Failed(Status.BUSY, "this node has not joined a cluster yet"));
     } else {
       member.admin(

@@ -554,7 +554,9 @@ class FolderCopiesTest {
   }
 
   private void vouchFor(TestNode node) {
-    cluster.admin(node, new AdminRequest.Vouch(node.name), AdminReply.Vouched.class);
+    var vouch = new AdminRequest.Vouch(node.name);
+    var asOverHttp = new AdminRequest.FromCaller(vouch, Callers.withTicket(cluster, node, vouch));
+    cluster.admin(node, asOverHttp, AdminReply.Vouched.class);
   }
 
   private List<TestNode> copiesOfANewCluster(int size, int copied, boolean ownSeeds) {

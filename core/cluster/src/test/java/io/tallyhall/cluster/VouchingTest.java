@@ -16,6 +16,7 @@ import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.admin.AdminRequest.FromCaller;
 import io.tallyhall.cluster.admin.AdminRequest.Vouch;
 import io.tallyhall.cluster.admin.AdminRequest.VouchAlone;
+import io.tallyhall.cluster.membership.BootstrapSettings;
 import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.platform.fake.MemoryDisk;
@@ -66,6 +67,30 @@ class VouchingTest {
     AdminCaller prompt = Callers.withTicket(cluster, asked, vouch);
     assertThat(cluster.admin(named, new FromCaller(vouch, prompt), Vouched.class).changed())
         .hasSize(GROUPS);
+  }
+
+  @Test
+  void aVouchForAMoveThatWasHeldUpMissesALaterRun() {
+    TestCluster cluster = TestCluster.ready(1);
+    TestNode moved = cluster.node("n1");
+    moved.kill();
+    moved.address = "moved:1";
+    moved.bootstrap = new BootstrapSettings(List.of(), 0, 3, 4);
+    moved.start();
+    Vouch vouch = new Vouch("n1");
+    AdminCaller heldUp = Callers.withTicket(cluster, moved, vouch);
+    moved.kill();
+    cluster.run(100);
+    moved.start();
+
+    cluster.admin(moved, new FromCaller(vouch, heldUp), Failed.class);
+    cluster.admin(moved, new FromCaller(vouch, (_, waits) -> waits.accept(false)), Failed.class);
+    cluster.run(20_000);
+    assertThat(moved.isReady()).isFalse();
+
+    AdminCaller prompt = Callers.withTicket(cluster, moved, vouch);
+    cluster.admin(moved, new FromCaller(vouch, prompt), Vouched.class);
+    cluster.await("it has moved", 20_000, moved::isReady);
   }
 
   @Test

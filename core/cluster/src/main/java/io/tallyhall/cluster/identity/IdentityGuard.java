@@ -1,8 +1,11 @@
 package io.tallyhall.cluster.identity;
 
 import io.tallyhall.api.Status;
+import io.tallyhall.cluster.admin.AdminCaller;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.admin.AdminRequest.FromCaller;
+import io.tallyhall.cluster.admin.VouchTickets;
 import io.tallyhall.cluster.identity.RollCall.Answer;
 import io.tallyhall.cluster.identity.RollCall.Question;
 import io.tallyhall.cluster.identity.RollCall.Standing;
@@ -17,7 +20,7 @@ import io.tallyhall.platform.Timers;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +41,10 @@ public final class IdentityGuard {
   private final Succession succession;
   private final SettledVoters settledVoters;
   private final WaitingMoves waitingMoves;
+  private final VouchTickets tickets;
+
+  /** A node that stays out can call nobody, so its tickets go by the instant of its start. */
+  private final List<Long> thisRun;
 
   /** Blocks to read the folder. */
   public IdentityGuard(
@@ -52,6 +59,8 @@ public final class IdentityGuard {
     this.timers = environment.timers();
     this.book = book;
     this.file = file;
+    tickets = new VouchTickets(environment.clock());
+    thisRun = List.of(environment.clock().nanos() + environment.clock().wallMillis());
     waitingMoves = new WaitingMoves(timers, book);
     RollCall rollCall = new RollCall(timers, book, rpc);
     settledVoters = new SettledVoters(timers, book, rpc, rollCall, replicas, file);
@@ -109,23 +118,42 @@ public final class IdentityGuard {
   /**
    * Notes a vouch for this node, and answers for a node that stays out until it gets one.
    *
-   * @return null if the request is to be served as usual
+   * @param serve serves the request as usual, with that reply
    */
-  public @Nullable AdminReply intercept(AdminRequest request) {
+  public void intercept(
+      AdminRequest request, Consumer<AdminReply> reply, Consumer<Consumer<AdminReply>> serve) {
+    AdminRequest asked = request instanceof FromCaller from ? from.change() : request;
+    AdminCaller caller = request instanceof FromCaller from ? from.caller() : AdminCaller.LOCAL;
     String doubt = copyCheck.doubt();
     String name = book.self().name();
-    if (!(request instanceof AdminRequest.Vouch vouch && name.equals(vouch.node()))) {
-      return doubt == null ? null : new AdminReply.Failed(Status.BUSY, doubt);
+    if (!(asked instanceof AdminRequest.Vouch vouch && name.equals(vouch.node()))) {
+      if (doubt == null) {
+        serve.accept(reply);
+      } else {
+        reply.accept(new AdminReply.Failed(Status.BUSY, doubt));
+      }
+    } else if (isMember() && file.content().displaced() && !copyCheck.isVouchedFor()) {
+      tickets.confirm(thisRun, caller, reply, () -> reply.accept(vouchForReturn(name)));
+    } else if (copyCheck.standing() == Standing.CHECKING || doubt != null) {
+      tickets.confirm(thisRun, caller, reply, () -> reply.accept(endWaitForOriginal(name)));
+    } else {
+      serve.accept(
+          answer -> {
+            // Only these answers show that the vouch was no late copy.
+            if (!(answer instanceof AdminReply.Failed failed)
+                || failed.status() == Status.CONFLICT) {
+              vouchForMove();
+            }
+            reply.accept(answer);
+          });
     }
-    if (isMember() && file.content().displaced() && !copyCheck.isVouchedFor()) {
-      return vouchForReturn(name);
-    }
-    copyCheck.vouch();
+  }
+
+  private AdminReply endWaitForOriginal(String name) {
+    vouchForMove();
     String done =
         "%s no longer waits for its original at %s".formatted(name, file.content().home());
-    return copyCheck.standing() == Standing.CHECKING || doubt != null
-        ? new AdminReply.Vouched(done, List.of(), List.of())
-        : null;
+    return new AdminReply.Vouched(done, List.of(), List.of());
   }
 
   /** Adds that a node which seems down has started elsewhere. */

@@ -1,11 +1,8 @@
 package io.tallyhall.cluster.operations;
 
-import static io.tallyhall.cluster.admin.AdminCaller.NO_TICKET;
-
-import io.tallyhall.api.Status;
 import io.tallyhall.cluster.admin.AdminCaller;
 import io.tallyhall.cluster.admin.AdminReply;
-import io.tallyhall.cluster.admin.AdminReply.Failed;
+import io.tallyhall.cluster.admin.VouchTickets;
 import io.tallyhall.cluster.gossip.NodeReporter;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
@@ -61,29 +58,11 @@ public final class VouchCommand {
           book.learn(List.of(member));
           prepare(identitiesOf(member), scope, targets, report, next);
         },
-        () -> confirm(targets, caller, reply, vouch));
+        () -> tickets.confirm(runsOf(targets), caller, reply, vouch));
   }
 
-  /** Goes on only if the caller still waits now that the runs are known, or its ticket has them. */
-  private void confirm(
-      List<Target> targets, AdminCaller caller, Consumer<AdminReply> reply, Runnable then) {
-    List<Long> runs = targets.stream().map(target -> target.peers().run()).toList();
-    if (runs.isEmpty()) {
-      then.run();
-    } else if (caller.ticket() != NO_TICKET && !tickets.admits(caller.ticket(), runs)) {
-      reply.accept(
-          new Failed(Status.BUSY, "the ticket is old, or a node has started or stopped since"));
-    } else {
-      caller.confirm(
-          tickets.next(runs),
-          waits -> {
-            if (waits) {
-              then.run();
-            } else {
-              reply.accept(new Failed(Status.INVALID, "the caller no longer waits"));
-            }
-          });
-    }
+  private static List<Long> runsOf(List<Target> targets) {
+    return targets.stream().map(target -> target.peers().run()).toList();
   }
 
   private static <T> void inBatches(List<T> rest, BiConsumer<T, Runnable> step, Runnable done) {
