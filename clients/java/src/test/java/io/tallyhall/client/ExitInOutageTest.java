@@ -53,18 +53,29 @@ class ExitInOutageTest {
       var node = new ScriptedNode(request -> answer((Request.Decide) request, releasing));
       var client = new TallyhallClient(node.settings().withTimeout(Duration.ofSeconds(3)));
       boolean drains = arguments[0].equals("drain");
-      var unused =
+      awaitConnection(client);
+      var scope =
           client.withReservationAsync(
               Request.Decide.reserve("w", "k", Amounts.of("tokens", 9), 600_000),
               open -> {
                 hold.complete(open);
                 return drains ? new CompletableFuture<Void>() : releasing;
               });
-      Reservation open = hold.join();
-      if (drains) {
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> drain(open, releasing)));
+      CompletableFuture.anyOf(hold, scope.exceptionally(failure -> null)).join();
+      if (drains && hold.isDone()) {
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> drain(hold.join(), releasing)));
       }
       System.exit(0);
+    }
+
+    /** On a busy machine, a new JVM's first call can outlast the timeout. */
+    private static void awaitConnection(TallyhallClient client) {
+      Request.Decide check = Request.Decide.check("w", Amounts.of("tokens", 1));
+      for (int tries = 0; tries < 20; tries++) {
+        if (client.decide(check).status() == Status.ALLOWED) {
+          return;
+        }
+      }
     }
 
     private static void drain(Reservation hold, CompletableFuture<Void> releasing) {
@@ -76,7 +87,9 @@ class ExitInOutageTest {
 
     private static Answer answer(Request.Decide request, CompletableFuture<Void> releasing) {
       System.out.println("sent " + request.op());
-      if (request.op() == Op.RESERVE) {
+      if (request.op() == Op.CHECK) {
+        return new Answer.Allowed(1, null, false);
+      } else if (request.op() == Op.RESERVE) {
         return new Answer.Allowed(1, new Answer.HoldView(HoldState.OPEN, 2), false);
       }
       releasing.complete(null);
