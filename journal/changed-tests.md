@@ -258,3 +258,5 @@ One promise is weaker than in 0.4.0: a clean restart beside a dead node goes una
 - `slow-leader-never-hands-over` moved a busy range's leadership and required it to stay. Balancing may undo a move, as the manual says: it undid 3 of 9 within 6 s, and 2 of 9 in 0.4.0. A copy repeats the move until it has lasted 3 s, and also requires that the node knew it was slow. It passed three runs of three, with handovers after 2.2 to 2.5 s.
 - Two tests of `CleanRestartTest` relied on a seal with no date, and [every seal now has one](bugs/seal-outlives-vouch-during-upgrade.md). They set the stopped node's time of day back instead, with the same assertions. In `aRunThatWasVouchedForSpendsALastingSealOnceItsHolderIsBack` the holder now stands for 0.4.0: as a witness it had hidden the planted `skipped-holder-is-not-asked`.
 - The TypeScript tests' scripted nodes stand in for Node.js's global `fetch` instead of coming through the `fetch` option, which is [no longer trusted to send once](bugs/resending-fetch-hides-charge.md). Their assertions are the same. Tests of a logged bill, in all three clients, also expect [its time](bugs/bill-made-again-after-lost-keys.md).
+- `HttpProtocolTest`'s denial in a split workspace is sent again while its `Retry-After` is 5, the stated answer when [a read takes over 400 ms](bugs/retry-after-from-some-holds.md). Its bounds are the same.
+- `ExitInOutageTest` hung for good on a crowded machine: its JVM took 6 s to connect, and the reservation had 3 s. It now connects first, and ends if it gets no hold. Its assertions are the same.

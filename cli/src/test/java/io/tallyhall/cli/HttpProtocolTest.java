@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,6 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The rules of HTTP itself, and what proxies and load balancers expect. */
 @ExtendWith(ProcessCluster.Shared.class)
 class HttpProtocolTest {
+  private static final OptionalLong NOT_READ_IN_TIME = OptionalLong.of(5);
+
   private static final Pattern STATUS = Pattern.compile("\"status\":\"(\\w+)\"");
   private static final String CLOSE = "Connection: close\r\n";
   private static final String ONE = ",'amounts':{'tokens':1}";
@@ -159,10 +162,12 @@ class HttpProtocolTest {
     }
     Supplier<OptionalLong> wait =
         () ->
-            http.charge(workspace, "denied", 25)
-                .expect(429, "denied")
-                .headers()
-                .firstValueAsLong("Retry-After");
+            Stream.generate(() -> http.charge(workspace, "denied", 25).expect(429, "denied"))
+                .limit(20)
+                .map(denied -> denied.headers().firstValueAsLong("Retry-After"))
+                .filter(seconds -> !seconds.equals(NOT_READ_IN_TIME))
+                .findFirst()
+                .orElseThrow();
     assertThat(wait.get().orElseThrow())
         .as("until the third hold expires")
         .isBetween(1_201L, 1_801L);

@@ -1,5 +1,6 @@
 package io.tallyhall.server.http;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallyhall.api.Answer;
@@ -52,8 +53,8 @@ final class DenialWaits {
     }
   }
 
-  /** {@code usage} is whatever the read was answered, if it was. */
-  private record Reading(@Nullable Answer usage, List<Answer.OpenHold> holds) {}
+  /** Each is null if it was not read in time. */
+  private record Reading(@Nullable Answer usage, @Nullable List<Answer.OpenHold> holds) {}
 
   /** A workspace that was denied in this second or the last. */
   private static final class Denials {
@@ -63,7 +64,7 @@ final class DenialWaits {
     long readAtMs;
     long holdsReadAtMs;
     @Nullable CompletableFuture<Reading> reading;
-    @Nullable CompletableFuture<List<Answer.OpenHold>> holds;
+    @Nullable CompletableFuture<@Nullable List<Answer.OpenHold>> holds;
   }
 
   private final LongSupplier nanos;
@@ -143,7 +144,7 @@ final class DenialWaits {
                     : completedFuture(new Reading(answer, List.of())));
   }
 
-  private CompletableFuture<List<Answer.OpenHold>> holdsFor(
+  private CompletableFuture<@Nullable List<Answer.OpenHold>> holdsFor(
       Denials denials, String workspace, Reader reader) {
     if (!denials.storm
         || denials.holds == null
@@ -158,7 +159,11 @@ final class DenialWaits {
     if (!(reading.usage instanceof Answer.Usage usage)) {
       return withoutFigures(reading.usage);
     }
-    long atMs = new RoomForecast(usage.limits(), request.amounts()).fitsAtMs(reading.holds, nowMs);
+    var forecast = new RoomForecast(usage.limits(), request.amounts());
+    if (reading.holds == null && forecast.needsHolds()) {
+      return OptionalLong.of(UNKNOWN_WAIT_MS);
+    }
+    long atMs = forecast.fitsAtMs(requireNonNullElse(reading.holds, List.of()), nowMs);
     return atMs == Answer.NEVER ? OptionalLong.empty() : OptionalLong.of(atMs - nowMs);
   }
 
@@ -166,11 +171,12 @@ final class DenialWaits {
     return TimeUnit.NANOSECONDS.toMillis(nanos.getAsLong());
   }
 
-  /** As many as can be read in time, range by range. */
-  private static CompletableFuture<List<Answer.OpenHold>> holds(String workspace, Reader reader) {
+  /** Null if a range does not answer in time, since its holds may be the first to expire. */
+  private static CompletableFuture<@Nullable List<Answer.OpenHold>> holds(
+      String workspace, Reader reader) {
     List<Answer.OpenHold> found = new ArrayList<>();
-    CompletableFuture<List<Answer.OpenHold>> done = new CompletableFuture<>();
-    reader.timer.after(PATIENCE_MS, () -> done.complete(found));
+    CompletableFuture<@Nullable List<Answer.OpenHold>> done = new CompletableFuture<>();
+    reader.timer.after(PATIENCE_MS, () -> done.complete(null));
     readHolds(new HoldPages(reader.ask, workspace), Position.home(workspace), found, done);
     return done;
   }
@@ -179,19 +185,21 @@ final class DenialWaits {
       HoldPages pages,
       Position from,
       List<Answer.OpenHold> found,
-      CompletableFuture<List<Answer.OpenHold>> done) {
+      CompletableFuture<@Nullable List<Answer.OpenHold>> done) {
     pages.read(
         from,
         MOST_HOLDS - found.size(),
         answer -> {
-          if (answer instanceof Answer.Holds page && !done.isDone()) {
-            found.addAll(page.holds());
-            if (page.next() != null && found.size() < MOST_HOLDS) {
-              readHolds(pages, page.next(), found, done);
-              return;
-            }
+          if (!(answer instanceof Answer.Holds page) || done.isDone()) {
+            done.complete(null);
+            return;
           }
-          done.complete(found);
+          found.addAll(page.holds());
+          if (page.next() != null && found.size() < MOST_HOLDS) {
+            readHolds(pages, page.next(), found, done);
+          } else {
+            done.complete(found);
+          }
         });
   }
 

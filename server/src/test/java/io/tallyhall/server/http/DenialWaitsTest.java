@@ -24,6 +24,7 @@ class DenialWaitsTest {
   private final List<Request> asked = new ArrayList<>();
   private final List<Runnable> timers = new ArrayList<>();
   private final List<Answer.OpenHold> holds = new ArrayList<>();
+  private int silentRange = -1;
   private long nanos;
   private final DenialWaits waits = new DenialWaits(() -> nanos);
   private @Nullable List<LimitUsage> usage;
@@ -138,6 +139,19 @@ class DenialWaitsTest {
     assertThat(wait).isCompletedWithValue(OptionalLong.of(DenialWaits.UNKNOWN_WAIT_MS));
   }
 
+  @Test
+  void theHoldsOfOnlySomeRangesGiveAShortWait() {
+    usage = List.of(limit(10, 4, 6, 10, MONTH));
+    holds.addAll(List.of(hold(3, 3_600_000), hold(3, 20_000)));
+    silentRange = 1;
+
+    CompletableFuture<OptionalLong> wait = find(3, false);
+    timers.forEach(Runnable::run);
+
+    assertThat(wait).isCompletedWithValue(OptionalLong.of(DenialWaits.UNKNOWN_WAIT_MS));
+    assertThat(waitFor(7)).as("no hold matters").hasValue(MONTH);
+  }
+
   private OptionalLong waitFor(long amount) {
     return find(amount, false).resultNow();
   }
@@ -155,8 +169,10 @@ class DenialWaitsTest {
     if (request instanceof Request.ListHolds list) {
       int index = (int) list.position().keyLow();
       Position next = new Position(list.position().workspace(), 0, index + 1L);
-      reply.accept(
-          new Answer.Holds(List.of(holds.get(index)), index + 1 < holds.size() ? next : null));
+      if (index != silentRange) {
+        reply.accept(
+            new Answer.Holds(List.of(holds.get(index)), index + 1 < holds.size() ? next : null));
+      }
     } else if (request instanceof Request.Decide) {
       reply.accept(checked);
     } else if (usage != null) {
