@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import shutil
 import signal
 import socket
 import ssl
@@ -24,11 +25,15 @@ class Cluster:
         subprocess.run([LAUNCHER, "credentials", folder / "keys"], check=True)
         self.ca = folder / "keys" / "ca.pem"
         self.token = (folder / "keys" / "admin.token").read_text().strip()
-        options = f"dev --testing --port {free_ports(9)} --dir data --credentials keys/node"
+        self._folder, self._port = folder, free_ports(9)
+        self._start()
+
+    def _start(self) -> None:
+        folder = self._folder
+        options = f"dev --testing --port {self._port} --dir data --credentials keys/node"
         self._dev = subprocess.Popen(
             [LAUNCHER, *options.split()], cwd=folder, stdout=subprocess.PIPE
         )
-        self._folder = folder
         self._restarted: list[subprocess.Popen[bytes]] = []
         assert self._dev.stdout
         assert self._dev.stdout.readline().startswith(b"ready")
@@ -39,6 +44,17 @@ class Cluster:
             verify=ssl.create_default_context(cafile=self.ca),
             timeout=60,
         )
+
+    def start_empty(self) -> None:
+        """Replaces the cluster with a new one, at the same addresses."""
+        self.stop()
+        shutil.rmtree(self._folder / "data")
+        self._start()
+
+    def command(self, *arguments: str | Path) -> None:
+        access = ["--url", self.nodes[0]["http"], "--ca", self.ca]
+        environment = os.environ | {"TALLYHALL_TOKEN": self.token}
+        subprocess.run([LAUNCHER, *arguments, *access], env=environment, check=True)
 
     def post(self, path: str, **body: object) -> Any:
         return self.http.post(path, json=body).json()

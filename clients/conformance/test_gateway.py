@@ -142,13 +142,21 @@ def test_a_stream_whose_hold_was_released_is_billed_from_the_log(
 
 
 @pytest.mark.parametrize(
-    ("hold", "days_ago", "used"), [("missing", 0, 3), ("missing", 400, 0), ("released", 400, 0)]
+    ("hold", "days_ago", "used"),
+    [
+        ("missing", 0, 3),
+        ("missing", 400, 0),
+        ("released", 400, 0),
+        ("voided", 0, 3),
+        ("voided", 400, 0),
+    ],
 )
 def test_a_stream_is_recorded_from_the_log_unless_its_key_may_be_lost(
     gateway: Gateway, cluster: Cluster, workspace: str, hold: str, days_ago: int, used: int
 ) -> None:
     if hold == "released":
         cluster.post("/v1/reserve", workspace=workspace, key="k", amounts={"tokens": 10})
+    if hold != "missing":
         cluster.post("/v1/release", workspace=workspace, key="k")
     at = round(1000 * (time.time() - days_ago * 86_400))
     line = {"workspace": workspace, "key": "k", "tokens": 3, "at": at}

@@ -105,6 +105,9 @@ for _ in range(2):
         ("record", "missing", 400, 0),
         ("commit", "missing", 400, 0),
         ("commit", "released", 400, 0),
+        ("commit", "voided", 0, 4),
+        ("commit", "voided", None, 0),
+        ("commit", "voided", 400, 0),
     ],
 )
 def test_a_bill_whose_key_may_be_lost_is_not_made_again(
@@ -113,6 +116,7 @@ def test_a_bill_whose_key_may_be_lost_is_not_made_again(
     """A bill from before a restore meets the same rule as one from before the retention."""
     if hold == "released":
         cluster.post("/v1/reserve", workspace=workspace, key="k", amounts={"tokens": 4})
+    if hold != "missing":
         cluster.post("/v1/release", workspace=workspace, key="k")
     sent = None if days_ago is None else (datetime.now(UTC) - timedelta(days_ago)).isoformat()
     again = f"""
@@ -122,3 +126,23 @@ make_again(Client("http://127.0.0.1:7400"), bill)
     with start("python", block("python", "def make_again") + again, cluster, workspace) as program:
         program.communicate()
     assert (program.returncode, cluster.figures(workspace)) == (0, (used, 0))
+
+
+@pytest.mark.parametrize("requests", [0, 1])
+def test_a_bill_keeps_its_key_while_some_of_its_work_has_no_limit(
+    requests: int, cluster: Cluster, workspace: str
+) -> None:
+    again = f"""
+bill = Bill("record", "quillbyte", "k", {{"requests": {requests}, "images": 5}})
+print(make_again(Client("http://127.0.0.1:7400"), bill).status)
+"""
+
+    def make_again() -> str:
+        with start("python", block("python", "def make_again") + again, cluster, workspace) as it:
+            return it.communicate()[0].strip()
+
+    assert make_again() == "no_limit"
+    cluster.put(workspace, "images", 100, "lifetime", "images")
+    assert make_again() == "committed"
+    usage = cluster.usage(workspace)
+    assert (usage["requests"]["used"], usage["images"]["used"]) == (requests, 5)

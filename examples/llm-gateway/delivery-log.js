@@ -59,9 +59,10 @@ export class DeliveryLog {
       streams.map(async ({ workspace, key, tokens, at }) => {
         const firstSentAt = at && new Date(at);
         let answer = await tallyhall.commit(workspace, key, { tokens }, { firstSentAt });
+        const { status, hold } = answer;
+        const isMissing = status === "not_found" || (status === "conflict" && !hold);
         // Without a time, as in a log of 0.4.0, a missing hold may have been billed and forgotten.
-        const isMissing = answer.status === "not_found" && firstSentAt;
-        if (answer.status === "expired" || answer.hold === "released" || isMissing) {
+        if (status === "expired" || hold === "released" || (isMissing && firstSentAt)) {
           const options = { key: await recordKey(key), firstSentAt };
           answer = await tallyhall.record(workspace, { tokens }, options);
         }

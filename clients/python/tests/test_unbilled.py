@@ -131,3 +131,11 @@ def test_work_does_not_start_on_a_hold_that_expired_on_the_way() -> None:
     client = Script(late, {"status": "expired"}).client()
     with pytest.raises(Refused, match="already ended"), client.reservation("w", NINE, ttl=0.01):
         pytest.fail("the work ran")
+
+
+def test_the_record_for_a_voided_key_is_as_old_as_its_commit() -> None:
+    script = Script(ALLOWED, LOST, refusal("conflict"), COMMITTED)
+    with script.client().reservation("w", NINE, key="k"):
+        pass
+    _, commit, _, record = script.bodies()
+    assert (record["key"], record["first_sent_at"]) == (record_key("k"), commit["first_sent_at"])

@@ -4,7 +4,7 @@ import type { ReserveOptions } from "./options.js";
 import { type AnyAnswer, isUndecided, undecided } from "./replies.js";
 import { flatten } from "./request.js";
 import { mayResend, RESEND_PAUSE_MS, resendInRound } from "./resend-round.js";
-import { isBilled, type Settled, Tally } from "./tally.js";
+import { findsHoldMissing, isBilled, type Settled, Tally } from "./tally.js";
 import { type DatedBill, exitReports, logUnbilled } from "./unbilled.js";
 
 const DEFAULT_TTL_MS = 60_000;
@@ -67,8 +67,8 @@ export class HoldKeeper {
   ) {
     this.#running = running;
     this.#workspace = workspace;
-    const { owner = crypto.randomUUID() } = options;
-    this.#options = { ...options, owner };
+    const { owner = crypto.randomUUID(), firstSentAt = new Date() } = options;
+    this.#options = { ...options, owner, firstSentAt };
     this.#isOwnerGiven = options.owner !== undefined;
     this.#ttlMs = options.ttlMs ?? DEFAULT_TTL_MS;
     this.#calls = callsWithin(Number.POSITIVE_INFINITY);
@@ -259,7 +259,7 @@ export class HoldKeeper {
       this.#reportDelay();
       const last = await this.#resend(send, first, RESEND_MS);
       // An earlier try may be in a backup that is yet to be restored.
-      answer = last.status === "not_found" ? first : last;
+      answer = findsHoldMissing(last) ? first : last;
       this.#isDelayed = false;
     }
     if (!isUndecided(first) || isBilled(answer)) {

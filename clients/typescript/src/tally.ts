@@ -79,7 +79,10 @@ export class Tally {
     }
     if (sent.call === "commit" && findsHoldGone(answer)) {
       this.log.billedNothing(sent.key);
-      this.#whole = this.#send(this.#newBill("record", this.#takeKey(), sent.amounts));
+      const record = this.#newBill("record", this.#takeKey(), sent.amounts);
+      // A restore may have lost the key of an earlier try, and kept its usage.
+      const { firstSentAt } = findsHoldMissing(answer) ? sent : record;
+      this.#whole = this.#send({ ...record, firstSentAt });
       return undefined;
     }
     const capped = withoutUncappedMeter(sent.amounts, answer);
@@ -153,10 +156,14 @@ export class Tally {
   }
 }
 
-/** A restored cluster may lack the hold. If the commit is older than that, it gets `too_old`. */
+/** A restored cluster may lack the hold, and may since have voided or denied its key. */
+export function findsHoldMissing(answer: Settled): boolean {
+  return answer.status === "not_found" || (answer.status === "conflict" && !answer.hold);
+}
+
 function findsHoldGone(answer: Settled): boolean {
   const isReleased = answer.status === "conflict" && answer.hold === "released";
-  return isReleased || answer.status === "expired" || answer.status === "not_found";
+  return isReleased || answer.status === "expired" || findsHoldMissing(answer);
 }
 
 /** The message of `no_limit` ends with the meter's name. Empty after any other answer. */

@@ -17,7 +17,7 @@ from tallyhall._batching.entry import Attempt
 from tallyhall._call import Call
 from tallyhall._calls import CallBuilder
 from tallyhall._resending import Resender
-from tallyhall._tally import Tally
+from tallyhall._tally import Tally, finds_hold_missing
 
 # Above this many unsettled holds, a reserve that ended `unknown` is left to expire.
 MAX_KEEPERS_FOR_FOLLOW_UP = 1_000
@@ -252,7 +252,7 @@ class HoldKeeper(Generic[Event]):
                 self.reported.set()
                 last = yield from self._resend(call, answer, _RESEND_SECONDS)
                 # An earlier try may be in a backup that is yet to be restored.
-                answer = answer if last.status == "not_found" else last
+                answer = answer if finds_hold_missing(last) else last
                 self.reported.clear()
             if answer or not is_delayed:
                 self._report(answer)

@@ -111,6 +111,9 @@ class Tally:
             if call.op == "commit" and _finds_hold_gone(answer):
                 self.log.found_hold_gone(call)
                 record = self._new_bill("record", record_key(bill.key), bill.amounts)
+                if finds_hold_missing(answer):
+                    # A restore may have lost the key of an earlier try, and kept its usage.
+                    record = replace(record, first_sent_at=bill.first_sent_at)
                 self._begin(record, books.billed)
                 return None
             if call.op == "record" and (capped := _without_uncapped_meter(sent, answer)):
@@ -163,10 +166,14 @@ class Tally:
         return {meter: amount - billed.get(meter, 0) for meter, amount in due.items()}
 
 
+def finds_hold_missing(answer: Answer) -> bool:
+    """A restored cluster may lack the hold, and may since have voided or denied its key."""
+    return answer.status == "not_found" or (answer.status == "conflict" and not answer.hold)
+
+
 def _finds_hold_gone(answer: Answer) -> bool:
-    """A restored cluster may lack the hold. If the commit is older than that, it gets `too_old`."""
     is_released = answer.status == "conflict" and answer.hold == "released"
-    return is_released or answer.status in ("expired", "not_found")
+    return is_released or answer.status == "expired" or finds_hold_missing(answer)
 
 
 def _without_uncapped_meter(amounts: Amounts, answer: Answer) -> Amounts:

@@ -314,19 +314,24 @@ final class HoldKeeper {
   private synchronized Request.Decide ownBill() {
     if (ownBill == null) {
       Amounts due = takeRest();
-      ownBill =
-          begin(
-              due.isEmpty()
-                  ? Request.Decide.release(reserve.workspace(), reserve.key())
-                  : Request.Decide.commit(reserve.workspace(), reserve.key(), due));
+      Request.Decide call =
+          due.isEmpty()
+              ? Request.Decide.release(reserve.workspace(), reserve.key())
+              : Request.Decide.commit(reserve.workspace(), reserve.key(), due);
+      ownBill = begin(call.firstSentAt(System.currentTimeMillis()));
     }
     return ownBill;
   }
 
-  /** A restored cluster may lack the hold. If the commit is older than that, it gets too_old. */
+  /** A restored cluster may lack the hold, and may since have voided or denied its key. */
+  private static boolean findsHoldMissing(Decision decision) {
+    return decision.status() == Status.NOT_FOUND
+        || (decision.answer() instanceof Answer.Conflict conflict && conflict.hold() == null);
+  }
+
   static boolean findsHoldGone(Decision decision) {
     return decision.status() == Status.EXPIRED
-        || decision.status() == Status.NOT_FOUND
+        || findsHoldMissing(decision)
         || (decision.answer() instanceof Answer.Conflict conflict
             && conflict.hold() == HoldState.RELEASED);
   }
@@ -405,7 +410,7 @@ final class HoldKeeper {
 
   /** In the same step that takes its work or ends the call before, so that no log lacks it. */
   private synchronized Request.Decide begin(Request.Decide call) {
-    underWay = call.firstSentAt(System.currentTimeMillis());
+    underWay = call;
     log.sent(underWay);
     return underWay;
   }
@@ -428,9 +433,12 @@ final class HoldKeeper {
       return again;
     }
     conclude(sent.amounts(), decision);
-    return sent.op() == Op.COMMIT && findsHoldGone(decision)
-        ? begin(recordOf(keys.takeNext(), sent.amounts()))
-        : null;
+    if (sent.op() != Op.COMMIT || !findsHoldGone(decision)) {
+      return null;
+    }
+    Request.Decide record = recordOf(keys.takeNext(), sent.amounts());
+    // A restore may have lost the key of an earlier try, and kept its usage.
+    return begin(findsHoldMissing(decision) ? record.firstSentAt(sent.firstSentAtMs()) : record);
   }
 
   /** The scope waits for one timeout. The request is resent for longer, behind its back. */
@@ -451,7 +459,7 @@ final class HoldKeeper {
                   .thenApply(
                       last -> {
                         reported = new CompletableFuture<>();
-                        if (last.status() == Status.NOT_FOUND) {
+                        if (findsHoldMissing(last)) {
                           // An earlier try may be in a backup that is yet to be restored.
                           return first;
                         }

@@ -38,7 +38,7 @@ final class ScopeLog {
   }
 
   synchronized void sent(Request.Decide call) {
-    long timeMs = call.op() == Op.RECORD ? call.firstSentAtMs() : admittedAtMs;
+    long timeMs = call.op() == Op.RECORD ? System.currentTimeMillis() : admittedAtMs;
     put(
         call.op() == Op.RELEASE
             ? release()

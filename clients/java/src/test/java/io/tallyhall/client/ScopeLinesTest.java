@@ -72,6 +72,31 @@ class ScopeLinesTest {
   }
 
   @Test
+  void theRecordForAVoidedKeyIsAsOldAsItsCommit() throws Exception {
+    var answer = new AtomicReference<Answer>(new Answer.Retry(Status.UNKNOWN, "lost", 20, null));
+    Answer voided = new Answer.Conflict("no hold was granted under this key", null);
+    try (var node =
+            new ScriptedNode(
+                r ->
+                    ((Request.Decide) r).op() == Op.COMMIT
+                        ? answer.getAndSet(voided)
+                        : expireHolds(r));
+        var client = new TallyhallClient(node.settings())) {
+      var began = new CompletableFuture<Reservation>();
+      var unused = start(client, "k", began);
+
+      assertThat(began.get(30, SECONDS).commit().key()).isEqualTo(Reservation.recordKey("k"));
+      assertThat(
+              node.received.stream()
+                  .map(Request.Decide.class::cast)
+                  .filter(call -> call.op() == Op.COMMIT || call.op() == Op.RECORD)
+                  .map(Request.Decide::firstSentAtMs)
+                  .distinct())
+          .hasSize(1);
+    }
+  }
+
+  @Test
   void aResentCommitThatIsNotFoundDoesNotBecomeARecord() throws Exception {
     var answer = new AtomicReference<Answer>(new Answer.Retry(Status.BUSY, "down", 100, null));
     try (var node =
