@@ -8,7 +8,7 @@ import io.tallyhall.cluster.admin.AdminRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An operator may stop a node at any time after it was listed as drained. */
 class DrainedNodeTest {
@@ -37,16 +37,20 @@ class DrainedNodeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 4})
-  void norDoesAMoveThatBeginsAfterwards(int nodes) {
+  @CsvSource({"2,false", "4,false", "2,true", "4,true"})
+  void norDoesAMoveThatBeginsAfterwards(int nodes, boolean firstQuestionIsLost) {
     TestCluster cluster = TestCluster.ready(nodes);
     TestNode leaving = cluster.nodes.getLast();
     drain(cluster, leaving);
     RangeInfo range = cluster.ranges(null).getFirst();
+    if (firstQuestionIsLost) {
+      cluster.cutOff.add(leaving);
+    }
 
     cluster.ask(
         cluster.node("n1"),
         new AdminRequest.Move(range.id(), range.replicas().getFirst(), leaving.name, 0));
+    cluster.at(cluster.nanos() + 10_000_000, cluster.cutOff::clear);
 
     assertNeverVotes(cluster, leaving);
     assertThat(cluster.isWhole(range.replicas().size())).isTrue();

@@ -37,6 +37,10 @@ public final class MoveRequester {
     final Consumer<Move.State> done;
     boolean blocked;
     boolean copyRefused;
+
+    /** Placement's own moves begin with an offer, which a draining node refuses. */
+    boolean takerHasAnswered;
+
     long copyCheckedMillis;
     long unfinishedMillis;
 
@@ -49,7 +53,7 @@ public final class MoveRequester {
       this.move = move;
       this.waitsItsTurn = waitsItsTurn;
       this.votersToKeep = votersToKeep;
-
+      this.takerHasAnswered = !waitsItsTurn;
       this.unfinishedMillis = nowMillis;
       this.copyCheckedMillis = nowMillis - COPY_CHECK_MILLIS;
       this.done = done;
@@ -144,6 +148,11 @@ public final class MoveRequester {
     }
     if (move.to() != Peers.NOBODY && !range.voters().contains(move.to())) {
       checkCopy(job, range.learners().contains(move.to()));
+      if (!job.takerHasAnswered) {
+        job.blocked = true;
+        retry.again();
+        return;
+      }
     }
     if (job.blocked
         || range.voters().contains(move.from())
@@ -186,11 +195,13 @@ public final class MoveRequester {
           MoveExecutor.HAS_COPY,
           job.move,
           CALL_TIMEOUT_MILLIS,
-          copy ->
-              job.copyRefused =
-                  copy != null
-                      && !copy.complete()
-                      && (copy.drains() || (isLearner && copy.refused())));
+          copy -> {
+            job.takerHasAnswered |= copy != null;
+            job.copyRefused =
+                copy != null
+                    && !copy.complete()
+                    && (copy.drains() || (isLearner && copy.refused()));
+          });
     }
   }
 
