@@ -74,6 +74,21 @@ class RestoreDoubtsTest {
   }
 
   @Test
+  void aLoggedPeriodThatMayBeEitherNamesakesSettlesNeither() throws IOException {
+    rig = new RestoreRig(1, new Shifted(0));
+    var replaced = new LimitSpec(METER, PeriodKind.MINUTE, "Europe/Paris", null);
+    rig.source.ask(new Request.PutLimit("w", METER, replaced, 100, null, 0));
+    var anchored = new LimitSpec(METER, PeriodKind.MINUTE, "Europe/London", 1_000L);
+    rig.source.ask(new Request.PutLimit("w", METER, anchored, 100, null, 0).replacing());
+    rig.backUp(false);
+    long boundaryMs = (rig.nowMs() / 60_000 + 3) * 60_000;
+    List<WorkLine> work = List.of(line("w", "a", 7, boundaryMs + 30_000));
+    var otherRules = new Restore.Options(work, List.of(), false, new Shifted(-5));
+
+    assertThat(doubts(otherRules.withChanges(List.of(minute(boundaryMs))))).isNotEmpty();
+  }
+
+  @Test
   void otherZoneRulesAreNamedUnlessThePeriodsAreLogged() throws IOException {
     rig = new RestoreRig(1, new Shifted(0));
     var spec = new LimitSpec(METER, PeriodKind.MINUTE, "Europe/Paris", null);

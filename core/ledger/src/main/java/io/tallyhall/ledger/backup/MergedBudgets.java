@@ -169,7 +169,10 @@ final class MergedBudgets {
     return replays.computeIfAbsent(limit, _ -> new ArrayList<>());
   }
 
-  /** Gives a period since the backup to the limit of that name whose own is most like it. */
+  /**
+   * Gives a period since the backup to the limit of that name whose own is most like it. Among
+   * several, this machine's zone rules have made that choice.
+   */
   void fix(String name, Period period) {
     ToLongFunction<Limit> distance =
         limit -> {
@@ -177,13 +180,19 @@ final class MergedBudgets {
           return Math.abs(own.startMs() - period.startMs())
               + Math.abs(own.endMs() - period.endMs());
         };
-    limitSet().namesakes(name).stream()
-        .filter(limit -> limit.lifetime() == null && period.endMs() > homeTimeMs)
-        .filter(limit -> distance.applyAsLong(limit) < period.endMs() - period.startMs())
-        // No zone rules move a period in UTC, so one that differs is a namesake's.
-        .filter(limit -> !limit.spec().timeZone().equals("UTC") || distance.applyAsLong(limit) == 0)
+    List<Limit> alike =
+        limitSet().namesakes(name).stream()
+            .filter(limit -> limit.lifetime() == null && period.endMs() > homeTimeMs)
+            .filter(limit -> distance.applyAsLong(limit) < period.endMs() - period.startMs())
+            // No zone rules move a period in UTC, so one that differs is a namesake's.
+            .filter(
+                limit -> !limit.spec().timeZone().equals("UTC") || distance.applyAsLong(limit) == 0)
+            .toList();
+    alike.stream()
         .min(Comparator.comparingLong(distance))
-        .ifPresent(limit -> at(limit.id(), period, period.middleMs()));
+        .filter(limit -> find(limit.id(), period.middleMs()) == null)
+        .ifPresent(
+            limit -> at(limit.id(), period, period.middleMs()).isComputed = alike.size() > 1);
   }
 
   /** Whether this machine's zone rules alone have put one of its boundaries before that instant. */
