@@ -537,7 +537,7 @@ In one run of real processes, a node on its disk from before the cluster grew wa
 In 16 runs with logs, pauses of 12 or 42 s and a poll every 3 ms, the node was never ready early, and all three were ready afterwards. Reading found no path either.
 It is unexplained. Another run on the same ports would show both signs, but nothing says that there was one.
 
-Also open: while the directory is lost, `status` counts the members that routes name, so a dead node whose replicas have all been replaced drops out of the count.
+While the directory was lost, `status` also left out a dead node whose replicas had all been replaced. That is [fixed](bugs/outage-looks-smaller-after-a-split.md).
 
 ## Runs of 100,000 new seeds
 

@@ -81,7 +81,7 @@ A timeout, a majority of seeds and a refused connection all leave the two alike.
 So the outage stays, and it was the manual's promise that was wrong.
 
 **[A cut-off majority must honour its tokens](bugs/restarted-node-accepts-revoked-token.md): right, as far as it goes.** It cannot tell a directory that is down from one out of reach.
-That does not show that the revocation must be answered `revoked`: the directory could wait for every node, and say which it has not reached.
+That does not show that the revocation must be answered `revoked`: the directory could wait for every node, and say which it has not reached. It [now does](bugs/cut-off-part-honours-revoked-token.md).
 
 ## The simulation's excuses
 
@@ -106,7 +106,7 @@ With those below removed, 1,000 ordinary seeds and 1,200 with the faults in ques
 | The operator sets a wrong clock right once an identity is gone | 1 of 80 stalls: four nodes, one lost and one wrong | **It hid [a fault](bugs/four-nodes-one-dead-one-wrong-clock.md).** Removed once that was fixed; 400 such seeds and 900 ordinary ones passed |
 
 Later, 1 of 450 seeds stalled beside a dead node and a voter 2 s away: a read and a check of a split workspace got `busy` for a minute.
-No node had been given up, and the promises cover that delay, so the excuse stays out. The stall is not fixed.
+No node had been given up, and the promises cover that delay, so the excuse stays out. The stall was [the simulation's own](bugs/far-voter-slow-first-call.md).
 
 The history check's allowance for `replayed` marks stays, since it cannot see a node's own resends; the simulation excuses none.
 Its two missed planted bugs, and the others that only named tests catch, were not tried again.
@@ -166,7 +166,7 @@ Another model, which wrote none of these changes, read the first one's own chang
 It does not show that no protocol could do better. The notice that it describes would shrink the window to a round trip, and was left out for its cost.
 
 **[Copies behind a refusing firewall](bugs/copies-beside-rejecting-partition.md): right, but it does not show that no fix is possible.** It shows that a majority cannot both move unaided and be safe there.
-Its first option closes the hole, at the price of a `vouch` for such moves. So lost charges are accepted here to spare an operator a step, which is a choice, and against the rule to refuse in doubt.
+Its first option closes the hole, at the price of a `vouch` for such moves. So lost charges are accepted here to spare an operator a step, which is a choice, and against the rule to refuse in doubt. That option has been [taken since](bugs/copies-beside-refusing-firewall.md).
 
 ## The third check
 
@@ -208,7 +208,7 @@ It only read them, except where the table says "ran". Changes of signatures and 
 | [A shortfall that no log has](bugs/restore-changes-shortfall.md) | Right that it cannot be recovered. Refusing those resends is possible, and would break their replay. No bill depends on it |
 | [A plain change whose hang-up is held back](bugs/given-up-put-crosses-healed-cut.md) | Right. Only a second word from the caller tells, and a redirect or a required ticket would fail the contract's plain PUT |
 
-In [the list of limits](weaker-promises.md), rows 8, 10, 11 and 26 said too much or were out of date, and are corrected. Row 10 was run, and is now [a known issue](bugs/both-identity-files-lost.md).
+In [the list of limits](weaker-promises.md), rows 8, 10, 11 and 26 said too much or were out of date, and are corrected. Row 10 was run, and has been [fixed since](bugs/both-identity-files-lost.md).
 
 ## The fourth check
 
@@ -242,7 +242,7 @@ What it restored or added has had no further check.
 | Case `trial-of-two-passes` | Deleted; its copy stops the node when `status` asks for a choice | Ran both. The old form loses nothing, but fails since the cluster waits, which is the fix's cost. The copy keeps all 24 |
 | Deleted cases `far-change-kept-out`, `both-identity-files-lost` | Fixed | Ran: they pass. **Each fix left a part.** [One](bugs/far-change-kept-out.md) is a known issue again, and [the other](bugs/both-identity-files-lost.md) has been fixed since |
 | Deleted cases `alone-refused-beside-far-learner`, `no-seal-from-far-holder`, `restore-bills-unanswered-commit-twice`, `seal-outlives-wrong-vouch`, `survivor-waits-for-removed-node` | Fixed | Ran each once, unchanged: they pass |
-| Deleted case `old-disk-of-regrown-cluster` | Fixed | Not run since its fix. A cluster that regrew under 0.4.0 is still unguarded |
+| Deleted case `old-disk-of-regrown-cluster` | Fixed | Not run since its fix. A cluster that regrew under 0.4.0 got [a second fix](bugs/old-disk-of-regrown-cluster.md) |
 
 | Argument that no fix is possible | Verdict |
 |---|---|

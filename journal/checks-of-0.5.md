@@ -19,7 +19,7 @@ Of the first two rows, six ran as [adapted copies](changed-tests.md). Rerunning 
 
 - 2,000 seeds from 66,001,000 at fb91bebb: one failed, for want of [an excuse](changed-tests.md) that has been put back.
 - 7,500 seeds between 66,003,000 and 66,016,000, on five builds from 14969798 to 59fd051b. Twelve failed, most on the new checks of `status` and readiness. One wrong stamp is fixed, and so is [early readiness](bugs/ready-after-a-missed-promotion.md). Five failures were not replayed after their fixes.
-- 9,400 seeds from 66,017,000 on nine builds, and 4,500 from 66,100,000 on two: twelve failed, and each was traced to a fault that is fixed or listed, or to a [check](changed-tests.md) that was changed. Then 3,000 from 66,110,000 at 9ea20e6a: five failed. Three were faults of `status`, now fixed, and [two are open](bugs/open-seeds.md).
+- 9,400 seeds from 66,017,000 on nine builds, and 4,500 from 66,100,000 on two: twelve failed, and each was traced to a fault that is fixed or listed, or to a [check](changed-tests.md) that was changed. Then 3,000 from 66,110,000 at 9ea20e6a: five failed. Three were faults of `status`, now fixed, and [two were false forks](bugs/open-seeds.md), whose seeds now pass.
 - About 60,000 more differential histories gave six unnamed differences, all fixed; the last 16,500 gave none.
 - 3,000 new histories of `RestoreDifferentialTest`, from seed 7000, each restored twice: no row differed unnamed. A fifth of the rows were named.
 - `FleetFaultsTest` and `ScaleTest` with 600 nodes at 5ee7f0c4: no range stayed without a leader.

@@ -13,7 +13,7 @@ A model listed 29 such places. Each was a bug to fix, or is a limit with a reaso
 | 7 | Disks that lie on a majority, and nodes that lie | Limit. The data is then nowhere, and the brief asks for crashes only |
 | 8 | A live majority can wait | Limit. Each wait needs two faults, and `status` names it. In most a restarted disk may be old. Damaged records beside a down node wait only because such a replica gives no snapshot. A [majority's move](bugs/copies-beside-refusing-firewall.md) now waits too, with no fault |
 | 9 | Two more losses in a repair | [Open](bugs/no-way-back.md). Waiting is the only safe course for this protocol |
-| 10 | A node may refuse to start | Narrowed: [damage](bugs/grown-cluster-refuses-damage.md) is rebuilt from peers. With a range's only replica damaged, starting would misread the only copy. With both identity files lost it is a choice, and short of the contract: the node exits even beside two sound peers, since it cannot tell that it has any, and the operator empties the folder |
+| 10 | A node may refuse to start | Narrowed: [damage](bugs/grown-cluster-refuses-damage.md) is rebuilt from peers. With a range's only replica damaged, starting would misread the only copy. With both identity files lost it [rejoins](bugs/both-identity-files-lost.md) if every range decides without it |
 | 11 | `vouch` can be refused | Limit. It is refused where the nodes know the operator to be wrong, or where a silent node may have decided more |
 | 12 | Overage | Limit. Work that is done must be counted, and `used` must stay within the limit |
 | 13 | `busy` while holds expire | [Fixed](bugs/expiring-holds-starve-decisions.md) where they cannot change the answer. Otherwise the alternative is a wrong denial |

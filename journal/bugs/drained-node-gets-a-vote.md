@@ -13,10 +13,13 @@ That was the flicker, in 4 of 12 drains of a node that had just joined a cluster
 **Not taken.** Giving up a complete copy too. Such a node is not drained, and a repair may have removed the dead voter already.
 Waiting for the taker's word before each promotion would cost every move a round trip.
 
-**What remains.** A lost answer is asked for again only after a second, and a small copy can be done by then. A move that is given up can leave a learner for a moment, so `draining` may show again. Nodes of 0.4.0 neither ask nor tell.
+**What remains.** A move of placement's own, whose offer was taken just before the drain, still begins before it has asked again. So `draining` may show again. Nodes of 0.4.0 neither ask nor tell.
 
 **Cost.** One small call for each move. An empty node is `drained` up to two reports later, also after the directory's leader has changed.
 
 **Test.** `DrainedNodeTest`.
 
 **A lead that was no fault.** A move that was "given up" was made later. Its status was `unknown`, and a step that has been sent cannot be called back. The message now says so.
+
+**A gap in the fix.** The first step left with the question. If that was lost, a small copy was done and voted before the next. A model that checked this page showed that, and a tester showed that the command line's resend found the first try's copy complete.
+An operator's move now takes no step until its taker has answered, which costs it one round trip. `norDoesAMoveThatBeginsAfterwards` loses the first question.

@@ -23,3 +23,5 @@ The case `first-disk-removed-before-upgrade` shows it. A machine that is rolled 
 
 **Test.** `OutgrownDiskTest.anOldMachineLeadsNothingWhateverHasBecomeOfItsNode`, `anOldMachineThatWasCutOffStopsOnceItIsReached` and `anImageOfTheLastReleaseTakesItsOldestMemberForOnceAlone`.
 On processes, 0 of 24 keys were decided again. After growth on 0.4.0 and beside frozen peers, the old disk exited within 3 s of their return.
+
+**Checked** by a model that did not write this. It holds once a checkpoint of 0.4.0 has dropped the address. Putting it back among the seeds is the only way to reach that machine.

@@ -31,3 +31,5 @@ In the first it must decide without an operator, and in the second it must not d
 | Callers show the newest membership that they have seen | It helps only those that have spoken to the grown cluster, and no plain HTTP caller |
 
 **Test.** `OutgrownDiskTest.anOldDiskWithItsOldSettingsLeadsNothingBesideRunningPeers`. The case `first-disk-with-old-settings` freezes the peers, and is expected to fail.
+
+**Checked** by a model that did not write this. It holds: both runs give the node the same disk, settings and inputs.

@@ -10,3 +10,5 @@
 - **Rejected:** Closing with `SO_LINGER` 0. It does not recall a packet that has left, and `fetch` cannot do it.
 - **Cost:** Those callers make two requests for each change, and the first is answered 503. They must begin again when overtaken: of 1,000 changes of one limit from 16 Python threads all were made, but from 64 threads 1 to 4% ended `busy`. Not lengthening the pauses made that worse. Each change waits that round trip, and 1 ms at least. It needs Linux's epoll transport.
 - **Test:** `ForwardedCallsTest.aChangeWaitsARoundTripForAHangUpThatItsCallersKernelHasKeptBack`. `test_a_change_with_an_overtaken_ticket_changes_nothing`, and each client's test of the header. The kernel's part needs a packet filter, and was checked with the tester's script.
+
+**Checked** by a model that did not write this. It holds: only a second word from the caller can show that it still waits, and a plain request has none.

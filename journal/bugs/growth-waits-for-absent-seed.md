@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `OutgrownDiskTest.aLoneNodeWaitsForEverySeedAndAdmitsNobodyMeanwhile` pins the wait.
+
+**Checked** by a model that did not write this. It holds: the silent seed may be the only one that has seen the cluster grow.

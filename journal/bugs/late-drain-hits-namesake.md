@@ -8,7 +8,7 @@ A pin was made though its caller had hung up while it waited for the directory.
 **Cause.** Tickets are ordered by the node's identity, but an operator gives a name, which is looked up on arrival. The new identity had no ticket to be compared with.
 A pin went to the directory as the node's own change, so only the first look for a hang-up applied, and the command line's ticket did not.
 
-**Fix.** A node's registration uses up a ticket for it, so no earlier one drains or removes it. A split is a `DirectoryChange`, whose pin has its caller.
+**Fix.** A node's registration uses up a ticket for it, so no earlier one drains or removes it. A split is a `TicketedChange`, whose pin has its caller.
 
 **Cost.** From the command line, a split with a pin takes one more request.
 

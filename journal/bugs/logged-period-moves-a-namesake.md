@@ -6,6 +6,7 @@
 
 **Cause.** A `period` line names no zone, so it went to the limit of that name whose own period was nearest. With other zone rules, that could be the wrong one.
 
-**Fix.** A limit in UTC takes only a period that is exactly its own. Between two named zones the nearest still wins.
+**Fix.** A limit in UTC takes only a period that is exactly its own. Between two named zones the nearest still won, and nothing was named, as a model that checked this page showed.
+Such a line now settles neither limit's period, so with other zone rules the restore names it (`aLoggedPeriodThatMayBeEitherNamesakesSettlesNeither`).
 
 **Test.** `RestoreDoubtsTest.aLoggedPeriodDoesNotMoveThatOfAReplacementInUtc`. It was not staged on real processes.

@@ -17,3 +17,5 @@ then.
 
 **Test.** `AgreedTimeTest`: `aBriefStepOfMostClocksChangesNothingEvenForANodeThatRestarts`, `stepsBackAreFollowedOnlyUntilTheyAddUpToTheLimit` and
 `aStartWithClocksFarBehindTheLastDecisionWaitsUntilTheyAreSet`.
+
+**Checked** by a model that did not write this. The gap is not shown to be beyond a fix: an idle node could store the agreed time now and then, which would leave only the time for which all were down. Most clocks must be wrong, so it lies outside the promises.

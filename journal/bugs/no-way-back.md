@@ -20,3 +20,5 @@ It begins only once the copy is complete. And the two losses are two of the rang
 **What changed.** `status` says that the two may have decided without the third, and to salvage if both are lost for good.
 
 **Test.** `MembershipTest.nobodyGoesOnAloneWhileALearnerIsSilentAndARefusalEndsNoRecovery` is the second history.
+
+**Checked** by a model that did not write this. It holds: the survivors see the same in both histories, and going on is wrong in one.

@@ -14,7 +14,7 @@ That node needs the seeds too, unless one of its fellow founders is still a memb
 
 **Not taken.** The demand on every node of 0.4.0 that is no founder, or on every oldest member: founders that share one seed would stop at their upgrade.
 
-**What is left.** The check reads the node's own replica of the directory. A node that has given that away starts without seeds, and then is a case of the old settings.
+**What is left.** The check reads the node's own replica of the directory. A node that has given that away starts without seeds, and then is a case of the old settings. Nothing else in a folder of 0.4.0 says that it was alone. `expectedToFailSoDoesOneThatHasGivenAwayItsReplicaOfTheDirectory` shows that start.
 
 **Cost.** The setting. The oldest member of a cluster from 0.4.0 also needs it once all its fellow founders have been replaced, though it was never alone.
 

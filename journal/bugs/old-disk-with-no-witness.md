@@ -25,3 +25,5 @@ The same holds for a copy that lacks only the last 300 ms that node0 could have 
 - Telling a copy by its files' inode numbers or birth times. A volume snapshot keeps them, and a folder that was rescued from a dead machine does not.
 
 **Test.** `VouchTest.aPeerRemembersADiskAcrossItsOwnRestart`, and `snapshotsOfDifferentInstantsStillMakeACluster` for the other side. The known-issues case `old-disk-with-no-witness` shows what is left.
+
+**Checked** by a model that did not write this. It holds: no disk that is left has the charges, or any sign of them. The last 300 ms are a bound of this design, which only a wait for every replica would close.

@@ -12,3 +12,15 @@ The client had begun to start a thread for each request.
 **Left.** A scope's thread is started by its caller's, as in 0.4.0, and has the window that every `Thread.start` has in CPython. Blocking around the start only moves the window to the unblocking.
 
 **Test.** `test_the_clients_threads_leave_sigterm_to_the_main_thread`.
+
+**Checked** by a model that did not write this. It measured what is left, with 20 threads that ran scopes against a real node on three crowded cores. The main thread joined them.
+
+| | SIGTERMs not handled within 2 s |
+|---|---|
+| The client as it is | 9 of 181 |
+| No client, and threads that start threads | 12 of 142 |
+| The main thread wakes five times a second, as the manual advises | 0 of 300 |
+| One thread with the signal blocked starts all scopes' threads | 0 of 310 |
+
+So a fix is possible, but only for the client's own threads. It was not kept: scopes then start in turn, and beside one busy thread 59 ran a second, against 93, in one run each.
+`test_expected_to_fail_a_scope_on_another_thread_cannot_take_sigterm` pins the cause.

@@ -19,3 +19,5 @@ To doubt it would make every refused write `unknown` on those runtimes. A global
 **Cost.** On other runtimes, or with the `fetch` option, such writes end `unknown` or `voided`, a charge or reservation up to 2 s later. A refusal that follows `busy` or `moving` is `unknown` too.
 
 **Test.** `resending-fetch.test.js`.
+
+**Checked** by a model that did not write this. The client sees the same reply whether a copy was charged or not, so it must doubt all such refusals or none. Passing them on is a choice. An expected failure in that test shows it.

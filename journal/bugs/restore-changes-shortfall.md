@@ -11,3 +11,5 @@ The logs and all totals are the same. So nearly every record or commit beside a 
 whose bills are exact. To refuse their resends would break the promise that a logged key replays. They keep the reckoned shortfall.
 
 **Test.** `RestoreDifferentialTest` demands the first shortfall of every line that names its call. Each of 9 seeds failed without the fix.
+
+**Checked** by a model that did not write this. It holds: the two histories leave the same backup and logs. No bill depends on it.

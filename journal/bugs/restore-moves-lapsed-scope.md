@@ -20,3 +20,5 @@ Skipping keys always was rejected: a log with one line for a scope's total relie
 **Cost.** A log of an older client can stop a restore, if a hold had ended in the backup and its record had not been made.
 
 **Test.** `test_a_scope_logs_each_call_as_the_cluster_has_it` for each client, "waiting work is logged as it will be recorded" in their unit tests, and `RestoreDoubtsTest`.
+
+**Checked** by a model that did not write this. It holds: one line has one time, and the backup has no other.

@@ -11,3 +11,5 @@
 **Left.** A revocation that is in no log was lost with the cluster. Restoring no tokens would be safe, but would refuse every caller.
 
 **Test.** `RestoreTargetTest.aTokenThatWasRevokedSinceTheBackupIsLeftOut`.
+
+**Checked** by a model that did not write this. It holds: without its line, a revocation leaves no trace in what a restore reads.

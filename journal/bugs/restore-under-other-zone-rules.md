@@ -11,3 +11,5 @@
 **Left.** Rules that the nodes got after the backup leave no trace in it.
 
 **Test.** `RestoreDoubtsTest.otherZoneRulesAreNamedUnlessThePeriodsAreLogged`.
+
+**Checked** by a model that did not write this. It holds: without a `period` line, rules from after the backup are in nothing that a restore reads.

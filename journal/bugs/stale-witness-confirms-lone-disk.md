@@ -15,3 +15,6 @@
 **Cost.** With one replica, a restart beside any dead witness (up to eight) needs a vouch, and so does one with a new seed that is silent. The node file has a new field, which 0.4.0 ignores.
 
 **Test.** `OutgrownDiskTest.aMemberThatMissedTheGrowthConfirmsNothing`.
+
+**Checked** by a model that did not write this. What remains cannot be fixed while the later nodes are out of reach, if a pair is to restart unaided. The case `old-disk-of-grown-pair` decided 24 of 24 keys again in three runs, and none with seeds that name the later nodes.
+Beside running peers it decided none again, in two runs. In the one run that woke the frozen peers, the old disk then exited, and they had every first decision.

@@ -14,3 +14,6 @@ them has watched it pass. And records are dropped only by a time that a real maj
 Two that leap by 1 to 3 s while cut off can still stamp that far ahead: a node that runs only every 2 s must go on.
 
 **Tests.** `MajorityClockTest.twoOfFiveThatLeapTogetherHaveNoTimeUntilAMajorityAnswers` and `aTimeThatOnlyAMinorityHasConfirmedDropsNoRecords`.
+
+**Checked** by a model that did not write this. The small leap breaks the promise of stamps within a second. The two cannot tell it from a shared pause, but they could refuse after both, so it is a choice. No fix was tried.
+`AgreedTimeTest.expectedToFailTwoOfFiveThatLeapALittleWhileCutOffAreWithinASecond` shows it.

@@ -12,6 +12,6 @@ Nobody joins before all the founding's ranges are listed, so every founder is li
 
 **Not done.** Counting the replicas of unlisted identities by the leader's address book: in a large cluster that may lack them, and repair would still wait 30 s.
 
-**Cost.** No new format. A founder may be registered more than once, and a relay's publications are larger. A founder that never came is listed as `down`.
+**Cost.** No new format. A founder may be registered more than once, and a relay's publications are larger. A founder that never came is listed as `down`. This does not mend [a founding by two releases](older-founder-refused.md).
 
 **Test.** `BootstrapTest.aFounderThatNeverReportedIsListedAndItsHeirWaitsForItsReplicas`, with and without relays.

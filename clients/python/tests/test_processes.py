@@ -286,6 +286,22 @@ assert not signal.pthread_sigmask(signal.SIG_BLOCK, ())
 """)
 
 
+def test_expected_to_fail_a_scope_on_another_thread_cannot_take_sigterm(node: Node) -> None:
+    """A known issue: once the caller's thread starts none, this fails, and should demand that."""
+    node.run(f"""
+starters, start = [], threading.Thread.start
+threading.Thread.start = lambda new: starters.append(threading.current_thread()) or start(new)
+client = tallyhall.Client(url)
+def work():
+    with client.reservation("w", {ONE}):
+        pass
+caller = threading.Thread(target=work)
+caller.start()
+caller.join()
+assert caller in starters
+""")
+
+
 def test_a_signal_at_any_step_of_a_call_leaves_the_client_working(node: Node) -> None:
     node.run(f"""
 import itertools

@@ -39,6 +39,14 @@ test("a given fetch changes no decision, no read and no refusal of a ticketed ch
   assert.equal((await client.deleteLimit("w", "tokens", 3)).status, "conflict");
 });
 
+// A known issue: once this ends `unknown` the test fails, and should demand that.
+test("expected to fail: a charge whose unseen resend is refused ends unknown", async () => {
+  const replies = [ALLOWED, refusal("unauthorized")];
+  const send = async () => Response.json(replies.shift());
+  const client = new Client("http://a.invalid", { fetch: () => send().then(send) });
+  assert.equal((await client.charge("w", ONE)).status, "unauthorized");
+});
+
 test("the global fetch is trusted only on Node.js", async (t) => {
   assert.equal((await scripted(200, BUSY).client.charge("w", ONE)).status, "busy");
   const own = Object.getOwnPropertyDescriptor(globalThis, "navigator");

@@ -69,6 +69,26 @@ test("an exit names the work that was counted after closing", async () => {
   assert.ok(String(stderr).includes(startOfLogged(bill)), String(stderr));
 });
 
+// A known issue: once the work is logged this fails, and should demand that.
+test("expected to fail: an exit names the work of a worker thread", () => {
+  const work = `
+    import { parentPort } from "node:worker_threads";
+    import { ALLOWED, scripted } from "${new URL("script.js", import.meta.url)}";
+    const { client } = scripted(60_000, ALLOWED);
+    client.withStreamReservation("w", { tokens: 9 }, { key: "k" }, (hold) => {
+      hold.use("tokens", 2);
+      parentPort.postMessage("counted");
+      return new Promise((end) => setTimeout(end, 600_000));
+    });`;
+  const program = `
+    import { Worker } from "node:worker_threads";
+    const worker = new Worker(new URL("data:text/javascript,${encodeURIComponent(work)}"));
+    worker.on("message", () => process.exit(42));`;
+  const { status, stderr } = spawnSync(process.execPath, ["--input-type=module", "-e", program]);
+  assert.equal(status, 42, String(stderr));
+  assert.doesNotMatch(String(stderr), /"key":"k"/);
+});
+
 test("a program that ends in an outage exits, though its resends overlap", () => {
   const program = `
     import { setTimeout as sleep } from "node:timers/promises";

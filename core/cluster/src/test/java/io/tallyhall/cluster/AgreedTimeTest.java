@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -131,20 +132,55 @@ class AgreedTimeTest {
 
   @Test
   void theHalfOfAClusterThatIsLeftKeepsTheTimeThroughRestartsInTurn() {
-    TestCluster four = new TestCluster().plan(4);
-    for (int i = 0; i < 4; i++) {
-      four.nodes.get(i).zone = "zone" + Math.min(i, 2);
-    }
-    four.startAll().nodes.forEach(node -> node.latestStampMs = four.wallMillis());
-    four.run(30_000);
-    four.nodes.subList(2, 4).forEach(TestNode::kill);
-    four.run(10_000);
+    TestCluster four = halfOfFour();
 
     for (TestNode node : four.nodes.subList(0, 2)) {
       node.kill();
       node.start();
       four.await("it has the time", 20_000, () -> node.agreedClock().isKnown());
     }
+  }
+
+  /** A known issue: once they find a time by themselves, this fails, and should demand that. */
+  @Test
+  void expectedToFailTheHalfThatIsLeftFindsTheTimeAfterRestartingAtOnce() {
+    TestCluster four = halfOfFour();
+    List<TestNode> left = four.running();
+    left.forEach(TestNode::kill);
+    left.forEach(TestNode::start);
+    four.run(10_000);
+    left.forEach(
+        node -> four.admin(node, new AdminRequest.Vouch(node.name), AdminReply.Vouched.class));
+    four.run(60_000);
+    assertThat(left).noneMatch(node -> node.agreedClock().isKnown());
+
+    four.node("n3").wipe();
+    four.node("n3").start();
+    four.await(
+        "an empty node in a lost one's place ends the wait",
+        60_000,
+        () -> left.stream().allMatch(TestNode::isReady));
+  }
+
+  /** A known issue: once they are right or refuse, this fails, and should demand that. */
+  @Test
+  void expectedToFailTwoOfFiveThatLeapALittleWhileCutOffAreWithinASecond() {
+    TestCluster five = TestCluster.ready(5);
+    five.nodes.forEach(node -> node.latestStampMs = five.wallMillis());
+    five.run(10_000);
+    List<TestNode> two = five.nodes.subList(0, 2);
+    five.cutOff.addAll(two);
+    five.run(5_000);
+    two.forEach(node -> leap(node, 2_000));
+    five.run(5_000);
+    assertThat(two)
+        .allMatch(node -> node.agreedClock().isKnown())
+        .allMatch(node -> node.agreedClock().millis() - five.wallMillis() > 1_000);
+
+    five.cutOff.clear();
+    five.run(5_000);
+    assertThat(two)
+        .allMatch(node -> Math.abs(node.agreedClock().millis() - five.wallMillis()) < 10);
   }
 
   @Test
@@ -380,6 +416,18 @@ class AgreedTimeTest {
       assertThat(cluster.running())
           .allMatch(node -> !node.agreedClock().isKnown() || Math.abs(error(node)) < 10);
     }
+  }
+
+  private static TestCluster halfOfFour() {
+    TestCluster four = new TestCluster().plan(4);
+    for (int i = 0; i < 4; i++) {
+      four.nodes.get(i).zone = "zone" + Math.min(i, 2);
+    }
+    four.startAll().nodes.forEach(node -> node.latestStampMs = four.wallMillis());
+    four.run(30_000);
+    four.nodes.subList(2, 4).forEach(TestNode::kill);
+    four.run(10_000);
+    return four;
   }
 
   private long error(TestNode node) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.membership.BootstrapSettings;
+import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.platform.fake.MemoryDisk;
 import java.io.IOException;
 import java.util.List;
@@ -174,6 +175,22 @@ class BootstrapTest {
     cluster.startAll().run(5_000);
     assertThat(cluster.admin(cluster.node("n1"), ask, AdminReply.Health.class).state())
         .isEqualTo("healthy");
+  }
+
+  /** A known issue: once the format waits for every founder, this fails, and should demand that. */
+  @Test
+  void expectedToFailAFounderOfTheLastReleaseIsAdmittedBesideNewerOnes() {
+    TestCluster cluster = new TestCluster().plan(3);
+    TestNode older = cluster.node("n3");
+    older.format = ClusterFormat.RELEASE_0_4;
+    older.sendDelayNanos = 100_000_000;
+    cluster.nodes.forEach(TestNode::start);
+    cluster.run(30_000);
+    assertThat(cluster.nodes).map(TestNode::isReady).containsExactly(true, true, false);
+
+    older.kill();
+    older.format = ClusterFormat.NEWEST;
+    cluster.startAll().await("its upgrade lets it in", 60_000, () -> cluster.isWhole(3));
   }
 
   @Test

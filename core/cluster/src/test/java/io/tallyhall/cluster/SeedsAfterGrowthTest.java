@@ -2,6 +2,7 @@ package io.tallyhall.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.cluster.admin.AdminReply;
@@ -98,14 +99,25 @@ class SeedsAfterGrowthTest {
   void soDoesOneThatWasLeftAloneOnTheLastRelease() throws IOException {
     cluster.plan(2).nodes.forEach(node -> node.format = ClusterFormat.RELEASE_0_4);
     TestNode first = shrinkAndGrowAgain(cluster);
-    stopAndSetSeeds(first);
-    for (String copy : List.of("node-1", "node-2")) {
-      String content = new String(PieceFile.read(first.disk, copy).orElseThrow().getFirst(), UTF_8);
-      PieceFile.write(first.disk, copy, content.replace("wasAlone", "unknown").getBytes(UTF_8));
-    }
-    first.format = ClusterFormat.NEWEST;
+    upgradeWithoutSeeds(first);
 
     assertThatThrownBy(first::start).hasMessageContaining("its seeds must name another");
+  }
+
+  /** A known issue: once that start is refused, this fails, and should demand that. */
+  @Test
+  void expectedToFailSoDoesOneThatHasGivenAwayItsReplicaOfTheDirectory() throws IOException {
+    cluster.plan(2).nodes.forEach(node -> node.format = ClusterFormat.RELEASE_0_4);
+    TestNode first = shrinkAndGrowAgain(cluster);
+    TestNode spare = cluster.plan(1).node("n5");
+    spare.start();
+    cluster.await("it has joined", 60_000, spare::isReady);
+    cluster.admin(first, new AdminRequest.Drain("n1", false), AdminReply.Done.class);
+    cluster.await("it is drained", 60_000, () -> first.cluster.replicas().all().isEmpty());
+    cluster.run(5_000);
+    upgradeWithoutSeeds(first);
+
+    assertThatNoException().isThrownBy(first::start);
   }
 
   @Test
@@ -117,6 +129,15 @@ class SeedsAfterGrowthTest {
     cluster.node("n1").format = ClusterFormat.NEWEST;
 
     assertThat(cluster.startAll().listedNodes()).hasSize(3);
+  }
+
+  private static void upgradeWithoutSeeds(TestNode first) throws IOException {
+    stopAndSetSeeds(first);
+    for (String copy : List.of("node-1", "node-2")) {
+      String content = new String(PieceFile.read(first.disk, copy).orElseThrow().getFirst(), UTF_8);
+      PieceFile.write(first.disk, copy, content.replace("wasAlone", "unknown").getBytes(UTF_8));
+    }
+    first.format = ClusterFormat.NEWEST;
   }
 
   private static TestNode shrinkAndGrowAgain(TestCluster cluster) {
