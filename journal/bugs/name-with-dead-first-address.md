@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Tests.** `BackgroundResolverTest`.
+
+**The same in Python.** `AsyncClient` got past an address that refuses, but spent every request's time on a silent one. A model that went through the testers' leads showed it with a scripted node.
+It now begins after the address that was last silent (`test_a_name_whose_first_address_is_silent_is_reached_at_its_next`).

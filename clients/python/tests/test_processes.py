@@ -376,6 +376,29 @@ def test_a_look_up_that_outlasts_an_attempt_only_delays_the_async_client(
     assert asyncio.run(charge())
 
 
+@pytest.mark.parametrize("kind", ["blocking", "direct", "through httpx"])
+def test_a_name_whose_first_address_is_silent_is_reached_at_its_next(
+    node: Node, monkeypatch: pytest.MonkeyPatch, kind: str
+) -> None:
+    look_up, silent = socket.getaddrinfo, ("127.0.0.2", node.server_port)
+    url = f"http://{'a:b@' * (kind == 'through httpx')}localhost:{node.server_port}"
+
+    def look_up_both(_: object, *more: Any, **options: Any) -> object:
+        return look_up(silent[0], *more, **options) + look_up("127.0.0.1", *more, **options)
+
+    async def charge() -> Answer:
+        async with AsyncClient(url, timeout=20) as client:
+            return await client.charge("w", ONE)
+
+    # A listener whose queue is full answers nobody else.
+    with socket.create_server(silent, backlog=0), socket.create_connection(silent):
+        monkeypatch.setattr(socket, "getaddrinfo", look_up_both)
+        if kind == "blocking":
+            assert Client(url, timeout=20).charge("w", ONE)
+        else:
+            assert asyncio.run(charge())
+
+
 @pytest.mark.parametrize("kind", [Client, AsyncClient])
 def test_an_authority_that_a_transport_would_ignore_is_refused(kind: Any) -> None:
     transport = httpx.HTTPTransport() if kind is Client else httpx.AsyncHTTPTransport()

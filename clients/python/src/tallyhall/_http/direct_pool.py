@@ -25,6 +25,7 @@ class DirectPool:
         self._tls = tls
         self._resolver = Resolver()
         self._idle: dict[str, list[_Connection]] = {url: [] for url in urls}
+        self._last_silent: dict[httpx.URL, str] = {}
         self._closed = False
 
     async def exchange(self, batch: Batch, received: Callable[[bytes], None]) -> None:
@@ -71,12 +72,20 @@ class DirectPool:
         port = url.port or (443 if tls else 80)
 
         async def connect(address: str) -> _Connection:
-            _, connection = await asyncio.get_running_loop().create_connection(
-                _Connection, address, port, ssl=tls, server_hostname=host if tls else None
-            )
+            try:
+                _, connection = await asyncio.get_running_loop().create_connection(
+                    _Connection, address, port, ssl=tls, server_hostname=host if tls else None
+                )
+            except asyncio.CancelledError:
+                self._last_silent[url] = address
+                raise
             return connection
 
-        *others, last = await self._resolver.addresses(host, port)
+        addresses = list(dict.fromkeys(await self._resolver.addresses(host, port)))
+        # A silent address takes a request's whole time, so the next request begins after it.
+        silent = self._last_silent.get(url, "")
+        first = addresses.index(silent) + 1 if silent in addresses else 0
+        *others, last = addresses[first:] + addresses[:first]
         for address in others:
             with suppress(OSError):
                 return await connect(address)
