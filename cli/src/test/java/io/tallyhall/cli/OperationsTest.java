@@ -68,6 +68,29 @@ class OperationsTest {
   }
 
   @Test
+  void probesAndTicketsAreNotCountedAsFailedCalls() throws Exception {
+    try (ProcessCluster cluster = ProcessCluster.start(dir, 1)) {
+      Http http = cluster.http(0);
+      String limit = "/v1/workspaces/" + cluster.workspace(1) + "/limits/tokens";
+      double before = countedResponses(http);
+
+      http.once("GET", "/health/ready", new byte[0]);
+      http.header("Tallyhall-Ticket", "none").once("DELETE", limit, new byte[0]);
+
+      assertThat(countedResponses(http) - before).as("the first scrape alone").isEqualTo(1);
+    }
+  }
+
+  private static double countedResponses(Http http) {
+    return http.get("/metrics")
+        .body()
+        .lines()
+        .filter(line -> line.startsWith("tallyhall_http_responses_total"))
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+        .sum();
+  }
+
+  @Test
   void aLocalClusterStartsAgainOnOtherPorts() throws Exception {
     int port = ProcessCluster.freePorts(18);
     String workspace;

@@ -1,6 +1,7 @@
 package io.tallyhall.server.http;
 
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Request;
@@ -31,7 +32,11 @@ final class CallerTickets {
   }
 
   static boolean isWanted(HttpCall call) {
-    return call.headers().getAll(HEADER).equals(List.of(WANTED));
+    return isWanted(call.headers());
+  }
+
+  static boolean isWanted(HttpHeaders headers) {
+    return headers.contains(HEADER) && headers.getAll(HEADER).equals(List.of(WANTED));
   }
 
   /** 0 if the caller has none. */

@@ -230,7 +230,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (!HttpUtil.isKeepAlive(response)) {
       dropRequests();
     }
-    api.metrics.countHttpResponse(response.status().code());
+    if (exchange.showsHowCallersFare(response)) {
+      api.metrics.countHttpResponse(response.status().code());
+    }
     channel.write(
         exchange.sentAPart() ? new DefaultLastHttpContent(response.content()) : response,
         channel.voidPromise());

@@ -223,6 +223,14 @@ final class HttpExchange implements Responder {
     return response != null;
   }
 
+  /** A probe, and a request for a ticket, get 503 from a sound cluster too. */
+  boolean showsHowCallersFare(FullHttpResponse sent) {
+    boolean isProbe = head.method().equals(HttpMethod.OPTIONS) || head.uri().startsWith("/health/");
+    return !isProbe
+        && !(CallerTickets.isWanted(head.headers())
+            && sent.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE));
+  }
+
   /** Its head has been written, and what {@link #takeResponse} gives is the rest of its body. */
   boolean sentAPart() {
     return sentAPart;
