@@ -130,6 +130,29 @@ class StalledRepairTest {
   }
 
   @Test
+  void oneOfTwoNodesIsDrainedAfterAMoveWasCutShort() {
+    TestCluster cluster = TestCluster.ready(2);
+    TestNode mover = cluster.node("n2");
+    long id = mover.id();
+    long range =
+        cluster.groups().stream().filter(it -> !it.nodes().contains(id)).toList().getLast().group();
+    cluster.ask(mover, new AdminRequest.Move(range, "n1", "n2", 0));
+    for (int ms = 0; cluster.groups().stream().noneMatch(it -> it.voters().size() == 2); ms++) {
+      assertThat(ms).isLessThan(10_000);
+      cluster.run(1);
+    }
+    mover.kill();
+    mover.start();
+    cluster.run(20_000);
+    assertThat(cluster.groups()).anyMatch(it -> it.voters().size() == 2);
+
+    cluster.admin(mover, new AdminRequest.Drain("n2", false), AdminReply.Done.class);
+
+    cluster.await(
+        "the drain", 60_000, () -> mover.cluster.load().replicas() == 0 && cluster.isWhole(1));
+  }
+
+  @Test
   void ofTwoDrainsAtOnceOneIsRefused() {
     TestCluster cluster = TestCluster.ready(4);
     List<AdminReply> first = cluster.ask(cluster.node("n4"), new AdminRequest.Drain("n1", false));

@@ -361,10 +361,10 @@ public final class DirectoryService {
             .filter(other -> !drainsInTheLog.contains(other.member().id()))
             .filter(other -> liveness.isUp(other.member().id()))
             .count();
-    // A range keeps its size when members are removed.
+    // A range keeps its size when members are removed. Only a pair can give up a voter.
     int needed =
         state.ranges().all().stream()
-            .filter(range -> range.voters().contains(node))
+            .filter(range -> range.voters().contains(node) && range.voters().size() > 2)
             .mapToInt(range -> Math.min(replicasWanted, range.voters().size()))
             .reduce(ReplicationPolicy.wanted(state.members().size(), replicasWanted), Math::max);
     return staying >= needed
