@@ -184,6 +184,12 @@ class HttpProtocolTest {
   }
 
   @Test
+  void noCacheMayKeepARead() {
+    Http.Response usage = http.get("/v1/workspaces/" + workspace + "/usage").expect(200, "ok");
+    assertThat(usage.headers().allValues("Cache-Control")).containsExactly("no-store");
+  }
+
+  @Test
   void everyAnswerIsDatedAndADenialSaysWhenToComeBack() {
     http.send("PUT", "/v1/workspaces/" + workspace + "/limits/d", "{'limit':1,'period':'day'}");
     http.decide("charge", workspace, "all", ",'amounts':{'d':1}").expect(200, "allowed");

@@ -119,6 +119,7 @@ final class Responses {
     response
         .headers()
         .add(HttpHeaderNames.DATE, HttpDate.now())
+        .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
         .add(HttpHeaderNames.CONTENT_TYPE, type)
         .addInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
     return response;
