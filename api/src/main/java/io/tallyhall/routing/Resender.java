@@ -251,6 +251,16 @@ public final class Resender {
     }
   }
 
+  /** The same without what release 0.4.0 lacks, or null if it would then mean something else. */
+  private static @Nullable Request earlierFormOf(Request request) {
+    if (request instanceof Request.Decide decide && decide.op() == Op.EXTEND) {
+      return decide.withCallId(0);
+    }
+    return request instanceof Request.ListHolds list
+        ? new Request.ListHolds(list.workspace(), list.position(), list.max())
+        : null;
+  }
+
   /** One attempt of a call. An overdue one is replaced, but its decision still counts. */
   private final class CallAttempt implements AttemptListener {
     private final Call call;
@@ -292,9 +302,12 @@ public final class Resender {
       call.awaitedAnswers--;
       if (!Refusals.lacksTheRequest(answer)) {
         end(answer);
-      } else if (call.request instanceof Request.Decide decide && decide.op() == Op.EXTEND) {
-        call.request = decide.withCallId(0);
-        end(Router.busy("a node of an earlier release takes no call_id"));
+        return;
+      }
+      Request earlier = earlierFormOf(call.request);
+      if (earlier != null) {
+        call.request = earlier;
+        end(Router.busy("a node of an earlier release needs this call in another form"));
       } else {
         // A change needs no ticket there, so it need not wait for the upgrade.
         end(call.request instanceof Request.TakeTicket ? new Answer.Ticket(0) : AWAITS_UPGRADE);

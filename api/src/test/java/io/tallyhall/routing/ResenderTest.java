@@ -66,6 +66,18 @@ class ResenderTest {
     assertThat(((Answer.Retry) stage.answers.get(0)).message()).contains("upgrade");
   }
 
+  @Test
+  void anOlderLeaderIsAskedForHoldsWithoutTheirLimits() {
+    Position home = Position.home("w");
+    stage.resender.send(new Request.ListHolds("w", home, 10, true), 2_000, stage.answers::add);
+    stage.answerNext(new Answer.Refused(Status.INVALID, "no request has the tag 27"));
+    stage.pass(300);
+
+    assertThat(stage.answerNext(new Answer.Holds(List.of(), null)).request())
+        .isEqualTo(new Request.ListHolds("w", home, 10));
+    assertThat(stage.statuses()).containsExactly(Status.OK);
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"MOVING", "BUSY"})
   void afterALeaderLosesItsTermARefusalIsNotReported(Status status) {

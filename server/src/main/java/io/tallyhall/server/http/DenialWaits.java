@@ -177,18 +177,18 @@ final class DenialWaits {
     List<Answer.OpenHold> found = new ArrayList<>();
     CompletableFuture<@Nullable List<Answer.OpenHold>> done = new CompletableFuture<>();
     reader.timer.after(PATIENCE_MS, () -> done.complete(null));
-    readHolds(new HoldPages(reader.ask, workspace), Position.home(workspace), found, done);
+    readHolds(reader, workspace, Position.home(workspace), found, done);
     return done;
   }
 
   private static void readHolds(
-      HoldPages pages,
+      Reader reader,
+      String workspace,
       Position from,
       List<Answer.OpenHold> found,
       CompletableFuture<@Nullable List<Answer.OpenHold>> done) {
-    pages.read(
-        from,
-        MOST_HOLDS - found.size(),
+    reader.ask.accept(
+        new Request.ListHolds(workspace, from, MOST_HOLDS - found.size(), true),
         answer -> {
           if (!(answer instanceof Answer.Holds page) || done.isDone()) {
             done.complete(null);
@@ -196,7 +196,7 @@ final class DenialWaits {
           }
           found.addAll(page.holds());
           if (page.next() != null && found.size() < MOST_HOLDS) {
-            readHolds(pages, page.next(), found, done);
+            readHolds(reader, workspace, page.next(), found, done);
           } else {
             done.complete(found);
           }

@@ -238,19 +238,17 @@ final class WorkspaceEndpoints {
   }
 
   private static void fillHolds(HttpCall call, Page<Answer.OpenHold> page, Position from) {
-    new HoldPages(call::ask, workspace(call))
-        .read(
-            from,
-            page.room(),
-            answer -> {
-              if (!(answer instanceof Answer.Holds(List<Answer.OpenHold> found, Position next))) {
-                call.reply(Responses.of(answer));
-              } else if (page.takesMoreAfter(found) && next != null) {
-                fillHolds(call, page, next);
-              } else {
-                call.reply(Responses.of(new Answer.Holds(page.items(), next)));
-              }
-            });
+    call.ask(
+        new Request.ListHolds(workspace(call), from, page.room(), true),
+        answer -> {
+          if (!(answer instanceof Answer.Holds(List<Answer.OpenHold> found, Position next))) {
+            call.reply(Responses.of(answer));
+          } else if (page.takesMoreAfter(found) && next != null) {
+            fillHolds(call, page, next);
+          } else {
+            call.reply(Responses.of(new Answer.Holds(page.items(), next)));
+          }
+        });
   }
 
   private static String workspace(HttpCall call) {
