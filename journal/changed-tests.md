@@ -260,3 +260,4 @@ One promise is weaker than in 0.4.0: a clean restart beside a dead node goes una
 - The TypeScript tests' scripted nodes stand in for Node.js's global `fetch` instead of coming through the `fetch` option, which is [no longer trusted to send once](bugs/resending-fetch-hides-charge.md). Their assertions are the same. Tests of a logged bill, in all three clients, also expect [its time](bugs/bill-made-again-after-lost-keys.md).
 - `HttpProtocolTest`'s denial in a split workspace is sent again while its `Retry-After` is 5, the stated answer when [a read takes over 400 ms](bugs/retry-after-from-some-holds.md). Its bounds are the same.
 - `ExitInOutageTest` hung for good on a crowded machine: its JVM took 6 s to connect, and the reservation had 3 s. It now connects first, and ends if it gets no hold. Its assertions are the same.
+- `FolderCopiesTest` vouches with a ticket, as an HTTP caller does. Its bare vouch had hidden [a fault](bugs/vouch-never-reaches-moved-node.md). The assertions are the same.

@@ -12,6 +12,7 @@ All of it on one machine of 32 cores, mostly crowded, and by models. None of it 
 | Those last 30 and the three | d706e9de | Right, but for `slow-peer-election`, whose last row took 19 s against 15 on shared cores, and `vouch-revives-replaced-original`, which has an adapted copy. `slow-leader-never-hands-over` failed its set-up again, and was right in a third run |
 | 192 of 193 | 76c5cda0 | 180 right. `no-way-back` and `slow-peer-election` (21 s) are open. Nine have adapted copies or options, which were not run again, and `slow-leader-never-hands-over` failed its set-up |
 | Those nine, adapted anew by a model that had not written their fixes | 5c89bd56 | All right. On 0.4.0 five show their fault, the two of `export` lack their options, and `restore-bills-overage-after-plan-change` is right. So is `growth-waits-for-absent-seed`, whose copy asks for [another answer](bugs/growth-waits-for-absent-seed.md) than the original |
+| Those nine and `slow-leader-never-hands-over`, adapted again by another model | 34ba7405 | Eight right. Two could not be set up, for [a new fault](bugs/vouch-never-reaches-moved-node.md), and are right with its fix. The five about lost keys show their fault on 0.4.0 |
 
 Of the first two rows, six ran as [adapted copies](changed-tests.md). Rerunning those that 0.4.0 passes found two new faults: [async-head-of-line](bugs/async-head-of-line.md) and [tz-update-breaks-next-month](bugs/tz-update-breaks-next-month.md).
 
