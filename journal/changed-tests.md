@@ -107,6 +107,8 @@ With those below removed, 1,000 ordinary seeds and 1,200 with the faults in ques
 
 Later, 1 of 450 seeds stalled beside a dead node and a voter 2 s away: a read and a check of a split workspace got `busy` for a minute.
 No node had been given up, and the promises cover that delay, so the excuse stays out. The stall was [the simulation's own](bugs/far-voter-slow-first-call.md).
+It did not return in 554 seeds with splits and a lasting round trip of 1.5 to 3 s. Two of them stalled otherwise. A simulated node may be given up after 1 s of silence, not 30,
+so the far node was removed as its delay began, and another died before the replacement had a vote. That is a stated limit, and the check still does not excuse it.
 
 The history check's allowance for `replayed` marks stays, since it cannot see a node's own resends; the simulation excuses none.
 Its two missed planted bugs, and the others that only named tests catch, were not tried again.
@@ -235,7 +237,8 @@ What it restored or added has had no further check.
 | `CallersLog`, `RestoredKey` | The log has `release` lines, as the runbook asks (seed 66019693) | As strict for such a log. One without them is no longer simulated |
 | Simulation, P8 | What remained may be denied in the period before the read's (seed 66024878) | Looser, and right: two clocks may differ, and every stamp must still be within a second |
 | `Runbook` | The operator sets the clocks if no range has a time (seed 66102574) | **Looser: it excuses [a stall](bugs/four-nodes-one-dead-one-wrong-clock.md).** That is now an expected failure and a known issue |
-| `StatusCheck`, a lost leader | A node that still waits for one may be ready for 11 s, not 5 (seed 66030846) | **Looser, and not restored.** The manual's 2 s hold only from when the node notices. No answer is excused |
+| `StatusCheck`, a lost leader | A node that still waits for one may be ready for 11 s, not 5 (seed 66030846) | **Looser, and restored** once [the product was fixed](bugs/ready-under-a-lost-leader.md) |
+| `StatusCheck`, a brief return | Also looks just before a process ends (seed 66126374) | The same bounds. It had [joined two short troubles into a long one](bugs/status-check-misses-a-brief-return.md) |
 | `WrongClocks` | No second clock jumps in seeds with a power cut everywhere (seed 66031088) | Looser than just before, and as strict as 0.4.0. Two equally wrong clocks were no minority there. Seeds in which two are a minority lose the combination too |
 | `restart.pml`, other planted bugs | Follow the code | As strict |
 | Case `large-founding-loses-first-disk` | One seed | Fair. Ran the old form once: it passes |

@@ -111,7 +111,7 @@ restored keys were at once too old. Not covered: tokens, `--limits`, `--skip-dam
 
 ## Status and readiness
 
-`StatusCheck` reads every replica five times a second, and notes each trouble with its start: a node down, a voter behind, keys missing, a range that applies nothing.
+`StatusCheck` reads every replica five times a second and as any process ends, and notes each trouble with its start: a node down, a voter behind, keys missing, a range that applies nothing.
 In half of the seeds it also asks any node for `status` about once a second. The rest do not, since asking refreshes routes and could hide a fault.
 
 | It demands | Of a trouble that is older than a report |
@@ -124,8 +124,6 @@ A report's age is 5 s and four times the longest trip of any frame meanwhile. It
 A node's first readiness must also come with every entry that was applied before it started, in each group that it has heard of. [What it found](bugs/status-healthy-with-a-replica-behind.md).
 
 With a working directory, the children of a split that only stopped nodes have applied need not be counted: `status` gives their keys to the parent, and no running node knows better.
-
-A node may stay ready for 11 s while it still waits for a leader that is gone, since a follower's timeout grows to 8 s and readiness has 2 s of grace. Seed 66030846 took 5.6 s. Once it sees no leader, or has no time, the 5 s hold.
 
 A second clock jumps only in seeds without a power cut everywhere. In seed 66031088 two clocks were both two days ahead when every node started. That is no minority, and looks like two days of downtime. The cluster stamped that time, and refused once the clocks were set back.
 

@@ -4,6 +4,7 @@ import io.tallyhall.cluster.clock.MajorityClock;
 import io.tallyhall.cluster.gossip.NodeReporter;
 import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.platform.Timers;
+import io.tallyhall.replication.host.ReplicaHost;
 
 /** Whether a running node is in touch with a part of the cluster that can decide. */
 final class Availability {
@@ -13,14 +14,20 @@ final class Availability {
   private final Timers timers;
   private final MajorityClock agreedClock;
   private final LocalReplicas replicas;
+  private final ReplicaHost host;
   private final NodeReporter reporter;
   private long lastAvailableMillis;
 
   Availability(
-      Timers timers, MajorityClock agreedClock, LocalReplicas replicas, NodeReporter reporter) {
+      Timers timers,
+      MajorityClock agreedClock,
+      LocalReplicas replicas,
+      ReplicaHost host,
+      NodeReporter reporter) {
     this.timers = timers;
     this.agreedClock = agreedClock;
     this.replicas = replicas;
+    this.host = host;
     this.reporter = reporter;
     this.lastAvailableMillis = timers.nowMillis();
   }
@@ -37,6 +44,6 @@ final class Availability {
   }
 
   private boolean seesALeader() {
-    return replicas.hasRanges() ? replicas.anyRangeHasALeader() : reporter.wasAnswered();
+    return replicas.hasRanges() ? host.anyRangeIsInTouch() : reporter.wasAnswered();
   }
 }

@@ -139,7 +139,7 @@ final class MemberServices {
             host,
             meter,
             peerLoads);
-    availability = new Availability(base.timers, base.agreedClock, base.replicas, reporter);
+    availability = new Availability(base.timers, base.agreedClock, base.replicas, host, reporter);
     readiness =
         new Readiness(
             base.timers,

@@ -51,6 +51,9 @@ final class Election {
   private boolean isPreCandidate;
   private int quietTicks;
 
+  /** Unlike {@link #quietTicks}, it goes on while a vote waits for the disk. */
+  private int leaderSilentTicks;
+
   /** With a leader, this is only the jitter on top of {@link #leaderTimeout}. */
   private int timeoutTicks;
 
@@ -79,6 +82,10 @@ final class Election {
 
   long leader() {
     return leader;
+  }
+
+  boolean isInTouch() {
+    return leader != Raft.NOBODY && leaderSilentTicks < Timeouts.OUT_OF_TOUCH;
   }
 
   /** For how long this replica could have had a leader and has not, at most the longest timeout. */
@@ -110,7 +117,7 @@ final class Election {
       leader = node;
       waitTicks(0, Timeouts.ELECTION_JITTER);
     }
-    quietTicks = 0;
+    heardPulse(0);
   }
 
   /** How long it has come to wait for a slow leader; 0 beside a prompt one. */
@@ -121,6 +128,7 @@ final class Election {
   /** The leader's node was heard that long ago, which does for a follower that sleeps. */
   void heardPulse(int ticksAgo) {
     quietTicks = ticksAgo;
+    leaderSilentTicks = ticksAgo;
   }
 
   /** Whether ticks would change nothing for as long as the leader is heard. */
@@ -160,6 +168,7 @@ final class Election {
     suspicionTicksLeft = Math.max(suspicionTicksLeft - 1, 0);
     nominatedTicksLeft = Math.max(nominatedTicksLeft - 1, 0);
     awaitedTicks = Math.min(awaitedTicks + 1, Timeouts.LONGEST);
+    leaderSilentTicks = Math.min(leaderSilentTicks + 1, Timeouts.LONGEST);
     preVotes.tick();
     answers.tick();
     leaderTimeout.tick(leader != Raft.NOBODY && quietTicks < leaderTimeout.promptWithin());

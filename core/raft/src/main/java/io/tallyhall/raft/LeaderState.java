@@ -182,6 +182,10 @@ final class LeaderState {
     return ticksWithoutCommit >= Math.max(Timeouts.STALLED, quorumTimeout.ticks());
   }
 
+  boolean isInTouch() {
+    return hasQuorum(log.membership(), Timeouts.OUT_OF_TOUCH);
+  }
+
   boolean hears(long node) {
     Progress follower = find(node);
     return follower != null && follower.answeredWithin(quorumTimeout.ticks());

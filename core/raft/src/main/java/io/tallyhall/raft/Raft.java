@@ -275,6 +275,9 @@ public interface Raft {
   /** Who leads or is about to, as far as this replica knows, or {@link #NOBODY}. */
   long leader();
 
+  /** It has lately heard its leader or, as leader, a quorum. Slow ones are waited for longer. */
+  boolean isInTouch();
+
   long term();
 
   /** The last vote written, or the one it started with. */

@@ -382,6 +382,12 @@ final class RaftReplica implements Raft {
   }
 
   @Override
+  public boolean isInTouch() {
+    LeaderState leadership = role.leadership();
+    return leadership == null ? election.isInTouch() : leadership.isInTouch();
+  }
+
+  @Override
   public long term() {
     return durability.term();
   }

@@ -53,6 +53,9 @@ final class Timeouts {
   /** How long the log is kept for a follower that has just been sent a snapshot. */
   static final int CATCH_UP = 600;
 
+  /** A leader or quorum that is silent for this long is reported so, though still waited for. */
+  static final int OUT_OF_TOUCH = 40;
+
   /** A voter that lacks a committed entry for this long is reported as behind. */
   static final int BEHIND = 40;
 

@@ -154,6 +154,22 @@ class ElectionTest {
   }
 
   @Test
+  void aFollowerWhoseVoteWaitsForTheDiskStillMissesItsLeader() {
+    var group = new TestGroup(3);
+    group.node(3).syncMillis = 10_000;
+    group.run(100);
+    group.node(1).act(raft -> raft.transferTo(2));
+    group.await(() -> group.raft(3).leader() == 2);
+    assertThat(group.raft(3).isInTouch()).isTrue();
+
+    group.isolate(3);
+    group.run(2_100);
+
+    assertThat(group.raft(3).leader()).isEqualTo(2);
+    assertThat(group.raft(3).isInTouch()).isFalse();
+  }
+
+  @Test
   void aVoteLeavesOnlyOnceSynced() {
     var group = new TestGroup(3);
     group.isolate(2);

@@ -14,6 +14,7 @@ import io.tallyhall.raft.Raft;
 import io.tallyhall.raft.RaftClock;
 import io.tallyhall.raft.VouchOutcome;
 import io.tallyhall.replication.Arrears;
+import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.PastRuns;
 import io.tallyhall.replication.ReplicaListener;
 import io.tallyhall.replication.ReplicaProgress;
@@ -272,6 +273,11 @@ public final class ReplicaHost {
     return repair.isNeeded()
         ? replicas.all().stream().filter(repair::isNeededBy).map(LocalReplica::group).toList()
         : List.of();
+  }
+
+  /** Leaves out the directory. */
+  public boolean anyRangeIsInTouch() {
+    return replicas.any(each -> each.group() != Groups.DIRECTORY && each.raft().isInTouch());
   }
 
   public Arrears arrears() {

@@ -105,6 +105,10 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     return List.copyOf(byGroup.values());
   }
 
+  public boolean any(Predicate<LocalReplica> test) {
+    return byGroup.values().stream().anyMatch(test);
+  }
+
   /** Whether such a replica here has that position. */
   boolean hasOwner(Position position, Predicate<LocalReplica> suits) {
     Predicate<LocalReplica> owns = replica -> replica.owns(position) && suits.test(replica);

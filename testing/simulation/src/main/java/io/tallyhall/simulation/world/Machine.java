@@ -399,6 +399,9 @@ public final class Machine {
     if (process == null) {
       return;
     }
+    if (process.hasOpened()) {
+      cluster.beforeAProcessEnds.run();
+    }
     process.countPaths();
     process.end(closingConnections);
     process = null;

@@ -31,6 +31,7 @@ public final class SimulatedCluster {
   private final List<Machine> machines = new ArrayList<>();
   private final Map<String, Machine> byAddress = new HashMap<>();
   private BiConsumer<FaultPoint, Machine> onFaultPoint = (_, _) -> {};
+  Runnable beforeAProcessEnds = () -> {};
 
   /** Gives the tuning of a machine's next process, which must report to the listener. */
   public interface Tuner {

@@ -199,6 +199,10 @@ public final class SimulatedProcess implements Workers, Clock {
     world.after(end - world.elapsed(), () -> input(_ -> callback[0].run()));
   }
 
+  boolean hasOpened() {
+    return node != null;
+  }
+
   Node node() {
     return requireNonNull(node);
   }

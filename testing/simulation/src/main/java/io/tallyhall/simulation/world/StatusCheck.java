@@ -36,16 +36,12 @@ public final class StatusCheck {
   /** An empty replica that has had no leader for this long is dropped, and holds nothing up. */
   private static final long STRAY_LIFE = 29 * SECOND;
 
-  /** After slow elections a follower waits 8 s for its leader, and readiness has 2 s of grace. */
-  private static final long BEYOND_A_REPORT_TO_MISS_A_LEADER = 6 * SECOND;
-
   private enum Kind {
     NODE_DOWN,
     REPLICA_BEHIND,
     KEYS_MISSING,
     NO_DECISIONS,
-    READY_IN_VAIN,
-    READY_UNDER_A_LOST_LEADER
+    READY_IN_VAIN
   }
 
   /**
@@ -72,12 +68,19 @@ public final class StatusCheck {
   }
 
   /** Asking for status refreshes routes, which could hide a fault, so half of the runs do not. */
-  public static void start(World world, SimulatedCluster cluster) {
+  public static StatusCheck start(World world, SimulatedCluster cluster) {
     StatusCheck check = new StatusCheck(world, cluster);
     check.keepLooking();
+    // A node may return, catch up and die between two looks. Its troubles then begin anew.
+    cluster.beforeAProcessEnds = check::look;
     if (check.random.chance(0.5)) {
       check.keepAsking();
     }
+    return check;
+  }
+
+  boolean demandsAReport() {
+    return !olderThanAReportAt(world.elapsed()).isEmpty();
   }
 
   private void keepLooking() {
@@ -115,14 +118,8 @@ public final class StatusCheck {
       // A copy may stand in for its original, and a sleeper cannot tell that its reports have aged.
       troubles.clear();
     }
-    demandUnready(Kind.READY_IN_VAIN, world.elapsed());
-    demandUnready(
-        Kind.READY_UNDER_A_LOST_LEADER, world.elapsed() - BEYOND_A_REPORT_TO_MISS_A_LEADER);
-  }
-
-  private void demandUnready(Kind kind, long time) {
-    for (Trouble trouble : olderThanAReportAt(time)) {
-      if (trouble.kind() == kind) {
+    for (Trouble trouble : olderThanAReportAt(world.elapsed())) {
+      if (trouble.kind() == Kind.READY_IN_VAIN) {
         throw violation("node " + trouble.node() + " is ready with no leader or no time");
       }
     }
@@ -158,12 +155,8 @@ public final class StatusCheck {
           machine.replicas().stream().filter(view -> view.group() != Groups.DIRECTORY).toList();
       if (!ranges.isEmpty() && ranges.stream().noneMatch(view -> hasLeader(view.group()))) {
         long stage = ranges.stream().mapToLong(ReplicaView::term).sum();
-        note(new Trouble(Kind.READY_UNDER_A_LOST_LEADER, 0, process.id(), stage), 0, before);
-        if (ranges.stream().allMatch(view -> view.leader() == 0)) {
-          note(new Trouble(Kind.READY_IN_VAIN, 0, process.id(), stage), 0, before);
-        }
-      }
-      if (process.node().agreedMillis() == null) {
+        note(new Trouble(Kind.READY_IN_VAIN, 0, process.id(), stage), 0, before);
+      } else if (process.node().agreedMillis() == null) {
         note(new Trouble(Kind.READY_IN_VAIN, 0, process.id(), -1), 0, before);
       }
     }
