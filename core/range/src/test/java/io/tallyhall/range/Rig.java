@@ -52,6 +52,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
     StateMachine machine;
     Bounds bounds;
     boolean frozen;
+    long confirmedUntilMs = Long.MAX_VALUE;
     private int pipeline;
 
     Range(Bounds bounds, StateMachine machine, StateMachine follower) {
@@ -70,6 +71,16 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
     @Override
     public boolean canPropose() {
       return true;
+    }
+
+    @Override
+    public boolean mustConfirmTime() {
+      return confirmedUntilMs != Long.MAX_VALUE;
+    }
+
+    @Override
+    public long latestStampMillis() {
+      return confirmedUntilMs;
     }
 
     @Override
@@ -309,6 +320,10 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
 
   long storedAtMs(String key) {
     return requireNonNull(stored.get(Position.of(SHOP, key))).endedAtMs();
+  }
+
+  void forget(String key) {
+    stored.remove(Position.of(SHOP, key));
   }
 
   long usedBytes() {

@@ -88,6 +88,8 @@ public final class KeyCalls implements CallRows {
       new KeyAttempt(this, attempt).awaitCopy();
     } else if (hold != null) {
       onHold(attempt, request, hold);
+    } else if (attempt.knownRecord() instanceof KeyRecords.Stored record) {
+      new KeyAttempt(this, attempt).found(record);
     } else if (records.isAbsent(position, attempt.filesRuledOut())) {
       onNewKey(attempt, request);
     } else {

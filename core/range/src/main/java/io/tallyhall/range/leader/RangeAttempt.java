@@ -7,6 +7,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.bytes.Prefetch;
 import io.tallyhall.storage.KeyRecords;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt at a request. It is answered exactly once. The thread that decodes the request makes
@@ -35,6 +36,25 @@ public abstract class RangeAttempt {
   }
 
   public abstract void reply(Answer answer);
+
+  /** Its key's record, if an earlier look-up found one. That may have expired since. */
+  public KeyRecords.@Nullable Stored knownRecord() {
+    return null;
+  }
+
+  final RangeAttempt knowing(KeyRecords.Stored record) {
+    return new RangeAttempt(request, position, deadlineNanos) {
+      @Override
+      public void reply(Answer answer) {
+        RangeAttempt.this.reply(answer);
+      }
+
+      @Override
+      public KeyRecords.Stored knownRecord() {
+        return record;
+      }
+    };
+  }
 
   /** A random number that stands for the connection that it came by. */
   public int caller() {

@@ -57,7 +57,7 @@ public final class TimeGate {
         new KeyRecords.Lookup() {
           @Override
           public void found(KeyRecords.Stored record) {
-            resume(attempt, start);
+            resume(attempt.knowing(record), start);
           }
 
           @Override
