@@ -42,6 +42,7 @@ public final class HealthCheck {
   private final Set<Long> up = new HashSet<>();
   private final Map<Long, Integer> rangesLedByReporter = new HashMap<>();
   private final Set<Long> namedAsLed = new HashSet<>();
+  private final Set<Long> namingAllTheyLead = new HashSet<>();
   private final Map<Long, List<Long>> silentByReporter = new HashMap<>();
   private final Set<String> upNames = new HashSet<>();
   private final List<AdminReply.SlowNode> slow = new ArrayList<>();
@@ -71,6 +72,9 @@ public final class HealthCheck {
     }
     rangesLedByReporter.put(node, report.load().leaders());
     report.led().forEach(range -> namedAsLed.add(range.group()));
+    if (report.led().size() >= report.load().leaders()) {
+      namingAllTheyLead.add(node);
+    }
     silentByReporter.put(node, report.silent());
     SlowResource slowResource = report.load().slow();
     if (slowResource != null && slow.size() < MAX_WAITS) {
@@ -214,22 +218,28 @@ public final class HealthCheck {
       return () -> waitOf(group, List.of(group.leader()), text);
     } else if (stalledLeaders.containsKey(group.group())) {
       return () -> waitForAMajorityToStore(group.group());
-    } else if (hasLostItsLeader(group)) {
+    } else if (hasLostItsLeader(group, !withoutMajority.isEmpty())) {
       String text = "a new leader or, if its other nodes have no replica of it, for %1$s: %3$s";
-      return () -> waitOf(group, List.of(group.leader()), text);
+      List<Long> awaited = up.contains(group.leader()) ? group.voters() : List.of(group.leader());
+      return () -> waitOf(group, downAmong(awaited), text);
     }
     return null;
   }
 
   /** Voters that have no replica report no trouble, and elect nobody. */
-  private boolean hasLostItsLeader(RangeDescriptor group) {
+  private boolean hasLostItsLeader(RangeDescriptor group, boolean amidAnOutage) {
     long leader = group.leader();
-    return group.group() != Groups.DIRECTORY
-        && !up.contains(leader)
-        && !namedAsLed.contains(group.group())
-        && group.voters().stream()
-            .filter(up::contains)
-            .allMatch(voter -> silentByReporter.getOrDefault(voter, List.of()).contains(leader));
+    if (group.group() == Groups.DIRECTORY || namedAsLed.contains(group.group())) {
+      return false;
+    } else if (up.contains(leader)) {
+      // Its report alone raises no alarm, since that may be older than its election.
+      return amidAnOutage
+          && namingAllTheyLead.contains(leader)
+          && !downAmong(group.voters()).isEmpty();
+    }
+    return group.voters().stream()
+        .filter(up::contains)
+        .allMatch(voter -> silentByReporter.getOrDefault(voter, List.of()).contains(leader));
   }
 
   /** A leader without a majority steps down within a second, so its own report outweighs theirs. */

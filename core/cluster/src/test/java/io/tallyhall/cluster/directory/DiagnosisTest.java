@@ -205,6 +205,28 @@ class DiagnosisTest {
   }
 
   @Test
+  void soIsAChildThatItsListedLeaderHasLostAndTheOtherRunningVoterNeverHad() {
+    List<Long> voters = List.of(1L, 2L, 3L);
+    var parent = new RangeDescriptor(RANGE, Bounds.ALL, 2, 1, 1, voters, List.of());
+    var child = new RangeDescriptor(RANGE + 1, Bounds.ALL, 2, 1, 2, voters, List.of());
+    leading(2, 0, null);
+    up(3, LEADERLESS);
+
+    Wait wait = healthCheck.health(3, List.of(parent, child), 3, "n2").unavailable().getLast();
+
+    assertThat(wait.range()).isEqualTo(child.group());
+    assertThat(wait.nodes()).containsExactly("n1");
+  }
+
+  @Test
+  void aLeaderWhoseReportIsOlderThanItsElectionHasLostNothing() {
+    leading(2, 0, null);
+    up(3, List.of(), List.of());
+
+    assertThat(healthLedBy2().unavailable()).isEmpty();
+  }
+
+  @Test
   void aLeaderThatAFollowerStillHearsIsNotDead() {
     missing(3, 2, List.of());
     up(4, List.of(), List.of());
