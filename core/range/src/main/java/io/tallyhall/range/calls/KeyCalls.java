@@ -84,12 +84,13 @@ public final class KeyCalls implements CallRows {
     if (!keys.enter(attempt, request.op() == Op.COMMIT, onlyWaits)) {
       return;
     }
+    KeyRecords.Stored known = attempt.knownRecord();
     if (onlyWaits) {
       new KeyAttempt(this, attempt).awaitCopy();
     } else if (hold != null) {
       onHold(attempt, request, hold);
-    } else if (attempt.knownRecord() instanceof KeyRecords.Stored record) {
-      new KeyAttempt(this, attempt).found(record);
+    } else if (known != null) {
+      new KeyAttempt(this, attempt).found(known);
     } else if (records.isAbsent(position, attempt.filesRuledOut())) {
       onNewKey(attempt, request);
     } else {
