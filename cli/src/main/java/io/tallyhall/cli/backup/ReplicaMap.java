@@ -119,6 +119,25 @@ final class ReplicaMap {
   }
 
   /**
+   * The names of nodes that have that position, and disagree with another of them about its
+   * history.
+   */
+  synchronized Set<String> rivalsAt(Position position) {
+    List<BackupReply.Self> holders =
+        inventories.values().stream()
+            .filter(node -> node.replicas().stream().anyMatch(it -> it.bounds().contains(position)))
+            .flatMap(node -> Stream.ofNullable(node.self()))
+            .toList();
+    Set<String> rivals = new TreeSet<>();
+    for (BackupReply.Self one : holders) {
+      holders.stream()
+          .filter(other -> one.rivals().contains(other.name()))
+          .forEach(other -> rivals.addAll(List.of(one.name(), other.name())));
+    }
+    return rivals;
+  }
+
+  /**
    * The replicas with that position, of the range that was split off last. Those of its ancestors
    * are behind, since they have not applied the split.
    */

@@ -264,6 +264,12 @@ final class StretchCopier {
     if (away.isPresent()) {
       throw new ClusterAccess.Unavailable(away.get() + " has it, and has stopped answering");
     }
+    Set<String> rivals = map.rivalsAt(first);
+    if (!rivals.isEmpty()) {
+      throw new ClusterAccess.Unavailable(
+          "the folders of %s have different histories; stop the node whose folder ran in a trial"
+              .formatted(String.join(", ", rivals)));
+    }
     Part part = bestLeftAt(first);
     passedOver.addAll(map.silentNodes());
     RecordSpan all = new RecordSpan(part.bounds(), 0, Long.MAX_VALUE);

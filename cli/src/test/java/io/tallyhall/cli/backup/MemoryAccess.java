@@ -65,15 +65,25 @@ final class MemoryAccess implements ClusterAccess {
   }
 
   MemoryAccess(int nodes, long seed, long startMs, Zones zones) throws IOException {
+    this(nodes, seed, startMs, zones, Map.of());
+  }
+
+  private MemoryAccess(
+      int nodes, long seed, long startMs, Zones zones, Map<String, MemoryDisk> originals) {
     random = new SplittableRandom(seed);
     names = IntStream.range(0, nodes).mapToObj(i -> "n" + i).toList();
     cluster = new SteppedCluster(names, SMALL, zones);
     cluster.clock().advanceMillis(startMs);
     for (String name : names) {
-      disks.put(name, new MemoryDisk(random.split()));
+      MemoryDisk original = originals.get(name);
+      disks.put(name, original == null ? new MemoryDisk(random.split()) : original.copy());
       start(name);
     }
     await("readiness", cluster::isReady);
+  }
+
+  MemoryAccess copyForATrial(long seed) {
+    return new MemoryAccess(names.size(), seed, millis(), Zones.UTC_ONLY, disks);
   }
 
   void start(String name) {

@@ -158,6 +158,24 @@ class SalvageSourcesTest extends LoadedCluster {
     assertThat(manifest().parts()).noneMatch(BackupManifest.Part::cutLog);
   }
 
+  @Test
+  void aSalvageDoesNotChooseBetweenATrialsFolderAndARealOne() throws IOException {
+    MemoryAccess trial = source.copyForATrial(2);
+    trial.pause(5_000);
+    runLoad(300);
+    source.pause(8_000);
+    source.names.forEach(source::cutPower);
+    source.cluster.start("n1", trial.diskOf("n1").copy(), source.random.split());
+    source.start("n2");
+
+    assertThatThrownBy(() -> Backup.take(source, folder, SALVAGE, source.random, _ -> {}))
+        .hasMessageContaining("the folders of n1, n2 have different histories");
+
+    source.cutPower("n1");
+    Backup.take(source, folder, SALVAGE, source.random, _ -> {});
+    assertRestores();
+  }
+
   private static BackupReply withoutLeaders(
       BackupReply.Inventory node, long lastIndex, boolean damaged) {
     return new BackupReply.Inventory(

@@ -86,6 +86,17 @@ final class MemoryCluster {
     return disk;
   }
 
+  /** Returns the trial, which runs on copies of all the disks. */
+  MemoryCluster restartBesideATrial() throws IOException {
+    MemoryCluster trial = new MemoryCluster(names, 2, 10_000);
+    for (String name : names) {
+      MemoryDisk disk = kill(name);
+      trial.start(name, disk.copy());
+      start(name, disk);
+    }
+    return trial;
+  }
+
   void jumpEveryClock(long millis) {
     cluster.clock().jumpWallMillis(millis);
   }

@@ -64,7 +64,9 @@ final class Reports {
     // A new learner may have asked a member that does not yet know that it was added.
     boolean isBeingAdded = log.isEmpty() && hasLeader && !report.question().equals(Question.IDLE);
     Membership settled = report.settled();
+    // A replica that has not recovered may have the members of a trial.
     if (isBeingAdded
+        || report.recoveringRun() != 0
         || !log.settledMembership().since().isBefore(settled.since())
         || !excludes(settled)) {
       return Optional.empty();

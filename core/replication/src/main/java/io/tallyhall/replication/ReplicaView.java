@@ -34,6 +34,11 @@ public record ReplicaView(
     List<Long> unheard,
     boolean damaged) {
 
+  /** Until its peers have answered, nothing shows that it has the cluster's history. */
+  public boolean mayBeFromATrial() {
+    return waitsFor == Wait.PEERS || waitsFor == Wait.RIVALS;
+  }
+
   /** What keeps a replica from taking full part. */
   public enum Wait {
     NOTHING,

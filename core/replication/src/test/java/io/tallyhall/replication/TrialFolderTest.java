@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.platform.Peers;
 import io.tallyhall.raft.VouchOutcome;
+import io.tallyhall.replication.host.ReplicaHost;
 import io.tallyhall.replication.persistence.DiskMark;
 import io.tallyhall.replication.persistence.RunHistory;
 import io.tallyhall.replication.persistence.RunHistory.Stamp;
@@ -13,6 +14,7 @@ import io.tallyhall.replication.persistence.RunHistory.Verdict;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -407,46 +409,242 @@ class TrialFolderTest {
     assertThat(history.next(2, 900).since()).isEqualTo(200);
   }
 
-  /** A known issue: it ends before any peer has stored one of its stamps. */
   @Test
-  void expectedToFailAFolderFromATrialOfAnInstantIsKeptOut() throws IOException {
+  void aFolderFromATrialOfAnInstantIsKeptOut() throws IOException {
     decideAndRest(0, 10);
-    var trial = new TestCluster(2, ReplicationSettings.TINY);
-    trial.run(10_000);
-    for (TestNode node : trial.founders()) {
-      putBack(node, cluster.node(node.id).backUp());
-    }
+    TestCluster trial = startTrial();
     trial.add(2_000, 2_003);
     trial.run(10);
     restartAll(10);
 
     putBack(b, trial.node(b.id).backUp());
-    cluster.run(10_000);
 
-    assertThat(b.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.NOTHING);
-    assertThat(b.hasRecord(2_000L)).isTrue();
+    assertThatItStopsAndTheOthersGoOn(List.of());
   }
 
-  /** A known issue: no disk differs from those after a trial of the first two nodes. */
-  @Test
-  void expectedToFailTheOnlyWitnessOfAnOldDisksLostRunGoesOn() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"1,false", "2,false", "3,false", "1,true", "2,true", "3,true"})
+  void itStopsThoughTheTrialEndedWithItsFirstEntry(long id, boolean clusterRestarted)
+      throws IOException {
     decideAndRest(0, 10);
-    Map<String, byte[]> old = b.backUp();
-    b.stopCleanly();
-    cluster.loses = packet -> packet.topic() == Peers.Topic.DISK_WORD && packet.touches(c);
-    b.start();
-    decideAndRest(10, 20);
-    a.kill();
-    putBack(b, old);
-    cluster.heal();
-    cluster.run(2_000);
-    b.host().vouch(RANGE, List.of(a.id));
+    TestCluster trial = startTrial();
+    ReplicaHost tried = trial.node(id).host();
+    long copiedIndex = tried.progress(RANGE).lastIndex();
+    trial.await("an entry", () -> tried.progress(RANGE).lastIndex() > copiedIndex);
+    trial.run(1);
+    if (clusterRestarted) {
+      restartAll(10);
+    }
     decideAndRest(20, 30);
+
+    cluster.founders().forEach(TestNode::kill);
+    cluster.node(id).restore(trial.node(id).backUp());
+    cluster.founders().forEach(TestNode::start);
+
+    assertThatThrownBy(() -> cluster.run(5_000)).hasMessageContaining(VERDICT);
+    cluster.node(id).cutPower();
+    assertThatThrownBy(cluster.node(id)::start).hasMessageContaining(VERDICT);
+  }
+
+  @Test
+  void itStopsThoughItJoinedTheTrialOnlyForAnInstant() throws IOException {
+    decideAndRest(0, 10);
+    TestCluster trial = startTrial();
+    TestNode late = trial.node(b.id);
+    late.kill();
+    trial.run(2_000);
+    List.of(a, c).forEach(node -> trial.node(node.id).host().vouch(RANGE, List.of(b.id)));
+    trial.add(2_000, 2_003);
+    late.start();
+    trial.await("a key of the trial", () -> late.hasRecord(2_000L));
+    trial.run(1);
+    restartAll(10);
+
+    putBack(b, late.backUp());
+
+    assertThatItStopsAndTheOthersGoOn(List.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theOnlyWitnessOfAnOldDisksLostRunGoesOn(boolean allRestart) throws IOException {
+    loseARunThatOnlyTheFirstNodeSaw(
+        packet -> packet.topic() == Peers.Topic.DISK_WORD && packet.touches(c));
+    List<TestNode> restarted = allRestart ? List.of(b, c) : List.of();
+    restarted.forEach(TestNode::kill);
+    restarted.forEach(TestNode::start);
 
     a.start();
     cluster.run(10_000);
 
-    assertThat(a.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.RIVALS);
+    assertThat(a.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.NOTHING);
+    restartAll(30);
+    cluster.assertFoundersComplete();
+  }
+
+  @Test
+  void theOnlyWitnessStaysOutIfDecisionsWereLostWithTheRun() throws IOException {
+    loseARunThatOnlyTheFirstNodeSaw(packet -> packet.touches(c));
+    decideAndRest(30, 35);
+
+    a.start();
+    cluster.run(10_000);
+
+    assertThat(a.view(RANGE).waitsFor()).isNotEqualTo(ReplicaView.Wait.NOTHING);
+  }
+
+  @Test
+  void twoFoldersFromATrialDoNotOutvoteTheWitnessOfTheirRealRuns() throws IOException {
+    decideAndRest(0, 10);
+    TestCluster trial = runTrialWithout(c);
+    List.of(a, b).forEach(TestNode::kill);
+    List.of(a, b).forEach(TestNode::start);
+    decideAndRest(10, 12);
+
+    cluster.founders().forEach(TestNode::kill);
+    for (TestNode node : List.of(a, b)) {
+      putBack(node, trial.node(node.id).backUp());
+    }
+    c.start();
+    cluster.run(10_000);
+
+    assertThat(c.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.RIVALS);
+    assertThat(cluster.serving(RANGE)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoMemoriesOfALostNodeWithAnOldDiskAreNoTrial(boolean itRanAgainBesideAThird)
+      throws IOException {
+    loseARunThatOnlyTheFirstNodeSaw(
+        packet -> packet.topic() == Peers.Topic.DISK_WORD && packet.touches(c));
+    c.kill();
+    c.start();
+    cluster.run(2_000);
+    c.host().vouch(RANGE, List.of(a.id));
+    decideAndRest(30, 40);
+    if (itRanAgainBesideAThird) {
+      cluster.lead(RANGE, host -> host.addLearner(RANGE, newcomer.id));
+      cluster.run(2_000);
+      putBack(b, b.backUp());
+      cluster.run(2_000);
+      b.host().vouch(RANGE, List.of(a.id));
+      decideAndRest(40, 50);
+    }
+    List.of(b, c).forEach(TestNode::kill);
+
+    List.of(a, c).forEach(TestNode::start);
+    cluster.run(5_000);
+
+    assertThat(c.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.PEERS);
+    assertThat(c.view(RANGE).unheard()).containsExactly(b.id);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itWaitsIfNoPeerKnowsItsBranchThoughNoneCanSpeakOfItsPartner(boolean partnerWasRolledBack)
+      throws IOException {
+    decideAndRest(0, 10);
+    Map<String, byte[]> trial = tryOutWithout(c);
+    restartAll(10);
+    if (partnerWasRolledBack) {
+      Map<String, byte[]> old = a.backUp();
+      decideAndRest(20, 30);
+      putBack(a, old);
+      decideAndRest(30, 40);
+    }
+    for (int start = 0; !partnerWasRolledBack && start < DiskMark.MAX_STAMPS + 2; start++) {
+      putBack(a, a.backUp());
+      decideAndRest(400 + start, 401 + start);
+    }
+    TestNode replaced = partnerWasRolledBack ? c : a;
+    TestNode witness = partnerWasRolledBack ? a : c;
+    replace(cluster, replaced, newcomer, witness);
+    replaced.kill();
+    decideAndRest(50, 300);
+    putBack(b, trial);
+    cluster.run(10_000);
+
+    assertThatItWaitsForAChoiceBeside(witness, newcomer);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noRealReplicaIsDroppedBecauseATrialRemovedItsNode(boolean realNodeRanAgain)
+      throws IOException {
+    decideAndRest(0, 10);
+    if (!realNodeRanAgain) {
+      b.kill();
+    }
+    TestCluster trial = startTrial();
+    replaceBothPeers(trial);
+    // Those identities are only the trial's.
+    List.of(newcomer, cluster.node(5)).forEach(TestNode::kill);
+    trial.run(5_000);
+    trial.add(2_000, 2_005);
+    trial.run(2_000);
+    decideAndRest(10, 12);
+
+    a.stopCleanly();
+    putBack(b, trial.node(b.id).backUp());
+    a.start();
+    cluster.run(10_000);
+
+    assertThat(List.of(a, c)).allMatch(node -> node.host().view(RANGE) != null);
+    b.kill();
+    putBack(a, a.backUp());
+    cluster.run(2_000);
+    a.host().vouch(RANGE, List.of(b.id));
+    cluster.add(50, 60);
+    List.of(a, c).forEach(cluster::assertComplete);
+  }
+
+  @Test
+  void aReplayDoesNotReviveTheFormerRunsOfANodeThatWasAddedAgain() {
+    DiskMark former = DiskMark.of(2).withOnly(new Stamp(2, 900, 100)).outlived();
+    DiskMark again = DiskMark.of(3).withOnly(new Stamp(3, 300, 100));
+
+    assertThat(former.then(again)).isEqualTo(again);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,false", "1,false", "2,false", "0,true", "1,true", "2,true"})
+  void itIsKeptOutOnceAllItsPeersHaveBeenReplaced(int restarts, boolean wasDownMeanwhile)
+      throws IOException {
+    Map<String, byte[]> trial = tryOutSnapshots(5);
+    decideAndRest(10, 50);
+    for (int restart = 0; restart < restarts; restart++) {
+      restartAll(400 + 10 * restart);
+    }
+    if (wasDownMeanwhile) {
+      b.kill();
+    }
+    replaceBothPeers(cluster);
+    decideAndRest(50, 300);
+    putBack(b, trial);
+
+    if (wasDownMeanwhile) {
+      cluster.run(10_000);
+      assertThatItWaitsForAChoiceBeside(newcomer, cluster.node(5));
+    } else {
+      assertThatThrownBy(() -> cluster.run(10_000)).hasMessageContaining(VERDICT);
+    }
+  }
+
+  /** A known issue: no node that runs keeps a stamp from the time of the trial. */
+  @Test
+  void expectedToFailItIsKeptOutOnceAllThatRememberItsTimeAreGone() throws IOException {
+    Map<String, byte[]> trial = tryOutSnapshots(5);
+    for (int restart = 0; restart < DiskMark.MAX_STAMPS + 2; restart++) {
+      restartAll(400 + 10 * restart);
+    }
+    replaceBothPeers(cluster);
+    decideAndRest(50, 300);
+    putBack(b, trial);
+    cluster.run(10_000);
+
+    assertThat(b.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.NOTHING);
+    assertThat(b.hasRecord(2_000L)).isTrue();
   }
 
   @Test
@@ -457,6 +655,22 @@ class TrialFolderTest {
     DiskMark afterOldDisk = remembered.then(DiskMark.NONE.withOnly(new Stamp(1, 100, 0)));
 
     assertThat(afterOldDisk.stamps()).containsExactly(lost);
+  }
+
+  private void loseARunThatOnlyTheFirstNodeSaw(Predicate<TestCluster.Packet> lostMeanwhile)
+      throws IOException {
+    decideAndRest(0, 10);
+    Map<String, byte[]> old = b.backUp();
+    b.stopCleanly();
+    cluster.loses = lostMeanwhile;
+    b.start();
+    decideAndRest(10, 20);
+    a.kill();
+    putBack(b, old);
+    cluster.heal();
+    cluster.run(2_000);
+    b.host().vouch(RANGE, List.of(a.id));
+    decideAndRest(20, 30);
   }
 
   private void assertThatItWaitsForAChoiceBeside(TestNode... rivals) {
@@ -470,20 +684,38 @@ class TrialFolderTest {
     }
   }
 
-  private void replace(TestNode voter) {
-    cluster.lead(RANGE, host -> host.addLearner(RANGE, newcomer.id));
+  private static void replaceBothPeers(TestCluster cluster) {
+    replace(cluster, cluster.node(1), cluster.node(4), cluster.node(3));
     cluster.run(2_000);
-    newcomer.host().vouch(RANGE, newcomer.view(RANGE).unheard());
-    cluster.lead(RANGE, host -> host.swap(RANGE, newcomer.id, voter.id));
+    cluster.node(1).kill();
+    replace(cluster, cluster.node(3), cluster.node(5), cluster.node(4));
+    cluster.run(2_000);
+    cluster.node(3).kill();
+  }
+
+  private void replace(TestNode voter) {
+    replace(cluster, voter, newcomer, c);
+  }
+
+  private static void replace(
+      TestCluster cluster, TestNode voter, TestNode heir, TestNode nextLeader) {
+    cluster.lead(RANGE, host -> host.addLearner(RANGE, heir.id));
+    cluster.run(2_000);
+    heir.host().vouch(RANGE, heir.view(RANGE).unheard());
+    cluster.lead(RANGE, host -> host.swap(RANGE, heir.id, voter.id));
     cluster.run(2_000);
     if (cluster.awaitLeader(RANGE) == voter) {
-      cluster.lead(RANGE, host -> host.transferLeadership(RANGE, c.id));
+      cluster.lead(RANGE, host -> host.transferLeadership(RANGE, nextLeader.id));
     }
     cluster.lead(RANGE, host -> host.remove(RANGE, voter.id));
   }
 
   /** Returns the second node's folder from a trial that was vouched for. */
   private Map<String, byte[]> tryOutWithout(TestNode absent) throws IOException {
+    return runTrialWithout(absent).node(b.id).backUp();
+  }
+
+  private TestCluster runTrialWithout(TestNode absent) throws IOException {
     var trial = new TestCluster(2, ReplicationSettings.TINY);
     trial.run(10_000);
     trial.founders().forEach(TestNode::kill);
@@ -496,7 +728,7 @@ class TrialFolderTest {
     trial.add(2_000, 2_005);
     trial.run(2_000);
     cluster.run(20_000);
-    return trial.node(b.id).backUp();
+    return trial;
   }
 
   private void assertThatItStopsAndTheOthersGoOn(List<TestNode> restarted) {
@@ -514,15 +746,20 @@ class TrialFolderTest {
   /** Returns the second node's folder from the trial. Time passes for the real cluster too. */
   private Map<String, byte[]> tryOutSnapshots(int keys) throws IOException {
     decideAndRest(1_000, 1_010);
+    TestCluster trial = startTrial();
+    trial.add(2_000, 2_000 + keys);
+    trial.run(2_000);
+    cluster.run(20_000);
+    return trial.node(b.id).backUp();
+  }
+
+  private TestCluster startTrial() throws IOException {
     var trial = new TestCluster(2, ReplicationSettings.TINY);
     trial.run(10_000);
     for (TestNode node : trial.founders()) {
       putBack(node, cluster.node(node.id).backUp());
     }
-    trial.add(2_000, 2_000 + keys);
-    trial.run(2_000);
-    cluster.run(20_000);
-    return trial.node(b.id).backUp();
+    return trial;
   }
 
   /** The trial's clocks are ahead, so all that the cluster decides comes before it. */

@@ -1,16 +1,20 @@
 package io.tallyhall.cluster.directory;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.cluster.directory.DirectoryClient.From;
 import io.tallyhall.cluster.directory.DirectoryProtocol.MemberStatus;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Outcome;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
 import io.tallyhall.cluster.directory.DirectoryProtocol.ReportReply;
+import io.tallyhall.cluster.directory.DirectoryProtocol.StuckReplica;
 import io.tallyhall.cluster.directory.DirectoryState.Listed;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.Retry;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
+import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.ReplicationPolicy;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Environment;
@@ -28,6 +32,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -226,6 +231,7 @@ public final class DirectoryService {
     settings.adopt(state.settings());
     List<Long> groups = new ArrayList<>(List.of(Groups.DIRECTORY));
     report.stuck().forEach(stuck -> groups.add(stuck.group()));
+    groups.removeAll(unprovenRemovals(state, report));
     wasWhole = wasWhole || state.ranges().isWhole();
     return new ReportReply(
         status(state, report.member()),
@@ -237,6 +243,22 @@ public final class DirectoryService {
         listed == null ? null : liveness.relaysFor(node),
         state.settings().version(),
         liveness.reportIntervalMillis());
+  }
+
+  /** The node would drop its replicas of those groups, though only a trial may have moved them. */
+  private Set<Long> unprovenRemovals(DirectoryState state, Report report) {
+    long node = report.member().id();
+    ReplicaView own = requireNonNull(host.view(Groups.DIRECTORY));
+    // The directory's own descriptor is hearsay.
+    boolean isInDirectory = own.voters().contains(node) || own.learners().contains(node);
+    return queries(state)
+        .page(report.stuck().stream().map(StuckReplica::group).toList())
+        .ranges()
+        .stream()
+        .filter(range -> !range.nodes().contains(node))
+        .map(RangeDescriptor::group)
+        .filter(group -> own.mayBeFromATrial() || (group == Groups.DIRECTORY && isInDirectory))
+        .collect(Collectors.toSet());
   }
 
   private MemberStatus status(DirectoryState state, Member member) {

@@ -33,8 +33,9 @@ public sealed interface BackupReply {
   /**
    * @param http the address that the node advertises
    * @param zoneRules the edition of its time zone table
+   * @param rivals the names of nodes whose folders have another history than this one's
    */
-  record Self(String name, String http, String zoneRules) {}
+  record Self(String name, String http, String zoneRules, List<String> rivals) {}
 
   /**
    * @param damaged its disk was found damaged, so its log may end before its records do

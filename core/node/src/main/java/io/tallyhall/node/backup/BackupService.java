@@ -124,7 +124,16 @@ public final class BackupService {
         cluster.sharedSettings().values(),
         replicas,
         new BackupReply.Self(
-            cluster.self().name(), cluster.self().http(), environment.zones().edition()));
+            cluster.self().name(), cluster.self().http(), environment.zones().edition(), rivals()));
+  }
+
+  private List<String> rivals() {
+    return host.views().stream()
+        .filter(view -> view.waitsFor() == ReplicaView.Wait.RIVALS)
+        .flatMap(view -> view.unheard().stream())
+        .distinct()
+        .map(cluster.transport()::nameOf)
+        .toList();
   }
 
   /**
@@ -173,7 +182,8 @@ public final class BackupService {
       reply.accept(new BackupReply.Failed(Status.INVALID, "bounds must not end before they begin"));
     } else if (log.applied() < request.index()) {
       reply.accept(busy("this replica is behind its leader"));
-    } else if (!request.salvage() && mayHaveAnotherHistory(request.range())) {
+    } else if (!request.salvage() && requireNonNull(host.view(request.range())).mayBeFromATrial()) {
+      // Such a folder has the barrier's index too, with other content.
       reply.accept(busy("this replica has yet to hear from its peers"));
     } else if (ledger.restoreState().isLoading()) {
       reply.accept(
@@ -187,12 +197,6 @@ public final class BackupService {
       List<byte[]> tail = request.salvage() ? log.unapplied() : List.of();
       export.open(ledger, tail, ranges.version1(), environment.workers(), reply);
     }
-  }
-
-  /** A folder from a trial has the barrier's index too, with other content. */
-  private boolean mayHaveAnotherHistory(long range) {
-    ReplicaView.Wait wait = requireNonNull(host.view(range)).waitsFor();
-    return wait == ReplicaView.Wait.PEERS || wait == ReplicaView.Wait.RIVALS;
   }
 
   private void read(long id, Consumer<BackupReply> reply, Consumer<ReplicaExport> read) {

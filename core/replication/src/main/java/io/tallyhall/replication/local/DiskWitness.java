@@ -3,6 +3,7 @@ package io.tallyhall.replication.local;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.Raft;
+import io.tallyhall.raft.RecoveryWait;
 import io.tallyhall.replication.persistence.DiskMark;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Witnessed;
 import io.tallyhall.replication.persistence.RunHistory.Stamp;
@@ -54,6 +55,8 @@ public final class DiskWitness {
     /** In this run. */
     @Nullable DiskMark heard;
 
+    boolean wasSeenToCommit;
+
     /** What it remembers of this node has been weighed, so a new mark may replace that. */
     boolean hasTestified;
 
@@ -82,6 +85,7 @@ public final class DiskWitness {
   private @Nullable LocalReplica lastToCommit;
   private DiskMark synced = DiskMark.NONE;
   private boolean awaitsSync;
+  private boolean mayVote;
   private Evidence found = Evidence.NONE;
   private long tick;
 
@@ -105,9 +109,21 @@ public final class DiskWitness {
       lastToCommit = replica;
       if (replica.markedIndex > lastIndexAtStart.get(replica.group())
           && replica.raft().recoveryWait() == null) {
-        forks.committedSomethingNew();
+        forks.goOn();
       }
     }
+    // The stamp then travels ahead of this run's votes, so no trial is too short to leave one.
+    if (!mayVote && hasHeardItsMembers(replica.raft())) {
+      mayVote = true;
+      forks.goOn();
+      stampIfDue();
+    }
+  }
+
+  private static boolean hasHeardItsMembers(Raft raft) {
+    RecoveryWait wait = raft.recoveryWait();
+    return raft.removedBy() == null
+        && (wait == null || wait.reason() == RecoveryWait.Reason.BETTER_LOG);
   }
 
   public void tick() {
@@ -118,17 +134,44 @@ public final class DiskWitness {
       peers.forEach(this::tell);
       peers.forEach(this::store);
     }
-    if (forks.tick()) {
+    stampIfDue();
+    markLastCommit();
+  }
+
+  private void stampIfDue() {
+    Runnable announce = hasStampedThisRun() ? () -> {} : () -> peers.forEach(this::tellAtOnce);
+    if (forks.stampIfDue(announce)) {
       outliveFormerPeers();
     }
-    markLastCommit();
+  }
+
+  private boolean hasStampedThisRun() {
+    return forks.synced().run() == run();
   }
 
   /** Not before that peer has shown that this folder has the cluster's history, or may have. */
   boolean mayRecoverWith(long node) {
-    return forks.hasHeard(node)
-        ? !forks.isInDoubt(node)
-        : !isRememberedPeer(node) || !readsWords(node);
+    if (forks.hasHeard(node)) {
+      return !forks.isInDoubt(node);
+    }
+    boolean awaitsWord = readsWords(node) && (isRememberedPeer(node) || forks.isInDoubt(node));
+    if (awaitsWord) {
+      // A stranger speaks only once it is spoken to.
+      tell(node, peers.computeIfAbsent(node, _ -> new Peer()));
+    }
+    return !awaitsWord;
+  }
+
+  /** A leader's stamp must be on this disk before its entries, in case this is a trial. */
+  boolean mayFollow(LocalReplica replica, long leader) {
+    RecoveryWait wait = replica.raft().recoveryWait();
+    if (wait == null || wait.reason() != RecoveryWait.Reason.UNHEARD_VOTERS) {
+      return true;
+    }
+    Peer peer = peers.get(leader);
+    boolean awaitsMark =
+        peer != null && peer.heard == null && readsWords(leader) && !isRival(leader);
+    return !awaitsMark || !wait.nodes().contains(leader);
   }
 
   /** Whether one of the two folders may have run in a trial. */
@@ -160,9 +203,15 @@ public final class DiskWitness {
     Peer peer = peers.computeIfAbsent(from, _ -> new Peer());
     peer.recalls = word.yours();
     peer.asksAboutOthers = word.asksAboutOthers();
-    forks.rememberedByAPeer(peer.recalls.lastStamp());
+    forks.rememberedByAPeer(peer.recalls);
+    if (word.others() != null) {
+      forks.corroborate(stampsOfAllBut(from, DiskMark::hasRunsInForce), word.others());
+    }
     if (word.others() != null && forks.isInDoubt(from)) {
-      forks.compare(from, stampsOfAllBut(from, mark -> !mark.isOutlived()), word);
+      forks.compare(
+          from,
+          stampsOfAllBut(from, mark -> !mark.isOutlived() && !word.knowsWitnessRunOf(mark)),
+          word);
     }
     Stamp remembered = remembered(from, peer).lastStamp();
     boolean isAnswer = remembered.equals(Stamp.NONE) || word.weighedRun() == remembered.run();
@@ -170,19 +219,33 @@ public final class DiskWitness {
     if (isAnswer) {
       if (!forks.hasHeard(from) && forks.weigh(peer.recalls).lacksTheRun()) {
         // Once this disk has taken itself for old, it no longer says that it lacks the run.
-        peer.toldTick = -1;
-        tell(from, peer);
+        tellAtOnce(from, peer);
       }
-      forks.hear(from, word, theirs);
+      forks.hear(from, word, theirs, remembered(from, peer));
     } else if (!forks.hasHeard(from) || forks.weigh(peer.recalls).lacksTheRun()) {
       return;
     }
     if (!forks.isOfAnotherHistory(word, theirs)) {
       weigh(from, word);
     }
+    boolean hadTestified = peer.hasTestified;
     peer.hasTestified = forks.mayExchangeMarksWith(from);
     if (peer.hasTestified && !word.mine().equals(DiskMark.NONE)) {
-      peer.heard = remembered(from, peer).then(word.mine());
+      remember(from, peer, word.mine());
+    }
+    if (peer.hasTestified && !hadTestified) {
+      tellAtOnce(from, peer);
+    }
+  }
+
+  private void remember(long node, Peer peer, DiskMark mark) {
+    DiskMark before = remembered(node, peer);
+    DiskMark later = before.hasCommit() && !mark.hasCommit() ? before.with(mark.stamps()) : mark;
+    peer.heard = before.then(later.asHeardIn(run()));
+    peer.wasSeenToCommit |= mark.hasCommit();
+    if (peer.heard.lastStamp().run() != before.lastStamp().run()) {
+      store(node, peer);
+      tellAtOnce(node, peer);
     }
   }
 
@@ -242,7 +305,8 @@ public final class DiskWitness {
             replica.group(),
             raft.committed(),
             raft.appliedMembership().since().index(),
-            List.of());
+            List.of(),
+            0);
     Evidence known = found;
     lastToCommit = null;
     awaitsSync = true;
@@ -254,28 +318,44 @@ public final class DiskWitness {
             });
   }
 
+  private void tellAtOnce(long node, Peer peer) {
+    peer.toldTick = -1;
+    tell(node, peer);
+  }
+
   private void tell(long node, Peer peer) {
     if (peer.toldTick != tick && readsWords(node)) {
       peer.toldTick = tick;
-      boolean hasMark = peer.hasTestified && !synced.equals(DiskMark.NONE);
       var word =
           new DiskWord(
-              hasMark ? synced.withOnly(forks.synced()) : DiskMark.NONE,
+              peer.hasTestified ? markFor(peer) : DiskMark.NONE,
               remembered(node, peer),
-              peer.heard == null,
+              !peer.wasSeenToCommit,
               peer.recalls.lastStamp().run(),
               forks.weigh(peer.recalls),
-              forks.isInDoubt(node),
+              forks.wantsHearsayOf(node),
               peer.asksAboutOthers ? stampsOfAllBut(node, _ -> true) : null);
       host.peers().send(node, Peers.Topic.DISK_WORD, word.encode());
     }
   }
 
+  private DiskMark markFor(Peer peer) {
+    if (!hasStampedThisRun()) {
+      // An earlier stamp may be a trial's, which no peer must come to know.
+      return synced;
+    }
+    DiskMark mark = synced.hasCommit() ? synced : DiskMark.of(run());
+    // A new peer may outlast all that saw the earlier runs.
+    return peer.recalls.hasStamps() ? mark.withOnly(forks.synced()) : mark.with(forks.syncedRuns());
+  }
+
   private void store(long node, Peer peer) {
     DiskMark heard = peer.heard;
     if (heard != null && !heard.equals(stored.get(node)) && host.replicaLog().hasRoom()) {
+      boolean isFirst = !stored.getOrDefault(node, DiskMark.NONE).hasRunsInForce();
       stored.put(node, heard);
-      host.replicaLog().write(new Witnessed(node, heard.withOnly(heard.lastStamp())));
+      host.replicaLog()
+          .write(new Witnessed(node, isFirst ? heard : heard.withOnly(heard.lastStamp())));
     }
   }
 
@@ -296,7 +376,7 @@ public final class DiskWitness {
     List<Long> former =
         storedOldestFirst().map(Map.Entry::getKey).filter(one -> !members.contains(one)).toList();
     former.reversed().stream().skip(MAX_FORMER_PEERS).forEach(stored::remove);
-    forks.keepOnly(members);
+    forks.keepOnly(members, stored.keySet());
   }
 
   /** During an upgrade only some do, and one that did may have gone back. */

@@ -30,6 +30,11 @@ record DiskWord(
     boolean asksAboutOthers,
     @Nullable Map<Long, List<Stamp>> others) {
 
+  /** Whether the sender knows the receiver's run in which that mark's last was first heard of. */
+  boolean knowsWitnessRunOf(DiskMark mark) {
+    return yours.stamps().stream().anyMatch(one -> one.run() == mark.heardIn());
+  }
+
   byte[] encode() {
     ByteWriter out =
         yours

@@ -41,8 +41,14 @@ final class ForkWatch {
   /**
    * @param theirs a peer's verdict on what this disk remembers of it
    * @param ours this disk's on what the peer remembers
+   * @param knowsWitnessRun the peer knows the run in which this disk heard of its last. A trial's
+   *     folder heard of its partners' in a run that their real disks never knew.
    */
-  private record Answer(Verdict theirs, Verdict ours) {
+  private record Answer(Verdict theirs, Verdict ours, boolean knowsWitnessRun) {
+    boolean mayJustHaveLostIt() {
+      return knowsWitnessRun && ours == Verdict.HAD;
+    }
+
     boolean outranks() {
       return theirs == Verdict.BYPASSED || ours != Verdict.HAD;
     }
@@ -50,6 +56,10 @@ final class ForkWatch {
     /** Of two disks with one history, at most one remembers something that the other lacks. */
     boolean disowns() {
       return theirs.lacksTheRun() && outranks();
+    }
+
+    boolean accuses() {
+      return disowns() && !knowsWitnessRun;
     }
 
     boolean diverges() {
@@ -84,9 +94,18 @@ final class ForkWatch {
   /** Peers that never heard of one of those runs, though its node may since be excused it. */
   private final Set<Long> missedARun = new HashSet<>();
 
+  /** Nodes whose last run some peer remembers too. Their other runs are those of an old disk. */
+  private final Set<Long> corroborated = new HashSet<>();
+
+  /**
+   * This disk's last run that a peer knew of at the start, until some peer shows that it still
+   * does.
+   */
+  private Stamp unconfirmedRun;
+
   private Set<Long> members = Set.of();
   private Stamp synced;
-  private boolean hasNewCommits;
+  private boolean owesStamp;
   private long nextStampNanos = Long.MIN_VALUE;
 
   /** The latest stamp that this disk has lost by being an old copy. */
@@ -101,43 +120,57 @@ final class ForkWatch {
         .marks()
         .forEach(
             (node, mark) -> {
-              if (mark.hasStamps() && !mark.isOutlived()) {
+              if (mark.hasRunsInForce()) {
                 stampsAtStart.put(node, mark.stamps());
               }
             });
     this.synced = history.last();
+    this.unconfirmedRun = history.lastEchoed();
   }
 
   Stamp synced() {
     return synced;
   }
 
+  List<Stamp> syncedRuns() {
+    return history.leadingTo(synced);
+  }
+
   Verdict weigh(DiskMark remembered) {
     return history.weigh(remembered.stamps());
   }
 
-  /** Only a recovered replica's commit is stamped, or starting an old disk would make it newer. */
-  void committedSomethingNew() {
-    hasNewCommits = true;
+  /** Not before a replica has heard its members, or starting an old disk would make it newer. */
+  void goOn() {
+    owesStamp = true;
   }
 
   /** Returns whether it made a stamp. */
-  boolean tick() {
+  boolean stampIfDue(Runnable onceSynced) {
     // Until a peer has answered, this disk cannot know that it is old.
     boolean knowsItsAge = !answers.isEmpty() && !awaitsExcuse() && disputing.isEmpty();
-    if (hasNewCommits && knowsItsAge && host.nanos() >= nextStampNanos && mayWrite()) {
-      hasNewCommits = false;
+    if (owesStamp && knowsItsAge && host.nanos() >= nextStampNanos && mayWrite()) {
+      owesStamp = false;
       nextStampNanos = host.nanos() + STAMP_NANOS;
       long run = replicas.peerNodes().ownRun();
       Stamp stamp = history.next(run, host.environment().clock().wallMillis());
       save(stamp, 0);
-      host.replicaLog().whenDurable(() -> synced = stamp);
+      host.replicaLog()
+          .whenDurable(
+              () -> {
+                synced = stamp;
+                onceSynced.run();
+              });
       return true;
     }
     return false;
   }
 
-  void rememberedByAPeer(Stamp stamp) {
+  void rememberedByAPeer(DiskMark mark) {
+    if (Hearsay.hasRunOf(mark.stamps(), unconfirmedRun)) {
+      unconfirmedRun = Stamp.NONE;
+    }
+    Stamp stamp = mark.lastStamp();
     if (stamp.run() == replicas.peerNodes().ownRun()
         && mayWrite()
         && history.noteEcho(stamp.time())) {
@@ -166,11 +199,21 @@ final class ForkWatch {
 
   /** A trial's folder remembers the trial, and hears no mark from a disk that disowns it. */
   boolean isOfAnotherHistory(DiskWord word, Verdict theirs) {
-    return word.recalled() && new Answer(weigh(word.yours()), theirs).disowns();
+    return word.recalled() && new Answer(weigh(word.yours()), theirs, false).disowns();
   }
 
   boolean isRival(long node) {
     return rivals.contains(node) || disputing.contains(node);
+  }
+
+  boolean wantsHearsayOf(long node) {
+    return isInDoubt(node) || !disputing.isEmpty();
+  }
+
+  void corroborate(Map<Long, List<Stamp>> ours, Map<Long, List<Stamp>> theirs) {
+    if (corroborated.addAll(Hearsay.withSameLastRun(ours, theirs)) && !disputing.isEmpty()) {
+      judge();
+    }
   }
 
   /** Takes what this disk remembers of third nodes, and the peer's word on them. */
@@ -189,15 +232,15 @@ final class ForkWatch {
   }
 
   /**
-   * @param theirs that peer's verdict on what this disk remembers of it
+   * @param theirs that peer's verdict on what this disk has {@code remembered} of it
    */
-  void hear(long node, DiskWord word, Verdict theirs) {
+  void hear(long node, DiskWord word, Verdict theirs, DiskMark remembered) {
     // A rival may come back on its right folder.
     if (hasHeard(node) && !isRival(node)) {
       return;
     }
     Verdict ours = weigh(word.yours());
-    var answer = new Answer(theirs, ours);
+    var answer = new Answer(theirs, ours, word.knowsWitnessRunOf(remembered));
     if (answer.equals(answers.put(node, answer))) {
       return;
     }
@@ -220,7 +263,8 @@ final class ForkWatch {
   }
 
   /** Call it whenever the members may have changed. */
-  void keepOnly(Set<Long> members) {
+  void keepOnly(Set<Long> members, Set<Long> remembered) {
+    corroborated.retainAll(remembered);
     this.members = members;
     answers.keySet().retainAll(members);
     rivals.retainAll(members);
@@ -275,19 +319,22 @@ final class ForkWatch {
       return false;
     }
     boolean hasDiverged =
-        (!told.wentAnotherWay().isEmpty() && !isMerelyOlder(peer)) || knewAnotherBranch(peer);
+        (!corroborated.containsAll(told.wentAnotherWay()) && !isMerelyOlder(peer))
+            || knewAnotherBranch(peer);
     int partners = told.ranUnseen().size() + (lacking.contains(peer) ? 1 : 0);
-    return isInAGroup(
-        peer,
-        voters ->
-            (hasDiverged && partners >= partnersInATrial(voters))
-                || couldBeATrial(voters, told.tooLongAgo()::contains));
+    Predicate<List<Long>> hadATrial = voters -> hasDiverged && partners >= partnersInATrial(voters);
+    // An outsider may have replaced a voter of any group.
+    return (!members.contains(peer)
+            && replicas.all().stream().map(ForkWatch::votersOf).anyMatch(hadATrial))
+        || isInAGroup(
+            peer, hadATrial.or(voters -> couldBeATrial(voters, told.tooLongAgo()::contains)));
   }
 
   private boolean mayBeAcrossAFork(long peer) {
     return (hasHeard(peer) && lacksHearsay(peer))
         || disputing.contains(peer)
         || isInDispute(peer)
+        || (knewAnotherBranch(peer) && !unconfirmedRun.equals(Stamp.NONE))
         || isInAGroup(peer, this::mayBeSplitByAFork);
   }
 
@@ -301,9 +348,20 @@ final class ForkWatch {
   }
 
   private boolean mayBeSplitByAFork(List<Long> voters) {
-    return (couldBeATrial(voters, this::mayHaveBeenInATrial)
+    return (couldBeATrial(voters, node -> mayHaveBeenInATrial(node) && !hasLostARun(node, voters))
             && voters.stream().anyMatch(node -> isUnheard(node) || isHeardAndInDoubt(node)))
         || mayYetBeCondemned(voters);
+  }
+
+  /** If that folder is a trial's after all, it finds out for itself, unless most voters' are. */
+  private boolean hasLostARun(long node, List<Long> voters) {
+    Answer answer = answers.get(node);
+    return answer != null && answer.mayJustHaveLostIt() && isQuorum(voters, this::agrees);
+  }
+
+  private boolean agrees(long node) {
+    Answer answer = answers.get(node);
+    return node == host.self() || (answer != null && !answer.diverges() && !lacking.contains(node));
   }
 
   private boolean isInAGroup(long peer, Predicate<List<Long>> suits) {
@@ -324,8 +382,11 @@ final class ForkWatch {
   }
 
   private static boolean condemn(List<Long> voters, LongPredicate accuses, LongPredicate outranks) {
-    return couldBeATrial(voters, accuses)
-        && 2 * voters.stream().filter(outranks::test).count() > voters.size();
+    return couldBeATrial(voters, accuses) && isQuorum(voters, outranks);
+  }
+
+  private static boolean isQuorum(List<Long> voters, LongPredicate counts) {
+    return 2 * voters.stream().filter(counts::test).count() > voters.size();
   }
 
   private static boolean couldBeATrial(List<Long> voters, LongPredicate tookPart) {
@@ -343,7 +404,7 @@ final class ForkWatch {
 
   private boolean accuses(long node) {
     return rivals.contains(node)
-        && (requireNonNull(answers.get(node)).disowns()
+        && (requireNonNull(answers.get(node)).accuses()
             || (knewAnotherBranch(node) && missedARun.contains(node)));
   }
 

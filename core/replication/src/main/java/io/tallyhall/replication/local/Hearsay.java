@@ -49,6 +49,15 @@ record Hearsay(Set<Long> ranUnseen, Set<Long> wentAnotherWay, Set<Long> tooLongA
     return hearsay;
   }
 
+  /** The nodes that the peer has seen in the last run that this disk remembers. */
+  static List<Long> withSameLastRun(Map<Long, List<Stamp>> ours, Map<Long, List<Stamp>> theirs) {
+    return ours.entrySet().stream()
+        .filter(
+            one -> hasRunOf(theirs.getOrDefault(one.getKey(), List.of()), one.getValue().getLast()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   void forget(Predicate<Long> hasAnsweredForItself) {
     ranUnseen.removeIf(hasAnsweredForItself);
     wentAnotherWay.removeIf(hasAnsweredForItself);

@@ -42,9 +42,7 @@ public final class RaftInbox implements Peers.Listener {
       return;
     }
     LocalReplica replica = replicas.get(envelope.group());
-    if (message.unwrapped() instanceof Message.Append append
-        && !append.entries().isEmpty()
-        && !host.room().takesEntries(replica)) {
+    if (message.unwrapped() instanceof Message.Append append && !takes(replica, from, append)) {
       return;
     }
     if (replica != null) {
@@ -52,6 +50,11 @@ public final class RaftInbox implements Peers.Listener {
     } else {
       receiveForNoReplica(envelope, new EarlyMessages.Held(from, message, length));
     }
+  }
+
+  private boolean takes(@Nullable LocalReplica replica, long leader, Message.Append append) {
+    return (append.entries().isEmpty() || host.room().takesEntries(replica))
+        && (replica == null || replicas.witness().mayFollow(replica, leader));
   }
 
   private void receiveForNoReplica(RaftEnvelope envelope, EarlyMessages.Held held) {

@@ -11,12 +11,23 @@ import java.util.stream.Stream;
  *
  * @param membersSince the index of the last change of members that it had applied
  * @param stamps the last that is known of each of its latest runs, oldest first
+ * @param heardIn the run in which the witness first heard of the last of those
  */
-public record DiskMark(long run, long group, long index, long membersSince, List<Stamp> stamps) {
+public record DiskMark(
+    long run, long group, long index, long membersSince, List<Stamp> stamps, long heardIn) {
   /** Every disk has this much. */
-  public static final DiskMark NONE = new DiskMark(0, 0, 0, 0, List.of());
+  public static final DiskMark NONE = new DiskMark(0, 0, 0, 0, List.of(), 0);
 
   public static final int MAX_STAMPS = 32;
+
+  /** Of a run that has yet to commit. */
+  public static DiskMark of(long run) {
+    return new DiskMark(run, 0, 0, 0, List.of(), 0);
+  }
+
+  public boolean hasCommit() {
+    return index > 0;
+  }
 
   public Stamp lastStamp() {
     return stamps.isEmpty() ? Stamp.NONE : stamps.getLast();
@@ -28,7 +39,7 @@ public record DiskMark(long run, long group, long index, long membersSince, List
 
   /** All that stays true of a node once it may have dropped the group. */
   public DiskMark withoutCommit() {
-    return new DiskMark(run, 0, 0, 0, stamps);
+    return new DiskMark(run, 0, 0, 0, stamps, heardIn);
   }
 
   /**
@@ -36,15 +47,27 @@ public record DiskMark(long run, long group, long index, long membersSince, List
    * not ask here what it has lost, so the stamps are only for others to compare with.
    */
   public DiskMark outlived() {
-    return new DiskMark(0, 0, 0, 0, stamps);
+    return new DiskMark(0, 0, 0, 0, stamps, heardIn);
   }
 
   public boolean isOutlived() {
     return run == 0;
   }
 
+  public boolean hasRunsInForce() {
+    return hasStamps() && !isOutlived();
+  }
+
   public DiskMark withOnly(Stamp stamp) {
-    return new DiskMark(run, group, index, membersSince, List.of(stamp));
+    return with(List.of(stamp));
+  }
+
+  public DiskMark with(List<Stamp> others) {
+    return new DiskMark(run, group, index, membersSince, others, heardIn);
+  }
+
+  public DiskMark asHeardIn(long witnessRun) {
+    return new DiskMark(run, group, index, membersSince, stamps, witnessRun);
   }
 
   /**
@@ -52,15 +75,24 @@ public record DiskMark(long run, long group, long index, long membersSince, List
    * none: after its next restart it would not learn again what it has lost.
    */
   public DiskMark then(DiskMark later) {
+    if (!hasRunsInForce() && !later.isOutlived()) {
+      return later;
+    }
     Stamp latest = later.lastStamp();
+    boolean isKnown = latest.time() <= lastStamp().time();
     List<Stamp> all =
-        latest.time() <= lastStamp().time()
+        isKnown
             ? stamps
             : Stream.concat(
                     stamps.stream().filter(one -> one.run() != latest.run()), Stream.of(latest))
                 .toList();
-    List<Stamp> kept = List.copyOf(all.subList(Math.max(0, all.size() - MAX_STAMPS), all.size()));
-    return new DiskMark(later.run, later.group, later.index, later.membersSince, kept);
+    long firstHeardIn = isKnown || latest.run() == lastStamp().run() ? heardIn : later.heardIn;
+    return new DiskMark(
+        later.run, later.group, later.index, later.membersSince, latestOf(all), firstHeardIn);
+  }
+
+  static List<Stamp> latestOf(List<Stamp> all) {
+    return List.copyOf(all.subList(Math.max(0, all.size() - MAX_STAMPS), all.size()));
   }
 
   public ByteWriter write(ByteWriter out) {
@@ -68,10 +100,12 @@ public record DiskMark(long run, long group, long index, long membersSince, List
         .fixed64(group)
         .varint(index)
         .varint(membersSince)
-        .list(stamps, Stamp::write);
+        .list(stamps, Stamp::write)
+        .fixed64(heardIn);
   }
 
   public static DiskMark read(ByteReader in) {
-    return new DiskMark(in.fixed64(), in.fixed64(), in.varint(), in.varint(), in.list(Stamp::read));
+    return new DiskMark(
+        in.fixed64(), in.fixed64(), in.varint(), in.varint(), in.list(Stamp::read), in.fixed64());
   }
 }

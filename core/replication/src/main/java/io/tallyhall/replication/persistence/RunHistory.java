@@ -2,6 +2,7 @@ package io.tallyhall.replication.persistence;
 
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 
@@ -88,6 +89,22 @@ public final class RunHistory {
 
   public Stamp last() {
     return lastByRun.isEmpty() ? Stamp.NONE : lastByRun.lastEntry().getValue();
+  }
+
+  /** Of the last run that a peer has said it remembers. */
+  public Stamp lastEchoed() {
+    return lastByRun.values().stream()
+        .filter(one -> echoedThrough > 0 && one.time() >= echoedThrough)
+        .findFirst()
+        .orElse(Stamp.NONE);
+  }
+
+  /** The latest runs up to that stamp, with none lost between them. */
+  public List<Stamp> leadingTo(Stamp end) {
+    List<Stamp> runs = new ArrayList<>(lastByRun.values());
+    runs.removeIf(one -> one.since() < excusedThrough || one.time() >= end.time());
+    runs.add(end);
+    return DiskMark.latestOf(runs);
   }
 
   public long excusedThrough() {
