@@ -10,7 +10,6 @@ It came with [the fix for trials of two](trial-of-two-passes.md).
 
 A run's later stamps also begin after whatever a late witness has excused. With these three changes alone all eight seeds pass.
 
-**What is left (open).** An old copy goes on while the only peer that saw its lost run is down, or is later replaced by a copy from that run. The disks then hold the same stamps as after a trial of those two nodes,
-so no rule about stamps can tell them apart. They wait for a choice. Peers that remember the other branch may wait too. With disk, move and crash faults only, 1 of 1,200 seeds from 66,206,000 ended so.
+**What was left.** An old copy went on while the only peer that saw its lost run was down. [A later fix](honest-disks-wait-as-rivals.md) covers most of that.
 
-**Test.** `TrialFolderTest`, from `aCopyThatRanBeforeAnyPeerAnsweredMakesNoLaterCopyAFork` on. `expectedToFailTheOnlyWitnessOfAnOldDisksLostRunGoesOn` shows what is left.
+**Test.** `TrialFolderTest`, from `aCopyThatRanBeforeAnyPeerAnsweredMakesNoLaterCopyAFork` on.

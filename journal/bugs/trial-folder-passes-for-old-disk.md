@@ -41,13 +41,12 @@ Any commit made a stamp. An old disk followed its leader before the first answer
 A busy node writes one more small record a second, and each word is about 50 bytes longer. The list has 256 runs.
 
 **What still passes.** [A later fix](trial-passes-after-replacement.md) covers a vouch, a replaced partner and a trial of many restarts.
+Others cover [a trial of an instant](trial-of-an-instant-passes.md) and [replaced witnesses](trial-outlasts-its-witnesses.md).
 
 | Case | Why | Shown |
 |---|---|---|
 | The cluster has committed nothing since the snapshot | It is then an older state of the trial, byte for byte, and must catch up as from any old disks. No fix is possible | `trial-folder-continues-stopped-cluster`: nothing lost, 24 of 24 keys gained |
 | No voter of the range has its real folder | Nothing that runs knows of the real history. No fix is possible | Not staged. Two trial folders beside one real one decided nothing, in two runs |
 | The trial ran before format 5 | It wrote no stamps, and that release cannot be changed | Not staged |
-| The trial ended just after its first commit | Its stamps had not been stored by the peers and echoed. Only holding back each run's first answer until then would close that; not tried | `expectedToFailAFolderFromATrialOfAnInstantIsKeptOut` |
-| Every node that saw the cluster decide since the copy is down or replaced | The nodes that run have the bytes that they would have if the trial were the real history. No fix is possible | Not staged |
 
 **Test.** `TrialFolderTest` and `TrialSettingsTest`. The simulation does not have this fault, since its checks follow one history. Its old and damaged disks would show a false verdict.

@@ -22,7 +22,7 @@ The rivals were then dropped, and the trial's key records outlived the snapshots
 | Knew this node on another branch, and a quorum outranks the folder | The folder exits, whatever that node says |
 
 A node keeps the stamps of 32 former peers. Once it has stamped without one, they are only for others to compare with.
-A backup is no longer read from a replica that still waits for its peers: a trial's folder follows the leader, and so had the barrier's index. That was read in the code.
+A backup is no longer read from a replica that still waits for its peers: a trial's folder follows the leader, and so had the barrier's index. `WaitingReplicaBackupTest` shows it.
 An old disk now says that it lacks a run before it excuses itself; its first answer could come after that.
 
 **Fixes that failed.** The simulation has no trial, so its failures are false verdicts. It ran with disk, move and crash faults only.

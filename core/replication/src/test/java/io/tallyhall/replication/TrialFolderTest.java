@@ -468,8 +468,7 @@ class TrialFolderTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void theOnlyWitnessOfAnOldDisksLostRunGoesOn(boolean allRestart) throws IOException {
-    loseARunThatOnlyTheFirstNodeSaw(
-        packet -> packet.topic() == Peers.Topic.DISK_WORD && packet.touches(c));
+    loseARunThatOnlyTheFirstNodeSaw(this::isWordOfTheThird, List.of(b));
     List<TestNode> restarted = allRestart ? List.of(b, c) : List.of();
     restarted.forEach(TestNode::kill);
     restarted.forEach(TestNode::start);
@@ -482,9 +481,20 @@ class TrialFolderTest {
     cluster.assertFoundersComplete();
   }
 
+  /** A known issue: no stamp differs from those after a trial of the first two nodes. */
+  @Test
+  void expectedToFailAWitnessThatRestartedUnseenGoesOn() throws IOException {
+    loseARunThatOnlyTheFirstNodeSaw(this::isWordOfTheThird, List.of(a, b));
+
+    a.start();
+    cluster.run(10_000);
+
+    assertThat(a.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.RIVALS);
+  }
+
   @Test
   void theOnlyWitnessStaysOutIfDecisionsWereLostWithTheRun() throws IOException {
-    loseARunThatOnlyTheFirstNodeSaw(packet -> packet.touches(c));
+    loseARunThatOnlyTheFirstNodeSaw(packet -> packet.touches(c), List.of(b));
     decideAndRest(30, 35);
 
     a.start();
@@ -516,8 +526,7 @@ class TrialFolderTest {
   @ValueSource(booleans = {false, true})
   void twoMemoriesOfALostNodeWithAnOldDiskAreNoTrial(boolean itRanAgainBesideAThird)
       throws IOException {
-    loseARunThatOnlyTheFirstNodeSaw(
-        packet -> packet.topic() == Peers.Topic.DISK_WORD && packet.touches(c));
+    loseARunThatOnlyTheFirstNodeSaw(this::isWordOfTheThird, List.of(b));
     c.kill();
     c.start();
     cluster.run(2_000);
@@ -657,13 +666,21 @@ class TrialFolderTest {
     assertThat(afterOldDisk.stamps()).containsExactly(lost);
   }
 
-  private void loseARunThatOnlyTheFirstNodeSaw(Predicate<TestCluster.Packet> lostMeanwhile)
-      throws IOException {
+  private boolean isWordOfTheThird(TestCluster.Packet packet) {
+    return packet.topic() == Peers.Topic.DISK_WORD && packet.touches(c);
+  }
+
+  private void loseARunThatOnlyTheFirstNodeSaw(
+      Predicate<TestCluster.Packet> lostMeanwhile, List<TestNode> restarted) throws IOException {
     decideAndRest(0, 10);
     Map<String, byte[]> old = b.backUp();
-    b.stopCleanly();
-    cluster.loses = lostMeanwhile;
-    b.start();
+    for (TestNode node : restarted) {
+      node.stopCleanly();
+      cluster.loses = lostMeanwhile;
+      node.start();
+      cluster.run(2_000);
+      node.host().vouch(RANGE, List.of(c.id));
+    }
     decideAndRest(10, 20);
     a.kill();
     putBack(b, old);
