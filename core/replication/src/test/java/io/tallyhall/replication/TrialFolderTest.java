@@ -130,6 +130,32 @@ class TrialFolderTest {
   }
 
   @Test
+  void anOldDiskThatNamesAReplacedVoterIsExcusedOnceItHasRecovered() throws IOException {
+    // The child keeps the replaced voter, as a range does until its snapshot has come.
+    cluster.split(RANGE, 1_000);
+    decideAndRest(0, 10);
+    Map<String, byte[]> ofB = b.backUp();
+    restartAll(10);
+    replace(a);
+    a.kill();
+    decideAndRest(20, 30);
+    Map<String, byte[]> ofC = c.backUp();
+    putBack(c, ofC);
+    decideAndRest(30, 40);
+    putBack(b, ofB);
+    cluster.await("recovery", () -> b.view(RANGE).waitsFor() == ReplicaView.Wait.NOTHING);
+    cluster.run(10);
+
+    List<TestNode> voters = List.of(b, c, newcomer);
+    voters.forEach(TestNode::kill);
+    c.restore(ofC);
+    voters.forEach(TestNode::start);
+
+    decideAndRest(40, 50);
+    voters.forEach(cluster::assertComplete);
+  }
+
+  @Test
   void twoOldDisksOfFiveAreNoFork() throws IOException {
     for (long id : List.of(4L, 5L)) {
       cluster.lead(RANGE, host -> host.addLearner(RANGE, id));

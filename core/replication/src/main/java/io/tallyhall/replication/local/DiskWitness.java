@@ -85,7 +85,6 @@ public final class DiskWitness {
   private @Nullable LocalReplica lastToCommit;
   private DiskMark synced = DiskMark.NONE;
   private boolean awaitsSync;
-  private boolean mayVote;
   private Evidence found = Evidence.NONE;
   private long tick;
 
@@ -113,8 +112,7 @@ public final class DiskWitness {
       }
     }
     // The stamp then travels ahead of this run's votes, so no trial is too short to leave one.
-    if (!mayVote && hasHeardItsMembers(replica.raft())) {
-      mayVote = true;
+    if (!forks.hasGoneOn() && hasHeardItsMembers(replica.raft())) {
       forks.goOn();
       stampIfDue();
     }

@@ -105,6 +105,7 @@ final class ForkWatch {
 
   private Set<Long> members = Set.of();
   private Stamp synced;
+  private boolean hasGoneOn;
   private boolean owesStamp;
   private long nextStampNanos = Long.MIN_VALUE;
 
@@ -143,6 +144,14 @@ final class ForkWatch {
   /** Not before a replica has heard its members, or starting an old disk would make it newer. */
   void goOn() {
     owesStamp = true;
+    if (!hasGoneOn) {
+      hasGoneOn = true;
+      excuseLostRuns();
+    }
+  }
+
+  boolean hasGoneOn() {
+    return hasGoneOn;
   }
 
   /** Returns whether it made a stamp. */
@@ -288,12 +297,16 @@ final class ForkWatch {
         saveLacking(node);
       }
     }
-    // Or a peer's older disk could later take the lost runs for a fork of its own.
+    excuseLostRuns();
+  }
+
+  /** Or a peer's older disk could later take them for a fork of its own. */
+  private void excuseLostRuns() {
     if (awaitsExcuse()
         && mayWrite()
         && rivals.isEmpty()
         && disputing.isEmpty()
-        && !mayYetBeCondemned()) {
+        && (hasGoneOn || !mayYetBeCondemned())) {
       save(history.last(), lostThrough);
     }
   }
