@@ -264,3 +264,4 @@ One promise is weaker than in 0.4.0: a clean restart beside a dead node goes una
 - `HttpProtocolTest`'s denial in a split workspace is sent again while its `Retry-After` is 5, the stated answer when [a read takes over 400 ms](bugs/retry-after-from-some-holds.md). Its bounds are the same.
 - `ExitInOutageTest` hung for good on a crowded machine: its JVM took 6 s to connect, and the reservation had 3 s. It now connects first, and ends if it gets no hold. Its assertions are the same.
 - `FolderCopiesTest` vouches with a ticket, as an HTTP caller does. Its bare vouch had hidden [a fault](bugs/vouch-never-reaches-moved-node.md). The assertions are the same.
+- Two tests of `TrialFolderTest` that were expected to fail now require the right outcome, for [a trial of an instant](bugs/trial-of-an-instant-passes.md) and [the only witness of a lost run](bugs/honest-disks-wait-as-rivals.md). The second shares its setup with new tests, which added a pause of 2 s and a `vouch` after the restart.
