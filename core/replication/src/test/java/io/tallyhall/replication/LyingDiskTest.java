@@ -269,6 +269,31 @@ class LyingDiskTest {
   }
 
   @Test
+  void aReplicaThatHasRecoveredIsNotCaughtUpUntilItHasItsNewLeadersLog() {
+    b.kill();
+    cluster.run(100);
+    cluster.loses =
+        packet ->
+            packet.to() == b.id
+                && packet.topic() == Peers.Topic.RAFT
+                && !(RaftEnvelope.decode(packet.bytes()).message() instanceof Message.Report);
+    b.start();
+    cluster.await("recovery", () -> b.view(RANGE).waitsFor() == ReplicaView.Wait.LEADER);
+    cluster.isolate(b);
+    cluster.add(0, 500);
+    cluster.run(5_000);
+    cluster.lead(RANGE, host -> host.transferLeadership(RANGE, c.id));
+    cluster.loses = packet -> packet.topic() == Peers.Topic.SNAPSHOT;
+
+    cluster.await("a leader", () -> b.view(RANGE).leader() == c.id);
+    assertThat(b.host().isCaughtUp()).isFalse();
+
+    cluster.heal();
+    cluster.await("the log", () -> b.host().isCaughtUp());
+    assertThat(cluster.acknowledged).allMatch(b::hasRecord);
+  }
+
+  @Test
   void aSplitAppliedWhileRecoveringMakesRecoveringChildren() {
     b.kill();
     long child = cluster.split(RANGE, 100);
