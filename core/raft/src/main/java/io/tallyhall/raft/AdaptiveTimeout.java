@@ -6,13 +6,16 @@ final class AdaptiveTimeout {
   private int ticks;
   private int promptTicks;
 
+  /** Holds only until the peer has been prompt for one base timeout, as a starved one never is. */
+  private int provisionalTicks;
+
   AdaptiveTimeout(int base) {
     this.base = base;
     this.ticks = base;
   }
 
   int ticks() {
-    return ticks;
+    return Math.max(ticks, provisionalTicks);
   }
 
   boolean isRaised() {
@@ -29,14 +32,23 @@ final class AdaptiveTimeout {
     promptTicks = 0;
   }
 
+  /** The silence may recur or may have been a cut that has healed, so only a doubling lasts. */
+  void raiseAfter(int silentTicks) {
+    raiseTo(2 * Math.min(silentTicks, ticks));
+    provisionalTicks = Math.clamp(2L * silentTicks, provisionalTicks, Timeouts.LONGEST);
+  }
+
   void tick(boolean prompt) {
     promptTicks = prompt ? Math.min(promptTicks + 1, Timeouts.PROMPT) : 0;
     if (promptTicks == Timeouts.PROMPT) {
       fallBack();
+    } else if (promptTicks == base) {
+      provisionalTicks = 0;
     }
   }
 
   void fallBack() {
     ticks = base;
+    provisionalTicks = 0;
   }
 }

@@ -109,7 +109,7 @@ final class Election {
         // No tick would lower it while this replica leads.
         leaderTimeout.fallBack();
       } else if (node == awaited) {
-        leaderTimeout.raiseTo(2 * awaitedTicks);
+        leaderTimeout.raiseAfter(awaitedTicks);
       }
       withdraw();
       answers.clear();

@@ -145,6 +145,24 @@ class ElectionTest {
     assertThat(group.await(() -> group.raft(2).leader() == Raft.NOBODY)).isLessThan(800);
   }
 
+  @Test
+  void healedCutsOnlyDoubleTheNextFailover() {
+    var group = new TestGroup(3);
+    group.sleeps = false;
+    for (int follower = 2; follower <= 3; follower++) {
+      group.isolate(follower);
+      group.run(3_500);
+      group.heal();
+      group.run(300);
+    }
+    assertThat(group.node(1).isServing()).isTrue();
+
+    group.isolate(1);
+
+    assertThat(group.await(() -> group.node(2).isServing() || group.node(3).isServing()))
+        .isLessThan(1_500);
+  }
+
   private static void assertKeepsItsLeader(TestGroup group, Raft replica) {
     long leader = replica.leader();
     for (int tick = 0; tick < 400; tick++) {
