@@ -212,6 +212,9 @@ public final class Cluster implements ReplicaListener {
     }
     for (long peer : base.book.idsAt(peerAddress)) {
       base.book.suspect(peer);
+      if (loss.expired()) {
+        base.book.showedExpiredCertificate(peer);
+      }
       host.peerLost(peer);
     }
   }

@@ -59,6 +59,84 @@ class ExpiredCertificateTest {
         .allMatch(wait -> wait.waitsFor().endsWith("renew the certificate of n1"));
   }
 
+  @Test
+  void renewedNodesAdviseOnlyTheRenewalOfTheRest() {
+    TestCluster cluster = allExpired();
+
+    renew(cluster, "n3");
+    assertAdvisesRenewing(status(cluster), "n1", "n2");
+    renew(cluster, "n2");
+    assertAdvisesRenewing(status(cluster), "n1");
+    renew(cluster, "n1");
+
+    assertThat(status(cluster).state()).isEqualTo("healthy");
+  }
+
+  @Test
+  void aVouchIsAdvisedOnceTheExpiredNodeIsGone() {
+    TestCluster cluster = allExpired();
+    renew(cluster, "n3");
+    renew(cluster, "n2");
+
+    cluster.silent.add(cluster.node("n1").address);
+    cluster.run(5_000);
+
+    assertThat(status(cluster).expired()).isEmpty();
+    assertThat(status(cluster).unavailable()).isNotEmpty().allMatch(wait -> wait.vouch() != null);
+  }
+
+  @Test
+  void aRestartedReplicaThatWaitsForAnExpiredNodeIsListed() {
+    TestCluster cluster = TestCluster.ready(3);
+    cluster.node("n1").ranges.expired = true;
+    cluster.run(10_000);
+
+    renew(cluster, "n2");
+
+    assertThat(status(cluster).unavailable()).isEmpty();
+    assertThat(status(cluster).recovering())
+        .isNotEmpty()
+        .allMatch(wait -> wait.waitsFor().endsWith("restart n1 with a renewed one"));
+  }
+
+  @Test
+  void noRenewalIsAdvisedInPlaceOfAMajority() {
+    TestCluster cluster = allExpired();
+    cluster.node("n1").kill();
+    cluster.node("n2").kill();
+    cluster.run(10_000);
+
+    assertThat(status(cluster).unavailable())
+        .isNotEmpty()
+        .allMatch(wait -> wait.waitsFor().startsWith("a majority of its replicas"));
+  }
+
+  private static TestCluster allExpired() {
+    TestCluster cluster = TestCluster.ready(3);
+    cluster.run(10_000);
+    cluster.nodes.forEach(node -> node.ranges.expired = true);
+    return cluster;
+  }
+
+  private static void renew(TestCluster cluster, String name) {
+    TestNode node = cluster.node(name);
+    node.kill();
+    cluster.mustDial.add(node);
+    node.start();
+    node.ranges.expired = false;
+    cluster.run(10_000);
+  }
+
+  private static void assertAdvisesRenewing(AdminReply.Health health, String... names) {
+    assertThat(health.expired()).containsExactly(names);
+    assertThat(health.unavailable()).hasSize(13);
+    for (AdminReply.Wait wait : health.unavailable()) {
+      assertThat(wait.nodes()).containsExactlyInAnyOrder(names);
+      assertThat(wait.waitsFor()).contains("certificate").doesNotContain("salvage", "vouch");
+      assertThat(wait.vouch()).isNull();
+    }
+  }
+
   private static AdminReply.Health status(TestCluster cluster) {
     return cluster.admin(
         cluster.nodes.getLast(), new AdminRequest.ReadStatus(), AdminReply.Health.class);

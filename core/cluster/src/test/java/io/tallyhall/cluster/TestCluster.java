@@ -33,6 +33,9 @@ final class TestCluster {
   final List<TestNode> nodes = new ArrayList<>();
   final Set<TestNode> cutOff = new HashSet<>();
 
+  /** These have no connection from before a certificate expired. */
+  final Set<TestNode> mustDial = new HashSet<>();
+
   /** Pairs of addresses between which nothing passes. */
   final Set<List<String>> severed = new HashSet<>();
 
@@ -223,6 +226,11 @@ final class TestCluster {
           if (to == null
               || ((proxied || firewalled) && cutOff.contains(from) != cutOff.contains(to))) {
             var loss = new Network.Loss(address, !proxied);
+            from.input(() -> from.cluster.connectionLost(from.host, loss));
+          } else if (mustDial.contains(from)
+              ? to.ranges.expired
+              : mustDial.contains(to) && from.ranges.expired) {
+            var loss = new Network.Loss(address, false, to.ranges.expired);
             from.input(() -> from.cluster.connectionLost(from.host, loss));
           } else if (!to.unplugged && cutOff.contains(from) == cutOff.contains(to)) {
             to.contacts.add(from.address);

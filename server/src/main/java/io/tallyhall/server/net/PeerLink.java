@@ -6,6 +6,7 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.tallyhall.platform.Network;
 import java.net.ConnectException;
+import java.security.cert.CertificateExpiredException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.UUID;
@@ -152,6 +153,11 @@ final class PeerLink {
     return message.contains("error(-111)") || message.contains("Connection refused");
   }
 
+  private static boolean isExpiry(@Nullable Throwable cause) {
+    return cause != null
+        && (cause instanceof CertificateExpiredException || isExpiry(cause.getCause()));
+  }
+
   private void end() {
     Connection ended = connection;
     connection = null;
@@ -227,14 +233,15 @@ final class PeerLink {
         log.warn("Closing the link to {}: {}", address, cause.getMessage());
       } else if (!warned && cause instanceof SSLException) {
         warned = true;
-        log.warn(
-            "TLS with {} failed; both nodes need credentials of one cluster: {}",
-            address,
-            cause.getMessage());
+        String advice =
+            isExpiry(cause)
+                ? "its certificate has expired, so restart it with a renewed one"
+                : "both nodes need credentials of one cluster";
+        log.warn("TLS with {} failed; {}: {}", address, advice, cause.getMessage());
       }
       end();
       if (!(cause instanceof OutOfMemoryError)) {
-        lost.accept(new Network.Loss(address, false));
+        lost.accept(new Network.Loss(address, false, isExpiry(cause)));
       }
     }
 

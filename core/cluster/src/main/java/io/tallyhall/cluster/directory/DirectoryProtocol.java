@@ -59,6 +59,7 @@ public final class DirectoryProtocol {
    * @param lackingRecords the groups for which it has lost key records, or cannot read them
    * @param arrears of the groups that it leads; null from a node of 0.4.0
    * @param expired its certificate does not hold, so nobody can make a new connection to it
+   * @param expiredPeers those that it cannot connect to for that reason; null from a node of 0.4.0
    */
   public record Report(
       Member member,
@@ -71,7 +72,8 @@ public final class DirectoryProtocol {
       @Nullable Shortage shortage,
       List<Long> lackingRecords,
       @Nullable Arrears arrears,
-      boolean expired) {
+      boolean expired,
+      @Nullable List<Long> expiredPeers) {
 
     /** The same, with every stuck replica in {@code stuck}. */
     Report spelledOut() {
@@ -90,7 +92,8 @@ public final class DirectoryProtocol {
           shortage,
           lackingRecords,
           arrears,
-          expired);
+          expired,
+          expiredPeers);
     }
   }
 

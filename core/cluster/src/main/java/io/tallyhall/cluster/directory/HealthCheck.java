@@ -48,6 +48,7 @@ public final class HealthCheck {
   private final List<AdminReply.SlowNode> slow = new ArrayList<>();
   private final Set<Long> withoutTime = new HashSet<>();
   private final Set<Long> expired = new HashSet<>();
+  private final Set<Long> seenExpired = new HashSet<>();
   private final Map<Long, List<StuckOn>> stuckByGroup = new TreeMap<>();
   private final Map<Long, List<Long>> lackingRecordsByGroup = new TreeMap<>();
 
@@ -85,6 +86,9 @@ public final class HealthCheck {
     }
     if (report.expired()) {
       expired.add(node);
+    }
+    if (report.expiredPeers() != null) {
+      seenExpired.addAll(report.expiredPeers());
     }
     for (long group : report.lackingRecords()) {
       lackingRecordsByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(node);
@@ -157,6 +161,7 @@ public final class HealthCheck {
         }
       } else if (recovering.size() < MAX_WAITS) {
         waitForAChoice(group, stuck)
+            .or(() -> waitForRenewal(group, List.of(), awaitingMembers(group, stuck)))
             .or(() -> waitForSilentNode(group, awaitingMembers(group, stuck)))
             .ifPresent(recovering::add);
       }
@@ -181,7 +186,24 @@ public final class HealthCheck {
         waits,
         recovering,
         slow,
-        expired.stream().map(names::apply).sorted().limit(MAX_WAITS).toList());
+        expiredNames());
+  }
+
+  private List<String> expiredNames() {
+    return Stream.concat(expired.stream(), seenExpired.stream())
+        .filter(this::isExpired)
+        .map(names::apply)
+        .sorted()
+        .distinct()
+        .limit(MAX_WAITS)
+        .toList();
+  }
+
+  /** By its own word or, if it is not heard, by that of the peers that dial it. */
+  private boolean isExpired(long node) {
+    return up.contains(node)
+        ? expired.contains(node)
+        : seenExpired.contains(node) && !isReplaced(node);
   }
 
   /** A split's child is listed once a leader serves it, which a stalled one may never have done. */
@@ -208,7 +230,9 @@ public final class HealthCheck {
       boolean isDirectoryDown = withoutMajority.contains(Groups.DIRECTORY);
       List<StuckOn> stuck = stuckAmong(group, group.voters());
       return () ->
-          waitForAChoice(group, stuck).orElseGet(() -> explain(group, stuck, isDirectoryDown));
+          waitForAChoice(group, stuck)
+              .or(() -> waitForRenewal(group, group.voters(), stuck))
+              .orElseGet(() -> explain(group, stuck, isDirectoryDown));
     } else if (!lacking.isEmpty() && lacking.size() == liveVoters(group)) {
       return () -> waitForRecords(group, lacking);
     } else if (group.group() != Groups.DIRECTORY && withoutTime.contains(group.leader())) {
@@ -401,6 +425,19 @@ public final class HealthCheck {
     String text =
         "a choice between the folders of %s, which have different histories: stop the node whose folder ran in a trial, set that aside, and vouch for any other that still waits";
     return sides.isEmpty() ? Optional.empty() : Optional.of(waitOf(group, sides, text));
+  }
+
+  /** Such a node runs and has its disk, so neither a vouch nor a salvage is called for. */
+  private Optional<AdminReply.Wait> waitForRenewal(
+      RangeDescriptor group, List<Long> needed, List<StuckOn> stuck) {
+    Stream<Long> unheard = stuck.stream().flatMap(each -> each.stuck().unheard().stream());
+    List<Long> nodes =
+        Stream.concat(needed.stream(), unheard).distinct().filter(this::isExpired).toList();
+    String text =
+        "a connection that an expired certificate prevents: restart %s with a renewed one";
+    long gone = downAmong(group.voters()).stream().filter(node -> !isExpired(node)).count();
+    boolean helps = !nodes.isEmpty() && 2 * gone < group.voters().size();
+    return helps ? Optional.of(waitOf(group, nodes, text)) : Optional.empty();
   }
 
   private Optional<AdminReply.Wait> waitForSilentNode(RangeDescriptor group, List<StuckOn> stuck) {

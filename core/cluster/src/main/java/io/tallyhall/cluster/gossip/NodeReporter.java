@@ -214,7 +214,8 @@ public final class NodeReporter {
         host.room().reportedShortage(),
         host.groupsLackingRecords(),
         host.arrears(),
-        meter.isExpired());
+        meter.isExpired(),
+        book.seenExpired());
   }
 
   private void receive(@Nullable ReportReply reply) {

@@ -22,11 +22,15 @@ public final class AddressBook {
   /** Peers are heard at least once a second. */
   private static final long IN_TOUCH_MILLIS = 2_000;
 
+  /** A needed peer is dialled far more often. One that no longer shows it may be lost for good. */
+  private static final long EXPIRY_KEPT_MILLIS = 3_000;
+
   private static final class Contact {
     Member member;
     byte[] addressMark;
     long heardMillis = NEVER;
     long greetedMillis = NEVER;
+    long seenExpiredMillis = NEVER;
     long ownRevisionWhenFirstHeard;
     boolean suspect;
 
@@ -173,6 +177,22 @@ public final class AddressBook {
       contact.suspect = true;
       contact.greetedMillis = NEVER;
     }
+  }
+
+  public void showedExpiredCertificate(long id) {
+    Contact contact = contacts.get(id);
+    if (contact != null) {
+      contact.seenExpiredMillis = clock.monotonicMillis();
+    }
+  }
+
+  /** The nodes to which a connection has just failed because their certificates have expired. */
+  public List<Long> seenExpired() {
+    long since = clock.monotonicMillis() - EXPIRY_KEPT_MILLIS;
+    return contacts.values().stream()
+        .filter(contact -> contact.seenExpiredMillis > Math.max(since, contact.heardMillis))
+        .map(contact -> contact.member.id())
+        .toList();
   }
 
   /** The newest format that the node reads; 0 if it is unknown. */

@@ -300,7 +300,8 @@ class DiagnosisTest {
             null,
             List.of(),
             arrears,
-            false));
+            false,
+            null));
   }
 
   private void missing(long node, long silent, List<RangeLoad> led) {
@@ -317,7 +318,8 @@ class DiagnosisTest {
             null,
             List.of(),
             null,
-            false));
+            false,
+            null));
   }
 
   private Health healthLedBy2() {
@@ -351,7 +353,8 @@ class DiagnosisTest {
             null,
             lackingRecords,
             null,
-            false));
+            false,
+            null));
   }
 
   private Health health(List<Long> voters, List<Long> learners) {
