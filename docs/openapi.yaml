@@ -1361,7 +1361,7 @@ components:
               cause: { enum: [network, cpu, disk] }
         expired:
           type: array
-          description: Up to 100 nodes whose certificates have expired or are not yet valid, by their own clocks.
+          description: Up to 100 nodes whose certificates have expired or are not yet valid, by their own clocks or, if they are not heard, their peers'.
           items: { type: string }
     Token:
       type: object

@@ -16,7 +16,7 @@ Only timeouts changed, and none bears on safety.
 
 **Measured.** The script passed three runs of three, side by side on five cores. Its last row took 4, 6 and 6 s. 1,000 seeds from 66,220,000 passed.
 
-**Cost.** A follower that was cut off for 4 s or more waits up to 8 s for its leader, not 1.2 s, until that has been prompt for 5 s. It still grants pre-votes after 450 ms, and stands at once if it is asked and has the better log.
+**Cost.** A follower that was cut off for 4 s or more waits up to 8 s for its leader, not 1.2 s, until that has been prompt for 0.6 s ([at first, 5 s](healed-cuts-slow-next-failover.md)). It still grants pre-votes after 450 ms, and stands at once if it is asked and has the better log.
 So a failover is later only if every follower was cut off.
 
 **What is left.** On nodes that had just started, that row took 11, 13, 19 and over 24 s. In an earlier trace of such a start, the starved node often did nothing in its 30 ms; the likely reason is code that is not compiled yet.
