@@ -13,7 +13,7 @@ That was the flicker, in 4 of 12 drains of a node that had just joined a cluster
 **Not taken.** Giving up a complete copy too. Such a node is not drained, and a repair may have removed the dead voter already.
 Waiting for the taker's word before each promotion would cost every move a round trip.
 
-**What remains.** A move of placement's own, whose offer was taken just before the drain, still begins before it has asked again. So `draining` may show again. Nodes of 0.4.0 neither ask nor tell.
+**What remains.** A move that has not heard of the drain can still add an empty learner, so `draining` may show again until it gives up. That has no vote, and the node may be stopped. A taker of 0.4.0 has none of these fixes.
 
 **Cost.** One small call for each move. An empty node is `drained` up to two reports later, also after the directory's leader has changed.
 
@@ -23,3 +23,6 @@ Waiting for the taker's word before each promotion would cost every move a round
 
 **A gap in the fix.** The first step left with the question. If that was lost, a small copy was done and voted before the next. A model that checked this page showed that, and a tester showed that the command line's resend found the first try's copy complete.
 An operator's move now takes no step until its taker has answered, which costs it one round trip. `norDoesAMoveThatBeginsAfterwards` loses the first question.
+
+**A second gap.** A model showed, in a cluster in memory, that placement's own move still gave the vote if its offer was taken just before the drain and its later questions were lost. So did an operator's move that had one answer from before the drain.
+Any answer can be out of date, so the taker now guards itself: while it drains, it takes no first copy of a group in which it has no vote. That costs no call. `norDoesAMoveOfPlacementThatNeverHearsOfTheDrain` failed on 8 seeds of 8 without it.

@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminReply.RangeInfo;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.net.RpcMethod;
+import io.tallyhall.cluster.placement.Move;
+import io.tallyhall.cluster.placement.PlacementSettings;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator may stop a node at any time after it was listed as drained. */
 class DrainedNodeTest {
@@ -55,6 +60,30 @@ class DrainedNodeTest {
     assertNeverVotes(cluster, leaving);
     assertThat(cluster.isWhole(range.replicas().size())).isTrue();
     assertThat(isDrained(cluster, leaving)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void norDoesAMoveOfPlacementThatNeverHearsOfTheDrain(int seed) {
+    TestCluster cluster = new TestCluster(seed);
+    cluster.placement = new PlacementSettings(4, 200, 2L << 30, 30_000, false);
+    cluster.plan(3).startAll().plan(2).startAll().run(20_000);
+    TestNode giver = cluster.node("n3");
+    List<TestNode> empty = cluster.nodes.subList(3, 5);
+    Predicate<TestNode> tookAnOffer = node -> node.served.containsKey("offer");
+    cluster.latencyNanos = 10_000_000;
+    cluster.ask(giver, new AdminRequest.Drain(giver.name, false));
+    cluster.await("an offer", 10_000, () -> empty.stream().anyMatch(tookAnOffer));
+    TestNode leaving = empty.stream().filter(tookAnOffer).findFirst().orElseThrow();
+    var hasCopy = new RpcMethod<>("has-copy", Move.class, RpcMethod.Nothing.class);
+    leaving.cluster.base().rpc.serve(hasCopy, (_, _, _) -> {});
+    cluster.run(15);
+    cluster.cutOff.add(giver);
+
+    drain(cluster, leaving);
+    cluster.cutOff.clear();
+
+    assertNeverVotes(cluster, leaving);
   }
 
   @Test

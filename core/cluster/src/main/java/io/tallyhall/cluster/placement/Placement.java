@@ -52,6 +52,7 @@ public final class Placement {
   public boolean tick(Departure departure, boolean stopping) {
     boolean leaving = departure != Departure.NONE;
     site.meter().setDraining(departure == Departure.DRAINING);
+    site.host().room().setDraining(departure == Departure.DRAINING);
     handover.stepAsideIfExpired();
 
     long now = site.nowMillis();

@@ -35,6 +35,7 @@ public final class NodeRoom {
   private final Map<Long, Word> peers = new HashMap<>();
   private final Map<LocalReplica, RefusedCopy> refusedCopies = new LinkedHashMap<>();
   private boolean somePeerIsShort;
+  private boolean draining;
 
   public NodeRoom(long self, Clock clock, ReplicaLog log, RecordStore records) {
     this.self = self;
@@ -110,6 +111,15 @@ public final class NodeRoom {
     return log.hasRoom()
         && (replica.group() == Groups.DIRECTORY || !isFull())
         && (refused == null || clock.monotonicMillis() - refused.atMillis() >= COPY_PAUSE_MILLIS);
+  }
+
+  public void setDraining(boolean isDraining) {
+    draining = isDraining;
+  }
+
+  /** It then takes no new replica, since it may be listed as drained already, and be stopped. */
+  public boolean isDraining() {
+    return draining;
   }
 
   public void copyRefused(LocalReplica replica, Resource resource) {

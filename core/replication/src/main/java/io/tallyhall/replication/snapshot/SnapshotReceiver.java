@@ -151,6 +151,7 @@ public final class SnapshotReceiver implements IncomingSnapshot.Destination {
   public boolean wants(long group, SnapshotHeader header) {
     LocalReplica replica = replicas.get(group);
     if (replica == null
+        || (isNewHere(replica, header) && host.room().isDraining())
         || header.recordsAfter() > recordsThrough(group)
         || predatesLocalReplica(group, header.config())) {
       return false;
@@ -159,6 +160,10 @@ public final class SnapshotReceiver implements IncomingSnapshot.Destination {
     boolean useful =
         index > replica.raft().applied().index() || repair.isRepairedBy(replica, index);
     return useful && fits(replica, header);
+  }
+
+  private boolean isNewHere(LocalReplica replica, SnapshotHeader header) {
+    return replica.state() == null && !header.membership().isVoter(host.self());
   }
 
   private boolean fits(LocalReplica replica, SnapshotHeader header) {
