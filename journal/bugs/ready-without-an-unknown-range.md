@@ -11,7 +11,10 @@ A node that restarts from before a split could be ready with no replica of the c
 
 **Cost.** One round trip before the first readiness, or up to 0.9 s if a peer has just fallen silent.
 
-**A limit.** A range is not waited for once it has had no leader for 5 s, or if its leader is silent or of release 0.4.0, and a disk that has forgotten all its groups has nobody to ask. Their leaders have 2 s to call it. `status` shows such a range.
+**A limit.** A range is not waited for once it has had no leader for 5 s, or if its leader is silent or of release 0.4.0. `status` shows such a range. This is a known issue (`expectedToFailSoDoesOneThatCannotReachSuchARangesLeader`).
+Believing followers was tried again. It keeps that node unready, but also one whose removal a follower has missed. Believing them for a while can only put the false report off.
+
+**A disk that had forgotten all its groups** had nobody to ask. A model showed that such a node, cut off for its first 3 s, was ready without its range on 1 seed of 8. If it has served before, it now asks every member that it has heard (`soDoesOneThatHasForgottenThemAllAndIsReachedLate`).
 
 **Fixes that failed.** At first any replica was believed. A tester, a model, showed that a follower with a full disk then kept a node unready for good, since it had missed that node's removal. Believing only leaders missed the ranges that the node itself had led.
 A node without peers asked the directory's voters. So did every joiner of a large cluster, which `RelayTest` forbids.

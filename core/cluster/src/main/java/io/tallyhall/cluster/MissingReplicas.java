@@ -44,10 +44,15 @@ final class MissingReplicas {
   /**
    * Gives the groups that have no replica here, though a peer has this node as their voter. A peer
    * that is silent, or of release 0.4.0, names none.
+   *
+   * @param returns this node has served before, so its disk may have forgotten all its peers
    */
-  void find(Consumer<List<Long>> done) {
+  void find(boolean returns, Consumer<List<Long>> done) {
     boolean awaitsElections = rounds++ < ROUNDS_FOR_ELECTIONS;
     Set<Long> unheard = new TreeSet<>(replicas.peers());
+    if (returns && unheard.isEmpty()) {
+      book.membersHeard().forEach(member -> unheard.add(member.id()));
+    }
     unheard.removeIf(peer -> !book.isReachable(peer));
     if (unheard.isEmpty()) {
       done.accept(List.of());

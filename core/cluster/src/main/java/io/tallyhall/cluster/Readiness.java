@@ -36,6 +36,7 @@ final class Readiness {
   private final Availability availability;
   private final MissingReplicas missingReplicas;
   private final int foundingRanges;
+  private final boolean returns;
   private List<Long> missing = List.of();
   private boolean founded;
   private boolean hasCaughtUp;
@@ -69,6 +70,7 @@ final class Readiness {
     this.availability = availability;
     this.missingReplicas = missingReplicas;
     this.foundingRanges = foundingRanges;
+    this.returns = file.content().settled();
     this.founded = foundingRanges == 0;
   }
 
@@ -145,6 +147,7 @@ final class Readiness {
     }
     asking = true;
     missingReplicas.find(
+        returns,
         groups -> {
           missing = groups;
           hasBeenReady = groups.isEmpty() && seemsReady();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.placement.PlacementSettings;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.replication.ReplicaView;
@@ -38,6 +39,38 @@ class ReadinessTest {
         .containsAll(groups);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void soDoesOneThatHasForgottenThemAllAndIsReachedLate(int seed) {
+    TestCluster cluster = new TestCluster(seed);
+    RangeDescriptor range = forgetTheOnlyRangeOfN4(cluster);
+    TestNode node = cluster.node("n4");
+
+    cluster.cutOff.add(node);
+    node.start();
+    cluster.run(3_000 + 130L * seed);
+    cluster.cutOff.clear();
+    cluster.await("it is ready", 30_000, node::isReady);
+
+    assertThat(node.host.machine(range.group())).isNotNull();
+  }
+
+  /** A known issue: once it waits, this fails, and should demand that. */
+  @Test
+  void expectedToFailSoDoesOneThatCannotReachSuchARangesLeader() {
+    TestCluster cluster = new TestCluster();
+    RangeDescriptor range = forgetTheOnlyRangeOfN4(cluster);
+    TestNode node = cluster.node("n4");
+    TestNode leader = nodeWhere(cluster, id -> id == range.leader());
+
+    cluster.severed.add(List.of(node.address, leader.address));
+    node.start();
+    cluster.await("it is ready", 20_000, node::isReady);
+
+    assertThat(leader.host.view(range.group()).voters()).contains(node.id());
+    assertThat(node.host.view(range.group())).isNull();
+  }
+
   @Test
   void aPeerThatMissedAMoveDoesNotKeepTheFormerVoterUnready() {
     TestCluster cluster = TestCluster.ready(4);
@@ -59,6 +92,32 @@ class ReadinessTest {
 
     cluster.await("it is ready", 10_000, former::isReady);
     assertThat(stale.host.view(range.group()).voters()).contains(former.id());
+  }
+
+  /** It is no founder, since those make their first ranges again. */
+  private static RangeDescriptor forgetTheOnlyRangeOfN4(TestCluster cluster) {
+    cluster.placement = new PlacementSettings(4, 200, 2L << 30, 30_000, false);
+    TestNode node = cluster.plan(3).startAll().plan(1).startAll().node("n4");
+    TestNode directoryLeader = cluster.directoryLeader();
+    long group =
+        cluster.groups().stream()
+            .filter(range -> range.leader() != directoryLeader.id())
+            .findFirst()
+            .orElseThrow()
+            .group();
+    var move = new AdminRequest.Move(group, directoryLeader.name, node.name, 0, false);
+    cluster.admin(directoryLeader, move, AdminReply.class);
+    cluster.run(20_000);
+    assertThat(node.host.views()).hasSize(1);
+    node.kill();
+    node.disk.list().stream()
+        .filter(name -> name.equals("checkpoint") || name.startsWith("log-"))
+        .forEach(node.disk::delete);
+    cluster.run(5_000);
+    return cluster.groups().stream()
+        .filter(range -> range.group() == group)
+        .findFirst()
+        .orElseThrow();
   }
 
   private static TestNode nodeWhere(TestCluster cluster, LongPredicate id) {
