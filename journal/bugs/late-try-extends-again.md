@@ -20,3 +20,7 @@ A split and a `vouch` can be repeated, and a move has an id.
 or if an HTTP caller sends it again itself, which is a new call. The hold then lasts longer, as before.
 
 **Tests.** `LateExtensionTest` and `CallIdTest`. The audit judged each attempt's expiry by that attempt's start. For attempts with one id it now takes the first start, which is what the caller is promised.
+
+**Still open.** A model reproduced the forgotten id: after 49,000 other extensions the late attempt extends again (`expectedToFailNorDoesOneThatManyOtherExtensionsHaveOvertaken`). No amount is wrong, but an abandoned hold outlasts the `expires_at` that was answered, by the attempt's delay.
+No small fix was found, and none was built. A larger table only moves the bound. A leader that has forgotten ids cannot refuse what it does not know, since every new extension is such a call.
+An id kept with the hold would change the format of images, and would cover only the hold's last extension.
