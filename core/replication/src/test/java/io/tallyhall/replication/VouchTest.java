@@ -116,6 +116,58 @@ class VouchTest {
     cluster.assertFoundersComplete();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesItAfterARestartBetweenThatSnapshotAndTheChild(boolean afterACheckpoint) {
+    long child = skipASplitAfterARepair();
+    if (afterACheckpoint) {
+      cluster.add(3_000, 4_900);
+      cluster.run(5_000);
+    }
+    b.kill();
+    damage(c, "checkpoint");
+    cluster.heal();
+    b.start();
+    c.start();
+    cluster.run(5_000);
+
+    cluster.add(5_000, 5_010);
+    cluster.assertFoundersComplete();
+    assertThat(b.view(child).damaged()).isFalse();
+  }
+
+  @Test
+  void newDamageCountsInASplitThatWasSkippedBeforeIt() {
+    long child = skipASplitAfterARepair();
+    cluster.add(3_000, 4_900);
+    a.kill();
+    damage(b, "log-");
+    cluster.heal();
+    b.start();
+    cluster.run(10_000);
+
+    assertThat(b.host().vouch(child, List.of(a.id))).isEqualTo(VouchOutcome.DAMAGED);
+  }
+
+  /** Returns the child, of which {@code b} has yet to hear. */
+  private long skipASplitAfterARepair() {
+    cluster.add(0, 500);
+    damage(b, "checkpoint");
+    b.start();
+    cluster.await("the repair", () -> b.host().view(RANGE) != null && !b.view(RANGE).damaged());
+    cluster.run(1_000);
+    b.kill();
+    long child = cluster.split(RANGE, 5_000);
+    cluster.add(500, 3_000);
+    cluster.run(40_000);
+    cluster.loses = packet -> packet.touches(b) && packet.isRaftOf(child);
+    b.start();
+    cluster.await("the snapshot", () -> a.view(RANGE).bounds().equals(b.view(RANGE).bounds()));
+    cluster.run(20);
+    assertThat(b.host().view(child)).isNull();
+    return child;
+  }
+
   @Test
   void newDamageUndoesEarlierRepairs() {
     cluster.add(0, 500);

@@ -407,6 +407,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
         new TreeMap<>(tombstones),
         parts,
         damage.repairedGroups(),
+        damage.givenUp(),
         damage.isOnlyRecalled(),
         testimony.copy());
   }

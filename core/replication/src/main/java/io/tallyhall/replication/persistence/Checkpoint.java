@@ -1,5 +1,6 @@
 package io.tallyhall.replication.persistence;
 
+import io.tallyhall.api.Bounds;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.platform.Disk;
@@ -22,6 +23,7 @@ import java.util.function.Consumer;
  * @param lostState the disk has at some time been found damaged
  * @param tombstones why each dropped replica was dropped, by group
  * @param repaired the groups that have recovered from the last damage
+ * @param givenUp see {@link DamagedGroups#gaveUp}
  * @param onlyRecalled see {@link DamagedGroups#isOnlyRecalled}
  */
 public record Checkpoint(
@@ -29,6 +31,7 @@ public record Checkpoint(
     TreeMap<Long, Membership> tombstones,
     List<Part> parts,
     List<Long> repaired,
+    List<Bounds> givenUp,
     boolean onlyRecalled,
     Testimony testimony) {
   public static final String FILE = "checkpoint";
@@ -80,8 +83,9 @@ public record Checkpoint(
     }
     contents.list(repaired, (group, out) -> out.fixed64(group));
     stamp.store().write(contents.fixed64(stamp.owner()).fixed64(stamp.logStart().run()));
-    if (onlyRecalled || !testimony.isEmpty()) {
+    if (onlyRecalled || !testimony.isEmpty() || !givenUp.isEmpty()) {
       testimony.write(contents.bool(onlyRecalled));
+      contents.list(givenUp, Bounds::write);
     }
     file.accept(contents.toArray());
   }
@@ -121,7 +125,9 @@ public record Checkpoint(
     // Release 0.4.0 writes and reads no more.
     boolean onlyRecalled = contents.remaining() > 0 && contents.bool();
     Testimony testimony = contents.remaining() > 0 ? Testimony.read(contents) : new Testimony();
+    List<Bounds> givenUp = contents.remaining() > 0 ? contents.list(Bounds::read) : List.of();
     return new Stored(
-        new Checkpoint(lostState, tombstones, parts, repaired, onlyRecalled, testimony), stamp);
+        new Checkpoint(lostState, tombstones, parts, repaired, givenUp, onlyRecalled, testimony),
+        stamp);
   }
 }

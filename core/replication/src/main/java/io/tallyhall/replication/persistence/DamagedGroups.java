@@ -3,7 +3,6 @@ package io.tallyhall.replication.persistence;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -17,17 +16,18 @@ import java.util.TreeSet;
 public final class DamagedGroups {
   private static final int MAX_GIVEN_UP = 4_096;
 
-  /** Positions that repaired replicas have lost in this run without applying the splits. */
+  /** Positions that repaired replicas have lost without applying the splits. */
   private final Queue<Bounds> givenUp = new ArrayDeque<>();
 
   private final Set<Long> repaired = new TreeSet<>();
   private boolean everFound;
   private boolean onlyRecalled;
 
-  void load(boolean everFound, boolean onlyRecalled, Collection<Long> repaired) {
-    this.onlyRecalled = onlyRecalled;
-    this.everFound = everFound;
-    this.repaired.addAll(repaired);
+  void load(Checkpoint checkpoint) {
+    onlyRecalled = checkpoint.onlyRecalled();
+    everFound = checkpoint.lostState();
+    repaired.addAll(checkpoint.repaired());
+    givenUp.addAll(checkpoint.givenUp());
   }
 
   /**
@@ -75,5 +75,9 @@ public final class DamagedGroups {
 
   public List<Long> repairedGroups() {
     return List.copyOf(repaired);
+  }
+
+  public List<Bounds> givenUp() {
+    return List.copyOf(givenUp);
   }
 }

@@ -2,12 +2,14 @@ package io.tallyhall.replication.persistence;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.api.Bounds;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.RaftStart;
 import io.tallyhall.raft.Vote;
+import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.PastRuns;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Appended;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Committed;
@@ -226,7 +228,7 @@ public final class StartupReplay {
     Checkpoint checkpoint = stored.checkpoint();
     hasCheckpoint = true;
     storeNeeded = stored.stamp().store();
-    damage.load(checkpoint.lostState(), checkpoint.onlyRecalled(), checkpoint.repaired());
+    damage.load(checkpoint);
     testimony.addAll(checkpoint.testimony());
     tombstones.putAll(checkpoint.tombstones());
     for (Checkpoint.Part part : checkpoint.parts()) {
@@ -274,6 +276,7 @@ public final class StartupReplay {
         }
       }
       case Dropped r -> {
+        noteGivenUp(group, null);
         replicas.remove(group);
         tombstones.put(group, r.removedBy());
       }
@@ -293,6 +296,7 @@ public final class StartupReplay {
     long group = started.group();
     RaftStart start = started.replica().start();
     GroupConfig config = requireNonNull(started.replica().config());
+    noteGivenUp(group, config.bounds());
     try {
       put(
           group,
@@ -305,6 +309,14 @@ public final class StartupReplay {
       put(group, RaftStart.empty(start.vote(), Membership.NONE), null);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The replica is about to be left with {@code kept}, or to be dropped. */
+  private void noteGivenUp(long group, @Nullable Bounds kept) {
+    AppliedState state = replica(group).state();
+    if (state != null && group != Groups.DIRECTORY && !state.bounds().equals(kept)) {
+      damage.gaveUp(group, state.bounds());
     }
   }
 
