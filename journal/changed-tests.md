@@ -265,3 +265,13 @@ One promise is weaker than in 0.4.0: a clean restart beside a dead node goes una
 - `ExitInOutageTest` hung for good on a crowded machine: its JVM took 6 s to connect, and the reservation had 3 s. It now connects first, and ends if it gets no hold. Its assertions are the same.
 - `FolderCopiesTest` vouches with a ticket, as an HTTP caller does. Its bare vouch had hidden [a fault](bugs/vouch-never-reaches-moved-node.md). The assertions are the same.
 - Two tests of `TrialFolderTest` that were expected to fail now require the right outcome, for [a trial of an instant](bugs/trial-of-an-instant-passes.md) and [the only witness of a lost run](bugs/honest-disks-wait-as-rivals.md). The second shares its setup with new tests, which added a pause of 2 s and a `vouch` after the restart.
+
+A model that wrote none of these five changes read each beside the old test:
+
+| Change | Verdict |
+|---|---|
+| `ExitInOutageTest`, 54b67a34 | As strict. The timeout and assertions are the same, and a run that gets no hold still fails them |
+| `HttpProtocolTest`, 53d2faf6 | The same bounds, but it now passes over up to 19 answers of exactly 5, which the manual states for a slow read. So it would miss a 5 that came only now and then without cause. Any other wrong value, or 5 every time, still fails |
+| `FolderCopiesTest`, 047acef1 | Stricter: the same assertions, on the path that a caller's vouch takes |
+| `DrainedNodeTest`, 23ca94d6 | Stricter: both old rows run as before, beside two new ones |
+| `AgreedTimeTest` and `SeedsAfterGrowthTest`, 127f6e60 | As strict. Set-up moved into methods word for word, and three tests are new |
