@@ -14,4 +14,6 @@ One that carried its gaps along could serve the other keys. That needs a new for
 
 The mark of a once-damaged folder also stays, [by design](../vouch.md#remembering-damage). It [no longer counts](old-damage-counts-after-missed-split.md) for ranges that are younger than the repair.
 
+Before the release a model ran both tests below again. The range waits, names the dead node, and goes on when that returns. With snapshots as they are, nothing else is safe.
+
 **Tests.** `LyingDiskTest.aReplicaThatKeepsWinningButCannotCommitSaysThatItWaitsUntilTheThirdReturns`, `DiagnosisTest.aRangeWhoseBestReplicaHasDamagedRecordsWaitsForTheOneThatIsDown`.

@@ -5,6 +5,13 @@
 **Cause.** Nodes forward over the callers' port, which kept no place for them, and a connection with no token could stay for ever.
 
 **Fix.** A connection beyond the limit that greets with the forwarding token stays. One whose token is missing or wrong is closed after 15 s.
-A crowd that also keeps all 256 places for refusals full can still delay a node's new connection.
 
-**Tests.** `ConnectionLimitTest.aNodeStaysBeyondTheLimitAndFreesItsPlaceAmongTheRefused`.
+**The places for refusals.** A node needs one of those 256 to show its token, and a refused caller kept its place for 5 s. Beside 800 callers that connected again
+after a second, on a port for 200, 29 of 100 connections with the forwarding token got in. Forwarded charges were still decided within 10 s, by resends.
+Now, when the places run out, every refused connection that has greeted is closed, and 100 of 100 got in.
+The cost is that such a caller may be closed before it hears `busy`, and that the node shakes hands with more of the crowd.
+
+**Still open.** Connections that never greet keep their places. Closing the older half, greeted or not, also let 100 of 100 in. It was dropped because
+a fast crowd would then close a far node's connection during every handshake, where now it only has to try again.
+
+**Tests.** `ConnectionLimitTest.aNodeStaysBeyondTheLimitAndFreesItsPlaceAmongTheRefused`, `refusedCallersThatHaveGreetedGiveWayOnceThePlacesRunOut` and `expectedToFailACrowdThatNeverGreetsKeepsANodeOut`.

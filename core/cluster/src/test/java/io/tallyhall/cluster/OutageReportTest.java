@@ -304,6 +304,25 @@ class OutageReportTest {
     assertThat(health.directoryUnderReplicated()).isTrue();
   }
 
+  @Test
+  void nodesThatAnswerCountAsUpThoughThereAreTooManyToAskAndTheDirectoryHearsNone() {
+    TestCluster cluster = new TestCluster().plan(45).plan(90);
+    cluster
+        .startAll()
+        .await(
+            "all are ready", 60_000, () -> cluster.running().stream().allMatch(TestNode::isReady));
+    for (int second = 0; second < 8; second++) {
+      cluster.directoryReplicas().forEach(TestNode::ignoreDirectoryCalls);
+      cluster.run(1_000);
+    }
+    TestNode asked = cluster.directoryLeader();
+
+    AdminReply.Health health = health(cluster, asked);
+
+    assertThat(health.partial()).isTrue();
+    assertThat(health.nodesUp()).isGreaterThan(asked.cluster.replicas().peers().size());
+  }
+
   private static void restart(List<TestNode> nodes) {
     nodes.forEach(TestNode::kill);
     nodes.forEach(TestNode::start);

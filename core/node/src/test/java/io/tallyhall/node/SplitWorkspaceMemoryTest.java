@@ -1,5 +1,6 @@
 package io.tallyhall.node;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Amounts;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,6 +131,30 @@ class SplitWorkspaceMemoryTest {
     assertThat(ask(put(BIG, 99, PeriodKind.MONTH))).isEqualTo(Status.OK);
   }
 
+  /** A known issue: once those limits are refused, this fails, and should demand that. */
+  @Test
+  void expectedToFailLimitsPassTheBudgetOfASmallNodeThatHomeDoesNotHear() throws IOException {
+    cluster = MemoryCluster.found(List.of("a", "b", "c", "d", "e", "f", "g", "h", "i"), 1);
+    cluster.names.forEach(name -> cluster.node(name).limitState(16 * BUDGET));
+    take(1, 1, n -> put(BIG, n, PeriodKind.MONTH));
+    split(2);
+    String home = requireNonNull(rangesOf(BIG).getFirst().leader());
+    List<String> strangers = new ArrayList<>(cluster.names);
+    rangesOf(null).stream()
+        .filter(range -> range.replicas().contains(home))
+        .forEach(range -> strangers.removeAll(range.replicas()));
+    Node small = cluster.node(strangers.getFirst());
+    small.limitState(BUDGET);
+    long away = rangesOf(BIG).getLast().id();
+    cluster.admin("a", new AdminRequest.Move(away, home, strangers.getFirst(), 0));
+    cluster.run(5_000);
+
+    take(60, 1, n -> put(BIG, n + 1, PeriodKind.MINUTE));
+    cluster.run(2_000);
+
+    assertThat(small.stats().state().usedBytes()).isGreaterThan(BUDGET * 3 / 2);
+  }
+
   private void assertStoppedAtItsShare() {
     cluster.run(2_000);
     assertThat(usedBytes()).isLessThan(BUDGET * 55 / 100);
@@ -168,9 +194,12 @@ class SplitWorkspaceMemoryTest {
   }
 
   private int ranges() {
-    return ((AdminReply.Ranges) cluster.admin("a", new AdminRequest.ListRanges(BIG)))
-        .ranges()
-        .size();
+    return rangesOf(BIG).size();
+  }
+
+  private List<AdminReply.RangeInfo> rangesOf(@Nullable String workspace) {
+    return ((AdminReply.Ranges) cluster.admin("a", new AdminRequest.ListRanges(workspace)))
+        .ranges();
   }
 
   private long usedBytes() {

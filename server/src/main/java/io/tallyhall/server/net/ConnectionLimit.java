@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 
@@ -14,7 +17,7 @@ import java.util.function.BooleanSupplier;
 public final class ConnectionLimit {
   static final int MAX_BEING_REFUSED = 256;
 
-  private static final AttributeKey<Boolean> REFUSED = AttributeKey.valueOf("refused");
+  private static final AttributeKey<ConnectionLimit> REFUSED_BY = AttributeKey.valueOf("refused");
 
   /** Asked once, of a connection that is being refused: whether it may stay as a node's. */
   private static final AttributeKey<BooleanSupplier> APPEAL = AttributeKey.valueOf("appeal");
@@ -25,6 +28,7 @@ public final class ConnectionLimit {
   private final BoundedCounter admitted;
   private final BoundedCounter nodesBeyond = new BoundedCounter(MAX_NODES_BEYOND);
   private final BoundedCounter beingRefused = new BoundedCounter(MAX_BEING_REFUSED);
+  private final Set<Channel> givingWay = ConcurrentHashMap.newKeySet();
   private final SharedRoom.Part files;
   private final SharedRoom.Part heap;
 
@@ -36,13 +40,25 @@ public final class ConnectionLimit {
 
   /** False for a connection that is open only to be refused. */
   public static boolean isAdmitted(Channel channel) {
-    return !channel.hasAttr(REFUSED);
+    return !channel.hasAttr(REFUSED_BY);
   }
 
   /** Whether a refused connection, which has shown itself another node's, may stay after all. */
   public static boolean admitANode(Channel channel) {
     BooleanSupplier appeal = channel.attr(APPEAL).getAndSet(null);
     return appeal != null && appeal.getAsBoolean();
+  }
+
+  /**
+   * A refused connection that is no node's is closed when the places run out, since a node needs
+   * one to show its token. One that has yet to greet may be a far node's, and keeps its place.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public static void giveWayWhenFull(Channel channel) {
+    ConnectionLimit limit = channel.attr(REFUSED_BY).get();
+    if (limit != null && limit.givingWay.add(channel)) {
+      channel.closeFuture().addListener(_ -> limit.givingWay.remove(channel));
+    }
   }
 
   public long open() {
@@ -54,8 +70,15 @@ public final class ConnectionLimit {
     if (enter(admitted, channel, true)) {
       return true;
     }
-    channel.attr(REFUSED).set(true);
-    return enter(beingRefused, channel, false);
+    channel.attr(REFUSED_BY).set(this);
+    if (enter(beingRefused, channel, false)) {
+      return true;
+    }
+    for (Channel caller : List.copyOf(givingWay)) {
+      givingWay.remove(caller);
+      Sockets.abort(caller);
+    }
+    return false;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")

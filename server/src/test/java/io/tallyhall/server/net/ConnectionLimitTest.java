@@ -40,6 +40,30 @@ class ConnectionLimitTest {
   }
 
   @Test
+  void refusedCallersThatHaveGreetedGiveWayOnceThePlacesRunOut() throws IOException {
+    ConnectionLimit port = files(65_536).newPort(2, null);
+    fill(port);
+    Channel farNode = accepted.get(2);
+    accepted.subList(3, accepted.size()).forEach(ConnectionLimit::giveWayWhenFull);
+    assertThat(accepted).allMatch(Channel::isOpen);
+
+    assertThat(port.enter(new EmbeddedChannel())).isFalse();
+
+    assertThat(port.enter(new EmbeddedChannel())).isTrue();
+    assertThat(accepted).filteredOn(Channel::isOpen).hasSize(3);
+    assertThat(ConnectionLimit.admitANode(farNode)).isTrue();
+  }
+
+  /** A known issue: once a node gets in all the same, this fails, and should demand that. */
+  @Test
+  void expectedToFailACrowdThatNeverGreetsKeepsANodeOut() throws IOException {
+    ConnectionLimit port = files(65_536).newPort(2, null);
+    fill(port);
+
+    assertThat(port.enter(new EmbeddedChannel())).isFalse();
+  }
+
+  @Test
   void aCrowdAtOnePortLeavesFilesForTheOthersAndForTheDisk() throws IOException {
     ConnectionRoom files = files(4_096);
     List<ConnectionLimit> ports = List.of(port(files), port(files), port(files));

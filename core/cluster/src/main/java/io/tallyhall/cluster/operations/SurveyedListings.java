@@ -227,7 +227,7 @@ public final class SurveyedListings {
     int down = Math.max(listed.nodes() - listed.nodesUp(), near.nodes() - near.nodesUp());
     return new AdminReply.Health(
         nodes,
-        nodes - down,
+        Math.max(near.nodesUp(), nodes - down),
         Math.max(listed.ranges(), near.ranges()),
         Math.max(listed.underReplicated(), near.underReplicated()),
         listed.directoryUnderReplicated() || near.directoryUnderReplicated(),

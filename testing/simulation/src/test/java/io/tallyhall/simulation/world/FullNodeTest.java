@@ -117,6 +117,34 @@ class FullNodeTest {
     }
   }
 
+  @Test
+  void aNodeOverHalfFullIsSentOnlyTheRecordsThatItMissed() {
+    leaveBehindTwoThirdsFull().start();
+    world.runFor(30 * SECOND);
+
+    assertThat(status().state()).isEqualTo("healthy");
+  }
+
+  /** A known issue: once that node catches up by itself, this fails, and should demand that. */
+  @Test
+  void expectedToFailANodeOverHalfFullStaysBehindIfItsPeersHaveRestarted() {
+    Machine small = leaveBehindTwoThirdsFull();
+    for (Machine peer : cluster.machines().subList(0, 2)) {
+      peer.stopCleanly(peer::start);
+      world.runFor(15 * SECOND);
+    }
+    small.start();
+    world.runFor(30 * SECOND);
+
+    assertThat(status().underReplicated()).isPositive();
+    assertThat(status().full())
+        .containsExactly(new AdminReply.FullNode(small.name(), "index_memory"));
+    assertThat(charge(100)).isEqualTo(100);
+    cluster.skipTime(30 * 3_600 * SECOND);
+    world.runFor(30 * SECOND);
+    assertThat(status().state()).isEqualTo("healthy");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"node-1", "records", "checkpoint"})
   void aNodeWithADamagedFileStartsOnAFullDiskAndRecoversOnceItHasRoom(String file) {
@@ -230,6 +258,18 @@ class FullNodeTest {
       machine.restartWithIndexMemory(INDEX_BYTES);
       world.runFor(5 * SECOND);
     }
+    return machine;
+  }
+
+  private Machine leaveBehindTwoThirdsFull() {
+    start();
+    charge(MORE_THAN_FIT);
+    Machine machine = cluster.machines().get(2);
+    long used = requireNonNull(machine.process()).node().stats().records().memoryBytes();
+    machine.restartWithIndexMemory(used * 3 / 2);
+    world.runFor(5 * SECOND);
+    machine.kill();
+    charge(1_000);
     return machine;
   }
 
