@@ -141,6 +141,15 @@ class AgreedTimeTest {
     }
   }
 
+  @Test
+  void theHalfThatIsLeftGoesOnAfterASharedPauseOfTwoSeconds() {
+    TestCluster four = halfOfFour();
+    four.running().forEach(node -> leap(node, 2_000));
+    four.run(10_000);
+
+    assertThat(four.running()).allMatch(node -> node.agreedClock().mayStampBy());
+  }
+
   /** A known issue: once they find a time by themselves, this fails, and should demand that. */
   @Test
   void expectedToFailTheHalfThatIsLeftFindsTheTimeAfterRestartingAtOnce() {
@@ -162,9 +171,8 @@ class AgreedTimeTest {
         () -> left.stream().allMatch(TestNode::isReady));
   }
 
-  /** A known issue: once they are right or refuse, this fails, and should demand that. */
   @Test
-  void expectedToFailTwoOfFiveThatLeapALittleWhileCutOffAreWithinASecond() {
+  void twoOfFiveThatLeapALittleWhileCutOffHaveNoTimeUntilTheCutEnds() {
     TestCluster five = TestCluster.ready(5);
     five.nodes.forEach(node -> node.latestStampMs = five.wallMillis());
     five.run(10_000);
@@ -173,13 +181,12 @@ class AgreedTimeTest {
     five.run(5_000);
     two.forEach(node -> leap(node, 2_000));
     five.run(5_000);
-    assertThat(two)
-        .allMatch(node -> node.agreedClock().isKnown())
-        .allMatch(node -> node.agreedClock().millis() - five.wallMillis() > 1_000);
+    assertThat(two).noneMatch(node -> node.agreedClock().isKnown());
 
     five.cutOff.clear();
     five.run(5_000);
     assertThat(two)
+        .allMatch(node -> node.agreedClock().mayStampBy())
         .allMatch(node -> Math.abs(node.agreedClock().millis() - five.wallMillis()) < 10);
   }
 

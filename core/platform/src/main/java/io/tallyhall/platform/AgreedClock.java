@@ -8,6 +8,11 @@ public interface AgreedClock {
   /** Milliseconds since 1970; meaningful only while {@link #isKnown}. */
   long millis();
 
+  /** Whether a leader may decide by the time: not while it and its witness may both have leapt. */
+  default boolean mayStampBy() {
+    return isKnown();
+  }
+
   /** Whether the time is sure enough for what cannot be undone: a minority's word is not. */
   default boolean mayForgetBy() {
     return isKnown();

@@ -154,7 +154,7 @@ abstract class TurnScheduler implements LeaderContext {
     if (!clocksRead) {
       clocksRead = true;
       nanos = node.clock().nanos();
-      millis = agreedClock.isKnown() ? agreedClock.millis() : 0;
+      millis = agreedClock.mayStampBy() ? agreedClock.millis() : 0;
       // The flush forgets this reading, so it cannot outlast a sleep.
       requestFlush();
     }

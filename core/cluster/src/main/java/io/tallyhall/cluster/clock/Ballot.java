@@ -11,9 +11,10 @@ import java.util.stream.LongStream;
  *
  * @param votes this node's, and then those of the witnesses that have answered lately
  * @param voters how many there would be if all had answered
+ * @param members how many nodes the cluster has, as far as this one knows
  * @param disputed a peer has lately named a later time, whether or not it has answered since
  */
-record Ballot(List<Vote> votes, int voters, boolean disputed) {
+record Ballot(List<Vote> votes, int voters, int members, boolean disputed) {
   /** This near the median, the machine's own clock is better than a noisy sample. */
   private static final long OWN_CLOCK_MILLIS = 50;
 
@@ -31,6 +32,18 @@ record Ballot(List<Vote> votes, int voters, boolean disputed) {
     return isMajority(count(vote -> vote.supports(time)));
   }
 
+  /** Whether a leader and its one witness may both be wrong, and yet be a minority. */
+  boolean twoAreAMinority() {
+    return !includesARightClock(2);
+  }
+
+  /** Whether answers to questions sent since a gap show that no leap has led to this time. */
+  boolean bearsOut(long time, long sinceMillis) {
+    Predicate<Vote> fresh = vote -> vote.askedMillis() >= sinceMillis;
+    return includesARightClock(count(fresh.and(vote -> vote.supports(time))))
+        || count(fresh.and(vote -> vote.keeps(time) && vote.gapMillis() == 0)) > 0;
+  }
+
   /**
    * Half of the voters include a right clock if the wrong ones are a minority. Fewer will do only
    * while nobody objects, so that a range with a majority goes on in a cluster that has none.
@@ -38,16 +51,17 @@ record Ballot(List<Vote> votes, int voters, boolean disputed) {
   private boolean fewerSuffice(long time) {
     int support = count(vote -> vote.supports(time));
     boolean unopposed = support == votes.size() && !disputed;
+    long toleratedGapMillis = includesARightClock(support) ? MajorityClock.LATELY_MILLIS : 0;
     return support > 1
         && (unopposed || (2 * support == voters && 2 * support > votes.size()))
         // Otherwise they may all have leapt together.
-        && count(vote -> vote.kept() && vote.carries(time) && !vote.leapt()) > 0;
+        && count(vote -> vote.keeps(time) && vote.gapMillis() <= toleratedGapMillis) > 0;
   }
 
   /** If no time of day shows a kept time, all its keepers may have slept. */
   private boolean stands(long time) {
     return (majoritySupports(time) || fewerSuffice(time))
-        && count(vote -> vote.kept() && vote.carries(time)) > 0
+        && count(vote -> vote.keeps(time)) > 0
         && count(vote -> vote.wallShows(time)) > 0;
   }
 
@@ -88,6 +102,11 @@ record Ballot(List<Vote> votes, int voters, boolean disputed) {
 
   private boolean isMajority(int count) {
     return 2 * count > voters;
+  }
+
+  /** Nodes of one zone share no range, so two of five may be half of each other's voters. */
+  private boolean includesARightClock(int count) {
+    return isMajority(count) || (2 * count == voters && (count > 2 || members <= 4));
   }
 
   private int count(Predicate<Vote> test) {

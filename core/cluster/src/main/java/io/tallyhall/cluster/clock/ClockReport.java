@@ -9,14 +9,15 @@ import org.jspecify.annotations.Nullable;
  * @param carriedMillis the time that it last agreed on, carried on by its monotonic clock; or,
  *     after a restart, its time of day less the error that this had before
  * @param kept the carried time was agreed in this run, and checked against the ranges' stamps
- * @param leapt its monotonic clock has passed seconds unwatched since its time was last confirmed
+ * @param gapMillis the longest that its monotonic clock has passed unwatched, if that is over a
+ *     second and no peers have borne it out since; otherwise 0
  * @param yourErrorMillis how far the receiver's time of day was ahead when it last said so
  */
 public record ClockReport(
     long wallMillis,
     @Nullable Long carriedMillis,
     boolean kept,
-    boolean leapt,
+    long gapMillis,
     @Nullable Long yourErrorMillis) {
   long carriedOrWallMillis() {
     return carriedMillis == null ? wallMillis : carriedMillis;

@@ -42,6 +42,9 @@ public final class MajorityClock implements AgreedClock {
   /** How far the machine's two clocks may move apart before the time is in doubt. */
   private static final long SLIP_MILLIS = 100;
 
+  /** A leap by more than this would put a stamp further ahead than is promised. */
+  private static final long HARMLESS_GAP_MILLIS = 1_000;
+
   private static final long NEVER = Long.MIN_VALUE / 2;
   private static final Logger LOG = LoggerFactory.getLogger(MajorityClock.class);
 
@@ -67,15 +70,18 @@ public final class MajorityClock implements AgreedClock {
   private long steppedBackMillis;
 
   private long peersStampMillis;
+  private int mostMembers;
 
   /** The time was agreed while no range had a stamp to check it by. */
   private boolean unchecked;
 
   private boolean alone;
 
-  /** From inside, a pause and a leap of both clocks look the same. */
-  private boolean leapt;
+  /** See {@link ClockReport}. From inside, a pause and a leap of both clocks look the same. */
+  private long gapMillis;
 
+  private long gapEndedAtMillis = NEVER;
+  private boolean witnessMayShareALeap;
   private boolean byMajority;
   private long watchedAtMillis = NEVER;
   private long confirmedAtMillis = NEVER;
@@ -101,6 +107,11 @@ public final class MajorityClock implements AgreedClock {
   @Override
   public boolean isWitnessed() {
     return !alone;
+  }
+
+  @Override
+  public boolean mayStampBy() {
+    return isKnown() && (gapMillis == 0 || !witnessMayShareALeap);
   }
 
   @Override
@@ -142,6 +153,11 @@ public final class MajorityClock implements AgreedClock {
     peersStampMillis = Math.max(peersStampMillis, stampMillis);
   }
 
+  /** The highest count holds, so that members that fall silent make no minority larger. */
+  public void hearOfMembers(int count) {
+    mostMembers = Math.max(mostMembers, count);
+  }
+
   /** Whether this machine's own clock shows the agreed time. */
   public boolean trustsOwnClock() {
     return isKnown() && !unchecked && Math.abs(errorMillis()) <= AGREEMENT_MILLIS;
@@ -155,7 +171,7 @@ public final class MajorityClock implements AgreedClock {
   public ClockReport reportTo(long node) {
     checkOwnClocks();
     return new ClockReport(
-        clock.wallMillis(), carriedMillis(), kept && !unchecked, leapt, errors.get(node));
+        clock.wallMillis(), carriedMillis(), kept && !unchecked, gapMillis, errors.get(node));
   }
 
   /** Takes any report, of any age. Only this node's having slept makes one come from the future. */
@@ -194,7 +210,7 @@ public final class MajorityClock implements AgreedClock {
     if (report.carriedMillis() != null) {
       errors.put(node, report.wallMillis() - report.carriedMillis());
     }
-    return !isKnown() || !vote.carries(offset) || !vote.wallShows(offset);
+    return !isKnown() || gapMillis != 0 || !vote.carries(offset) || !vote.wallShows(offset);
   }
 
   /**
@@ -213,9 +229,13 @@ public final class MajorityClock implements AgreedClock {
     others.stream().map(votes::get).filter(Objects::nonNull).forEach(cast::add);
     // A node that knows of no other yet is no majority.
     int voters = alone ? 1 : Math.max(2, others.size() + 1);
-    var ballot = new Ballot(cast, voters, isLately(disputedAtMillis, now));
+    var ballot = new Ballot(cast, voters, mostMembers, isLately(disputedAtMillis, now));
     OptionalLong time = decide(ballot, now);
     byMajority = time.isPresent() && ballot.majoritySupports(time.getAsLong());
+    witnessMayShareALeap = ballot.twoAreAMinority();
+    if (time.isPresent() && ballot.bearsOut(time.getAsLong(), gapEndedAtMillis)) {
+      gapMillis = 0;
+    }
     confirmedAtMillis = time.isPresent() ? now : NEVER;
     time.ifPresent(agreed -> follow(agreed, now));
   }
@@ -283,7 +303,6 @@ public final class MajorityClock implements AgreedClock {
       }
     }
     kept = true;
-    leapt = false;
     offset = agreed;
     unchecked = latestStampMillis() == 0;
     boolean wrong = !agree(ownOffset, offset);
@@ -296,7 +315,7 @@ public final class MajorityClock implements AgreedClock {
   private Vote ownVote(long now) {
     long wall = clock.wallMillis() - now;
     long carried = kept ? offset : wall - Objects.requireNonNullElse(errorBeforeRestart, 0L);
-    return new Vote(wall, carried, kept, leapt, now, now);
+    return new Vote(wall, carried, kept, gapMillis, now, now);
   }
 
   private @Nullable Long carriedMillis() {
@@ -309,7 +328,10 @@ public final class MajorityClock implements AgreedClock {
   /** Returns the monotonic time. */
   private long checkOwnClocks() {
     long now = clock.monotonicMillis();
-    leapt |= !isLately(watchedAtMillis, now);
+    if (now - watchedAtMillis > HARMLESS_GAP_MILLIS) {
+      gapMillis = Math.max(gapMillis, now - watchedAtMillis);
+      gapEndedAtMillis = now;
+    }
     watchedAtMillis = now;
     long own = clock.wallMillis() - now;
     if (Math.abs(own - ownOffset) > SLIP_MILLIS) {

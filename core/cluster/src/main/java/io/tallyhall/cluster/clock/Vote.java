@@ -7,7 +7,7 @@ package io.tallyhall.cluster.clock;
  *     heardMillis}
  */
 record Vote(
-    long wall, long carried, boolean kept, boolean leapt, long askedMillis, long heardMillis) {
+    long wall, long carried, boolean kept, long gapMillis, long askedMillis, long heardMillis) {
   static final long AGREEMENT_MILLIS = 500;
 
   static Vote of(ClockReport report, long askedMillis, long heardMillis) {
@@ -16,7 +16,7 @@ record Vote(
         report.wallMillis() - middle,
         report.carriedOrWallMillis() - middle,
         report.kept(),
-        report.leapt(),
+        report.gapMillis(),
         askedMillis,
         heardMillis);
   }
@@ -36,6 +36,10 @@ record Vote(
 
   boolean carries(long time) {
     return Math.abs(carried - time) <= tolerance();
+  }
+
+  boolean keeps(long time) {
+    return kept && carries(time);
   }
 
   boolean supports(long time) {

@@ -55,8 +55,7 @@ public final class Heartbeats {
     ClockReport report() {
       return clocks != null
           ? clocks
-          : new ClockReport(
-              wallMillis, clockTrusted ? wallMillis : null, clockTrusted, false, null);
+          : new ClockReport(wallMillis, clockTrusted ? wallMillis : null, clockTrusted, 0, null);
     }
   }
 
@@ -152,6 +151,7 @@ public final class Heartbeats {
   }
 
   private void tally(Set<Long> witnesses) {
+    agreedClock.hearOfMembers(peerLoads.overview().members());
     agreedClock.tally(witnesses, witnesses.size() < 2 && isAnOnlyVoter());
   }
 

@@ -129,7 +129,7 @@ class MajorityClockTest {
     for (int second = 0; second < 10; second++) {
       monotonicMillis += 1_000;
       long now = own.wallMillis();
-      var stepped = new ClockReport(now + 330 * day, now, true, false, null);
+      var stepped = new ClockReport(now + 330 * day, now, true, 0, null);
       WITNESSES.forEach(witness -> vote(witness, stepped));
     }
 
@@ -163,6 +163,6 @@ class MajorityClockTest {
 
   private ClockReport report(long aheadMillis, boolean kept) {
     long millis = own.wallMillis() + aheadMillis;
-    return new ClockReport(millis, kept ? millis : null, kept, false, null);
+    return new ClockReport(millis, kept ? millis : null, kept, 0, null);
   }
 }

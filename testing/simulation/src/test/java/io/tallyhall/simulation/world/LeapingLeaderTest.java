@@ -2,14 +2,9 @@ package io.tallyhall.simulation.world;
 
 import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
-import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
-import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
-import java.util.ArrayList;
-import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,9 +13,6 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Both clocks of a leader leap ahead by so little that it may have been a pause, or a slow answer.
  */
 class LeapingLeaderTest extends ShopOnThreeNodes {
-  /** For each allowed charge, how far its stamp was ahead of the true time of its answer. */
-  private final List<Long> leadsMs = new ArrayList<>();
-
   @ParameterizedTest
   @CsvSource({"600, 4, 1900", "1200, 1, 2800", "1200, 1, 3500", "600, 4, 4200"})
   void besideAFarVoterNoStampIsAhead(long roundTripMs, int ways, long leapMs) {
@@ -58,23 +50,5 @@ class LeapingLeaderTest extends ShopOnThreeNodes {
     machine.leap(leapMs);
     world.after(3 * SECOND, () -> machine.setClockJump(0));
     world.runFor(40 * SECOND);
-  }
-
-  private void assertNoStampWasAhead() {
-    assertThat(leadsMs).hasSizeGreaterThan(100);
-    assertThat(leadsMs.stream().max(Long::compare).orElseThrow()).isLessThan(1_000);
-  }
-
-  private void keepCharging(int number) {
-    caller.call(
-        Decide.charge(SHOP, "key" + number, tokens(1)),
-        true,
-        10_000,
-        answer -> {
-          if (answer instanceof Answer.Allowed allowed) {
-            leadsMs.add(allowed.decidedAtMs() - world.epochMillis());
-          }
-        });
-    world.after(50 * MILLI, () -> keepCharging(number + 1));
   }
 }

@@ -17,6 +17,7 @@ import io.tallyhall.node.admission.ConcurrencyLimiter;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.simulation.history.History;
 import io.tallyhall.simulation.load.SimulatedCaller;
+import io.tallyhall.storage.StorageSettings;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +33,11 @@ abstract class ShopOnThreeNodes {
   World world;
   SimulatedCluster cluster;
   SimulatedCaller caller;
+  StorageSettings storage = Tuning.DEFAULTS.storage();
   long patienceNanos = 10 * SECOND;
+
+  /** For each allowed charge, how far its stamp was ahead of the true time of its answer. */
+  final List<Long> leadsMs = new ArrayList<>();
 
   void slowDown(long roundTripMs, int ways) {
     start(ways);
@@ -44,17 +49,22 @@ abstract class ShopOnThreeNodes {
   }
 
   void start(int ways) {
+    startAmong(3, ways);
+  }
+
+  /** The cluster has that many nodes, and each range lies on three. */
+  void startAmong(int nodes, int ways) {
     world = new World(1, START_MS, 20_000_000, null);
     Tuning usual = Tuning.DEFAULTS;
     cluster =
         new SimulatedCluster(
             world,
-            3,
+            nodes,
             3,
             MILLI,
             (_, listener) ->
                 new Tuning(
-                    usual.storage(),
+                    storage,
                     usual.replication(),
                     usual.placement(),
                     UnaryOperator.identity(),
@@ -103,6 +113,24 @@ abstract class ShopOnThreeNodes {
             decided.add(answer);
           }
         });
+  }
+
+  void assertNoStampWasAhead() {
+    assertThat(leadsMs).hasSizeGreaterThan(100);
+    assertThat(leadsMs.stream().max(Long::compare).orElseThrow()).isLessThan(1_000);
+  }
+
+  void keepCharging(int number) {
+    caller.call(
+        Request.Decide.charge(SHOP, "key" + number, tokens(1)),
+        true,
+        10_000,
+        answer -> {
+          if (answer instanceof Answer.Allowed allowed) {
+            leadsMs.add(allowed.decidedAtMs() - world.epochMillis());
+          }
+        });
+    world.after(50 * MILLI, () -> keepCharging(number + 1));
   }
 
   static Request put(long size) {
