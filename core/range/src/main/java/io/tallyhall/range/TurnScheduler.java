@@ -30,6 +30,7 @@ abstract class TurnScheduler implements LeaderContext {
   private final FairTickets tickets;
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final List<Runnable> nextTurnTasks = new ArrayList<>();
+  private final List<Runnable> awaitingTime = new ArrayList<>();
   private final ArrayDeque<ProposalPipeline> awake = new ArrayDeque<>();
   private boolean flushRequested;
   private boolean clocksRead;
@@ -69,6 +70,17 @@ abstract class TurnScheduler implements LeaderContext {
   public long millis() {
     readClocks();
     return millis;
+  }
+
+  @Override
+  public boolean awaitsTime() {
+    return millis() == 0 && agreedClock.isKnown();
+  }
+
+  @Override
+  public void afterAwaitingTime(Runnable task) {
+    // The answer or the heartbeat that ends the wait brings a turn.
+    awaitingTime.add(task);
   }
 
   @Override
@@ -117,6 +129,11 @@ abstract class TurnScheduler implements LeaderContext {
 
   /** Runs the turn's tasks and proposes what has gathered. */
   void endTurn() {
+    if (!awaitingTime.isEmpty() && (agreedClock.mayStampBy() || !agreedClock.isKnown())) {
+      forgetClocks();
+      tasks.addAll(awaitingTime);
+      awaitingTime.clear();
+    }
     tasks.addAll(nextTurnTasks);
     nextTurnTasks.clear();
     while (!tasks.isEmpty() || !awake.isEmpty()) {
@@ -154,7 +171,9 @@ abstract class TurnScheduler implements LeaderContext {
     if (!clocksRead) {
       clocksRead = true;
       nanos = node.clock().nanos();
-      millis = agreedClock.mayStampBy() ? agreedClock.millis() : 0;
+      // In this order, so that a leap between the two is seen.
+      long readMillis = agreedClock.millis();
+      millis = agreedClock.mayStampBy() ? readMillis : 0;
       // The flush forgets this reading, so it cannot outlast a sleep.
       requestFlush();
     }

@@ -17,6 +17,12 @@ public interface LeaderContext {
   /** Agreed time, read once a turn; 0 while there is none. */
   long millis();
 
+  /** Whether there is no time only because peers have yet to answer after a pause. */
+  boolean awaitsTime();
+
+  /** Runs the task once the node no longer {@link #awaitsTime}, whether or not it then has one. */
+  void afterAwaitingTime(Runnable task);
+
   /** Makes the next reading of either clock a fresh one. */
   void forgetClocks();
 

@@ -12,7 +12,8 @@ import java.util.function.LongConsumer;
 
 /**
  * Keeps calls and messages waiting until the followers have confirmed this node's time. That is
- * needed only for a term's first round trip, and while the followers are slow to reach.
+ * needed only for a term's first round trip, for one after a pause, and while the followers are
+ * slow to reach.
  */
 public final class TimeGate {
   private static final int MAX_CALLS = 32_768;
@@ -42,11 +43,18 @@ public final class TimeGate {
     if (!closed) {
       waits.noteRoundTrip(0);
     }
-    return closed;
+    return closed || node.awaitsTime();
   }
 
   /** A resend that finds its record needs no time, and may have been waiting long enough. */
   public void hold(RangeAttempt attempt, Consumer<RangeAttempt> start) {
+    if (!pipeline.owns(attempt.position())) {
+      node.redispatch(attempt);
+      return;
+    }
+    if (defersCall(() -> hold(attempt, start))) {
+      return;
+    }
     if (!(attempt.request() instanceof Request.Decide decide)
         || decide.op() == Op.CHECK
         || ledger.holds().terms(attempt.position()) != null) {
@@ -74,6 +82,9 @@ public final class TimeGate {
   }
 
   private void await(RangeAttempt attempt, Consumer<RangeAttempt> start) {
+    if (defersCall(() -> await(attempt, start))) {
+      return;
+    }
     if (!pipeline.owns(attempt.position()) || !isClosed()) {
       resume(attempt, start);
       return;
@@ -92,6 +103,9 @@ public final class TimeGate {
   }
 
   private void resume(RangeAttempt attempt, Consumer<RangeAttempt> start) {
+    if (defersCall(() -> resume(attempt, start))) {
+      return;
+    }
     if (pipeline.owns(attempt.position())) {
       start.accept(attempt);
     } else {
@@ -101,16 +115,52 @@ public final class TimeGate {
 
   /** It may be lost instead, which its sender repairs. */
   public void holdMessage(Position to, byte[] message, BiConsumer<Position, byte[]> start) {
-    if (pipeline.knowsTime() && messageBytes < MAX_MESSAGE_BYTES) {
+    if (!pipeline.owns(to) || defersMessage(message, () -> holdMessage(to, message, start))) {
+      return;
+    }
+    if (!isClosed()) {
+      start.accept(to, message);
+    } else if (pipeline.knowsTime() && messageBytes < MAX_MESSAGE_BYTES) {
       messageBytes += message.length;
       afterTimeIsConfirmed(
           _ -> {
             messageBytes -= message.length;
-            if (pipeline.owns(to)) {
-              start.accept(to, message);
-            }
+            resumeMessage(to, message, start);
           });
     }
+  }
+
+  private void resumeMessage(Position to, byte[] message, BiConsumer<Position, byte[]> start) {
+    if (pipeline.owns(to) && !defersMessage(message, () -> resumeMessage(to, message, start))) {
+      start.accept(to, message);
+    }
+  }
+
+  /** A starved node finds all its calls on waking, so to refuse them would be to refuse all. */
+  private boolean defersCall(Runnable again) {
+    if (!node.awaitsTime() || attempts == MAX_CALLS) {
+      return false;
+    }
+    attempts++;
+    node.afterAwaitingTime(
+        () -> {
+          attempts--;
+          again.run();
+        });
+    return true;
+  }
+
+  private boolean defersMessage(byte[] message, Runnable again) {
+    if (!node.awaitsTime() || messageBytes >= MAX_MESSAGE_BYTES) {
+      return false;
+    }
+    messageBytes += message.length;
+    node.afterAwaitingTime(
+        () -> {
+          messageBytes -= message.length;
+          again.run();
+        });
+    return true;
   }
 
   /** Behind a closed gate the time moves only as it is confirmed, and no call may come to ask. */

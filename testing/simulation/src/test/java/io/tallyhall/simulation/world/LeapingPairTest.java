@@ -5,7 +5,6 @@ import static io.tallyhall.simulation.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Position;
-import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
 import io.tallyhall.replication.Groups;
 import java.util.ArrayList;
@@ -80,10 +79,11 @@ class LeapingPairTest extends ShopOnThreeNodes {
   void aNeededLeaderThatRunsOnlyEveryTwoSecondsGoesOn() {
     thirdReplica.kill();
     starve(pair.getFirst());
+    world.runFor(10 * SECOND);
+    leadsMs.clear();
+    world.runFor(60 * SECOND);
 
-    for (int i = 0; i < 5; i++) {
-      expect(Decide.charge(SHOP, "slow" + i, tokens(1)), Status.ALLOWED);
-    }
+    assertThat(leadsMs).as("of 1,200 charges").hasSizeGreaterThan(1_100);
   }
 
   /** A known issue: once they are right or refuse, this fails, and should demand that. */
