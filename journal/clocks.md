@@ -33,6 +33,7 @@ A time *stands* if a majority supports it, some node has kept it, and some time 
 | One node is down, and a second's clock is set. | Its carried time still agrees. |
 | One node is down, and a second runs fast. | Neither of its clocks agrees, so neither node has a time. |
 | Most of the cluster is down, but one range has its majority. | Silent voters are left out, if one peer agrees, none objects, and one of them has watched that time pass. No record is dropped by it. |
+| A leader and its witness, two of five, leap together. | After a gap of over a second, a leader [waits for answers](bugs/two-leap-a-little.md) that bear its time out. |
 | Of four nodes one is down and one is wrong. | Half of the voters suffice if they outnumber the objectors. |
 | A thawed node reads replies that waited in its socket, or a peer is far away. | A reply is an interval. Only one within 500 ms can give a time. |
 | A node restarts alone, on a wrong clock. | Nobody has kept a time, and a new one needs a majority of all the voters' times of day. |

@@ -19,3 +19,12 @@ then.
 `aStartWithClocksFarBehindTheLastDecisionWaitsUntilTheyAreSet`.
 
 **Checked** by a model that did not write this. The gap is not shown to be beyond a fix: an idle node could store the agreed time now and then, which would leave only the time for which all were down. Most clocks must be wrong, so it lies outside the promises.
+
+**The gap loses keys, and stays open.** In `StartInThePastTest.expectedToFailTwoWrongClocksOfThreeCostNoKey` a key is gone 15 minutes after the clocks were set and the nodes restarted.
+With one wrong clock it is kept. These fixes were compared by reasoning, and none was built:
+
+| Fix | Against |
+|---|---|
+| Store the agreed time now and then | The same loss remains for a cluster that was down, not idle. A false time that an idle cluster followed would bar its start with right clocks. And it is new stored state |
+| Refuse a start while any clock is hours ahead of the rest | One wrong clock would stop a cluster after a power cut |
+| Refuse a key whose `first_sent_at` is hours ahead | Plain HTTP calls have none, and a caller with a wrong clock would be refused by a sound cluster |

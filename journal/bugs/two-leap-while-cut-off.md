@@ -11,9 +11,7 @@ them has watched it pass. And records are dropped only by a time that a real maj
 **Not chosen.** Believing such a gap after a wait, as with a step of most clocks. A leap would then be believed in any cut that lasted long enough.
 
 **Cost.** All nodes of a cut-off minority that are paused together for over 3 s refuse until they hear a majority. A minority keeps its records past the retention.
-Two that leap by 1 to 3 s while cut off can still stamp that far ahead: a node that runs only every 2 s must go on.
 
 **Tests.** `MajorityClockTest.twoOfFiveThatLeapTogetherHaveNoTimeUntilAMajorityAnswers` and `aTimeThatOnlyAMinorityHasConfirmedDropsNoRecords`.
 
-**Checked** by a model that did not write this. The small leap breaks the promise of stamps within a second. The two cannot tell it from a shared pause, but they could refuse after both, so it is a choice. No fix was tried.
-`AgreedTimeTest.expectedToFailTwoOfFiveThatLeapALittleWhileCutOffAreWithinASecond` shows it.
+**Checked** by a model that did not write this. A leap of 1 to 3 s still broke the promise of stamps within a second. The two cannot tell it from a shared pause, but they could refuse after both, so it is a choice. It has [since been fixed](two-leap-a-little.md).
