@@ -498,6 +498,35 @@ class FolderCopiesTest {
     assertOnlyTheOriginalsCount(List.of());
   }
 
+  @ParameterizedTest
+  @CsvSource({"n1,true", "n1,false", "n2,true", "n2,false"})
+  void anOriginalWithAnOnlyReplicaReturnsOnlyOnAVouch(String name, boolean successorIsGone) {
+    cluster = TestCluster.ready(2);
+    cluster.run(2_000);
+    TestNode original = cluster.node(name);
+    original.kill();
+    TestNode successor = copyOf(original);
+    moveTo(List.of(successor), true);
+    successor.kill();
+    for (int start = 0; start < 2; start++) {
+      original.kill();
+      original.start();
+      cluster.run(60_000);
+      assertThat(original.isReady()).isFalse();
+      assertThat(original.cluster.replicas().led()).isEmpty();
+    }
+
+    if (successorIsGone) {
+      vouchFor(original);
+      cluster.await("the original is back", 10_000, original::isReady);
+    } else {
+      original.kill();
+      cluster.run(10_000);
+      successor.start();
+      cluster.await("the successor is back", 10_000, successor::isReady);
+    }
+  }
+
   @Test
   void noVouchCountsBesideASuccessorThatRuns() {
     moveTheFirst(1, 3);

@@ -198,6 +198,8 @@ final class AddressClaims {
       outranked.accept(rivals.getFirst());
     } else if (!rivals.isEmpty()) {
       warn(claim, "it has run in a copy of this cluster");
+    } else if (answer.needsVouch()) {
+      warn(claim, "it was replaced as a range's only replica, and nobody has vouched for it");
     } else if (claimant.revision() > holder.revision()) {
       acceptIfVacant(claim, claimant, rulesOutHolder(answer));
     }

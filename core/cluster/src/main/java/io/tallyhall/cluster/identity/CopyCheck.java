@@ -119,7 +119,14 @@ final class CopyCheck {
   }
 
   RollCall.@Nullable Move move() {
-    return file.content().holdsItsPlace() ? null : new RollCall.Move(vouched);
+    return file.content().holdsItsPlace() ? null : new RollCall.Move(vouched, needsVouchToReturn());
+  }
+
+  /** A peer judges the groups that it shares with this node, so none judges an only replica. */
+  private boolean needsVouchToReturn() {
+    return file.content().displaced()
+        && !vouched
+        && replicas.all().stream().anyMatch(view -> view.electors().equals(List.of(book.selfId())));
   }
 
   /** The node is ready, so its move or return is over. */

@@ -38,14 +38,19 @@ final class RollCall {
     boolean isFromASettledMember() {
       return standing == Standing.MEMBER && move == null;
     }
+
+    boolean needsVouch() {
+      return move != null && move.needsVouch();
+    }
   }
 
   /**
    * What a node that has moved knows of its original, or a displaced one of its successor.
    *
    * @param vouched an operator has said that the other is gone for good
+   * @param needsVouch it knows that the other cannot be outvoted, which its peers may not see
    */
-  record Move(boolean vouched) {}
+  record Move(boolean vouched, boolean needsVouch) {}
 
   enum Standing {
     /** It has not joined a cluster. */
