@@ -152,7 +152,14 @@ public final class Heartbeats {
 
   private void tally(Set<Long> witnesses) {
     agreedClock.hearOfMembers(peerLoads.overview().members());
-    agreedClock.tally(witnesses, witnesses.size() < 2 && isAnOnlyVoter());
+    agreedClock.tally(witnesses, witnesses.size() < 2 && isAnOnlyVoter() && !isUntried(witnesses));
+  }
+
+  /** A move can make a joiner an only voter before it has met the third node that outvotes it. */
+  private boolean isUntried(Set<Long> witnesses) {
+    return !agreedClock.hasKeptATime()
+        && !witnesses.isEmpty()
+        && peerLoads.overview().members() > 2;
   }
 
   private boolean isAnOnlyVoter() {
