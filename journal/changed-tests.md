@@ -276,3 +276,4 @@ A model that wrote none of these five changes read each beside the old test:
 | `DrainedNodeTest`, 23ca94d6 | Stricter: both old rows run as before, beside two new ones |
 | `AgreedTimeTest` and `SeedsAfterGrowthTest`, 127f6e60 | As strict. Set-up moved into methods word for word, and three tests are new |
 - `AgreedTimeTest`'s expected failure of [two that leap a little](bugs/two-leap-a-little.md) now demands that they have no time. `MajorityClockTest` reports a gap of 0 where it reported no leap. Two helper methods of `LeapingLeaderTest` moved to its base class unchanged.
+- `ReportedHealthTest`'s node that runs for 198 ms between two looks no longer catches up in that time, since a restart now takes one more exchange. The test asks whether it counts as down, as its name says, and no longer whether it has any trouble.

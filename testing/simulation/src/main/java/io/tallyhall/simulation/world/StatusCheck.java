@@ -79,8 +79,8 @@ public final class StatusCheck {
     return check;
   }
 
-  boolean demandsAReport() {
-    return !olderThanAReportAt(world.elapsed()).isEmpty();
+  boolean demandsANodeDown() {
+    return olderThanAReportAt(world.elapsed()).stream().anyMatch(it -> it.kind() == Kind.NODE_DOWN);
   }
 
   private void keepLooking() {

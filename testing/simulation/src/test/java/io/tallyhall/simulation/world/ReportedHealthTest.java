@@ -38,9 +38,9 @@ class ReportedHealthTest extends ShopOnThreeNodes {
     brief.cutPower();
 
     world.runFor(4 * SECOND);
-    assertThat(check.demandsAReport()).isFalse();
+    assertThat(check.demandsANodeDown()).isFalse();
     world.runFor(2 * SECOND);
-    assertThat(check.demandsAReport()).isTrue();
+    assertThat(check.demandsANodeDown()).isTrue();
   }
 
   @Test
