@@ -10,3 +10,5 @@
 Such a line now settles neither limit's period, so with other zone rules the restore names it (`aLoggedPeriodThatMayBeEitherNamesakesSettlesNeither`).
 
 **Test.** `RestoreDoubtsTest.aLoggedPeriodDoesNotMoveThatOfAReplacementInUtc`. It was not staged on real processes.
+
+**That fix was too wide.** A day within a month counted as alike, so a tester's restore asked for a month's line that it had, because the plan had once been daily. Only a namesake with the same kind of period now leaves a doubt (`aLoggedPeriodIsNotThatOfANamesakeWithShorterOnes`). Asking for a difference below the shorter period's length passed every test too, but would have ignored the lines of a zone that this Java lacks.

@@ -89,6 +89,23 @@ class RestoreDoubtsTest {
   }
 
   @Test
+  void aLoggedPeriodIsNotThatOfANamesakeWithShorterOnes() throws IOException {
+    rig = new RestoreRig(1, new Shifted(0));
+    for (PeriodKind kind : List.of(PeriodKind.MINUTE, PeriodKind.HOUR)) {
+      var spec = new LimitSpec(METER, kind, "Europe/Paris", null);
+      rig.source.ask(new Request.PutLimit("w", METER, spec, 100, null, 0).replacing());
+    }
+    rig.backUp(false);
+    long startMs = (rig.nowMs() / 3_600_000 + 3) * 3_600_000;
+    var hour = new LoggedChange.KnownPeriod("w", METER, new Period(startMs, startMs + 3_600_000));
+    List<WorkLine> work = List.of(line("w", "a", 7, startMs + 30_000));
+    var otherRules = new Restore.Options(work, List.of(), false, new Shifted(-5));
+
+    assertThat(doubts(otherRules)).isNotEmpty();
+    assertThat(doubts(otherRules.withChanges(List.of(hour)))).isEmpty();
+  }
+
+  @Test
   void otherZoneRulesAreNamedUnlessThePeriodsAreLogged() throws IOException {
     rig = new RestoreRig(1, new Shifted(0));
     var spec = new LimitSpec(METER, PeriodKind.MINUTE, "Europe/Paris", null);

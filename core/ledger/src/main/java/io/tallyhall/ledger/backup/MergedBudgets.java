@@ -171,7 +171,7 @@ final class MergedBudgets {
 
   /**
    * Gives a period since the backup to the limit of that name whose own is most like it. Among
-   * several, this machine's zone rules have made that choice.
+   * several with one kind of period, this machine's zone rules have made that choice.
    */
   void fix(String name, Period period) {
     ToLongFunction<Limit> distance =
@@ -192,7 +192,14 @@ final class MergedBudgets {
         .min(Comparator.comparingLong(distance))
         .filter(limit -> find(limit.id(), period.middleMs()) == null)
         .ifPresent(
-            limit -> at(limit.id(), period, period.middleMs()).isComputed = alike.size() > 1);
+            limit ->
+                at(limit.id(), period, period.middleMs()).isComputed =
+                    hasOthersOfItsKind(limit, alike));
+  }
+
+  private static boolean hasOthersOfItsKind(Limit limit, List<Limit> among) {
+    return among.stream().filter(other -> other.spec().period() == limit.spec().period()).count()
+        > 1;
   }
 
   /** Whether this machine's zone rules alone have put one of its boundaries before that instant. */
