@@ -95,6 +95,63 @@ class RestoreLossTest {
     assertThat(figures(copy, "w", startMs)).containsExactly(5L, 0L, 0L);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"open", "released", "expired", "denied", "voided"})
+  void aLostKeyThatIsUsedAgainDoesNotAnswerForItsFirstUse(String state) throws IOException {
+    Decide reserve = Decide.reserve("w", "job", tokens(8), 60_000).firstSentAt(rig.nowMs());
+    Decide commit = Decide.commit("w", "job", tokens(7)).firstSentAt(rig.nowMs());
+    source.ask(reserve);
+    source.ask(commit);
+    MemoryAccess copy = restoredWithoutKeys();
+
+    long now = copy.cluster.clock().wallMillis();
+    Decide again =
+        Decide.reserve("w", "job", tokens(state.equals("denied") ? 1_000 : 8), 60_000)
+            .firstSentAt(now);
+    copy.ask(state.equals("voided") ? again.asFinishOnly() : again);
+    Decide release = Decide.release("w", "job");
+    if (state.equals("released")) {
+      assertThat(copy.ask(release.firstSentAt(now)).status()).isEqualTo(Status.RELEASED);
+    } else if (state.equals("expired")) {
+      copy.pause(61_000);
+    }
+
+    for (Decide call : List.of(commit, reserve, release, Decide.lookup("w", "job"))) {
+      assertThat(copy.ask(call.firstSentAt(commit.firstSentAtMs())).status())
+          .as("%s", call)
+          .isEqualTo(Status.TOO_OLD);
+    }
+    assertThat(figures(copy, "w", startMs).getFirst()).isEqualTo(7);
+    assertThat(copy.ask(commit.firstSentAt(now)).status() == Status.COMMITTED)
+        .isEqualTo(state.equals("open"));
+  }
+
+  @Test
+  void aCommitThatWaitedIsBilledToTheBackupsHoldThoughKeysWereLost() throws IOException {
+    source.ask(charges);
+    source.ask(Decide.reserve("w", "job", tokens(8), 600_000));
+    Decide commit = Decide.commit("w", "job", tokens(7)).firstSentAt(rig.nowMs());
+
+    MemoryAccess copy = restoredWithoutKeys();
+
+    assertThat(copy.ask(commit).status()).isEqualTo(Status.COMMITTED);
+    assertThat(figures(copy, "w", startMs)).containsExactly(KEYS + 7L, 0L, 0L);
+  }
+
+  @Test
+  void aCommitThatWaitedIsBilledToANewHoldIfNoKeysWereLost() throws IOException {
+    rig.backUp(false);
+    Decide commit = Decide.commit("w", "job", tokens(7)).firstSentAt(rig.nowMs());
+    MemoryAccess copy = rig.newCluster(0);
+    rig.restore(copy, billing(List.of()));
+    copy.pause(5_000);
+    long now = copy.cluster.clock().wallMillis();
+    copy.ask(Decide.reserve("w", "job", tokens(8), 60_000).firstSentAt(now));
+
+    assertThat(copy.ask(commit).status()).isEqualTo(Status.COMMITTED);
+    assertThat(figures(copy, "w", startMs)).containsExactly(7L, 0L, 0L);
+  }
+
   @Test
   void workWhoseKeysWereInADamagedFileIsNotBilledAgain() throws IOException {
     source.ask(charges.subList(0, 150));
@@ -243,6 +300,15 @@ class RestoreLossTest {
         .filter(charge -> charge.position().keyHigh() < 0)
         .findFirst()
         .orElseThrow();
+  }
+
+  private MemoryAccess restoredWithoutKeys() throws IOException {
+    rig.backUp(false);
+    rig.folder.list().stream().filter(it -> it.endsWith(".records")).forEach(rig.folder::rot);
+    MemoryAccess copy = rig.newCluster(0);
+    rig.restore(copy, skipping(List.of()));
+    copy.pause(5_000);
+    return copy;
   }
 
   private void chargeAndLog(String key, long amount, List<WorkLine> logged) {

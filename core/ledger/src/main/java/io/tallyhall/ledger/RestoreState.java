@@ -1,5 +1,6 @@
 package io.tallyhall.ledger;
 
+import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import java.util.List;
@@ -33,6 +34,17 @@ public record RestoreState(Phase phase, long backup, long finishedAtMs, List<Los
 
   public boolean isLoading() {
     return phase == Phase.LOADING;
+  }
+
+  /**
+   * Whether a key may have been lost between a call's first sending (0 if unknown) and the decision
+   * that the key has now. That decision then says nothing of the call, which usage may count.
+   */
+  public boolean mayHaveLostBetween(Position key, long firstSentAtMs, long decidedAtMs) {
+    return firstSentAtMs != 0
+        && firstSentAtMs < finishedAtMs
+        && finishedAtMs <= decidedAtMs
+        && lostKeys.stream().anyMatch(loss -> loss.bounds().contains(key));
   }
 
   RestoreState finishedAt(long timeMs) {

@@ -74,6 +74,10 @@ public final class KeyCalls implements CallRows {
   public void start(RangeAttempt attempt, Request.Decide request, boolean mayBeHeld) {
     Position position = attempt.position();
     HoldTerms hold = mayBeHeld ? ledger.holds().terms(position) : null;
+    if (hold != null && isRetaken(position, request, hold.decidedAtMs())) {
+      attempt.reply(Replies.RETAKEN);
+      return;
+    }
     if (hold != null
         && !request.settles()
         && isOpen(position, hold.expiresAtMs(), pipeline.nowMs())) {
@@ -261,6 +265,11 @@ public final class KeyCalls implements CallRows {
     return term.node().extensions().contains(position, request.ttlMs(), callId)
         ? new Command.Review(position)
         : new Command.Extend(position, request.ttlMs(), callId);
+  }
+
+  /** A decision's time never changes, so even a deposed leader can tell. */
+  boolean isRetaken(Position position, Request.Decide request, long decidedAtMs) {
+    return ledger.restoreState().mayHaveLostBetween(position, request.firstSentAtMs(), decidedAtMs);
   }
 
   private boolean mayBeForgotten(Position position, Request.Decide request) {

@@ -21,6 +21,11 @@ final class Replies {
 
   static final Answer RELEASED = new Answer.Closed(Status.RELEASED, false);
 
+  static final Answer RETAKEN =
+      new Answer.Refused(
+          Status.TOO_OLD,
+          "first_sent_at is before a restore that lost keys here, and this key was used anew since");
+
   private Replies() {}
 
   /** The first answer to a commit that was charged all of {@code asked}. */
