@@ -26,3 +26,5 @@ An operator's move now takes no step until its taker has answered, which costs i
 
 **A second gap.** A model showed, in a cluster in memory, that placement's own move still gave the vote if its offer was taken just before the drain and its later questions were lost. So did an operator's move that had one answer from before the drain.
 Any answer can be out of date, so the taker now guards itself: while it drains, it takes no first copy of a group in which it has no vote. That costs no call. `norDoesAMoveOfPlacementThatNeverHearsOfTheDrain` failed on 8 seeds of 8 without it.
+
+**That guard hung a move during an upgrade.** A requester of 0.4.0 never asks whether its taker drains, so it offered the copy for 15 minutes, and a tester saw its range go unrepaired. The guard now begins with format 5. Until then such a move ends as in 0.4.0, and the drain takes the replica away again (`duringAnUpgradeAMoveThatNeverHearsOfTheDrainEnds`).

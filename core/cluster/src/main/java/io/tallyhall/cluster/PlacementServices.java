@@ -71,6 +71,14 @@ final class PlacementServices {
     var splitPolicy = new SplitPolicy(site, base.settings, splitter, tolerance, settings);
     placement =
         new Placement(
-            site, relocations, handover, settings, repairer, regrouper, balancer, splitPolicy);
+            site,
+            base.transport.format(),
+            relocations,
+            handover,
+            settings,
+            repairer,
+            regrouper,
+            balancer,
+            splitPolicy);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminReply.RangeInfo;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.placement.Move;
 import io.tallyhall.cluster.placement.PlacementSettings;
@@ -17,6 +18,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator may stop a node at any time after it was listed as drained. */
 class DrainedNodeTest {
+  private static final RpcMethod<Move, RpcMethod.Nothing> HAS_COPY =
+      new RpcMethod<>("has-copy", Move.class, RpcMethod.Nothing.class);
+
   @Test
   void aMoveThatHasWaitedItsTurnGivesItNoVote() {
     TestCluster cluster = TestCluster.ready(5);
@@ -75,8 +79,7 @@ class DrainedNodeTest {
     cluster.ask(giver, new AdminRequest.Drain(giver.name, false));
     cluster.await("an offer", 10_000, () -> empty.stream().anyMatch(tookAnOffer));
     TestNode leaving = empty.stream().filter(tookAnOffer).findFirst().orElseThrow();
-    var hasCopy = new RpcMethod<>("has-copy", Move.class, RpcMethod.Nothing.class);
-    leaving.cluster.base().rpc.serve(hasCopy, (_, _, _) -> {});
+    leaving.cluster.base().rpc.serve(HAS_COPY, (_, _, _) -> {});
     cluster.run(15);
     cluster.cutOff.add(giver);
 
@@ -84,6 +87,24 @@ class DrainedNodeTest {
     cluster.cutOff.clear();
 
     assertNeverVotes(cluster, leaving);
+  }
+
+  @Test
+  void duringAnUpgradeAMoveThatNeverHearsOfTheDrainEnds() {
+    TestCluster cluster = new TestCluster().plan(4);
+    cluster.nodes.forEach(node -> node.format = ClusterFormat.RELEASE_0_4);
+    TestNode leaving = cluster.startAll().node("n4");
+    drain(cluster, leaving);
+    leaving.cluster.base().rpc.serve(HAS_COPY, (_, _, reply) -> reply.accept(RpcMethod.NOTHING));
+    RangeInfo range = cluster.ranges(null).getFirst();
+
+    List<AdminReply> replies =
+        cluster.ask(
+            cluster.node("n1"),
+            new AdminRequest.Move(range.id(), range.replicas().getFirst(), leaving.name, 0));
+
+    cluster.await("the move's end", 20_000, () -> !replies.isEmpty());
+    cluster.await("it is drained again", 20_000, () -> isDrained(cluster, leaving));
   }
 
   @Test
