@@ -1494,11 +1494,15 @@ components:
         self:
           type: object
           additionalProperties: false
-          required: [name, http, zone_rules]
+          required: [name, http, zone_rules, rivals]
           properties:
             name: { type: string }
             http: { type: string }
             zone_rules: { type: string }
+            rivals:
+              type: array
+              description: The nodes whose folders have another history than this one's.
+              items: { type: string }
     BackupBarrier:
       type: object
       additionalProperties: false
