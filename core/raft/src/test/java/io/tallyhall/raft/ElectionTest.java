@@ -84,6 +84,20 @@ class ElectionTest {
     assertThat(group.awaitLeader().raft().term()).isEqualTo(Terms.nextElection(1));
   }
 
+  /** A known issue: the election's length is taken for a round trip. */
+  @Test
+  void expectedToFailALongElectionDoesNotHideThatItsWinnerCommitsNothing() {
+    TestGroup group = withCrashedLeader(3, 1);
+    group.isolate(2);
+    group.run(5_000);
+    group.blocked = envelope -> envelope.message() instanceof Message.Append;
+    group.await(() -> group.raft(2).leader() == 2 || group.raft(3).leader() == 3);
+
+    group.run(3_500);
+
+    assertThat(List.of(group.raft(2), group.raft(3))).noneMatch(Raft::isStalled);
+  }
+
   @Test
   void besideAStarvedVoterTheFirstLeaderIsKept() {
     for (int seed = 1; seed <= SEEDS; seed++) {

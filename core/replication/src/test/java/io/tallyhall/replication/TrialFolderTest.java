@@ -518,6 +518,32 @@ class TrialFolderTest {
     assertThat(a.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.RIVALS);
   }
 
+  /** A known issue: its peers forgot the later copy's run when the node was added again. */
+  @Test
+  void expectedToFailALaterCopyGoesOnAfterItsNodeRejoinedOnAnEarlierOne() throws IOException {
+    decideAndRest(0, 10);
+    Map<String, byte[]> earlier = b.backUp();
+    putBack(b, earlier);
+    decideAndRest(10, 20);
+    Map<String, byte[]> later = b.backUp();
+    b.kill();
+    cluster.lead(RANGE, host -> host.remove(RANGE, b.id));
+    decideAndRest(20, 30);
+    putBack(b, earlier);
+    cluster.run(2_000);
+    cluster.lead(RANGE, host -> host.addLearner(RANGE, b.id));
+    cluster.run(2_000);
+    cluster.lead(RANGE, host -> host.promote(RANGE, b.id));
+    decideAndRest(30, 40);
+
+    putBack(b, later);
+    cluster.run(10_000);
+
+    assertThat(b.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.RIVALS);
+    cluster.add(40, 50);
+    List.of(a, c).forEach(cluster::assertComplete);
+  }
+
   @Test
   void theOnlyWitnessStaysOutIfDecisionsWereLostWithTheRun() throws IOException {
     loseARunThatOnlyTheFirstNodeSaw(packet -> packet.touches(c), List.of(b));

@@ -218,6 +218,25 @@ class DiagnosisTest {
     assertThat(wait.nodes()).containsExactly("n1");
   }
 
+  /** A known issue: counting it on these reports raised false alarms. */
+  @Test
+  void expectedToFailSoIsOneThatOnlyAFollowerStillHasThoughAllRun() {
+    leading(2, 0, null);
+    up(4, List.of(), List.of());
+    up(3, leaderlessIn(1));
+
+    assertThat(healthLedBy2().unavailableRanges()).isZero();
+  }
+
+  @Test
+  void aFollowerWhoseReportIsOlderThanTheElectionRaisesNoAlarm() {
+    leading(2, 0, null);
+    up(4, List.of(), List.of());
+    up(3, leaderlessIn(0));
+
+    assertThat(healthLedBy2().unavailable()).isEmpty();
+  }
+
   @Test
   void aLeaderWhoseReportIsOlderThanItsElectionHasLostNothing() {
     leading(2, 0, null);
@@ -333,6 +352,11 @@ class DiagnosisTest {
 
   private static StuckReplica stuck(ReplicaView.Wait wait, boolean damaged, Long... unheard) {
     return new StuckReplica(RANGE, wait, List.of(unheard), damaged, null, List.of());
+  }
+
+  private static StuckReplica leaderlessIn(long term) {
+    var known = new RangeDescriptor(RANGE, Bounds.ALL, 1, term, 0, List.of(2L, 3L, 4L), List.of());
+    return new StuckReplica(RANGE, ReplicaView.Wait.LEADER, List.of(), false, known, List.of());
   }
 
   private void up(long node, StuckReplica stuck) {
