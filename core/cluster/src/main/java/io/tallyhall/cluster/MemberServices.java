@@ -322,7 +322,7 @@ final class MemberServices {
     availability.check();
     report();
     placing.failureDetector.tick();
-    placing.handover.stepAsideUnless(base.agreedClock.isKnown());
+    placing.handover.stepAsideUnless(base.agreedClock.mayLeadBy());
     if (placing.placement.tick(departure(), readiness.isStopping())) {
       reporter.reportSooner();
     }

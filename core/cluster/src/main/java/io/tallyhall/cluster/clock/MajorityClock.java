@@ -85,6 +85,7 @@ public final class MajorityClock implements AgreedClock {
   private boolean byMajority;
   private long watchedAtMillis = NEVER;
   private long confirmedAtMillis = NEVER;
+  private long couldStampAtMillis = NEVER;
   private long doubtedAtMillis = NEVER;
   private long disputedAtMillis = NEVER;
   private long doubtedByPeerAtMillis = NEVER;
@@ -111,7 +112,12 @@ public final class MajorityClock implements AgreedClock {
 
   @Override
   public boolean mayStampBy() {
-    return isKnown() && (gapMillis == 0 || !witnessMayShareALeap);
+    return isKnown() && !gapForbidsStamps();
+  }
+
+  /** Not if the answers that would bear out one gap keep coming only after the next. */
+  public boolean mayLeadBy() {
+    return isKnown() && (!gapForbidsStamps() || isLately(couldStampAtMillis, watchedAtMillis));
   }
 
   @Override
@@ -240,6 +246,7 @@ public final class MajorityClock implements AgreedClock {
     if (time.isPresent() && ballot.bearsOut(time.getAsLong(), gapEndedAtMillis)) {
       gapMillis = 0;
     }
+    couldStampAtMillis = gapForbidsStamps() ? couldStampAtMillis : now;
     confirmedAtMillis = time.isPresent() ? now : NEVER;
     time.ifPresent(agreed -> follow(agreed, now));
   }
@@ -314,6 +321,10 @@ public final class MajorityClock implements AgreedClock {
       LOG.warn("This machine's clock is off by {} ms; using its peers' time", errorMillis());
     }
     ownClockWrong = wrong;
+  }
+
+  private boolean gapForbidsStamps() {
+    return gapMillis != 0 && witnessMayShareALeap;
   }
 
   private Vote ownVote(long now) {

@@ -86,6 +86,18 @@ class LeapingPairTest extends ShopOnThreeNodes {
     assertThat(leadsMs).as("of 1,200 charges").hasSizeGreaterThan(1_100);
   }
 
+  @Test
+  void oneWhoseRoundTripOutlastsItsWakingHandsOver() {
+    others().forEach(Machine::kill);
+    cluster.network().delay(pair.getFirst(), 100 * MILLI, 100 * MILLI);
+    starve(pair.getFirst());
+    world.runFor(20 * SECOND);
+    leadsMs.clear();
+    world.runFor(60 * SECOND);
+
+    assertNoStampWasAhead();
+  }
+
   /** A known issue: once they are right or refuse, this fails, and should demand that. */
   @Test
   void expectedToFailClocksThatRunFastTogetherInACutPutNoStampAhead() {
