@@ -11,4 +11,6 @@ The follower then answers the first question within its waking, so the leader of
 **Attempt.** Count the 5 s from `beginTerm`, if the last term ended with `stuckTicks` above `QUICK_WITNESS`. The probe then held one election, and allowed 200 charges in every 10 s.
 It costs such a leader one more round trip a call for 5 s. It came too late for this release.
 
-**Test.** `StarvedFollowerTest`.
+On five real nodes of an overloaded machine it was not enough (one run each). Ten callers got no charge through in 7 of 12 spans of 5 s without it, and in 4 with it. Why was not traced.
+
+**Test.** `StarvedFollowerTest`, on three nodes and on five.

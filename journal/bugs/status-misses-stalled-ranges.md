@@ -1,12 +1,12 @@
 # `status` can miss a stalled range while all nodes run
 
-**Found by** the simulation, in [three seeds](../last-seeds.md). `status` said `degraded` and counted the ranges as under-replicated, but not as unavailable.
+**Found by** the simulation, in [four seeds](../last-seeds.md). `status` said `degraded` and counted the ranges as under-replicated, but not as unavailable.
 
 ## Only a follower has the range
 
 **Open.** A split's leader restarted with a disk from before the split, and the third voter had not applied it. Neither has a replica to report on, so `HealthCheck` counts them as a majority.
 
-**Failed attempt.** Count the range if its listed leader does not name it, and a voter has no leader in that term or a later one. Both seeds then passed, so the ranges recover.
+**Failed attempt.** Count the range if its listed leader does not name it, and a voter has no leader in that term or a later one. Its three seeds then passed, so the ranges recover.
 But `GrowthReportTest` saw an outage reported while nodes joined.
 
 **Test.** `DiagnosisTest.expectedToFailSoIsOneThatOnlyAFollowerStillHasThoughAllRun`.
