@@ -14,6 +14,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A salvage takes each range from the best source that is left. */
 class SalvageSourcesTest extends LoadedCluster {
@@ -162,11 +164,30 @@ class SalvageSourcesTest extends LoadedCluster {
   void aSalvageDoesNotChooseBetweenATrialsFolderAndARealOne() throws IOException {
     MemoryAccess trial = source.copyForATrial(2);
     trial.pause(5_000);
+    assertRefusesUntilItsNodeStops(trial, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"n2", "n2 n0", "n0"})
+  void aSalvageDoesNotTakeATrialThatReplacedDisks(String replaced) throws IOException {
+    MemoryAccess trial = source.copyForATrial(2);
+    trial.pause(5_000);
+    for (String name : replaced.split(" ", -1)) {
+      trial.cutPower(name);
+      trial.cluster.start(name, new MemoryDisk(trial.random.split()), trial.random.split());
+      trial.pause(30_000);
+    }
+    source.pause(70_000);
+    assertRefusesUntilItsNodeStops(trial, 60_000);
+  }
+
+  private void assertRefusesUntilItsNodeStops(MemoryAccess trial, long afterMs) throws IOException {
     runLoad(300);
     source.pause(8_000);
     source.names.forEach(source::cutPower);
     source.cluster.start("n1", trial.diskOf("n1").copy(), source.random.split());
     source.start("n2");
+    source.pause(afterMs);
 
     assertThatThrownBy(() -> Backup.take(source, folder, SALVAGE, source.random, _ -> {}))
         .hasMessageContaining("the folders of n1, n2 have different histories");

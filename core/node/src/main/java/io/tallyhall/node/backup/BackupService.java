@@ -128,12 +128,7 @@ public final class BackupService {
   }
 
   private List<String> rivals() {
-    return host.views().stream()
-        .filter(view -> view.waitsFor() == ReplicaView.Wait.RIVALS)
-        .flatMap(view -> view.unheard().stream())
-        .distinct()
-        .map(cluster.transport()::nameOf)
-        .toList();
+    return host.peersOfAnotherHistory().stream().map(cluster.transport()::nameOf).toList();
   }
 
   /**

@@ -264,6 +264,11 @@ public final class ReplicaHost {
     return replicas.witness().mayBeFromATrial();
   }
 
+  /** Either such a peer's folder or this one may have run in a copy of the cluster. */
+  public List<Long> peersOfAnotherHistory() {
+    return replicas.witness().peersOfAnotherHistory().stream().sorted().toList();
+  }
+
   public List<ReplicaView> views() {
     return replicas.all().stream().map(views::of).toList();
   }

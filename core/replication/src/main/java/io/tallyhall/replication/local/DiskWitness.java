@@ -177,6 +177,10 @@ public final class DiskWitness {
     return forks.isRival(node);
   }
 
+  public Set<Long> peersOfAnotherHistory() {
+    return forks.ofAnotherHistory();
+  }
+
   /** A trial's folder remembers peers, and the first of them that it hears disowns it. */
   public boolean mayBeFromATrial() {
     return host.peers().allRead(Peers.Topic.DISK_WORD)

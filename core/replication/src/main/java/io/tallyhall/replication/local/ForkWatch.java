@@ -37,6 +37,7 @@ import org.slf4j.LoggerFactory;
 final class ForkWatch {
   private static final Logger LOG = LoggerFactory.getLogger(ForkWatch.class);
   private static final long STAMP_NANOS = 1_000_000_000;
+  private static final long OUTSIDER_MEMORY_NANOS = 30_000_000_000L;
 
   /**
    * @param theirs a peer's verdict on what this disk remembers of it
@@ -81,6 +82,9 @@ final class ForkWatch {
 
   /** Peers whose hearsay shows a fork. */
   private final Set<Long> disputing = new HashSet<>();
+
+  /** When each peer that shares no group last diverged. Its answers go at every listing. */
+  private final Map<Long, Long> outsiderDivergedNanos = new HashMap<>();
 
   /** On the disk, since such a peer takes itself for old, and then no longer says so. */
   private final Set<Long> lacking;
@@ -215,6 +219,14 @@ final class ForkWatch {
     return rivals.contains(node) || disputing.contains(node);
   }
 
+  /** The rivals, and outsiders that diverge, since a trial may have replaced them. */
+  Set<Long> ofAnotherHistory() {
+    Set<Long> nodes = new HashSet<>(outsiderDivergedNanos.keySet());
+    nodes.addAll(rivals);
+    nodes.addAll(disputing);
+    return nodes;
+  }
+
   boolean wantsHearsayOf(long node) {
     return isInDoubt(node) || !disputing.isEmpty();
   }
@@ -259,6 +271,9 @@ final class ForkWatch {
           host.peers().nameOf(node),
           answer);
       rivals.add(node);
+      if (!members.contains(node)) {
+        outsiderDivergedNanos.put(node, host.nanos());
+      }
     } else {
       rivals.remove(node);
     }
@@ -279,6 +294,8 @@ final class ForkWatch {
     rivals.retainAll(members);
     hearsay.keySet().retainAll(members);
     missedARun.retainAll(members);
+    outsiderDivergedNanos.keySet().removeAll(members);
+    outsiderDivergedNanos.values().removeIf(then -> host.nanos() - then > OUTSIDER_MEMORY_NANOS);
     judge();
   }
 
