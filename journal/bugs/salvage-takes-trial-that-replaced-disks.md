@@ -12,4 +12,4 @@
 
 **Left.** In this case `status` still advises putting back node2's former disk. Only the salvage names the two folders.
 
-**Test.** `SalvageSourcesTest.aSalvageDoesNotTakeATrialThatReplacedDisks`. Its first form salvaged right after the start, and passed without the fix. On real processes the salvage now refuses with one or two disks replaced, and keeps all 24 keys if node1 has its real, older folder.
+**Test.** `SalvageSourcesTest.aSalvageDoesNotTakeATrialThatReplacedDisks`. Its first form restarted the real node too, and passed without the fix. On real processes the salvage now refuses with one or two disks replaced, and keeps all 24 keys if node1 has its real, older folder.

@@ -164,7 +164,12 @@ class SalvageSourcesTest extends LoadedCluster {
   void aSalvageDoesNotChooseBetweenATrialsFolderAndARealOne() throws IOException {
     MemoryAccess trial = source.copyForATrial(2);
     trial.pause(5_000);
-    assertRefusesUntilItsNodeStops(trial, 0);
+    runLoad(300);
+    source.pause(8_000);
+    source.names.forEach(source::cutPower);
+    source.cluster.start("n1", trial.diskOf("n1").copy(), source.random.split());
+    source.start("n2");
+    assertRefusesUntilN1Stops();
   }
 
   @ParameterizedTest
@@ -178,17 +183,16 @@ class SalvageSourcesTest extends LoadedCluster {
       trial.pause(30_000);
     }
     source.pause(70_000);
-    assertRefusesUntilItsNodeStops(trial, 60_000);
-  }
-
-  private void assertRefusesUntilItsNodeStops(MemoryAccess trial, long afterMs) throws IOException {
     runLoad(300);
     source.pause(8_000);
-    source.names.forEach(source::cutPower);
+    source.cutPower("n0");
+    source.cutPower("n1");
     source.cluster.start("n1", trial.diskOf("n1").copy(), source.random.split());
-    source.start("n2");
-    source.pause(afterMs);
+    source.pause(60_000);
+    assertRefusesUntilN1Stops();
+  }
 
+  private void assertRefusesUntilN1Stops() throws IOException {
     assertThatThrownBy(() -> Backup.take(source, folder, SALVAGE, source.random, _ -> {}))
         .hasMessageContaining("the folders of n1, n2 have different histories");
 
