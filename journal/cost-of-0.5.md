@@ -35,3 +35,19 @@ The same at 76c5cda0. Every audit was clean, with nothing undecided.
 | The other limits' worst second, ms | 37, 15, 28 | 17, 15, 48 |
 
 No difference stands out from the spread. Single fixes were not timed.
+
+## `retry-storm` and `last-drop`
+
+On 8 nodes in the same way, at 6e9a55cf. Every audit was clean, with nothing undecided among 5.9 million keys.
+
+| | 0.4.0 | 6e9a55cf |
+|---|---|---|
+| `retry-storm`: CPU a decision, µs | 96, 83, 90 | 97, 85, 87 |
+| The hot limit's p99, ms | 3,785, 2,818, 3,195 | 3,916, 2,916, 3,391 |
+| The other limits' worst second, ms | 73, 28, 19 | 64, 42, 50 |
+| `last-drop`: CPU a decision, µs | 128, 127, 129 | 129, 129, 128 |
+| The hot limit's p99, ms | 23, 21, 27 | 33, 34, 32 |
+| Its p99 in the worst second, ms | 33, 31, 82 | 112, 81, 63 |
+| The other limits' worst second, ms | 24, 25, 41 | 49, 18, 36 |
+
+The CPU is the same. The hot limit's p99 is longer in every pair: by 3% to 6% in the storm, and by 6 to 13 ms in `last-drop`. The cause has not been traced.
