@@ -1,6 +1,20 @@
 # What has been run on 0.5.0
 
-All of it on one machine of 32 cores, mostly crowded, and by models. None of it is on the final build.
+All of it on one machine of 32 cores, mostly crowded, and by models.
+
+## On the release's code, 7a4aac2c
+
+| Check | Result |
+|---|---|
+| `./tallyhall test`, with every released format and the rolling upgrade | Passed |
+| `./tallyhall dev` and the README's calls, from a fresh clone | Right |
+| A tester's own load and checker: 313,382 attempts on 112,287 keys, with TLS and faults | No wrong answer. It flagged one recovery of 64 s, on a crowded machine |
+| 181 of the 193 scripts, 14 at once | 176 right. `no-way-back` is open. `small-clock-steps-skip-probation` and `charged-after-no-limit` failed their set-up. `rebuild-is-slow-by-range` (149 s) and `many-ranges-slow-return` were too slow, and were not run on a quiet machine |
+| 13,000 seeds from 66,168,000 | [Nine failed](last-seeds.md). Of 32,000 from 66,136,000 on the builds just before, 15 did |
+| `hot-split` on 8 nodes | [Clean](cost-of-0.5.md) |
+
+At 53d2faf6, 189 of all 193 scripts were right: `no-way-back` and `many-ranges-slow-return` failed, and two did not get through their set-up.
+At aa36ca3b, 175 of 177 were: `no-way-back` failed, and `rebuild-is-slow-by-range` took 61 s.
 
 ## The testers' scripts
 

@@ -36,6 +36,15 @@ The same at 76c5cda0. Every audit was clean, with nothing undecided.
 
 No difference stands out from the spread. Single fixes were not timed.
 
+The same at 7a4aac2c, which has the release's code. Every audit was clean, with nothing undecided. The host held up the second run of that build the most.
+
+| | 0.4.0 | 7a4aac2c |
+|---|---|---|
+| CPU a decision, µs | 119, 110, 118 | 115, 102, 111 |
+| The hot limit's p99, ms | 16, 12, 18 | 14, 71, 14 |
+| Its p99 in the worst second, ms | 37, 36, 43 | 156, 148, 48 |
+| The other limits' worst second, ms | 33, 16, 42 | 22, 180, 13 |
+
 ## `retry-storm` and `last-drop`
 
 On 8 nodes in the same way, at 6e9a55cf. Every audit was clean, with nothing undecided among 5.9 million keys.

@@ -8,3 +8,5 @@
 `ForkWatch.unconfirmedRun` keeps a trial's folder out on just those signs. No fix was tried, since a looser rule could lose charges.
 
 **Test.** `TrialFolderTest.expectedToFailALaterCopyGoesOnAfterItsNodeRejoinedOnAnEarlierOne`.
+
+**It can be worse.** Once the other replicas have restarted too, the range stops, as in [two later seeds](../last-seeds.md).
