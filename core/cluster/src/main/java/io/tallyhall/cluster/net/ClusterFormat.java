@@ -18,8 +18,11 @@ public final class ClusterFormat {
   /** Likewise for what release 0.5.0 added. */
   public static final int RELEASE_0_5 = 5;
 
+  /** Likewise for what release 0.6.0 added. */
+  public static final int RELEASE_0_6 = 6;
+
   /** The newest version that this release reads. */
-  public static final int NEWEST = RELEASE_0_5;
+  public static final int NEWEST = RELEASE_0_6;
 
   /**
    * Release 0.3.0's. Earlier releases' data is read, but their nodes cannot run beside this one.
