@@ -14,6 +14,7 @@
 
   <modules>
     <module>api</module>
+    <module>io</module>
     <module>clients/java</module>
     <module>core/platform</module>
     <module>testing/fakes</module>
@@ -44,6 +45,11 @@
       <dependency>
         <groupId>io.tallyhall</groupId>
         <artifactId>tallyhall-api</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tallyhall</groupId>
+        <artifactId>tallyhall-io</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

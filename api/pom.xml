@@ -12,4 +12,15 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
   </properties>
+  <build>
+    <resources>
+      <resource>
+        <directory>..</directory>
+        <includes>
+          <include>LICENSE</include>
+        </includes>
+        <targetPath>META-INF</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

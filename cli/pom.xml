@@ -19,6 +19,12 @@
       <artifactId>tallyhall-bench</artifactId>
     </dependency>
     <dependency>
+      <!-- The command does not use it, but the release archive has its jar. -->
+      <groupId>io.tallyhall</groupId>
+      <artifactId>tallyhall-client</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>io.tallyhall</groupId>
-      <artifactId>tallyhall-client</artifactId>
+      <artifactId>tallyhall-io</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

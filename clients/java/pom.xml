@@ -18,12 +18,79 @@
       <artifactId>tallyhall-api</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-handler</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-transport-classes-epoll</artifactId>
+      <groupId>io.tallyhall</groupId>
+      <artifactId>tallyhall-io</artifactId>
+      <!-- It goes into the jar, so users get neither it nor its Netty as dependencies. -->
+      <optional>true</optional>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>../..</directory>
+        <includes>
+          <include>LICENSE</include>
+        </includes>
+        <targetPath>META-INF</targetPath>
+      </resource>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+    </resources>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <!-- Or a second build would shade the jar that the first has shaded. -->
+          <forceCreation>true</forceCreation>
+        </configuration>
+      </plugin>
+      <plugin>
+        <!-- Frameworks pin Netty to versions of their own. -->
+        <artifactId>maven-shade-plugin</artifactId>
+        <version>3.6.2</version>
+        <configuration>
+          <createDependencyReducedPom>false</createDependencyReducedPom>
+          <artifactSet>
+            <includes>
+              <include>io.tallyhall:tallyhall-io</include>
+              <include>io.netty:*</include>
+            </includes>
+          </artifactSet>
+          <filters>
+            <filter>
+              <artifact>io.netty:*</artifact>
+              <includes>
+                <include>io/netty/**</include>
+              </includes>
+            </filter>
+            <filter>
+              <artifact>io.tallyhall:tallyhall-io</artifact>
+              <includes>
+                <include>io/tallyhall/transport/**</include>
+              </includes>
+            </filter>
+          </filters>
+          <relocations>
+            <relocation>
+              <pattern>io.netty</pattern>
+              <shadedPattern>tallyhall.shaded.io.netty</shadedPattern>
+            </relocation>
+            <relocation>
+              <pattern>io.tallyhall.transport</pattern>
+              <shadedPattern>tallyhall.shaded.transport</shadedPattern>
+            </relocation>
+          </relocations>
+        </configuration>
+        <executions>
+          <execution>
+            <goals>
+              <goal>shade</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -1,6 +1,6 @@
 package io.tallyhall.cli;
 
-import io.tallyhall.client.TextFile;
+import io.tallyhall.files.TextFile;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.HashMap;

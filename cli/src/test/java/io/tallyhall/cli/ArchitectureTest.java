@@ -64,7 +64,9 @@ class ArchitectureTest {
     "api, ''",
     "wire, api",
     "routing, api",
-    "client, api wire routing",
+    "transport, api wire routing",
+    "files, ''",
+    "client, api routing transport",
     "platform, api",
     "raft, api",
     "storage, api platform",
@@ -73,9 +75,9 @@ class ArchitectureTest {
     "range, api platform raft storage ledger replication",
     "cluster, api wire routing platform raft storage replication",
     "node, api wire routing platform raft storage ledger replication range cluster",
-    "server, api wire routing client platform storage range cluster node",
+    "server, api wire routing transport files platform storage range cluster node",
     "audit, api",
-    "bench, api wire routing client audit"
+    "bench, api wire routing transport files audit"
   })
   void aModuleUsesOnlyThoseInsideIt(String module, String inner) {
     noClasses()

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.ssl.JdkSslContext;
-import io.tallyhall.client.ClientSettings;
 import io.tallyhall.server.security.CertificateAuthority;
+import io.tallyhall.transport.LinkSettings;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
@@ -231,7 +231,7 @@ class BackupCommandsTest {
   }
 
   private Http caller(ProcessCluster cluster, String name, String token) throws IOException {
-    var trust = (JdkSslContext) ClientSettings.trusting(secrets(name).resolve("ca.pem"));
+    var trust = (JdkSslContext) LinkSettings.trusting(secrets(name).resolve("ca.pem"));
     HttpClient https = Http.builder().sslContext(trust.context()).build();
     return new Http(https, cluster.url(0), List.of()).header("Authorization", "Bearer " + token);
   }

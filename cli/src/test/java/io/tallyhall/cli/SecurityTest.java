@@ -118,7 +118,9 @@ class SecurityTest {
     String token = token("revoked", "'scopes':['decide'],'workspace':'a'");
     try (TallyhallClient client =
         new TallyhallClient(
-            ClientSettings.of(List.of(cluster.binary(0))).withTls(trust).withToken(token))) {
+            ClientSettings.of(List.of(cluster.binary(0)))
+                .withTls(((JdkSslContext) trust).context())
+                .withToken(token))) {
       Amounts one = Amounts.of("tokens", 0);
       assertThat(client.charge("a", one).status()).isEqualTo(Status.ALLOWED);
       assertThat(client.charge("b", one).status()).isEqualTo(Status.FORBIDDEN);

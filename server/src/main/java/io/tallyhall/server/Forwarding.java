@@ -4,20 +4,17 @@ import io.netty.channel.EventLoop;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
-import io.tallyhall.client.ClientSettings;
-import io.tallyhall.client.LoopClient;
-import io.tallyhall.client.socket.BestTransport;
 import io.tallyhall.routing.Resender;
 import io.tallyhall.server.binary.BinaryConnection;
 import io.tallyhall.server.http.Forwarder;
 import io.tallyhall.server.runtime.DecisionBridge;
 import io.tallyhall.server.runtime.RequestRoom;
+import io.tallyhall.transport.LinkSettings;
+import io.tallyhall.transport.LoopClient;
+import io.tallyhall.transport.socket.BestTransport;
 import java.util.function.Consumer;
 
-/**
- * Forwards one I/O thread's HTTP requests and relayed attempts, through the client library that
- * callers use too.
- */
+/** Forwards one I/O thread's HTTP requests and relayed attempts to their ranges' leaders. */
 final class Forwarding implements Forwarder, BinaryConnection.Relay {
   /** Long enough to ride out a failover unseen, and short enough for a caller to wait. */
   static final long TIMEOUT_MS = 2_000;
@@ -28,7 +25,7 @@ final class Forwarding implements Forwarder, BinaryConnection.Relay {
   private final RequestRoom room;
 
   /** The first seed in {@code settings} is this node. */
-  Forwarding(EventLoop loop, ClientSettings settings, DecisionBridge bridge, RequestRoom room) {
+  Forwarding(EventLoop loop, LinkSettings settings, DecisionBridge bridge, RequestRoom room) {
     this.room = room;
     this.client = new LoopClient(loop, BestTransport.CHANNEL_TYPE, settings);
     client.linkLocally(settings.seeds().getFirst(), bridge);

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
-import io.tallyhall.client.ClientSettings;
 import io.tallyhall.cluster.membership.IdentityLostException;
 import io.tallyhall.node.Node;
 import io.tallyhall.node.NodeSettings;
@@ -40,6 +39,7 @@ import io.tallyhall.server.runtime.WorkerThreads;
 import io.tallyhall.server.security.CertificateWatch;
 import io.tallyhall.server.security.Credentials;
 import io.tallyhall.server.security.Tokens;
+import io.tallyhall.transport.LinkSettings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -208,8 +208,8 @@ public final class Server {
 
   private void listen() throws IOException {
     NodeSettings self = settings.node();
-    ClientSettings forwarding =
-        ClientSettings.of(List.of(self.binary()))
+    LinkSettings forwarding =
+        LinkSettings.of(List.of(self.binary()))
             .withToken(tokens.forwardingToken())
             .withTls(tls(Credentials::toNodes))
             .withMaxCalls(MAX_FORWARDED_PER_THREAD);

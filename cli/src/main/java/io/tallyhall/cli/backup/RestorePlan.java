@@ -2,10 +2,10 @@ package io.tallyhall.cli.backup;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.tallyhall.api.RecordKey;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.cli.backup.BackupManifest.RecordsFile;
 import io.tallyhall.cli.billing.BadRows;
-import io.tallyhall.client.Reservation;
 import io.tallyhall.ledger.backup.ChangeLine;
 import io.tallyhall.ledger.backup.ImageMerger;
 import io.tallyhall.ledger.backup.LoggedChange;
@@ -30,7 +30,7 @@ import java.util.Map;
 record RestorePlan(long id, MergeInput input, MergeReport report) {
   /** Throws {@link IllegalArgumentException} if a line cannot be billed. */
   static RestorePlan of(BackupReader backup, Restore.Options options) throws IOException {
-    WorkLog work = new WorkLog(options.work(), Reservation::recordKey);
+    WorkLog work = new WorkLog(options.work(), RecordKey::of);
     requireNone(work.problems());
     options.changesOf(ChangeLine.class).forEach(work::want);
     if (!work.isEmpty()) {

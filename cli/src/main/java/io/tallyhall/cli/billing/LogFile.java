@@ -1,7 +1,7 @@
 package io.tallyhall.cli.billing;
 
 import io.tallyhall.api.InvalidRequestException;
-import io.tallyhall.client.TextFile;
+import io.tallyhall.files.TextFile;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.LocalDateTime;

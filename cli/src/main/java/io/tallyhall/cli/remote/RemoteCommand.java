@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.ssl.JdkSslContext;
-import io.tallyhall.client.ClientSettings;
-import io.tallyhall.client.TextFile;
+import io.tallyhall.files.TextFile;
+import io.tallyhall.transport.LinkSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.http.HttpClient;
@@ -136,7 +136,7 @@ abstract class RemoteCommand implements Callable<Integer> {
 
   private static SSLContext trusting(Path caFile) {
     try {
-      return ((JdkSslContext) ClientSettings.trusting(caFile)).context();
+      return ((JdkSslContext) LinkSettings.trusting(caFile)).context();
     } catch (IOException e) {
       throw new IllegalArgumentException("--ca: cannot read a certificate from " + caFile, e);
     }

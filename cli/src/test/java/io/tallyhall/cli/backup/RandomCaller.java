@@ -7,10 +7,10 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.RecordKey;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
-import io.tallyhall.client.Reservation;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -317,7 +317,7 @@ final class RandomCaller {
       logWork(commit, answer, hold.answer.decidedAtMs());
     } else {
       logRelease(hold);
-      spend(Op.RECORD, Reservation.recordKey(commit.key()), commit.amounts());
+      spend(Op.RECORD, RecordKey.of(commit.key()), commit.amounts());
     }
   }
 

@@ -6,13 +6,13 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.RecordKey;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
 import io.tallyhall.cli.backup.RandomCaller.Call;
 import io.tallyhall.cli.billing.ChangeFile;
 import io.tallyhall.cli.billing.WorkFile;
-import io.tallyhall.client.Reservation;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.platform.Zones;
 import io.tallyhall.platform.fake.MemoryDisk;
@@ -260,7 +260,7 @@ class RestoreDifferentialTest {
     for (ObjectNode line : caller.unansweredWork) {
       String key = line.path("key").asText();
       Answer own = copy.ask(Decide.lookup(caller.workspace, key));
-      Answer record = copy.ask(Decide.lookup(caller.workspace, Reservation.recordKey(key)));
+      Answer record = copy.ask(Decide.lookup(caller.workspace, RecordKey.of(key)));
       boolean committed = own instanceof Answer.Found it && !it.committed().isEmpty();
       assertThat(committed && record instanceof Answer.Found)
           .as(() -> describe(caller, key + " was committed and recorded"))

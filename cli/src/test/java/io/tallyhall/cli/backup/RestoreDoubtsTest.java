@@ -15,9 +15,9 @@ import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.RecordKey;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
-import io.tallyhall.client.Reservation;
 import io.tallyhall.ledger.backup.ChangeLine;
 import io.tallyhall.ledger.backup.LoggedChange;
 import io.tallyhall.ledger.backup.WorkLine;
@@ -133,7 +133,7 @@ class RestoreDoubtsTest {
     long now = rig.nowMs();
     WorkLine job =
         new WorkLine("", "w", "job", tokens(700), now, Op.RECORD, false, Amounts.NONE, false);
-    WorkLine recorded = line("w", Reservation.recordKey("job"), 700, now);
+    WorkLine recorded = line("w", RecordKey.of("job"), 700, now);
     WorkLine expired = new WorkLine("", "w", "job", tokens(900), now, Op.RELEASE);
 
     assertThat(doubts(billing(List.of(job, recorded))))

@@ -10,8 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.RecordKey;
 import io.tallyhall.api.Request.Decide;
-import io.tallyhall.client.Reservation;
 import io.tallyhall.ledger.backup.WorkLine;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,8 +21,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A scope that settles 700, and then records the rest under the next record key. */
 class RestoreRecordKeysTest {
-  private static final String FIRST = Reservation.recordKey("job");
-  private static final String SECOND = Reservation.recordKey(FIRST);
+  private static final String FIRST = RecordKey.of("job");
+  private static final String SECOND = RecordKey.of(FIRST);
 
   private final RestoreRig rig = new RestoreRig(1);
 

@@ -9,10 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.RecordKey;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
 import io.tallyhall.cli.billing.WorkFile;
-import io.tallyhall.client.Reservation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lines that were logged before their calls had an answer. */
 class RestoreUnansweredTest {
-  private static final String RECORD_KEY = Reservation.recordKey("job");
+  private static final String RECORD_KEY = RecordKey.of("job");
   private static final String UNANSWERED = ",\"answered\":false";
   private static final String ANSWERED = ",\"shortfall\":{}";
   private static final long HOUR_MS = 3_600_000;

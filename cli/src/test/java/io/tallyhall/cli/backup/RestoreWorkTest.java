@@ -15,11 +15,11 @@ import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.RecordKey;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
 import io.tallyhall.cli.billing.LimitRow;
-import io.tallyhall.client.Reservation;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.ledger.backup.WorkLine;
@@ -54,7 +54,7 @@ class RestoreWorkTest {
     source.ask(Decide.release("acme", "released"));
     source.ask(Decide.reserve("acme", "expired", tokens(9), 1));
     source.ask(Decide.reserve("acme", "recorded", tokens(9), 1));
-    source.ask(Decide.record("acme", Reservation.recordKey("recorded"), tokens(4)));
+    source.ask(Decide.record("acme", RecordKey.of("recorded"), tokens(4)));
     source.pause(2_000);
     rig.backUp(false);
     long now = rig.nowMs();
@@ -66,7 +66,7 @@ class RestoreWorkTest {
             line("acme", "open", 8, now),
             line("acme", "released", 16, now),
             line("acme", "expired", 32, now),
-            line("acme", Reservation.recordKey("expired"), 32, now),
+            line("acme", RecordKey.of("expired"), 32, now),
             line("acme", "new", 64, now),
             line("acme", "new", 64, now + 5),
             new WorkLine("", "acme", "new charge", tokens(128), now, Op.CHARGE));
@@ -79,7 +79,7 @@ class RestoreWorkTest {
         List.of(
             Decide.commit("acme", "open", tokens(8)),
             Decide.record("acme", "new", tokens(64)),
-            Decide.record("acme", Reservation.recordKey("expired"), tokens(32)),
+            Decide.record("acme", RecordKey.of("expired"), tokens(32)),
             Decide.charge("acme", "new charge", tokens(128)));
     assertThat(copy.ask(resends))
         .extracting(Answer::status)

@@ -1,14 +1,12 @@
 package io.tallyhall.client;
 
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.JdkSslContext;
+import io.tallyhall.transport.LinkSettings;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,14 +19,13 @@ import org.jspecify.annotations.Nullable;
  * @param maxCalls how many calls may be under way; more are answered {@code busy} at once
  */
 public record ClientSettings(
-    List<String> seeds, String token, @Nullable SslContext tls, Duration timeout, int maxCalls) {
+    List<String> seeds, String token, @Nullable SSLContext tls, Duration timeout, int maxCalls) {
   public ClientSettings {
-    seeds = List.copyOf(seeds);
-    token = token.strip();
-    seeds.forEach(Connection::parseAddress);
-    if (seeds.isEmpty() || timeout.toMillis() < 1 || maxCalls < 1) {
-      throw new IllegalArgumentException(
-          "a client needs an address, a timeout of 1 ms or more, and room for a call");
+    LinkSettings checked = new LinkSettings(seeds, token, null, maxCalls);
+    seeds = checked.seeds();
+    token = checked.token();
+    if (timeout.toMillis() < 1) {
+      throw new IllegalArgumentException("a client needs a timeout of 1 ms or more");
     }
   }
 
@@ -41,35 +38,14 @@ public record ClientSettings(
     return new ClientSettings(seeds, bearerToken, tls, timeout, maxCalls);
   }
 
-  /** The context decides whom to trust and whether host names are checked. */
-  public ClientSettings withTls(@Nullable SslContext context) {
+  /** The context decides whom to trust. A node's certificate must also name its host. */
+  public ClientSettings withTls(@Nullable SSLContext context) {
     return new ClientSettings(seeds, token, context, timeout, maxCalls);
   }
 
-  /**
-   * TLS to nodes whose certificates name their hosts and come from this {@code ca.pem}. It uses
-   * BoringSSL if {@code netty-tcnative} loads.
-   */
+  /** TLS to nodes whose certificates name their hosts and come from this {@code ca.pem}. */
   public ClientSettings withAuthority(Path caFile) throws IOException {
-    return withTls(trusting(caFile, SslContext.defaultClientProvider()));
-  }
-
-  /** The same trust as {@link #withAuthority}, always through the JDK's own TLS. */
-  public static SslContext trusting(Path caFile) throws IOException {
-    return trusting(caFile, SslProvider.JDK);
-  }
-
-  /** The same, through that provider. */
-  public static SslContext trusting(Path caFile, SslProvider provider) throws IOException {
-    try (InputStream pem = Files.newInputStream(caFile)) {
-      return SslContextBuilder.forClient()
-          .sslProvider(provider)
-          .trustManager(pem)
-          .endpointIdentificationAlgorithm("HTTPS")
-          .build();
-    } catch (IllegalArgumentException e) {
-      throw new IOException(caFile + " holds no certificate", e);
-    }
+    return withTls(((JdkSslContext) LinkSettings.trusting(caFile)).context());
   }
 
   public ClientSettings withTimeout(Duration perCall) {
@@ -80,6 +56,7 @@ public record ClientSettings(
     return new ClientSettings(seeds, token, tls, timeout, calls);
   }
 
+  /** Leaves the token out. */
   @Override
   public String toString() {
     return "ClientSettings" + seeds;

@@ -1,16 +1,13 @@
 package io.tallyhall.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.RecordKey;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * rest is recorded. Any thread may use it.
  */
 public final class Reservation {
-  static final String RECORD_PREFIX = "record:";
+  static final String RECORD_PREFIX = RecordKey.PREFIX;
 
   private final TallyhallClient client;
   private final HoldKeeper keeper;
@@ -44,12 +41,7 @@ public final class Reservation {
 
   /** The key under which work is recorded once the hold of {@code key} has ended. */
   public static String recordKey(String key) {
-    try {
-      byte[] hash = MessageDigest.getInstance("SHA-256").digest(key.getBytes(UTF_8));
-      return RECORD_PREFIX + HexFormat.of().formatHex(hash);
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every JVM has SHA-256", e);
-    }
+    return RecordKey.of(key);
   }
 
   public String key() {

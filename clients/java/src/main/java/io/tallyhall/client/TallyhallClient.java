@@ -14,8 +14,10 @@ import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
-import io.tallyhall.client.socket.BestTransport;
 import io.tallyhall.routing.Resender;
+import io.tallyhall.transport.LinkSettings;
+import io.tallyhall.transport.LoopClient;
+import io.tallyhall.transport.socket.BestTransport;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -70,7 +72,9 @@ public final class TallyhallClient implements AutoCloseable {
     this.minIdleMs = minIdleMs;
     // The second half is for extensions and settlements, which new calls must not crowd out.
     int allCalls = (int) Math.min(Integer.MAX_VALUE, 2L * settings.maxCalls());
-    this.client = new LoopClient(loop, BestTransport.CHANNEL_TYPE, settings.withMaxCalls(allCalls));
+    var tls = settings.tls() == null ? null : new HostCheckingTls(settings.tls());
+    LinkSettings link = new LinkSettings(settings.seeds(), settings.token(), tls, allCalls);
+    this.client = new LoopClient(loop, BestTransport.CHANNEL_TYPE, link);
     this.timeoutMs = settings.timeout().toMillis();
     this.maxCalls = settings.maxCalls();
     this.room = new Semaphore(maxCalls);

@@ -7,7 +7,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import io.tallyhall.client.socket.HandshakeThreads;
+import io.tallyhall.transport.socket.HandshakeThreads;
 import java.util.List;
 import java.util.function.IntConsumer;
 import javax.net.ssl.SSLEngine;

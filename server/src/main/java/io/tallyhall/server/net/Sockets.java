@@ -1,8 +1,8 @@
 package io.tallyhall.server.net;
 
-import static io.tallyhall.client.socket.BestTransport.CHANNEL_TYPE;
-import static io.tallyhall.client.socket.BestTransport.LISTENER_TYPE;
-import static io.tallyhall.client.socket.BestTransport.POLLERS;
+import static io.tallyhall.transport.socket.BestTransport.CHANNEL_TYPE;
+import static io.tallyhall.transport.socket.BestTransport.LISTENER_TYPE;
+import static io.tallyhall.transport.socket.BestTransport.POLLERS;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -25,9 +25,9 @@ import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.tallyhall.client.BackgroundResolver;
-import io.tallyhall.client.socket.DirectSocket;
 import io.tallyhall.platform.Clock;
+import io.tallyhall.transport.BackgroundResolver;
+import io.tallyhall.transport.socket.DirectSocket;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.tallyhall.server.security;
 import static java.util.stream.Collectors.joining;
 
 import io.netty.util.NetUtil;
-import io.tallyhall.client.TextFile;
+import io.tallyhall.files.TextFile;
 import io.tallyhall.server.runtime.DurableFiles;
 import java.io.IOException;
 import java.io.StringWriter;

@@ -1,6 +1,6 @@
 package io.tallyhall.server.security;
 
-import io.tallyhall.client.TextFile;
+import io.tallyhall.files.TextFile;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Path;

@@ -8,10 +8,10 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
-import io.tallyhall.client.ClientSettings;
-import io.tallyhall.client.LoopClient;
-import io.tallyhall.client.socket.BestTransport;
 import io.tallyhall.platform.Network;
+import io.tallyhall.transport.LinkSettings;
+import io.tallyhall.transport.LoopClient;
+import io.tallyhall.transport.socket.BestTransport;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -50,7 +50,7 @@ class NameLookupTest {
     SlowNames.Lookup lookup = SlowNames.hold("node.test");
     var client =
         new LoopClient(
-            loop, BestTransport.CHANNEL_TYPE, ClientSettings.of(List.of("node.test:8699")));
+            loop, BestTransport.CHANNEL_TYPE, LinkSettings.of(List.of("node.test:8699")));
     var answer = new CompletableFuture<Answer>();
     Request request = new Request.FindRoutes(Position.MIN);
     loop.execute(() -> client.router().attempt(request, Position.MIN, 60_000, answer::complete));

@@ -3,7 +3,7 @@ package io.tallyhall.server.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tallyhall.client.ClientSettings;
+import io.tallyhall.transport.LinkSettings;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -58,7 +58,7 @@ class CredentialsTest {
         Files.writeString(file, "\uFEFF" + Files.readString(file).replace("\n", "\r\n"));
       }
     }
-    assertThat(ClientSettings.trusting(folder.resolve("ca.pem")).isClient()).isTrue();
+    assertThat(LinkSettings.trusting(folder.resolve("ca.pem")).isClient()).isTrue();
     assertThat(Credentials.read(folder.resolve("node")))
         .extracting(
             Credentials::adminTokenHash, Credentials::forwardingToken, it -> it.validity().end())

@@ -16,8 +16,8 @@ import io.netty.util.concurrent.Future;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
-import io.tallyhall.client.ClientSettings;
 import io.tallyhall.routing.AttemptListener;
+import io.tallyhall.transport.LinkSettings;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -49,7 +49,7 @@ public final class HttpCaller implements Caller {
   }
 
   private final EventLoop loop;
-  private final ClientSettings settings;
+  private final LinkSettings settings;
   private final List<String> nodes;
 
   private final HttpJson json = new HttpJson();
@@ -67,7 +67,7 @@ public final class HttpCaller implements Caller {
    * @param nodes {@code host:port} of HTTP ports
    * @param number which of the callers this is, to spread them over the nodes
    */
-  public HttpCaller(EventLoop loop, ClientSettings settings, List<String> nodes, int number) {
+  public HttpCaller(EventLoop loop, LinkSettings settings, List<String> nodes, int number) {
     this.loop = loop;
     this.settings = settings;
     this.nodes = nodes;

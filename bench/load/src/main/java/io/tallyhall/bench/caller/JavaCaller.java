@@ -2,8 +2,8 @@ package io.tallyhall.bench.caller;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
-import io.tallyhall.client.LoopClient;
 import io.tallyhall.routing.AttemptListener;
+import io.tallyhall.transport.LoopClient;
 
 /**
  * The Java client.

@@ -12,7 +12,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslContext;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Status;
-import io.tallyhall.client.socket.BestTransport;
+import io.tallyhall.transport.socket.BestTransport;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
 

@@ -13,9 +13,9 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Route;
 import io.tallyhall.api.Status;
-import io.tallyhall.client.ClientSettings;
 import io.tallyhall.routing.AttemptListener;
 import io.tallyhall.routing.Router;
+import io.tallyhall.transport.LinkSettings;
 import io.tallyhall.wire.FrameWriter;
 import io.tallyhall.wire.Frames;
 import io.tallyhall.wire.Hello;
@@ -47,7 +47,7 @@ public final class UnpacedCaller implements Caller {
       Request request, Position position, long timeoutMs, AttemptListener listener, int hops) {}
 
   private final EventLoop loop;
-  private final ClientSettings settings;
+  private final LinkSettings settings;
   private final Map<String, Connection> connections = new HashMap<>();
 
   /** By last position. The route heard last wins, since a wrong one only costs a hop. */
@@ -57,7 +57,7 @@ public final class UnpacedCaller implements Caller {
   private long lastId;
   private boolean closed;
 
-  public UnpacedCaller(EventLoop loop, ClientSettings settings) {
+  public UnpacedCaller(EventLoop loop, LinkSettings settings) {
     this.loop = loop;
     this.settings = settings;
     sweeper = loop.scheduleWithFixedDelay(this::sweep, SWEEP_MS, SWEEP_MS, TimeUnit.MILLISECONDS);

@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.tallyhall.bench.json.StrictJson;
-import io.tallyhall.client.ClientSettings;
+import io.tallyhall.transport.LinkSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
@@ -68,10 +68,9 @@ public final class TargetCluster implements AutoCloseable {
 
   private void useCredentials(@Nullable Path ca, String bearerToken) throws IOException {
     token = bearerToken;
-    tls = ca == null ? null : ClientSettings.trusting(ca, SslContext.defaultClientProvider());
+    tls = ca == null ? null : LinkSettings.trusting(ca, SslContext.defaultClientProvider());
     admin =
-        new Admin(
-            token, ca == null ? null : ((JdkSslContext) ClientSettings.trusting(ca)).context());
+        new Admin(token, ca == null ? null : ((JdkSslContext) LinkSettings.trusting(ca)).context());
   }
 
   /** Finds the given cluster, or else starts one. */
@@ -89,8 +88,8 @@ public final class TargetCluster implements AutoCloseable {
     }
   }
 
-  public ClientSettings clientSettings() {
-    return ClientSettings.of(servers.stream().map(server -> server.binary).toList())
+  public LinkSettings clientSettings() {
+    return LinkSettings.of(servers.stream().map(server -> server.binary).toList())
         .withToken(token)
         .withTls(tls)
         .withMaxCalls(2_000_000);

@@ -3,7 +3,7 @@ package io.tallyhall.bench.load;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
-import io.tallyhall.client.socket.BestTransport;
+import io.tallyhall.transport.socket.BestTransport;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;

@@ -1,6 +1,6 @@
 package io.tallyhall.bench.load;
 
-import io.tallyhall.client.ClientSettings;
+import io.tallyhall.transport.LinkSettings;
 import java.util.List;
 
 /**
@@ -11,7 +11,7 @@ import java.util.List;
  * @param shareConnections the callers of a lane use one set of connections and routes
  */
 public record LoadSettings(
-    ClientSettings client,
+    LinkSettings client,
     List<String> httpNodes,
     int lanes,
     boolean libraryResends,

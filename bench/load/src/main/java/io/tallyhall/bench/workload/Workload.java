@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import io.tallyhall.bench.json.StrictJson;
-import io.tallyhall.client.TextFile;
+import io.tallyhall.files.TextFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;

@@ -7,10 +7,10 @@ import static io.tallyhall.simulation.world.World.SECOND;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.RecordKey;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
-import io.tallyhall.client.Reservation;
 import io.tallyhall.simulation.history.History;
 import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.SimulatedCluster;
@@ -296,8 +296,7 @@ public final class RandomWorkload {
   /** As a client's scope does, for work that goes on after its hold. */
   private void recordTheRest(Workspace workspace, Request.Decide reserve) {
     Request.Decide record =
-        Request.Decide.record(
-                workspace.name, Reservation.recordKey(reserve.key()), workspace.someAmounts())
+        Request.Decide.record(workspace.name, RecordKey.of(reserve.key()), workspace.someAmounts())
             .firstSentAt(world.epochMillis());
     keys.add(new Key(callers, random, record, Amounts.NONE));
     keys.getLast().admit();

@@ -1,4 +1,4 @@
-package io.tallyhall.client;
+package io.tallyhall.transport;
 
 import static java.util.Objects.requireNonNull;
 
@@ -12,10 +12,10 @@ import io.netty.util.concurrent.Future;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.FlowControl;
 import io.tallyhall.api.Request;
-import io.tallyhall.client.socket.DirectSocket;
-import io.tallyhall.client.socket.FrameSplitter;
-import io.tallyhall.client.socket.PacedFlush;
 import io.tallyhall.routing.Router;
+import io.tallyhall.transport.socket.DirectSocket;
+import io.tallyhall.transport.socket.FrameSplitter;
+import io.tallyhall.transport.socket.PacedFlush;
 import io.tallyhall.wire.ClusterName;
 import io.tallyhall.wire.FrameWriter;
 import io.tallyhall.wire.Frames;
@@ -106,7 +106,7 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
     return InetSocketAddress.createUnresolved(parts.group(1), Integer.parseInt(parts.group(2)));
   }
 
-  void open(Bootstrap bootstrap, ClientSettings settings) {
+  void open(Bootstrap bootstrap, LinkSettings settings) {
     dial = connection -> connection.open(bootstrap, settings);
     InetSocketAddress remote = parseAddress(address);
     hello = Hello.of(settings.token()).toFrame();

@@ -1,4 +1,4 @@
-package io.tallyhall.client;
+package io.tallyhall.transport;
 
 import io.netty.channel.EventLoop;
 import io.tallyhall.routing.Scheduler;

@@ -1,4 +1,4 @@
-package io.tallyhall.client.socket;
+package io.tallyhall.transport.socket;
 
 import static java.util.Objects.requireNonNull;
 

@@ -1,4 +1,4 @@
-package io.tallyhall.client;
+package io.tallyhall.transport;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;

@@ -1,4 +1,4 @@
-package io.tallyhall.client;
+package io.tallyhall.transport;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelOption;
@@ -7,9 +7,9 @@ import io.netty.channel.socket.SocketChannel;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
-import io.tallyhall.client.socket.DirectSocket;
 import io.tallyhall.routing.Resender;
 import io.tallyhall.routing.Router;
+import io.tallyhall.transport.socket.DirectSocket;
 import io.tallyhall.wire.ClusterName;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LoopClient implements AutoCloseable {
   private final EventLoop loop;
-  private final ClientSettings settings;
+  private final LinkSettings settings;
   private final Bootstrap bootstrap;
   private final Router router;
   private final Resender resender;
@@ -38,7 +38,7 @@ public final class LoopClient implements AutoCloseable {
    * @param channelType the kind of socket that suits the loop, such as {@code NioSocketChannel}
    */
   public LoopClient(
-      EventLoop loop, Class<? extends SocketChannel> channelType, ClientSettings settings) {
+      EventLoop loop, Class<? extends SocketChannel> channelType, LinkSettings settings) {
     this.loop = loop;
     this.settings = settings;
     this.pin = new ClusterPin(settings.seeds());

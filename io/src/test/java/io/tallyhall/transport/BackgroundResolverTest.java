@@ -1,4 +1,4 @@
-package io.tallyhall.client;
+package io.tallyhall.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.tallyhall.client.socket;
+package io.tallyhall.transport.socket;
 
 import static javax.net.ssl.SSLEngineResult.HandshakeStatus.FINISHED;
 import static javax.net.ssl.SSLEngineResult.HandshakeStatus.NEED_TASK;

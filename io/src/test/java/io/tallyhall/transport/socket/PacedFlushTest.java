@@ -1,4 +1,4 @@
-package io.tallyhall.client.socket;
+package io.tallyhall.transport.socket;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.tallyhall.client;
+package io.tallyhall.transport;
 
 import io.netty.resolver.AddressResolver;
 import io.netty.resolver.AddressResolverGroup;

@@ -1,4 +1,4 @@
-package io.tallyhall.client;
+package io.tallyhall.files;
 
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,5 +1,5 @@
 /** A connection's bytes, TLS and frames, for clients and nodes alike. */
 @NullMarked
-package io.tallyhall.client.socket;
+package io.tallyhall.transport.socket;
 
 import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,5 @@
+/** Files that people write. */
+@NullMarked
+package io.tallyhall.files;
+
+import org.jspecify.annotations.NullMarked;
