@@ -264,8 +264,8 @@ def test_a_green_thread_leaves_the_processs_signals_alone(node: Node) -> None:
     """As under gevent, the client's thread runs on the main one."""
     node.run("""
 import signal
-from tallyhall._signals import leave_to_main_thread
-leave_to_main_thread()
+from tallyhall._threads import _leave_signals_to_main_thread
+_leave_signals_to_main_thread()
 assert not signal.pthread_sigmask(signal.SIG_BLOCK, ())
 """)
 

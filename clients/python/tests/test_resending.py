@@ -192,11 +192,7 @@ def test_a_call_that_gets_longer_takes_no_other_along() -> None:
     assert seconds == {"slow": 6.75, "new": 2.25}
 
 
-def test_a_dotted_workspace_goes_in_the_query_unless_the_node_is_too_old() -> None:
-    too_old = refusal("invalid") | {"message": "workspace is not a query parameter of this call"}
-    script = Script((400, too_old), {"status": "ok", "usage": []})
+def test_a_dotted_workspace_goes_in_the_query() -> None:
+    script = Script({"status": "ok", "usage": []})
     assert script.client().usage("../..")
-    assert [request.url.raw_path for request in script.requests] == [
-        b"/v1/workspaces/-/usage?workspace=..%2F..",
-        b"/v1/workspaces/..%2F../usage",
-    ]
+    assert script.requests[0].url.raw_path == b"/v1/workspaces/-/usage?workspace=..%2F.."

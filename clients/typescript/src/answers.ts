@@ -36,6 +36,8 @@ export interface Undecided {
   status: "moving" | "busy" | "unknown";
   message: string;
   retry_after_ms: number;
+  /** The refusal of a write's only attempt, which `fetch` may have sent twice unseen. */
+  cause?: Rejected;
 }
 
 /** Nothing changed. The client does not resend, though a limit or a hold may appear later. */

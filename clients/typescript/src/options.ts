@@ -10,7 +10,7 @@ export interface ClientOptions {
   timeoutMs?: number;
   /**
    * Replaces the global `fetch`, for example to trust a private authority. It might resend, so a
-   * write that it has sent ends `unknown` rather than `busy` or `moving`.
+   * write that it has sent ends `unknown` rather than `busy`, `moving` or refused.
    */
   fetch?: typeof fetch;
 }

@@ -8,6 +8,7 @@ export interface AnyAnswer {
   replayed?: true;
   /** For the next attempt at a change of limit. */
   ticket?: string;
+  cause?: AnyAnswer;
 }
 
 type Body = Record<string, unknown>;

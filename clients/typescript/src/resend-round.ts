@@ -2,7 +2,7 @@
  * Resends in the background go in rounds. A try keeps Node.js running and a pause does not, so a
  * program that has ended exits between two rounds. Tries that overlapped would keep it for an hour.
  */
-import { isolatesRequests } from "./resender.js";
+import { isolatesRequests } from "./runtime.js";
 
 export const RESEND_PAUSE_MS = 1_000;
 /** Every bill that waits wakes within this time of a round's first try. */

@@ -4,6 +4,7 @@ import { Nodes } from "./nodes.js";
 import type { ClientOptions } from "./options.js";
 import { type AnyAnswer, isUndecided, undecided } from "./replies.js";
 import { type Call, isRead, safeForProxies } from "./request.js";
+import { isolatesRequests, sendsOnce } from "./runtime.js";
 
 const OPTIONS = ["token", "timeoutMs", "fetch"];
 
@@ -14,9 +15,6 @@ const MAX_PAUSE_MS = 500;
 const MIN_ATTEMPT_MS = 50;
 /** For the same reason an attempt waits in the client for only this share of its time. */
 const MAX_SHARE_UNSENT = 0.9;
-
-/** From a node of 0.4.0, which takes a workspace only in the path. */
-const NO_WORKSPACE_IN_QUERY = "workspace is not a query parameter of this call";
 
 /** These apply to one attempt only. An earlier attempt may still take effect. */
 const REFUSALS = new Set([
@@ -59,7 +57,9 @@ export class Resender {
 
   async send(call: Call, withinMs = Number.POSITIVE_INFINITY): Promise<AnyAnswer> {
     const answer = await this.#resend(call, Math.min(this.#timeoutMs, withinMs), false);
-    if (answer.status === "unknown" && (call.op === "charge" || call.op === "reserve")) {
+    // A finish-only resend would close the key of a call that was most likely just refused.
+    const isUnanswered = answer.status === "unknown" && answer.cause === undefined;
+    if (isUnanswered && (call.op === "charge" || call.op === "reserve")) {
       const finish = { ...call, body: { ...call.body, finish_only: true } };
       return this.#resend(finish, Math.min(this.#timeoutMs, FINISH_MS), true);
     }
@@ -73,7 +73,7 @@ export class Resender {
     let leftMs = timeoutMs;
     let timeouts = 0;
     let ticket: string | undefined;
-    let sent = safeForProxies(call);
+    const sent = safeForProxies(call);
     for (let backoffMs = FIRST_PAUSE_MS; ; ) {
       const sendBy = deadline - Math.min(leftMs, 3_600_000) * (1 - MAX_SHARE_UNSENT);
       let attempt!: Attempt;
@@ -95,13 +95,13 @@ export class Resender {
       timeouts = attempt.timeouts;
       inDoubt = attempt.inDoubt || answer.status === "unknown";
       inDoubt ||= this.#fetchMayResend && mayHideEffect(answer, attempt);
-      if (sent !== call && answer.message === NO_WORKSPACE_IN_QUERY) {
-        sent = call;
-        continue;
-      }
       ticket = ticket === undefined ? answer.ticket : undefined;
       if (!isUndecided(answer)) {
-        return inDoubt && !resolvesDoubt(answer, call) ? stillInDoubt(answer) : answer;
+        if (inDoubt) {
+          return resolvesDoubt(answer, call) ? answer : stillInDoubt(answer);
+        }
+        const mayFollowCopy = this.#fetchMayResend && !isRead(call) && REFUSALS.has(answer.status);
+        return mayFollowCopy ? { ...stillInDoubt(answer), cause: answer } : answer;
       }
       // A ticket is used at once, since any later change would overtake it.
       let pauseMs = 0;
@@ -116,27 +116,6 @@ export class Resender {
       await new Promise((resolve) => setTimeout(resolve, pauseMs));
     }
   }
-}
-
-/**
- * Cloudflare Workers and Vercel's edge runtime cancel a request's fetches and timers when it ends.
- * There a call must not wait for a batch that another request started.
- */
-export function isolatesRequests(): boolean {
-  return userAgent() === "Cloudflare-Workers" || "EdgeRuntime" in globalThis;
-}
-
-/**
- * True only of Node.js's own `fetch`. Deno's sends a request again when a reused connection breaks,
- * and shows only the second reply. Runtimes that imitate `process` give their name in `navigator`.
- */
-function sendsOnce(given: typeof fetch): boolean {
-  const isNode = globalThis.process?.versions?.undici && (userAgent() ?? "Node").startsWith("Node");
-  return Boolean(isNode) && given === globalThis.fetch;
-}
-
-function userAgent(): string | undefined {
-  return (globalThis as { navigator?: { userAgent?: string } }).navigator?.userAgent;
 }
 
 /** Whether an unseen copy of the request may have taken effect. A ticket is a step of every change. */

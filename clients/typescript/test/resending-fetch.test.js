@@ -39,12 +39,24 @@ test("a given fetch changes no decision, no read and no refusal of a ticketed ch
   assert.equal((await client.deleteLimit("w", "tokens", 3)).status, "conflict");
 });
 
-// A known issue: once this ends `unknown` the test fails, and should demand that.
-test("expected to fail: a charge whose unseen resend is refused ends unknown", async () => {
+test("a charge whose unseen resend is refused ends unknown, with that as its cause", async () => {
   const replies = [ALLOWED, refusal("unauthorized")];
   const send = async () => Response.json(replies.shift());
   const client = new Client("http://a.invalid", { fetch: () => send().then(send) });
-  assert.equal((await client.charge("w", ONE)).status, "unauthorized");
+  const { status, cause } = await client.charge("w", ONE);
+  assert.deepEqual([status, cause], ["unknown", refusal("unauthorized")]);
+  assert.equal((await showing(refusal("no_limit")).check("w", ONE)).status, "no_limit");
+});
+
+test("a fetch that keeps answers is told not to", async () => {
+  const modes = [];
+  const fetch = async (_, { cache }) => {
+    modes.push(cache);
+    return Response.json(refusal("forbidden"));
+  };
+  const client = new Client("http://a.invalid", { fetch });
+  await Promise.all([client.usage("w"), client.check("w", ONE), client.charge("w", ONE)]);
+  assert.deepEqual(new Set(modes), new Set(["no-store"]));
 });
 
 test("the global fetch is trusted only on Node.js", async (t) => {

@@ -169,15 +169,10 @@ test("a call that gets longer takes no other along", async (t) => {
   assert.deepEqual(keys.sort(), ["new", "slow"]);
 });
 
-test("a dotted workspace goes in the query, unless the node is too old", async () => {
-  const tooOld = { status: "invalid", message: "workspace is not a query parameter of this call" };
-  const usage = { status: "ok", workspace: "../..", usage: [] };
-  const { sent, client } = scripted(60_000, withCode(400, tooOld), usage);
+test("a dotted workspace goes in the query", async () => {
+  const { sent, client } = scripted(60_000, { status: "ok", workspace: "../..", usage: [] });
   assert.equal((await client.usage("../..")).status, "ok");
-  assert.deepEqual(
-    sent.map(({ url }) => url.split("/v1/")[1]),
-    ["workspaces/-/usage?workspace=..%2F..", "workspaces/..%2F../usage"],
-  );
+  assert.equal(sent[0].url.split("/v1/")[1], "workspaces/-/usage?workspace=..%2F..");
 });
 
 test("only a call turned away unread may lack its echo", async () => {

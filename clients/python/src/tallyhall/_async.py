@@ -146,7 +146,7 @@ class AsyncClient(BaseClient[Awaited]):
     def _bill_now(self, keepers: list[HoldKeeper[Any]]) -> None:
         """A `transport` needs an event loop, so with one the exit can only log."""
         if self._transport is None:
-            new_client = partial(httpx.Client, **self._httpx_settings)
+            new_client = partial(httpx.Client, **self._httpx_settings())
             sender = BlockingSender(Batcher(self._nodes), new_client, shares_transport=False)
             bill_together(keepers, sender)
 
@@ -237,10 +237,10 @@ class AsyncClient(BaseClient[Awaited]):
         urls = self._nodes.urls
         has_proxy = getproxies().keys() & {"http", "https", "all"}
         if self._transport or has_proxy or any(self._nodes.headers.values()):
-            settings = self._httpx_settings
+            settings = self._httpx_settings()
             new_client = partial(httpx.AsyncClient, transport=self._transport, **settings)
             return HttpxPool(urls, new_client, shares_transport=self._transport is not None)
-        return DirectPool(urls, self._headers, self._tls)
+        return DirectPool(urls, self._headers, self._tls())
 
 
 async def _in_time(attempt: Attempt, sent: asyncio.Future[Answer]) -> Answer:

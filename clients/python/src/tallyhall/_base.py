@@ -54,13 +54,24 @@ class BaseClient(Calls[Result]):
         self._headers = {"Content-Type": "application/json"}
         if token is not None:
             self._headers["Authorization"] = f"Bearer {token.strip()}"
-        self._tls = ssl.create_default_context(cafile=ca) if ca else httpx.create_ssl_context()
-        self._httpx_settings: dict[str, Any] = {
-            "headers": self._headers,
-            "verify": self._tls,
-            "limits": _POOL_LIMITS,
-        }
+        self._ca = ca
+        self._contexts: dict[type, ssl.SSLContext] = {}
+        # So that an unreadable `ca` is found at once.
+        self._tls()
         self._closed = False
+
+    def _tls(self) -> ssl.SSLContext:
+        """gevent and eventlet replace the class, and cannot use a context from before that."""
+        if (kind := ssl.SSLContext) not in self._contexts:
+            self._contexts[kind] = (
+                ssl.create_default_context(cafile=self._ca)
+                if self._ca
+                else httpx.create_ssl_context()
+            )
+        return self._contexts[kind]
+
+    def _httpx_settings(self) -> dict[str, Any]:
+        return {"headers": self._headers, "verify": self._tls(), "limits": _POOL_LIMITS}
 
     @abstractmethod
     def _let_work_end(self, keepers: list[HoldKeeper[Any]]) -> None: ...

@@ -29,7 +29,7 @@ from tallyhall._hold_keeper import (
 )
 from tallyhall._http.blocking_sender import BlockingSender
 from tallyhall._reservations import Reservation
-from tallyhall._signals import leave_to_main_thread
+from tallyhall._threads import _leave_signals_to_main_thread, runtime
 
 # The garbage collector closes a dropped generator on any thread, even one that the keeper needs.
 _GENERATOR_EXIT_SECONDS = 1.0
@@ -56,7 +56,7 @@ class Client(BaseClient[Answer]):
     ) -> None:
         super().__init__(urls, token, ca, timeout, has_transport=transport is not None)
         self._transport = transport
-        self._senders = {os.getpid(): self._new_sender()}
+        self._senders = {runtime(): self._new_sender()}
 
     @contextmanager
     def reservation(
@@ -148,7 +148,7 @@ class Client(BaseClient[Answer]):
 
     def _start(self, keeper: HoldKeeper[Flag], steps: KeeperSteps[None]) -> None:
         def keep() -> None:
-            leave_to_main_thread()
+            _leave_signals_to_main_thread()
             try:
                 self._keep(keeper, steps)
             finally:
@@ -210,15 +210,14 @@ class Client(BaseClient[Answer]):
 
     def _sender(self) -> BlockingSender:
         """One for each process: on a shared connection they would swap answers."""
-        pid = os.getpid()
-        senders = self._senders
-        if pid not in senders:
+        place, senders = runtime(), self._senders
+        if place not in senders:
             if self._transport:
                 self._transport.close()
-            self._senders = senders = {pid: self._new_sender()}
-        return senders[pid]
+            self._senders = senders = {place: self._new_sender()}
+        return senders[place]
 
     def _new_sender(self) -> BlockingSender:
-        new_client = partial(httpx.Client, transport=self._transport, **self._httpx_settings)
+        new_client = partial(httpx.Client, transport=self._transport, **self._httpx_settings())
         shares_transport = self._transport is not None
         return BlockingSender(Batcher(self._nodes), new_client, shares_transport=shares_transport)

@@ -1,30 +1,19 @@
-"""Waiting between threads that a signal cannot break.
+"""Waiting between threads that a signal cannot break."""
 
-A signal handler's exception can leave a `threading.Event` or `Condition` locked for good, because
-their locking is written in Python. A `SimpleQueue` is not.
-"""
-
-import time
-from contextlib import suppress
-from queue import Empty, SimpleQueue
+from tallyhall._threads import Inbox
 
 
 class Flag:
     """A `threading.Event` for one waiter."""
 
     def __init__(self) -> None:
-        self.is_set = False
-        self._wakeups: SimpleQueue[None] = SimpleQueue()
+        self._wakeups: Inbox[None] = Inbox()
 
     def set(self) -> None:
-        self.is_set = True
         self._wakeups.put(None)
 
     def clear(self) -> None:
-        self.is_set = False
+        self._wakeups.items.clear()
 
     def wait(self, seconds: float) -> None:
-        deadline = time.monotonic() + seconds
-        while not self.is_set and (left := deadline - time.monotonic()) > 0:
-            with suppress(Empty):
-                self._wakeups.get(timeout=min(left, 3_600))
+        self._wakeups.wait(seconds)

@@ -19,9 +19,6 @@ _MIN_ATTEMPT_SECONDS = 0.05
 # For the same reason an attempt waits in the client for only this share of its time.
 _MAX_SHARE_UNSENT = 0.9
 
-# From a node of 0.4.0, which takes a workspace only in the path.
-_NO_WORKSPACE_IN_QUERY = "workspace is not a query parameter of this call"
-
 _encode = json.JSONEncoder(separators=(",", ":")).encode
 
 # Yields an attempt and is sent its answer, or yields seconds to sleep. Returns the call's answer.
@@ -58,9 +55,6 @@ def _resend(call: Call, seconds: float, *, in_doubt: bool) -> Steps:
         answer: Answer = yield attempt
         timeouts = attempt.timeouts
         in_doubt = attempt.in_doubt or answer.status == "unknown"
-        if sent is not call and answer.message == _NO_WORKSPACE_IN_QUERY:
-            sent = call
-            continue
         if answer.status not in UNDECIDED:
             if not in_doubt or _resolves_doubt(answer, call):
                 return answer

@@ -1,8 +1,14 @@
 import { type AnyAnswer, parse, REFUSALS_UNREAD, readBody, readFailure } from "../replies.js";
 import { pathOf } from "../request.js";
+import { userAgent } from "../runtime.js";
 import type { Entry } from "./entry.js";
 
 const NDJSON = "application/x-ndjson";
+/**
+ * Next.js and others keep answers whatever their headers say. Cloudflare Workers obey the headers,
+ * and throw on this option under compatibility dates before 2024-11-11.
+ */
+const NO_CACHE = userAgent() === "Cloudflare-Workers" ? {} : { cache: "no-store" as const };
 
 export interface Http {
   fetch: typeof fetch;
@@ -101,6 +107,7 @@ export class Batch {
       method: call.method,
       headers,
       body,
+      ...NO_CACHE,
       // A redirect is never followed. Edge runtimes throw on "error" before they send.
       redirect: "manual",
       signal: AbortSignal.timeout(timeoutMs),

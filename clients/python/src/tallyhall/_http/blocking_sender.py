@@ -6,7 +6,6 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from queue import Empty, SimpleQueue
 
 import httpx
 
@@ -14,32 +13,32 @@ from tallyhall._answers import Answer
 from tallyhall._batching.batch import Batch
 from tallyhall._batching.batcher import Batcher
 from tallyhall._batching.entry import Attempt
-from tallyhall._flag import Flag
 from tallyhall._http.httpx_request import httpx_request
-from tallyhall._signals import leave_to_main_thread
+from tallyhall._threads import Inbox, start_daemon
 
 _IDLE_THREAD_SECONDS = 5.0
+_THREAD_NAME = "tallyhall-send"
 
 
 class _Waiter:
     def __init__(self) -> None:
-        self.flag = Flag()
-        self._outcome: Answer | Exception | None = None
+        self.is_abandoned = False
+        self._outcome: Inbox[Answer | Exception] = Inbox()
 
     def done(self) -> bool:
-        return self.flag.is_set
+        return self.is_abandoned or bool(self._outcome.items)
 
     def set_result(self, outcome: Answer | Exception) -> None:
-        self._outcome = outcome
-        self.flag.set()
+        self._outcome.put(outcome)
 
     set_exception = set_result
 
     def result(self, attempt: Attempt) -> Answer:
-        self.flag.wait(attempt.seconds_to_wait())
-        if isinstance(self._outcome, Exception):
-            raise self._outcome
-        return attempt.unanswered() if self._outcome is None else self._outcome
+        if not self._outcome.wait(attempt.seconds_to_wait()):
+            return attempt.unanswered()
+        if isinstance(outcome := self._outcome.items[0], Exception):
+            raise outcome
+        return outcome
 
 
 class BlockingSender:
@@ -56,7 +55,7 @@ class BlockingSender:
         self._new_client = new_client
         self._shares_transport = shares_transport
         self._idle: list[httpx.Client] = []
-        self._events: SimpleQueue[Callable[[], object]] = SimpleQueue()
+        self._events: Inbox[Callable[[], object]] = Inbox()
         self._dispatching = threading.Lock()
         self._closed = False
 
@@ -69,7 +68,7 @@ class BlockingSender:
             return [waiter.result(attempt) for attempt, waiter in waiters.items()]
         finally:
             for waiter in waiters.values():
-                waiter.flag.is_set = True
+                waiter.is_abandoned = True
 
     def close(self) -> None:
         """Calls and blocks that began before still finish, each on a connection of its own."""
@@ -82,11 +81,11 @@ class BlockingSender:
 
     def _post(self, event: Callable[[], object]) -> None:
         self._events.put(event)
-        if not self._dispatching.locked() and not _start(self._dispatch):
+        if not self._dispatching.locked() and not start_daemon(_THREAD_NAME, self._dispatch):
             self._dispatch(idle_seconds=0)
 
     def _dispatch(self, idle_seconds: float = _IDLE_THREAD_SECONDS) -> None:
-        while not self._events.empty() and self._dispatching.acquire(blocking=False):
+        while self._events.items and self._dispatching.acquire(blocking=False):
             try:
                 while self._take_turn(idle_seconds):
                     pass
@@ -96,15 +95,12 @@ class BlockingSender:
     def _take_turn(self, idle_seconds: float) -> bool:
         """False if there was nothing to do."""
         wait = max(self._batcher.wake_at() - time.monotonic(), 0)
-        try:
-            self._events.get(timeout=idle_seconds if wait == math.inf else min(wait, 3_600))()
-        except Empty:
-            if wait == math.inf:
-                return False
-        for _ in range(self._events.qsize()):
-            self._events.get()()
+        if not self._events.wait(idle_seconds if wait == math.inf else wait) and wait == math.inf:
+            return False
+        for event in self._events.drain():
+            event()
         while batch := self._batcher.take():
-            if not _start(partial(self._transmit, batch)):
+            if not start_daemon(_THREAD_NAME, partial(self._transmit, batch)):
                 self._transmit(batch)
         return True
 
@@ -143,19 +139,3 @@ class BlockingSender:
         with suppress(IndexError):
             while True:
                 self._idle.pop().close()
-
-
-def _start(work: Callable[[], None]) -> bool:
-    """False if no thread can start, as while the interpreter exits."""
-
-    def run() -> None:
-        leave_to_main_thread()
-        work()
-
-    try:
-        threading.Thread(target=run, name="tallyhall-send", daemon=True).start()
-    except RuntimeError as error:
-        if "new thread" not in str(error):
-            raise
-        return False
-    return True

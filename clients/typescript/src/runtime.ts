@@ -1,0 +1,22 @@
+/** What differs between JavaScript runtimes. */
+
+/**
+ * Cloudflare Workers and Vercel's edge runtime cancel a request's fetches and timers when it ends.
+ * There a call must not wait for a batch that another request started.
+ */
+export function isolatesRequests(): boolean {
+  return userAgent() === "Cloudflare-Workers" || "EdgeRuntime" in globalThis;
+}
+
+/**
+ * True only of Node.js's own `fetch`. Deno's sends a request again when a reused connection breaks,
+ * and shows only the second reply. Runtimes that imitate `process` give their name in `navigator`.
+ */
+export function sendsOnce(given: typeof fetch): boolean {
+  const isNode = globalThis.process?.versions?.undici && (userAgent() ?? "Node").startsWith("Node");
+  return Boolean(isNode) && given === globalThis.fetch;
+}
+
+export function userAgent(): string | undefined {
+  return (globalThis as { navigator?: { userAgent?: string } }).navigator?.userAgent;
+}
