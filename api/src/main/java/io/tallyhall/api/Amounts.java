@@ -96,6 +96,11 @@ public final class Amounts {
     return index < 0 ? 0 : value(index);
   }
 
+  /** These amounts, each with that of {@code other} on its meter added. */
+  Amounts plus(Amounts other) {
+    return other.isEmpty() ? this : of(size(), this::meter, i -> value(i) + other.get(meter(i)));
+  }
+
   public Map<String, Long> toMap() {
     Map<String, Long> byMeter = new LinkedHashMap<>();
     for (int i = 0; i < meters.length; i++) {

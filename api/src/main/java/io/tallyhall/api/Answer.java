@@ -32,13 +32,19 @@ public sealed interface Answer {
 
   /**
    * {@code amounts} fitted every limit; {@code shortfall} is the rest, on the meters that have any.
+   * Both cover all the key's work so far.
    *
-   * @param decidedAtMs of a record; a commit's is in the answer to its reserve
+   * @param decidedAtMs of a record, or of the last work that was billed after the hold had ended. A
+   *     commit's is in the answer to its reserve
    */
   record Committed(Amounts amounts, Amounts shortfall, boolean replayed, @Nullable Long decidedAtMs)
       implements Answer {
     public Committed(Amounts amounts, Amounts shortfall, boolean replayed) {
       this(amounts, shortfall, replayed, null);
+    }
+
+    public Amounts billed() {
+      return amounts.plus(shortfall);
     }
 
     @Override
@@ -51,6 +57,22 @@ public sealed interface Answer {
    * The key is closed with nothing charged: {@code VOIDED}, {@code RELEASED} or {@code EXPIRED}.
    */
   record Closed(Status status, boolean replayed) implements Answer {}
+
+  /**
+   * The answer to a report that is not final.
+   *
+   * @param amounts the highest totals so far; all are billed unless the hold is open
+   * @param grown whether the hold has the size that was asked for; null if none was
+   * @param decidedAtMs of the last work that was billed after the hold had ended
+   */
+  record Reported(
+      Amounts amounts, HoldView hold, @Nullable Boolean grown, @Nullable Long decidedAtMs)
+      implements Answer {
+    @Override
+    public Status status() {
+      return Status.REPORTED;
+    }
+  }
 
   record Extended(long expiresAtMs) implements Answer {
     @Override
@@ -75,7 +97,7 @@ public sealed interface Answer {
    *
    * @param decision {@code ALLOWED}, {@code DENIED} or {@code VOIDED}
    * @param amounts what was asked for
-   * @param committed what a commit or a record charged, or empty
+   * @param committed what a commit, a record or reports charged, or empty
    * @param shortfall as in {@link Committed}
    * @param limit the name of the limit that denied it, or of one that its shortfall passed
    */
@@ -95,6 +117,12 @@ public sealed interface Answer {
         @Nullable HoldView hold,
         Amounts committed) {
       this(decision, amounts, decidedAtMs, hold, committed, Amounts.NONE, null);
+    }
+
+    /** All the key's work that is billed so far, or empty. */
+    public Amounts billed() {
+      boolean isCharge = decision == Status.ALLOWED && hold == null && committed.isEmpty();
+      return isCharge ? amounts : committed.plus(shortfall);
     }
 
     @Override
@@ -128,8 +156,14 @@ public sealed interface Answer {
   /**
    * Nothing changed, and no client resends it: {@code MISMATCH}, {@code NO_LIMIT}, {@code
    * NOT_FOUND}, {@code TOO_OLD}, {@code INVALID}, {@code UNAUTHORIZED} or {@code FORBIDDEN}.
+   *
+   * @param meter the one that no limit caps, if that is the reason
    */
-  record Refused(Status status, String message) implements Answer {}
+  record Refused(Status status, String message, @Nullable String meter) implements Answer {
+    public Refused(Status status, String message) {
+      this(status, message, null);
+    }
+  }
 
   record Granted(long amount, long periodStartMs, boolean replayed) implements Answer {
     @Override

@@ -9,7 +9,8 @@ public enum Op {
   EXTEND,
   CHECK,
   LOOKUP,
-  RECORD;
+  RECORD,
+  REPORT;
 
   /** Whether the call asks for budget under a new key. */
   public boolean admits() {
@@ -18,6 +19,6 @@ public enum Op {
 
   /** Whether the call is about a hold that exists already. */
   public boolean settles() {
-    return this == COMMIT || this == RELEASE || this == EXTEND;
+    return this == COMMIT || this == RELEASE || this == EXTEND || this == REPORT;
   }
 }

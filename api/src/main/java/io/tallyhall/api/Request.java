@@ -46,13 +46,16 @@ public sealed interface Request {
     /** Set only while a copy is being made. */
     private long callId;
 
+    private boolean isFinal;
+    private Amounts growTo = Amounts.NONE;
+
     /** Made when it is first asked for. Threads may race here, and then make two. */
     private @Nullable String keyText;
 
     /**
      * @param key empty for a check
      * @param amounts empty where the call takes none, or to commit the whole hold
-     * @param ttlMs 0 unless reserving or extending
+     * @param ttlMs 0 unless reserving, extending or reporting
      * @param firstSentAtMs 0 if not known
      * @param owner who may resend a reserve while its hold is open; empty by default
      */
@@ -103,15 +106,15 @@ public sealed interface Request {
       } else {
         Rules.checkText("key", key);
       }
-      if (op.admits() || op == Op.CHECK || op == Op.RECORD) {
+      if (op.admits() || op == Op.CHECK || op == Op.RECORD || op == Op.REPORT) {
         Rules.check(!amounts.isEmpty(), "amounts must name at least one meter");
       } else if (op != Op.COMMIT) {
         Rules.check(amounts.isEmpty(), "amounts does not belong in this call");
       }
-      if (op == Op.RESERVE || op == Op.EXTEND) {
+      if (op == Op.RESERVE || op == Op.EXTEND || op == Op.REPORT) {
         Rules.checkRange("ttl_ms", ttlMs, 1, Rules.MAX_TTL_MS, "");
       } else {
-        Rules.check(ttlMs == 0, "ttl_ms belongs only in reserve and extend");
+        Rules.check(ttlMs == 0, "ttl_ms belongs only in reserve, extend and report");
       }
       Rules.check(op.admits() || !finishOnly, "finish_only belongs only in charge and reserve");
       if (!owner.isEmpty()) {
@@ -161,8 +164,23 @@ public sealed interface Request {
       return new Decide(Op.RECORD, workspace, key, amounts, 0, false, 0);
     }
 
+    /** The total work so far on every reserved meter. It extends an open hold by {@code ttlMs}. */
+    public static Decide report(String workspace, String key, Amounts totals, long ttlMs) {
+      return new Decide(Op.REPORT, workspace, key, totals, ttlMs, false, 0);
+    }
+
+    /** A report that also commits an open hold. */
+    public static Decide finalReport(String workspace, String key, Amounts totals) {
+      return report(workspace, key, totals, Rules.DEFAULT_TTL_MS).asFinal();
+    }
+
     /** Reads what {@link #write} wrote. */
     public static Decide read(Op op, ByteReader in) {
+      Decide read = readCommonFields(op, in);
+      return op == Op.REPORT ? read.reporting(in.bool(), Amounts.read(in)) : read;
+    }
+
+    private static Decide readCommonFields(Op op, ByteReader in) {
       return new Decide(
           op,
           WorkspaceName.read(in),
@@ -180,6 +198,8 @@ public sealed interface Request {
       out.varint(ttlMs).bool(finishOnly).varint(firstSentAtMs);
       if (op == Op.RESERVE) {
         out.string(owner);
+      } else if (op == Op.REPORT) {
+        growTo.write(out.bool(isFinal));
       }
     }
 
@@ -238,6 +258,36 @@ public sealed interface Request {
       return copy;
     }
 
+    /** Whether it is a report that ends its hold. */
+    public boolean isFinal() {
+      return isFinal;
+    }
+
+    /** The sizes to which a report asks its open hold to grow, or empty. */
+    public Amounts growTo() {
+      return growTo;
+    }
+
+    public Decide asFinal() {
+      return with(finishOnly, firstSentAtMs, owner).reporting(true, growTo);
+    }
+
+    public Decide growingTo(Amounts sizes) {
+      return with(finishOnly, firstSentAtMs, owner).reporting(isFinal, sizes);
+    }
+
+    /** Only for a request that nobody has seen yet. */
+    private Decide reporting(boolean ends, Amounts sizes) {
+      Rules.check(op == Op.REPORT, "final and hold belong only in report");
+      Rules.check(!ends || sizes.isEmpty(), "hold does not belong in a final report");
+      Rules.check(
+          sizes.isEmpty() || amounts.toMap().keySet().containsAll(sizes.toMap().keySet()),
+          "hold must name only meters that amounts names");
+      isFinal = ends;
+      growTo = sizes;
+      return this;
+    }
+
     public Decide ownedBy(String newOwner) {
       return with(finishOnly, firstSentAtMs, newOwner);
     }
@@ -268,6 +318,8 @@ public sealed interface Request {
           && finishOnly == that.finishOnly
           && firstSentAtMs == that.firstSentAtMs
           && callId == that.callId
+          && isFinal == that.isFinal
+          && growTo.equals(that.growTo)
           && owner.equals(that.owner);
     }
 
@@ -278,8 +330,17 @@ public sealed interface Request {
 
     @Override
     public String toString() {
-      return "Decide[op=%s, workspace=%s, key=%s, amounts=%s, ttlMs=%s, finishOnly=%s, firstSentAtMs=%s, owner=%s]"
-          .formatted(op, workspace(), key(), amounts, ttlMs, finishOnly, firstSentAtMs, owner);
+      return "Decide[op=%s, workspace=%s, key=%s, amounts=%s, ttlMs=%s, finishOnly=%s, firstSentAtMs=%s, owner=%s%s]"
+          .formatted(
+              op,
+              workspace(),
+              key(),
+              amounts,
+              ttlMs,
+              finishOnly,
+              firstSentAtMs,
+              owner,
+              op == Op.REPORT ? ", final=" + isFinal + ", growTo=" + growTo : "");
     }
 
     private Decide with(boolean newFinishOnly, long newFirstSentAtMs, String newOwner) {
@@ -287,6 +348,8 @@ public sealed interface Request {
           new Decide(op, workspace, key, amounts, ttlMs, newFinishOnly, newFirstSentAtMs, newOwner);
       copy.keyText = keyText;
       copy.callId = callId;
+      copy.isFinal = isFinal;
+      copy.growTo = growTo;
       return copy;
     }
   }

@@ -22,7 +22,8 @@ public enum Status {
   UNAUTHORIZED(401),
   FORBIDDEN(403),
   FOUND(200),
-  GRANTED(200);
+  GRANTED(200),
+  REPORTED(200);
 
   private final int httpCode;
 

@@ -38,6 +38,8 @@ public final class AnswerCodec {
   private static final int GRANTS = 17;
   private static final int HOLDS_WITH_LIMITS = 20;
   private static final int TICKET = 21;
+  private static final int REPORTED = 22;
+  private static final int NO_LIMIT_ON_METER = 23;
 
   /** The frame's last {@code Retry} again, with another delay. Only within a frame. */
   static final int SAME_RETRY = 18;
@@ -48,6 +50,11 @@ public final class AnswerCodec {
   private AnswerCodec() {}
 
   public static void write(Answer answer, ByteWriter out) {
+    write(answer, Hello.VERSION, out);
+  }
+
+  /** Leaves out what a client of that protocol version cannot read. */
+  static void write(Answer answer, int version, ByteWriter out) {
     if (answer instanceof Answer.Allowed a) {
       out.u8(ALLOWED).varint(a.decidedAtMs());
       Fields.writeOptional(a.hold(), out, AnswerCodec::writeHold);
@@ -62,6 +69,11 @@ public final class AnswerCodec {
       Fields.writeOptional(a.decidedAtMs(), out, Fields::writeNumber);
     } else if (answer instanceof Answer.Closed a) {
       out.u8(CLOSED).u8(a.status().ordinal()).bool(a.replayed());
+    } else if (answer instanceof Answer.Reported a) {
+      a.amounts().write(out.u8(REPORTED));
+      writeHold(a.hold(), out);
+      Fields.writeOptional(a.grown(), out, (grown, to) -> to.bool(grown));
+      Fields.writeOptional(a.decidedAtMs(), out, Fields::writeNumber);
     } else if (answer instanceof Answer.Extended a) {
       out.u8(EXTENDED).varint(a.expiresAtMs());
     } else if (answer instanceof Answer.Conflict a) {
@@ -76,6 +88,10 @@ public final class AnswerCodec {
     } else if (answer instanceof Answer.Retry a) {
       out.u8(RETRY).u8(a.status().ordinal()).string(a.message()).varint(a.retryAfterMs());
       Fields.writeOptional(a.route(), out, AnswerCodec::writeRoute);
+    } else if (answer instanceof Answer.Refused a
+        && a.meter() != null
+        && version > Hello.OLDEST_VERSION) {
+      out.u8(NO_LIMIT_ON_METER).string(a.message()).string(a.meter());
     } else if (answer instanceof Answer.Refused a) {
       out.u8(REFUSED).u8(a.status().ordinal()).string(a.message());
     } else if (answer instanceof Answer.Granted a) {
@@ -130,6 +146,13 @@ public final class AnswerCodec {
               in.bool(),
               Fields.readOptional(in, ByteReader::varint));
       case CLOSED -> new Answer.Closed(in.oneOf(STATUSES), in.bool());
+      case REPORTED ->
+          new Answer.Reported(
+              Amounts.read(in),
+              new Answer.HoldView(in.oneOf(HOLD_STATES), in.varint()),
+              Fields.readOptional(in, ByteReader::bool),
+              Fields.readOptional(in, ByteReader::varint));
+      case NO_LIMIT_ON_METER -> new Answer.Refused(Status.NO_LIMIT, in.string(), in.string());
       case EXTENDED -> new Answer.Extended(in.varint());
       case CONFLICT -> new Answer.Conflict(in.string(), in.bool() ? in.oneOf(HOLD_STATES) : null);
       case FOUND ->

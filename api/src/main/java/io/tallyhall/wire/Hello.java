@@ -7,13 +7,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The first frame each way. The client names the newest version that it speaks, and the node the
- * only one that it serves.
+ * one that it will serve.
  *
  * @param token a bearer token, or empty; always empty from a node
  * @param cluster null from a client, and from a node of 0.4.0
  */
 public record Hello(int version, String token, @Nullable ClusterName cluster) {
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
+
+  /** That of release 0.5.0. */
+  public static final int OLDEST_VERSION = 2;
+
   public static final int MAX_TOKEN_LENGTH = 1_024;
 
   /** "TALLYHAL" in ASCII. */
@@ -25,8 +29,9 @@ public record Hello(int version, String token, @Nullable ClusterName cluster) {
     return new Hello(VERSION, token, null);
   }
 
-  public static Hello fromNodeOf(ClusterName cluster) {
-    return new Hello(VERSION, "", cluster);
+  /** A node's answer to this client's hello. */
+  public Hello answerFrom(ClusterName nodesCluster) {
+    return new Hello(Math.max(OLDEST_VERSION, Math.min(version, VERSION)), "", nodesCluster);
   }
 
   /** The whole frame, length included. */

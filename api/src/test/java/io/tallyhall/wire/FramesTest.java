@@ -46,7 +46,7 @@ class FramesTest {
   private static final Answer.HoldView HOLD = new Answer.HoldView(HoldState.EXPIRED, 77);
   private static final Answer.Limit LIMIT = new Answer.Limit("monthly", SPEC, 5, 6);
 
-  /** In the order of protocol-2.txt, as are the answers. */
+  /** In the order of protocol.txt, as are the answers. */
   private static final List<Request> REQUESTS =
       List.of(
           Request.Decide.charge("wö", "k\uFFFD", AMOUNTS).asFinishOnly().firstSentAt(99),
@@ -77,7 +77,9 @@ class FramesTest {
           new Request.PutLimit("w", "monthly", SPEC, 5, 0L, -8).withTicket(9),
           new Request.DeleteLimit("w", "monthly", null, 8).withTicket(9),
           new Request.Relay(new Request.ListLimits("w")),
-          Request.Decide.extend("w", "k", 1).withCallId(9));
+          Request.Decide.extend("w", "k", 1).withCallId(9),
+          Request.Decide.report("w", "k", AMOUNTS, 500).growingTo(Amounts.of("tokens", 8)),
+          Request.Decide.finalReport("w", "k", AMOUNTS).firstSentAt(99));
 
   private static final List<Answer> ANSWERS =
       List.of(
@@ -103,7 +105,10 @@ class FramesTest {
           new Answer.Committed(AMOUNTS, Amounts.NONE, false, 5L),
           new Answer.Usage(List.of(new LimitUsage("a", "b", 1, 2, 3, 4, 5, 6, false, true, 7))),
           new Answer.Grants(List.of(new Answer.Grant("monthly", "k", 4, -2))),
-          new Answer.Ticket(9));
+          new Answer.Ticket(9),
+          new Answer.Reported(AMOUNTS, HOLD, null, 5L),
+          new Answer.Reported(AMOUNTS, HOLD, true, null),
+          new Answer.Refused(Status.NO_LIMIT, "none", "tokens"));
 
   /** Requests, and answers to the invalid ones, by id. */
   private static final class Received extends TreeMap<Long, Object>
@@ -181,7 +186,7 @@ class FramesTest {
   @Test
   void aHelloKeepsItsBytes() {
     assertThat(HexFormat.of().formatHex(Hello.of("t").toFrame()))
-        .isEqualTo("0000000b" + "54414c4c5948414c" + "02" + "0174");
+        .isEqualTo("0000000b" + "54414c4c5948414c" + "03" + "0174");
   }
 
   @Test
@@ -231,8 +236,19 @@ class FramesTest {
   }
 
   @Test
+  void aClientOfTheOldestVersionIsNotSentAMeter() {
+    FrameWriter writer = new FrameWriter(Hello.OLDEST_VERSION);
+    writer.answer(0, new Answer.Refused(Status.NO_LIMIT, "none", "tokens"));
+    List<Answer> read = new ArrayList<>();
+    writer.drainTo(
+        (bytes, offset, length) ->
+            Frames.readAnswers(bytes, offset + 4, length - 4, (id, answer) -> read.add(answer)));
+    assertThat(read).containsExactly(new Answer.Refused(Status.NO_LIMIT, "none"));
+  }
+
+  @Test
   void aNodesHelloNamesItsCluster() {
-    Hello hello = Hello.fromNodeOf(new ClusterName(0x1234, true));
+    Hello hello = new Hello(2, "", null).answerFrom(new ClusterName(0x1234, true));
     byte[] frame = hello.toFrame();
     assertThat(HexFormat.of().formatHex(frame)).endsWith("020001000000000000123401");
     assertThat(Hello.read(frame, 4, frame.length - 4)).isEqualTo(hello);
@@ -312,7 +328,7 @@ class FramesTest {
 
   /** Frame bodies written by release 0.3.0, one to a line. */
   private static List<byte[]> recorded(String kind) throws IOException {
-    try (InputStream file = FramesTest.class.getResourceAsStream("/protocol-2.txt")) {
+    try (InputStream file = FramesTest.class.getResourceAsStream("/protocol.txt")) {
       return new String(file.readAllBytes(), StandardCharsets.US_ASCII)
           .lines()
           .filter(line -> line.startsWith(kind))

@@ -170,7 +170,7 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
     Hello theirs = Hello.read(body, offset, length);
     cluster = theirs.cluster();
     String problem =
-        theirs.version() == Hello.VERSION
+        theirs.version() >= Hello.OLDEST_VERSION && theirs.version() <= Hello.VERSION
             ? objection.apply(cluster)
             : "it speaks protocol version %d, and this client %d"
                 .formatted(theirs.version(), Hello.VERSION);

@@ -45,7 +45,7 @@ public final class CommandCodec {
       case Command.Restore restore ->
           restore.write(start(Tag.RESTORE, restore.bounds().first(), out));
       case Command.MayClaim mayClaim -> {
-        mayClaim.grounds().write(out.u8(Tag.MAY_CLAIM.ordinal()));
+        mayClaim.grounds().write(out.u8(Tag.MAY_CLAIM.code));
         write(mayClaim.command(), out);
       }
       case Command.Round round -> {
@@ -208,7 +208,7 @@ public final class CommandCodec {
   }
 
   private static ByteWriter start(Tag tag, Position position, ByteWriter out) {
-    position.write(out.u8(tag.ordinal()));
+    position.write(out.u8(tag.code));
     return out;
   }
 

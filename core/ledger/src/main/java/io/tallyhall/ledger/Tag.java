@@ -1,41 +1,60 @@
 package io.tallyhall.ledger;
 
 import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.MalformedException;
+import org.jspecify.annotations.Nullable;
 
-/** The first byte of a command in the log. The order is part of the disk format. */
+/** The first byte of a command in the log. docs/formats.md lists the codes that are reserved. */
 enum Tag {
-  CHARGE,
-  RESERVE,
-  VERSION_1_COMMIT,
-  RELEASE,
-  EXTEND,
-  REVIEW,
-  CLOSE,
-  VERSION_1_PUT,
-  VERSION_1_DELETE,
-  GRANT,
-  ADOPT,
-  SETTLE,
-  GIVE,
-  RECEIVE,
-  PUT,
-  OPEN,
-  COMMIT,
-  DELETE,
-  OWNED_RESERVE,
-  RECORD,
-  RESTORE,
-  MAY_CLAIM,
-  ROUND,
-  JUDGE,
-  COPY,
-  UPGRADE,
-  OWE,
-  EXTEND_ONCE;
+  CHARGE(0),
+  RESERVE(1),
+  VERSION_1_COMMIT(2),
+  RELEASE(3),
+  EXTEND(4),
+  REVIEW(5),
+  CLOSE(6),
+  VERSION_1_PUT(7),
+  VERSION_1_DELETE(8),
+  GRANT(9),
+  ADOPT(10),
+  SETTLE(11),
+  GIVE(12),
+  RECEIVE(13),
+  PUT(14),
+  OPEN(15),
+  COMMIT(16),
+  DELETE(17),
+  OWNED_RESERVE(18),
+  RECORD(19),
+  RESTORE(20),
+  MAY_CLAIM(21),
+  ROUND(22),
+  JUDGE(23),
+  COPY(24),
+  UPGRADE(25),
+  OWE(26),
+  EXTEND_ONCE(27);
 
-  private static final Tag[] ALL = values();
+  private static final @Nullable Tag[] BY_CODE = new Tag[256];
+
+  static {
+    for (Tag tag : values()) {
+      BY_CODE[tag.code] = tag;
+    }
+  }
+
+  final int code;
+
+  Tag(int code) {
+    this.code = code;
+  }
 
   static Tag read(ByteReader in) {
-    return in.oneOf(ALL);
+    int code = in.u8();
+    Tag tag = BY_CODE[code];
+    if (tag == null) {
+      throw new MalformedException("no command has the tag " + code);
+    }
+    return tag;
   }
 }

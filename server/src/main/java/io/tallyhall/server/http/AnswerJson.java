@@ -41,10 +41,21 @@ final class AnswerJson {
       case Answer.Committed committed -> {
         amounts("amounts", committed.amounts());
         amountsIfAny("shortfall", committed.shortfall());
+        amounts("billed", committed.billed());
         if (committed.decidedAtMs() != null) {
           instant("decided_at", committed.decidedAtMs());
         }
         replayed(committed.replayed());
+      }
+      case Answer.Reported reported -> {
+        amounts("amounts", reported.amounts());
+        hold(reported.hold());
+        if (reported.grown() != null) {
+          json.writeBooleanField("grown", reported.grown());
+        }
+        if (reported.decidedAtMs() != null) {
+          instant("decided_at", reported.decidedAtMs());
+        }
       }
       case Answer.Closed closed -> replayed(closed.replayed());
       case Answer.Extended extended -> instant("expires_at", extended.expiresAtMs());
@@ -61,6 +72,7 @@ final class AnswerJson {
         hold(found.hold());
         amountsIfAny("committed", found.committed());
         amountsIfAny("shortfall", found.shortfall());
+        amounts("billed", found.billed());
         if (found.limit() != null) {
           json.writeStringField("limit", found.limit());
         }
@@ -69,7 +81,12 @@ final class AnswerJson {
         json.writeStringField("message", retry.message());
         json.writeNumberField("retry_after_ms", retry.retryAfterMs());
       }
-      case Answer.Refused refused -> json.writeStringField("message", refused.message());
+      case Answer.Refused refused -> {
+        json.writeStringField("message", refused.message());
+        if (refused.meter() != null) {
+          json.writeStringField("meter", refused.meter());
+        }
+      }
       case Answer.Granted granted -> {
         json.writeNumberField("amount", granted.amount());
         instant("period_start", granted.periodStartMs());

@@ -53,6 +53,7 @@ final class DecisionEndpoints {
           case COMMIT, RECORD -> Stream.of("key", "amounts");
           case RELEASE, LOOKUP -> Stream.of("key");
           case EXTEND -> Stream.of("key", "ttl_ms");
+          case REPORT -> Stream.of("key", "amounts", "ttl_ms", "final", "hold");
           case CHECK -> Stream.of("amounts");
         };
     return Stream.concat(
@@ -146,19 +147,24 @@ final class DecisionEndpoints {
   }
 
   private static Request.Decide parse(Op op, JsonFields body, String key) {
-    boolean needsAmounts = op.admits() || op == Op.CHECK || op == Op.RECORD;
-    long defaultTtlMs = op == Op.RESERVE ? Rules.DEFAULT_TTL_MS : 0;
+    boolean needsAmounts = op.admits() || op == Op.CHECK || op == Op.RECORD || op == Op.REPORT;
+    long defaultTtlMs = op == Op.RESERVE || op == Op.REPORT ? Rules.DEFAULT_TTL_MS : 0;
     Long firstSentAtMs = body.optionalInstant("first_sent_at");
-    return new Request.Decide(
-        op,
-        body.text("workspace"),
-        key,
-        needsAmounts || body.has("amounts") ? body.amounts() : Amounts.NONE,
-        op == Op.EXTEND || body.has("ttl_ms") ? body.whole("ttl_ms") : defaultTtlMs,
-        body.flag("finish_only"),
-        // 0 means "not given", and 1970 or before is as much too old as its first millisecond.
-        firstSentAtMs == null ? 0 : Math.max(1, firstSentAtMs),
-        body.has("owner") ? body.text("owner") : "");
+    Request.Decide request =
+        new Request.Decide(
+            op,
+            body.text("workspace"),
+            key,
+            needsAmounts || body.has("amounts") ? body.amounts("amounts") : Amounts.NONE,
+            op == Op.EXTEND || body.has("ttl_ms") ? body.whole("ttl_ms") : defaultTtlMs,
+            body.flag("finish_only"),
+            // 0 means "not given", and 1970 or before is as much too old as its first millisecond.
+            firstSentAtMs == null ? 0 : Math.max(1, firstSentAtMs),
+            body.has("owner") ? body.text("owner") : "");
+    if (body.has("hold")) {
+      request = request.growingTo(body.amounts("hold"));
+    }
+    return body.flag("final") ? request.asFinal() : request;
   }
 
   private static void decide(

@@ -198,25 +198,27 @@ final class JsonFields {
     return field(name, JsonNode::isArray, "a list");
   }
 
-  Amounts amounts() {
-    JsonFields byMeter = new JsonFields("amounts", required("amounts"));
+  Amounts amounts(String name) {
+    JsonFields byMeter = new JsonFields(name, required(name));
     if (byMeter.object.isEmpty()) {
-      throw new InvalidRequestException("amounts must name at least one meter");
+      throw new InvalidRequestException(name + " must name at least one meter");
     }
     if (byMeter.object.size() == 1) {
       String meter = byMeter.object.fieldNames().next();
-      return Amounts.of(meter, byMeter.whole("amounts.", meter));
+      return Amounts.of(meter, byMeter.whole(name, meter));
     }
     Map<String, Long> amounts = new HashMap<>();
-    byMeter.object.fieldNames().forEachRemaining(m -> amounts.put(m, byMeter.whole("amounts.", m)));
+    byMeter.object.fieldNames().forEachRemaining(m -> amounts.put(m, byMeter.whole(name, m)));
     return Amounts.of(amounts);
   }
 
-  private long whole(String prefix, String name) {
+  private long whole(String parent, String name) {
     JsonNode value = required(name);
     if (!value.isIntegralNumber()) {
       throw new InvalidRequestException(
-          prefix + shorten(name) + " must be a whole number, with no fraction, exponent or quotes");
+          (parent.isEmpty() ? "" : parent + ".")
+              + shorten(name)
+              + " must be a whole number, with no fraction, exponent or quotes");
     }
     return value.canConvertToLong() ? value.longValue() : Long.MAX_VALUE;
   }

@@ -28,8 +28,9 @@ class JsonFieldsTest {
     JsonNode items =
         parse("{'r':[{'amounts':{'t':1}},{'amounts':{'t':1,'t':2}},{'a':1,'a':1,'a':1}]}")
             .list("r");
-    assertThat(new JsonFields("item", items.get(0)).amounts()).isEqualTo(Amounts.of("t", 1));
-    assertThatThrownBy(new JsonFields("item", items.get(1))::amounts)
+    assertThat(new JsonFields("item", items.get(0)).amounts("amounts"))
+        .isEqualTo(Amounts.of("t", 1));
+    assertThatThrownBy(() -> new JsonFields("item", items.get(1)).amounts("amounts"))
         .hasMessage("t must be given only once");
     assertThatThrownBy(() -> new JsonFields("item", items.get(2)).only("a"))
         .hasMessage("a must be given only once");

@@ -168,7 +168,7 @@ public final class KeyRules {
     return switch (request.op()) {
       case CHARGE, RESERVE, RECORD ->
           request.op() != requireNonNull(first).op() || !request.amounts().equals(first.amounts());
-      case COMMIT, RELEASE, EXTEND ->
+      case COMMIT, RELEASE, EXTEND, REPORT ->
           (first != null && first.op() != Op.RESERVE)
               || (request.op() == Op.COMMIT
                   && !request.amounts().equals(requireNonNull(key.commit).amounts()));

@@ -73,6 +73,10 @@ public final class KeyCalls implements CallRows {
 
   public void start(RangeAttempt attempt, Request.Decide request, boolean mayBeHeld) {
     Position position = attempt.position();
+    if (request.op() == Op.REPORT) {
+      term.refusals().busy(attempt, "busy: a report needs every node to run release 0.6.0");
+      return;
+    }
     HoldTerms hold = mayBeHeld ? ledger.holds().terms(position) : null;
     if (hold != null && isRetaken(position, request, hold.decidedAtMs())) {
       attempt.reply(Replies.RETAKEN);

@@ -38,7 +38,7 @@ final class Replies {
   static Answer to(Request.Decide request, KeyState state, LimitSet limitSet, boolean fresh) {
     return switch (request.op()) {
       case CHARGE, RESERVE, RECORD -> decision(request, state, limitSet, !fresh);
-      case COMMIT, RELEASE, EXTEND -> settlement(request, state, limitSet, !fresh);
+      case COMMIT, RELEASE, EXTEND, REPORT -> settlement(request, state, limitSet, !fresh);
       case LOOKUP -> found(state, limitSet);
       case CHECK -> throw new AssertionError("a check has no key");
     };
@@ -49,7 +49,8 @@ final class Replies {
   }
 
   static Answer noLimit(String meter) {
-    return new Answer.Refused(Status.NO_LIMIT, "the workspace has no limit on the meter " + meter);
+    return new Answer.Refused(
+        Status.NO_LIMIT, "the workspace has no limit on the meter " + meter, meter);
   }
 
   private static Answer decision(
