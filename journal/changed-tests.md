@@ -277,3 +277,7 @@ A model that wrote none of these five changes read each beside the old test:
 | `AgreedTimeTest` and `SeedsAfterGrowthTest`, 127f6e60 | As strict. Set-up moved into methods word for word, and three tests are new |
 - `AgreedTimeTest`'s expected failure of [two that leap a little](bugs/two-leap-a-little.md) now demands that they have no time. `MajorityClockTest` reports a gap of 0 where it reported no leap. Two helper methods of `LeapingLeaderTest` moved to its base class unchanged.
 - `ReportedHealthTest`'s node that runs for 198 ms between two looks no longer catches up in that time, since a restart now takes one more exchange. The test asks whether it counts as down, as its name says, and no longer whether it has any trouble.
+
+## Release 0.6.0
+
+- `RetentionTest.smallStepsOfTheClockDoNotAddUpToForgetting` demanded that keys be forgotten after 23 hours, once steps of the clock had lasted. It now demands that they are kept then, and forgotten an hour later ([why](running-age.md)). `StartInThePastTest` demands the key with one, two and three wrong clocks.

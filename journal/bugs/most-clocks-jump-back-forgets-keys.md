@@ -20,8 +20,8 @@ then.
 
 **Checked** by a model that did not write this. The gap is not shown to be beyond a fix: an idle node could store the agreed time now and then, which would leave only the time for which all were down. Most clocks must be wrong, so it lies outside the promises.
 
-**The gap loses keys, and stays open.** In `StartInThePastTest.expectedToFailTwoWrongClocksOfThreeCostNoKey` a key is gone 15 minutes after the clocks were set and the nodes restarted.
-With one wrong clock it is kept. These fixes were compared by reasoning, and none was built:
+**The gap lost keys, and is closed by [ageing records in running time](../running-age.md).** In `StartInThePastTest` a key was gone 15 minutes after the clocks were set and the nodes restarted.
+With one wrong clock it is kept. These fixes were compared by reasoning, and none of them was built:
 
 | Fix | Against |
 |---|---|

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,7 +58,6 @@ final class Catalog implements StoreCheck {
   private long mark;
   private long memoryBytes;
   private long wantedMemoryBytes;
-  private long expiredBeforeMs = Long.MIN_VALUE;
   private long damageCount;
   private long forgottenThroughMs;
 
@@ -90,6 +90,7 @@ final class Catalog implements StoreCheck {
               : Optional.empty();
       if (file.isPresent()) {
         file.get().badBlocks.addAll(entry.badBlocks());
+        file.get().bornMs = environment.clock().monotonicMillis() - entry.ageMs();
         files.add(file.get());
         unnamed.remove(summary.id());
       } else {
@@ -224,17 +225,36 @@ final class Catalog implements StoreCheck {
     return ++mark;
   }
 
-  void add(List<RecordFile> added) {
+  void add(List<RecordFile> added, ToLongFunction<FileSummary> ageMs) {
     // A new mark, so that no earlier probe is taken to cover these files.
     long arrival = mark();
-    added.forEach(file -> file.mark = arrival);
+    for (RecordFile file : added) {
+      file.mark = arrival;
+      file.bornMs = environment.clock().monotonicMillis() - ageMs.applyAsLong(file.summary);
+    }
     replace(List.of(), added);
   }
 
   void merged(List<RecordFile> inputs, List<RecordFile> output) {
     long newest = inputs.stream().mapToLong(file -> file.mark).max().orElseThrow();
-    output.forEach(file -> file.mark = newest);
+    long bornMs = inputs.stream().mapToLong(file -> file.bornMs).max().orElseThrow();
+    for (RecordFile file : output) {
+      file.mark = newest;
+      file.bornMs = bornMs;
+    }
     replace(inputs, output);
+  }
+
+  /** For how long running nodes have kept the file's newest record. No time of day affects it. */
+  long ageMs(RecordFile file) {
+    return environment.clock().monotonicMillis() - file.bornMs;
+  }
+
+  /** A store that takes no records saves nothing else, and each restart would lose all it aged. */
+  void saveAges() {
+    if (!files.isEmpty() && !saving) {
+      whenSaved(() -> {});
+    }
   }
 
   private void replace(List<RecordFile> removed, List<RecordFile> added) {
@@ -268,11 +288,13 @@ final class Catalog implements StoreCheck {
     }
   }
 
-  /** Forgets the files and losses whose records are all older than that. */
-  void expire(long oldestKeptMs) {
-    expiredBeforeMs = oldestKeptMs;
+  /** Forgets the losses and files whose stamps are all before that, and files only at that age. */
+  void expire(long oldestKeptMs, long leastAgeMs) {
     List<RecordFile> expired =
-        files.stream().filter(file -> file.summary.newestMs() < oldestKeptMs).toList();
+        files.stream()
+            .filter(file -> file.summary.newestMs() < oldestKeptMs && ageMs(file) >= leastAgeMs)
+            .toList();
+    expired.forEach(file -> file.expired = true);
     List<LostRecords> lapsed =
         losses.stream().filter(loss -> loss.newestMs() < oldestKeptMs).toList();
     expired.forEach(file -> noteForgotten(file.summary.newestMs()));
@@ -410,7 +432,7 @@ final class Catalog implements StoreCheck {
 
   private void buryExpired() {
     for (RecordFile file : retired) {
-      if (!file.buried && file.users == 1 && file.summary.newestMs() < expiredBeforeMs) {
+      if (!file.buried && file.users == 1 && file.expired) {
         file.buried = true;
         environment
             .workers()
@@ -446,7 +468,7 @@ final class Catalog implements StoreCheck {
   private Manifest nextManifest() {
     return new Manifest(
         files.stream()
-            .map(file -> new Manifest.Entry(file.summary, List.copyOf(file.badBlocks)))
+            .map(file -> new Manifest.Entry(file.summary, List.copyOf(file.badBlocks), ageMs(file)))
             .toList(),
         List.copyOf(losses),
         forgottenThroughMs,

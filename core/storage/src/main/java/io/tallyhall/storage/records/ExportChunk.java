@@ -11,21 +11,29 @@ import io.tallyhall.api.bytes.MalformedException;
  * @param runRecords about how many records the run has if this chunk begins it, and otherwise 0
  * @param forgottenThroughMs the source lacks older records because they expired
  * @param block empty in the one chunk of an export that has only that time to tell
+ * @param ageMs the run's age in running time; it comes last, where release 0.5.0 does not look
  */
 record ExportChunk(
-    long number, long windowMs, int runRecords, long forgottenThroughMs, byte[] block) {
+    long number, long windowMs, int runRecords, long forgottenThroughMs, byte[] block, long ageMs) {
   private static final int VERSION = 2;
+
+  ExportChunk(long number, long windowMs, int runRecords, long forgottenThroughMs, byte[] block) {
+    this(number, windowMs, runRecords, forgottenThroughMs, block, RecordFile.UNKNOWN_AGE_MS);
+  }
 
   byte[] encode() {
     ByteWriter out = new ByteWriter(block.length + 64);
-    return out.u8(VERSION)
+    out.u8(VERSION)
         .varint(number)
         .varint(windowMs)
         .varint(runRecords)
         .varint(forgottenThroughMs)
         .fixed64(headerCheck())
-        .bytes(block)
-        .toArray();
+        .bytes(block);
+    if (ageMs < RecordFile.UNKNOWN_AGE_MS) {
+      out.varint(ageMs).fixed64(Row.mix(ageMs));
+    }
+    return out.toArray();
   }
 
   static ExportChunk decode(byte[] bytes) {
@@ -38,9 +46,14 @@ record ExportChunk(
     int runRecords = in.upTo((int) RecordFile.MAX_RECORDS);
     long forgottenThroughMs = in.varint();
     long check = in.fixed64();
+    byte[] block = in.bytes();
+    boolean aged = in.remaining() > 0;
+    long ageMs = aged ? in.varint() : RecordFile.UNKNOWN_AGE_MS;
     ExportChunk chunk =
-        new ExportChunk(number, windowMs, runRecords, forgottenThroughMs, in.bytes());
-    if (check != chunk.headerCheck() || windowMs != Row.windowOf(windowMs)) {
+        new ExportChunk(number, windowMs, runRecords, forgottenThroughMs, block, ageMs);
+    if (check != chunk.headerCheck()
+        || (aged && in.fixed64() != Row.mix(ageMs))
+        || windowMs != Row.windowOf(windowMs)) {
       throw new MalformedException("a chunk of records has a damaged header");
     }
     return chunk;

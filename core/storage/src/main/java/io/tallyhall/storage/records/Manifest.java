@@ -8,6 +8,7 @@ import io.tallyhall.platform.Disk;
 import io.tallyhall.storage.DamagedException;
 import io.tallyhall.storage.PieceFile;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -31,15 +32,22 @@ record Manifest(
       new Manifest(
           List.of(), List.of(new LostRecords(Bounds.ALL, LostRecords.UNDATED)), 0, Lineage.NONE);
 
-  /** A file, and those of its blocks whose loss is accounted for. */
-  record Entry(FileSummary summary, List<Integer> badBlocks) {
+  /** A file, those of its blocks whose loss is accounted for, and its age in running time. */
+  record Entry(FileSummary summary, List<Integer> badBlocks, long ageMs) {
     void write(ByteWriter out) {
       summary.write(out);
       out.list(badBlocks, (block, to) -> to.varint(block));
     }
 
     static Entry read(ByteReader in) {
-      return new Entry(FileSummary.read(in), in.list(from -> from.upTo(Integer.MAX_VALUE)));
+      return new Entry(
+          FileSummary.read(in),
+          in.list(from -> from.upTo(Integer.MAX_VALUE)),
+          RecordFile.UNKNOWN_AGE_MS);
+    }
+
+    Entry withAge(long newAgeMs) {
+      return new Entry(summary, badBlocks, newAgeMs);
     }
   }
 
@@ -70,7 +78,10 @@ record Manifest(
             .list(files, Entry::write)
             .list(losses, LostRecords::write)
             .varint(forgottenThroughMs);
-    return lineage.write(out).toArray();
+    lineage.write(out);
+    // Last, where release 0.5.0 does not look, so that a node can still go back to it.
+    files.forEach(file -> out.varint(file.ageMs()));
+    return out.toArray();
   }
 
   static Manifest decode(byte[] bytes) {
@@ -83,10 +94,13 @@ record Manifest(
               + "; this release reads up to "
               + VERSION);
     }
-    return new Manifest(
-        in.list(Entry::read),
-        in.list(LostRecords::read),
-        version == 1 ? FORGOTTEN_UNRECORDED : in.varint(),
-        version == 1 ? Lineage.OF_VERSION_1 : Lineage.read(in));
+    List<Entry> files = new ArrayList<>(in.list(Entry::read));
+    List<LostRecords> losses = in.list(LostRecords::read);
+    long forgottenThroughMs = version == 1 ? FORGOTTEN_UNRECORDED : in.varint();
+    Lineage lineage = version == 1 ? Lineage.OF_VERSION_1 : Lineage.read(in);
+    if (in.remaining() > 0) {
+      files.replaceAll(file -> file.withAge(in.varint()));
+    }
+    return new Manifest(files, losses, forgottenThroughMs, lineage);
   }
 }

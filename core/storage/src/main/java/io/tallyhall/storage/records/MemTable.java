@@ -39,6 +39,9 @@ final class MemTable {
   private int size;
   private int indexed;
 
+  /** On the monotonic clock. Decision thread only. */
+  long sealedAtMs;
+
   MemTable(int capacity, long seed) {
     rows = new long[capacity * STRIDE];
     payloadStarts = new int[capacity + 1];

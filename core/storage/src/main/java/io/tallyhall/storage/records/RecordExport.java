@@ -26,6 +26,7 @@ public final class RecordExport {
   private final int chunkBytes;
   private @Nullable List<RecordFile> view;
   private @Nullable Runnable awaitingView;
+  private long[] agesAtViewMs = new long[0];
   private long damageAtView;
   private long forgottenThroughMs;
   private boolean incomplete;
@@ -137,6 +138,7 @@ public final class RecordExport {
             .filter(file -> file.summary.newestMs() >= fromMs)
             .toList();
     catalog.retain(view);
+    agesAtViewMs = view.stream().mapToLong(catalog::ageMs).toArray();
     damageAtView = catalog.damageCount();
     forgottenThroughMs = catalog.forgottenThroughMs();
     incomplete = catalog.isLost(bounds);
@@ -149,6 +151,7 @@ public final class RecordExport {
     skippedBytes = 0;
     while (fileNumber < files.size()) {
       RecordFile file = files.get(fileNumber);
+      long ageMs = agesAtViewMs[fileNumber];
       if (cursor == null) {
         cursor = new FileCursor(file, bounds, badBlocks);
         double share = (double) cursor.bytesLeft() / file.summary.blockBytes();
@@ -166,7 +169,12 @@ public final class RecordExport {
         }
         ExportChunk chunk =
             new ExportChunk(
-                chunks++, file.summary.windowMs(), runRecords, forgottenThroughMs, block.toArray());
+                chunks++,
+                file.summary.windowMs(),
+                runRecords,
+                forgottenThroughMs,
+                block.toArray(),
+                ageMs);
         runRecords = 0;
         return Optional.of(chunk.encode());
       }

@@ -19,6 +19,9 @@ final class RecordFile {
   /** Bounds the memory and disk that one merge needs. A window at 30,000 a second fits. */
   static final long MAX_RECORDS = 400_000_000;
 
+  /** The age of a file that an earlier release wrote or sent, so that only its stamps count. */
+  static final long UNKNOWN_AGE_MS = 1L << 50;
+
   static final int COPY_BYTES = 256 << 10;
 
   /** A checksum of all the blocks, which files of version 1 lack. */
@@ -37,6 +40,14 @@ final class RecordFile {
 
   /** No record here arrived after this {@link Catalog#mark}. Decision thread only. */
   long mark;
+
+  /**
+   * On the monotonic clock, when its newest record came to be, leaving out the time for which the
+   * nodes that kept it were down. Decision thread only.
+   */
+  long bornMs;
+
+  boolean expired;
 
   /** Whether it may be under its {@link Tombstones tombstone's} name. */
   boolean buried;

@@ -1,5 +1,7 @@
 package io.tallyhall.storage.records;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.platform.Disk;
@@ -8,6 +10,8 @@ import io.tallyhall.storage.DamagedException;
 import io.tallyhall.storage.DiskFailures;
 import io.tallyhall.storage.Shortage;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +44,7 @@ public final class RecordImport {
 
   // Used by one worker at a time.
   private final FileBatch batch;
+  private final Map<Long, Long> agesByFileMs = new HashMap<>();
   private @Nullable RecordFileWriter run;
   private @Nullable IOException failure;
   private long runWindowMs;
@@ -87,7 +92,7 @@ public final class RecordImport {
             catalog.forgetLosses(bounds);
           }
           catalog.noteForgotten(forgottenThroughMs);
-          catalog.add(files);
+          catalog.add(files, file -> requireNonNull(agesByFileMs.get(file.id())));
           catalog.whenSaved(
               () -> {
                 if (!abandoned) {
@@ -172,6 +177,7 @@ public final class RecordImport {
     if (chunk.runRecords() > 0) {
       runWindowMs = chunk.windowMs();
       run = batch.begin(id, runWindowMs, chunk.runRecords());
+      agesByFileMs.put(id, chunk.ageMs());
     }
     if (chunk.number() != chunks++ || run == null || chunk.windowMs() != runWindowMs) {
       throw new MalformedException("it is out of order");

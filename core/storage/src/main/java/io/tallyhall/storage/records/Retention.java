@@ -10,6 +10,9 @@ import java.util.function.LongSupplier;
  * Decides when records may be forgotten, and which keys are certain not to have been. Forgetting
  * cannot be undone, so it goes by the earliest time that any reading of the last ten minutes leads
  * to. No step of the clock counts sooner, however small, and nor does a new start.
+ *
+ * <p>Most clocks may also have been behind when a record was stamped, which nobody can tell later.
+ * So running nodes must have kept it for the whole retention as well.
  */
 final class Retention {
   static final long PROBATION_MS = TimeUnit.MINUTES.toMillis(10);
@@ -52,7 +55,8 @@ final class Retention {
     passedMs += agreed.isWitnessed() ? gapMs : Math.min(gapMs, LONGEST_GAP_MS);
     readings.add(new Reading(nowMs - passedMs, passedMs));
     if (passedMs >= PROBATION_MS) {
-      catalog.expire(lastingMs() - lengthMs.getAsLong() - RecordStore.MARGIN_MS);
+      long retentionMs = lengthMs.getAsLong();
+      catalog.expire(lastingMs() - retentionMs - RecordStore.MARGIN_MS, retentionMs);
     }
   }
 

@@ -61,6 +61,39 @@ class RetentionTest {
     node.assertHolds(records);
 
     node.machine.advanceMillis(Retention.PROBATION_MS);
+    node.assertHolds(records);
+    node.machine.advanceMillis(HOUR_MS);
+    assertThat(node.store.stats().records()).isZero();
+  }
+
+  @Test
+  void recordsStampedInThePastLastAWholeRetentionThroughRestartsMergesAndCopies()
+      throws IOException {
+    node.skewMs = -48 * HOUR_MS;
+    Map<Position, String> records = node.putMany(5_000);
+    node.flush();
+    node.skewMs = 0;
+    node.machine.advanceMillis(10 * HOUR_MS);
+    node.restart();
+    node.machine.advanceMillis(10 * HOUR_MS);
+    TestStore receiver = new TestStore(2);
+    receiver.importAll(Bounds.ALL, node.export(Bounds.ALL));
+
+    receiver.machine.advanceMillis(3 * HOUR_MS);
+    receiver.assertHolds(records);
+    receiver.machine.advanceMillis(3 * HOUR_MS);
+    assertThat(receiver.store.stats().records()).isZero();
+  }
+
+  @Test
+  void restoredRecordsAreAsOldAsTheirStamps() {
+    node.store.restoredAt(node.now());
+    node.put(node.anyPosition(), node.now() - 20 * HOUR_MS);
+    node.flush();
+
+    node.machine.advanceMillis(4 * HOUR_MS);
+    assertThat(node.store.stats().records()).isOne();
+    node.machine.advanceMillis(2 * HOUR_MS);
     assertThat(node.store.stats().records()).isZero();
   }
 

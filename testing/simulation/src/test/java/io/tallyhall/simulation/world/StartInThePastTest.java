@@ -8,25 +8,29 @@ import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
 import io.tallyhall.storage.StorageSettings;
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After three idle days all nodes restart, and some clocks are two days behind for a while. */
 class StartInThePastTest extends ShopOnThreeNodes {
   private static final long DAY_MS = Duration.ofDays(1).toMillis();
 
-  @Test
-  void oneWrongClockCostsNoKey() {
-    chargeWithWrongClocks(1);
-
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void wrongClocksCostNoKey(int wrong) {
+    chargeWithWrongClocks(wrong);
     expect(Decide.lookup(SHOP, "key0"), Status.FOUND);
+
+    passHours(23);
+    expect(Decide.lookup(SHOP, "key0"), Status.FOUND);
+
+    passHours(3);
+    expect(Decide.lookup(SHOP, "key0"), Status.NOT_FOUND);
   }
 
-  /** A known issue: once the key is kept or refused, this fails, and should demand that. */
-  @Test
-  void expectedToFailTwoWrongClocksOfThreeCostNoKey() {
-    chargeWithWrongClocks(2);
-
-    expect(Decide.lookup(SHOP, "key0"), Status.NOT_FOUND);
+  private void passHours(long hours) {
+    cluster.skipTime(hours * 3_600 * SECOND);
+    world.runFor(15 * 60 * SECOND);
   }
 
   private void chargeWithWrongClocks(int wrong) {
