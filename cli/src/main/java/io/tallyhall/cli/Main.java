@@ -17,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
+import java.security.Security;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -59,6 +60,12 @@ import picocli.CommandLine.ScopeType;
       ChaosCommand.class,
     })
 public final class Main {
+  static {
+    // A node may come back at another IP address behind its name.
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
+  }
+
   private Main() {}
 
   public static void main(String[] arguments) {

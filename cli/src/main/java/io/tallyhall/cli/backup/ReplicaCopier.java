@@ -60,10 +60,6 @@ final class ReplicaCopier {
       throws IOException {
     try {
       BackupReply.Opened opened = cluster.call(node, open, BackupReply.Opened.class);
-      if (!opened.scans() && !open.salvage()) {
-        throw new IOException(
-            node + " runs release 0.2.0; back it up with that release or with 0.3.0");
-      }
       return reading.read(
           new ExportReader(cluster, folder, pace, node, open.export(), opened.timeMs()), opened);
     } finally {

@@ -183,9 +183,7 @@ final class MemberServices {
         new ClusterListings(
             base.book, base.replicas, base.routes, base.directory, base.settings, meter, peerLoads);
     admin = adminService(base, listings, placing.moveRequester, replicas);
-    var arbiter =
-        new PairArbiter(
-            base.book.selfId(), base.transport.format(), base.rpc, base.directory, host);
+    var arbiter = new PairArbiter(base.book.selfId(), base.rpc, base.directory, host);
     new VouchService(base.random, base.book, base.rpc, base.routes, host, soleReplicas, arbiter)
         .serve();
   }

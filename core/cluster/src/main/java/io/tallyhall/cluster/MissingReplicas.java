@@ -43,7 +43,7 @@ final class MissingReplicas {
 
   /**
    * Gives the groups that have no replica here, though a peer has this node as their voter. A peer
-   * that is silent, or of release 0.4.0, names none.
+   * that is silent names none.
    *
    * @param returns this node has served before, so its disk may have forgotten all its peers
    */

@@ -71,14 +71,6 @@ final class PlacementServices {
     var splitPolicy = new SplitPolicy(site, base.settings, splitter, tolerance, settings);
     placement =
         new Placement(
-            site,
-            base.transport.format(),
-            relocations,
-            handover,
-            settings,
-            repairer,
-            regrouper,
-            balancer,
-            splitPolicy);
+            site, relocations, handover, settings, repairer, regrouper, balancer, splitPolicy);
   }
 }

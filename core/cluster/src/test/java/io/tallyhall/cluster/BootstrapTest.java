@@ -182,7 +182,7 @@ class BootstrapTest {
   void expectedToFailAFounderOfTheLastReleaseIsAdmittedBesideNewerOnes() {
     TestCluster cluster = new TestCluster().plan(3);
     TestNode older = cluster.node("n3");
-    older.format = ClusterFormat.RELEASE_0_4;
+    older.format = ClusterFormat.RELEASE_0_5;
     older.sendDelayNanos = 100_000_000;
     cluster.nodes.forEach(TestNode::start);
     cluster.run(30_000);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminReply.RangeInfo;
 import io.tallyhall.cluster.admin.AdminRequest;
-import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.placement.Move;
 import io.tallyhall.cluster.placement.PlacementSettings;
@@ -87,24 +86,6 @@ class DrainedNodeTest {
     cluster.cutOff.clear();
 
     assertNeverVotes(cluster, leaving);
-  }
-
-  @Test
-  void duringAnUpgradeAMoveThatNeverHearsOfTheDrainEnds() {
-    TestCluster cluster = new TestCluster().plan(4);
-    cluster.nodes.forEach(node -> node.format = ClusterFormat.RELEASE_0_4);
-    TestNode leaving = cluster.startAll().node("n4");
-    drain(cluster, leaving);
-    leaving.cluster.base().rpc.serve(HAS_COPY, (_, _, reply) -> reply.accept(RpcMethod.NOTHING));
-    RangeInfo range = cluster.ranges(null).getFirst();
-
-    List<AdminReply> replies =
-        cluster.ask(
-            cluster.node("n1"),
-            new AdminRequest.Move(range.id(), range.replicas().getFirst(), leaving.name, 0));
-
-    cluster.await("the move's end", 20_000, () -> !replies.isEmpty());
-    cluster.await("it is drained again", 20_000, () -> isDrained(cluster, leaving));
   }
 
   @Test

@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
-import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.platform.Network;
 import io.tallyhall.replication.Groups;
-import io.tallyhall.replication.ReplicaView;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
@@ -101,23 +99,6 @@ class IdleRangesTest {
     cluster.nodes.forEach(TestNode::kill);
     cluster.node("n1").start();
     assertThat(growthOf(node -> node.bytes)).isLessThan(bytesAlone * 5 / 4);
-  }
-
-  @Test
-  void noneSleepsAndNoneElectsBesideAnEarlierRelease() {
-    cluster.nodes.forEach(node -> node.format = ClusterFormat.RELEASE_0_4 - 1);
-    cluster.startAll().run(10_000);
-    for (TestNode upgraded : cluster.nodes.subList(0, 2)) {
-      upgraded.kill();
-      upgraded.format = ClusterFormat.RELEASE_0_4;
-      cluster.startAll().run(15_000);
-    }
-    List<ReplicaView> before = cluster.node("n3").host.views();
-
-    cluster.run(10_000);
-
-    assertThat(cluster.nodes).allMatch(node -> node.host.sleeping() == 0);
-    assertThat(cluster.node("n3").host.views()).isEqualTo(before);
   }
 
   @Test

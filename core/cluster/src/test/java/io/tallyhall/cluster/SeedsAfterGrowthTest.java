@@ -1,16 +1,11 @@
 package io.tallyhall.cluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.membership.BootstrapSettings;
-import io.tallyhall.cluster.net.ClusterFormat;
-import io.tallyhall.storage.PieceFile;
-import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,51 +88,6 @@ class SeedsAfterGrowthTest {
     stopAndSetSeeds(first);
 
     assertThatThrownBy(first::start).hasMessageContaining("its seeds must name another");
-  }
-
-  @Test
-  void soDoesOneThatWasLeftAloneOnTheLastRelease() throws IOException {
-    cluster.plan(2).nodes.forEach(node -> node.format = ClusterFormat.RELEASE_0_4);
-    TestNode first = shrinkAndGrowAgain(cluster);
-    upgradeWithoutSeeds(first);
-
-    assertThatThrownBy(first::start).hasMessageContaining("its seeds must name another");
-  }
-
-  /** A known issue: once that start is refused, this fails, and should demand that. */
-  @Test
-  void expectedToFailSoDoesOneThatHasGivenAwayItsReplicaOfTheDirectory() throws IOException {
-    cluster.plan(2).nodes.forEach(node -> node.format = ClusterFormat.RELEASE_0_4);
-    TestNode first = shrinkAndGrowAgain(cluster);
-    TestNode spare = cluster.plan(1).node("n5");
-    spare.start();
-    cluster.await("it has joined", 60_000, spare::isReady);
-    cluster.admin(first, new AdminRequest.Drain("n1", false), AdminReply.Done.class);
-    cluster.await("it is drained", 60_000, () -> first.cluster.replicas().all().isEmpty());
-    cluster.run(5_000);
-    upgradeWithoutSeeds(first);
-
-    assertThatNoException().isThrownBy(first::start);
-  }
-
-  @Test
-  void oneOfTwoFoundersOfTheLastReleaseNeedsNoSeedAfterGrowth() {
-    cluster.seeds = 1;
-    cluster.plan(2).nodes.forEach(node -> node.format = ClusterFormat.RELEASE_0_4);
-    cluster.startAll().plan(1).startAll().await("it has grown", 60_000, () -> cluster.isWhole(3));
-    cluster.node("n1").kill();
-    cluster.node("n1").format = ClusterFormat.NEWEST;
-
-    assertThat(cluster.startAll().listedNodes()).hasSize(3);
-  }
-
-  private static void upgradeWithoutSeeds(TestNode first) throws IOException {
-    stopAndSetSeeds(first);
-    for (String copy : List.of("node-1", "node-2")) {
-      String content = new String(PieceFile.read(first.disk, copy).orElseThrow().getFirst(), UTF_8);
-      PieceFile.write(first.disk, copy, content.replace("wasAlone", "unknown").getBytes(UTF_8));
-    }
-    first.format = ClusterFormat.NEWEST;
   }
 
   private static TestNode shrinkAndGrowAgain(TestCluster cluster) {

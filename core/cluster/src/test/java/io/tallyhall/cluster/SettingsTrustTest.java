@@ -155,7 +155,7 @@ class SettingsTrustTest {
   @Test
   void aDrainedNodeTrustsItsCopyDuringAnUpgrade() {
     TestCluster cluster = new TestCluster().plan(4);
-    cluster.nodes.forEach(node -> node.format = ClusterFormat.RELEASE_0_5 - 1);
+    cluster.nodes.forEach(node -> node.format = ClusterFormat.RELEASE_0_5);
     TestNode drained = cluster.startAll().node("n4");
     cluster.admin(drained, new AdminRequest.Drain("n4", false), Done.class);
     cluster.await("the drain", 60_000, () -> drained.cluster.replicas().all().isEmpty());
@@ -164,7 +164,7 @@ class SettingsTrustTest {
     drained.format = ClusterFormat.NEWEST;
     drained.start();
 
-    awaitTrust(cluster, List.of(new Watcher(drained)));
+    awaitTrust(cluster, cluster.nodes.stream().map(Watcher::new).toList());
   }
 
   @Test

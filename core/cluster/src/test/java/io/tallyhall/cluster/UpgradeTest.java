@@ -15,17 +15,17 @@ class UpgradeTest {
   private final TestCluster cluster = TestCluster.ready(3);
 
   @Test
-  void aNewClusterUsesFormatFive() {
-    assertThat(cluster.nodes).allMatch(node -> formatOf(node) == 5);
+  void aNewClusterUsesTheNewestFormat() {
+    assertThat(cluster.nodes).allMatch(node -> formatOf(node) == 6);
   }
 
   @Test
-  void aClusterOfFormatThreeKeepsItUntilItsLastNodeIsUpgraded() {
+  void aClusterOfFormatFiveKeepsItUntilItsLastNodeIsUpgraded() {
     TestCluster old = new TestCluster(1).plan(3);
-    old.nodes.forEach(node -> node.format = 3);
+    old.nodes.forEach(node -> node.format = 5);
     old.startAll().run(10_000);
     for (TestNode next : old.nodes) {
-      assertThat(old.nodes).allMatch(node -> formatOf(node) == 3);
+      assertThat(old.nodes).allMatch(node -> formatOf(node) == 5);
       next.kill();
       next.format = TODAY;
       next.start();

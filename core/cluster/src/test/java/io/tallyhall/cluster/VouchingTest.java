@@ -314,38 +314,6 @@ class VouchingTest {
   }
 
   @Test
-  void neitherOfAPairGoesOnAloneUntilTheDirectoryCanKeepItsClaim() {
-    TestCluster cluster = upgradedButForTheLastOf(4);
-    TestNode last = cluster.node("n4");
-    RangeDescriptor range =
-        cluster.groups().stream()
-            .filter(group -> group.group() != 0 && group.voters().contains(last.id()))
-            .filter(group -> group.leader() != last.id())
-            .findFirst()
-            .orElseThrow();
-    List<TestNode> pair =
-        cluster.nodes.stream().filter(n -> n != last && range.voters().contains(n.id())).toList();
-    pair.forEach(node -> node.input(() -> node.host.remove(range.group(), last.id())));
-    cluster.await(
-        "a pair",
-        100,
-        () -> pair.stream().allMatch(n -> n.host.view(range.group()).voters().size() == 2));
-    cluster.severed.add(pair.stream().map(node -> node.address).toList());
-    cluster.run(3_000);
-
-    for (TestNode node : pair) {
-      assertRefused(cluster, node, new VouchAlone(node.name, range.group()), "finish the upgrade");
-    }
-
-    last.kill();
-    last.format = ClusterFormat.NEWEST;
-    last.start();
-    cluster.run(5_000);
-    TestNode first = pair.getFirst();
-    cluster.admin(first, new VouchAlone(first.name, range.group()), Vouched.class);
-  }
-
-  @Test
   void onlyOneSideOfACutGoesOnAloneIfTheDirectoryIsAPairToo() {
     TestCluster cluster = TestCluster.ready(3);
     List<TestNode> pair = List.of(cluster.directoryLeader(), cluster.node("n2"));
@@ -383,7 +351,7 @@ class VouchingTest {
   /** The last holds the format back, but answers as this release does. */
   private static TestCluster upgradedButForTheLastOf(int size) {
     TestCluster cluster = new TestCluster().plan(size);
-    cluster.nodes.forEach(node -> node.format = ClusterFormat.RELEASE_0_4);
+    cluster.nodes.forEach(node -> node.format = ClusterFormat.RELEASE_0_5);
     cluster.startAll();
     for (TestNode node : cluster.nodes.subList(0, size - 1)) {
       node.kill();

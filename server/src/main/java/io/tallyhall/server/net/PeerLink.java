@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * accepts only from the process at that end, since a cloned machine may claim the same address.
  */
 final class PeerLink {
-  /** Begins a note that names the sender's process. Release 0.3.0 sends none and ignores them. */
+  /** Begins a note that names the sender's process. */
   static final String PROCESS_MARK = "#";
 
   static final String THIS_PROCESS = PROCESS_MARK + UUID.randomUUID();

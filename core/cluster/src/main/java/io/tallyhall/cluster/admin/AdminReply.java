@@ -3,7 +3,6 @@ package io.tallyhall.cluster.admin;
 import io.tallyhall.api.Status;
 import io.tallyhall.replication.Groups;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -70,11 +69,6 @@ public sealed interface AdminReply {
       List<FullNode> full,
       List<String> expired)
       implements AdminReply {
-    public Health {
-      // A directory of 0.3.0 leaves it out.
-      full = Objects.requireNonNullElse(full, List.of());
-    }
-
     public Health(
         int nodes,
         int nodesUp,

@@ -14,7 +14,6 @@ public final class ChangeOrder {
 
   public record Ticketed(long ticket, Proposal proposal) {}
 
-  /** From format 5. */
   public static final RpcMethod<RpcMethod.Nothing, Ticket> TAKE_TICKET =
       new RpcMethod<>("directory.ticket", RpcMethod.Nothing.class, Ticket.class);
 

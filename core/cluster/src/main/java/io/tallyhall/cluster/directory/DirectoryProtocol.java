@@ -57,9 +57,9 @@ public final class DirectoryProtocol {
    * @param silent peers that it does not hear
    * @param shortage null while it has room for key records
    * @param lackingRecords the groups for which it has lost key records, or cannot read them
-   * @param arrears of the groups that it leads; null from a node of 0.4.0
+   * @param arrears of the groups that it leads
    * @param expired its certificate does not hold, so nobody can make a new connection to it
-   * @param expiredPeers those that it cannot connect to for that reason; null from a node of 0.4.0
+   * @param expiredPeers those that it cannot connect to for that reason
    */
   public record Report(
       Member member,
@@ -71,9 +71,9 @@ public final class DirectoryProtocol {
       boolean knowsTime,
       @Nullable Shortage shortage,
       List<Long> lackingRecords,
-      @Nullable Arrears arrears,
+      Arrears arrears,
       boolean expired,
-      @Nullable List<Long> expiredPeers) {
+      List<Long> expiredPeers) {
 
     /** The same, with every stuck replica in {@code stuck}. */
     Report spelledOut() {

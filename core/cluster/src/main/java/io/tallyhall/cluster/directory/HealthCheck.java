@@ -87,19 +87,15 @@ public final class HealthCheck {
     if (report.expired()) {
       expired.add(node);
     }
-    if (report.expiredPeers() != null) {
-      seenExpired.addAll(report.expiredPeers());
-    }
+    seenExpired.addAll(report.expiredPeers());
     for (long group : report.lackingRecords()) {
       lackingRecordsByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(node);
     }
     Arrears arrears = report.arrears();
-    if (arrears != null) {
-      arrears.stalled().forEach(group -> stalledLeaders.put(group, node));
-      for (Arrears.Voter voter : arrears.behind()) {
-        for (long group : voter.groups()) {
-          behindByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(voter.node());
-        }
+    arrears.stalled().forEach(group -> stalledLeaders.put(group, node));
+    for (Arrears.Voter voter : arrears.behind()) {
+      for (long group : voter.groups()) {
+        behindByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(voter.node());
       }
     }
     for (StuckReplica each : report.stuck()) {

@@ -1,7 +1,6 @@
 package io.tallyhall.cluster.directory;
 
 import io.tallyhall.cluster.net.AddressBook;
-import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.LocalReplicas;
@@ -100,30 +99,18 @@ public final class SettingsTrust {
     if (peer == Peers.NOBODY || peer == book.selfId()) {
       return;
     }
-    if (!isUpgrading()) {
-      rpc.call(
-          peer,
-          OPINION,
-          RpcMethod.NOTHING,
-          TIMEOUT_MILLIS,
-          opinion -> {
-            if (opinion != null) {
-              settings.hear(opinion.version(), peer);
-              Long age = opinion.ageMillis();
-              hear(opinion.version(), age != null, age == null ? now : now - age);
-            }
-          });
-    } else {
-      // A node of 0.4.0 has no opinion, and an upgrade must not wait for one.
-      settings.fetch(
-          peer,
-          fetched ->
-              hear(
-                  fetched.version(),
-                  fetched.format() < ClusterFormat.RELEASE_0_5
-                      && (seesALeader() || replicas.peers().isEmpty()),
-                  now));
-    }
+    rpc.call(
+        peer,
+        OPINION,
+        RpcMethod.NOTHING,
+        TIMEOUT_MILLIS,
+        opinion -> {
+          if (opinion != null) {
+            settings.hear(opinion.version(), peer);
+            Long age = opinion.ageMillis();
+            hear(opinion.version(), age != null, age == null ? now : now - age);
+          }
+        });
   }
 
   private void askDirectory(long now) {
@@ -171,7 +158,7 @@ public final class SettingsTrust {
     if (now - secondedAtMillis > ASK_AFTER_MILLIS) {
       ask(now);
     }
-    if (confirmationWanted.getAndSet(false) && !isUpgrading()) {
+    if (confirmationWanted.getAndSet(false)) {
       askDirectory(now);
     }
     publish();
@@ -182,17 +169,9 @@ public final class SettingsTrust {
     second(atMillis);
   }
 
-  /** During an upgrade a peer's word has to do for the directory's. */
   private void second(long atMillis) {
     secondedAtMillis = Math.max(secondedAtMillis, atMillis);
     trustedAtMillis = Math.max(trustedAtMillis, atMillis);
-    if (isUpgrading()) {
-      confirmedAtMillis = secondedAtMillis;
-    }
-  }
-
-  private boolean isUpgrading() {
-    return settings.current().format() < ClusterFormat.RELEASE_0_5;
   }
 
   private boolean leadsDirectory() {

@@ -87,21 +87,6 @@ public final class SharedSettingsCache {
     }
   }
 
-  /** Adopts that node's copy if it is newer. {@code answered} runs only if it answers. */
-  void fetch(long node, Consumer<SharedSettings> answered) {
-    rpc.call(
-        node,
-        FETCH,
-        RpcMethod.NOTHING,
-        TIMEOUT_MILLIS,
-        fetched -> {
-          if (fetched != null) {
-            adopt(fetched);
-            answered.accept(fetched);
-          }
-        });
-  }
-
   void adopt(SharedSettings offered) {
     if (offered.version() > current.version()) {
       current = offered;

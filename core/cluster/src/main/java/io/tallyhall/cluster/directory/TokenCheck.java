@@ -8,12 +8,11 @@ import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /** Holds a change of a token to its {@link TokenTerms}. */
-public final class TokenCheck {
+final class TokenCheck {
   private TokenCheck() {}
 
   /** Null if the change may be made. A repeat of one that has been made may be. */
-  public static @Nullable Outcome refuse(
-      DirectoryProtocol.Proposal proposal, SharedSettings settings) {
+  static @Nullable Outcome refuse(DirectoryProtocol.Proposal proposal, SharedSettings settings) {
     TokenTerms terms = proposal.terms();
     if (terms == null || !(proposal.change() instanceof DirectoryCommand.SetSetting change)) {
       return null;

@@ -35,29 +35,18 @@ import org.jspecify.annotations.Nullable;
  * settings' version. This is all that the clock and leader balancing need, directory or not.
  */
 public final class Heartbeats {
-  /**
-   * {@code led} lists the sender's active ranges that the receiver has a replica of. Release 0.4.0
-   * sends no {@code clocks}, and reads the two fields before it.
-   */
+  /** {@code led} lists the sender's active ranges that the receiver has a replica of. */
   private record Heartbeat(
-      long wallMillis,
-      boolean clockTrusted,
-      @Nullable ClockReport clocks,
+      ClockReport clocks,
       long latestStampMillis,
       Load load,
       StateMemory.Use memory,
       Map<Long, Long> largestSlices,
       @Nullable Shortage shortage,
-      @Nullable Boolean rations,
+      boolean rations,
       List<RangeLoad> led,
       long settingsVersion,
-      boolean needsHelpToLeave) {
-    ClockReport report() {
-      return clocks != null
-          ? clocks
-          : new ClockReport(wallMillis, clockTrusted ? wallMillis : null, clockTrusted, 0, null);
-    }
-  }
+      boolean needsHelpToLeave) {}
 
   private static final RpcMethod<Heartbeat, Heartbeat> HEARTBEAT =
       new RpcMethod<>("heartbeat", Heartbeat.class, Heartbeat.class);
@@ -142,7 +131,7 @@ public final class Heartbeats {
           heartbeat -> {
             if (heartbeat != null) {
               hear(witness, heartbeat);
-              if (agreedClock.vote(witness, heartbeat.report(), asked)) {
+              if (agreedClock.vote(witness, heartbeat.clocks(), asked)) {
                 tally(witnesses());
               }
             }
@@ -212,8 +201,6 @@ public final class Heartbeats {
             .map(range -> meter.loadOf(range, false))
             .toList();
     return new Heartbeat(
-        clock.wallMillis(),
-        agreedClock.trustsOwnClock(),
         agreedClock.reportTo(receiver),
         agreedClock.latestStampMillis(),
         meter.expected(),
@@ -230,10 +217,10 @@ public final class Heartbeats {
     peerLoads.hear(from, heartbeat.load());
     peerLoads.hearOfLeaving(from, heartbeat.needsHelpToLeave());
     memory.hear(from, heartbeat.memory(), heartbeat.largestSlices());
-    room.hear(from, heartbeat.shortage(), Boolean.TRUE.equals(heartbeat.rations()));
+    room.hear(from, heartbeat.shortage(), heartbeat.rations());
     meter.hear(heartbeat.led());
     agreedClock.hearStamp(heartbeat.latestStampMillis());
-    agreedClock.hear(from, heartbeat.report());
+    agreedClock.hear(from, heartbeat.clocks());
     sharedSettings.hear(heartbeat.settingsVersion(), from);
   }
 }

@@ -34,14 +34,8 @@ public final class AddressBook {
     long ownRevisionWhenFirstHeard;
     boolean suspect;
 
-    /**
-     * By its last greeting, if any: on an old disk it may have a lower revision than others tell.
-     */
-    int format;
-
     Contact(Member member) {
       this.member = member;
-      this.format = member.format();
       this.addressMark = PeerFrame.markOf(member.peer());
     }
   }
@@ -195,12 +189,6 @@ public final class AddressBook {
         .toList();
   }
 
-  /** The newest format that the node reads; 0 if it is unknown. */
-  int formatOf(long id) {
-    Contact contact = contacts.get(id);
-    return contact == null ? 0 : contact.format;
-  }
-
   void heard(long id) {
     Contact contact = contacts.get(id);
     if (contact != null) {
@@ -242,7 +230,7 @@ public final class AddressBook {
       claimed.accept(known, sender);
       return false;
     }
-    put(sender).format = sender.format();
+    put(sender);
     return true;
   }
 
@@ -252,7 +240,7 @@ public final class AddressBook {
     return contact == null || Arrays.equals(contact.addressMark, addressMark);
   }
 
-  private Contact put(Member member) {
+  private void put(Member member) {
     Contact contact = contacts.computeIfAbsent(member.id(), _ -> new Contact(member));
     if (!contact.member.equals(member)) {
       contact.member = member;
@@ -263,6 +251,5 @@ public final class AddressBook {
     if (contacts.size() > CAPACITY) {
       contacts.pollFirstEntry();
     }
-    return contact;
   }
 }

@@ -12,32 +12,26 @@ import org.slf4j.LoggerFactory;
  * {@link #inUse}, which is what lets releases run side by side during an upgrade.
  */
 public final class ClusterFormat {
-  /** What release 0.4.0 added may be sent, logged or stored only from this version on. */
-  public static final int RELEASE_0_4 = 4;
-
-  /** Likewise for what release 0.5.0 added. */
+  /**
+   * Release 0.5.0's. Earlier releases' data is read, but their nodes cannot run beside this one.
+   */
   public static final int RELEASE_0_5 = 5;
 
-  /** Likewise for what release 0.6.0 added. */
+  /** What release 0.6.0 added may be sent, logged or stored only from this version on. */
   public static final int RELEASE_0_6 = 6;
 
   /** The newest version that this release reads. */
   public static final int NEWEST = RELEASE_0_6;
 
-  /**
-   * Release 0.3.0's. Earlier releases' data is read, but their nodes cannot run beside this one.
-   */
-  static final int OLDEST = 3;
-
-  /** A node of 0.3.0 starts at this version, and keeps it until it hears of a later one. */
-  private static final int OLDEST_GREETING = 2;
+  /** A node of 0.5.0 starts at this version, and keeps it until it hears of a later one. */
+  static final int OLDEST_FRAME = 3;
 
   private static final Logger LOG = LoggerFactory.getLogger(ClusterFormat.class);
   private static final int MAX_REFUSED = 4_096;
 
   private final int newest;
   private final SequencedSet<Long> refused = new LinkedHashSet<>();
-  private volatile int inUse = OLDEST;
+  private volatile int inUse = RELEASE_0_5;
 
   ClusterFormat(int newest) {
     this.newest = newest;
@@ -55,8 +49,11 @@ public final class ClusterFormat {
     }
   }
 
-  boolean canRead(int version) {
-    return version >= OLDEST && version <= newest;
+  /** For a frame that does not introduce its sender. */
+  boolean admits(long sender, int frameVersion) {
+    return frameVersion >= OLDEST_FRAME
+        && frameVersion <= newest
+        && (refused.isEmpty() || !refused.contains(sender));
   }
 
   /** Whether this node can work with the sender of a frame. The log names each one refused. */
@@ -77,13 +74,13 @@ public final class ClusterFormat {
 
   /** An older frame is no objection: a node uses an older version until it hears of this one. */
   @Nullable String objectionTo(Member sender, int frameVersion) {
-    if (sender.format() < OLDEST) {
-      return "it runs release 0.2.0 or older, which cannot run beside this one. Stop every node and"
-          + " start them all on this release. Only 0.3.0 can replace 0.2.0 one node at a time";
+    if (sender.format() < RELEASE_0_5) {
+      return "it runs release 0.4.0 or older, and only 0.5.0 can run beside this one. Upgrade every"
+          + " node to 0.5.0 first, or stop them all and start them on this release";
     } else if (sender.format() < inUse) {
       return "it reads format %d and the cluster uses %d; upgrade it"
           .formatted(sender.format(), inUse);
-    } else if (frameVersion < OLDEST_GREETING) {
+    } else if (frameVersion < OLDEST_FRAME) {
       return "its frame has format %d, which its release never sends".formatted(frameVersion);
     } else if (frameVersion > newest) {
       return "it uses format %d and this release reads %d; upgrade this node"

@@ -19,11 +19,11 @@ import java.util.zip.CRC32C;
  * @param cluster 0 from a node that has not been admitted
  * @param to {@link Peers#NOBODY} for whoever has the address
  * @param greeting the sender's {@link Member}, or else the {@link #markOf mark} of its address;
- *     before format 5, empty in place of that
+ *     empty in place of that from a node of 0.5.0 that has yet to hear of format 5
  */
 record PeerFrame(int version, long cluster, long from, long to, byte[] greeting) {
   static final int PART_HEADER_BYTES = 1 + Integer.BYTES;
-  static final byte[] NO_GREETING = {};
+  private static final byte[] NO_GREETING = {};
 
   private static final int HEADER_BYTES = 29;
   private static final Peers.Topic[] TOPICS = Peers.Topic.values();

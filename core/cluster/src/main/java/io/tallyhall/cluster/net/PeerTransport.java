@@ -80,33 +80,6 @@ public final class PeerTransport implements Peers {
   }
 
   @Override
-  public boolean allRead(Topic topic) {
-    return format.inUse() >= firstFormatWith(topic);
-  }
-
-  /** What comes of a message may be stored in a form that only the release before can skip. */
-  @Override
-  public boolean reads(long node, Topic topic) {
-    int needed = firstFormatWith(topic);
-    return allRead(topic)
-        || (format.inUse() == needed - 1
-            && Math.min(book.self().format(), book.formatOf(node)) >= needed);
-  }
-
-  private static int firstFormatWith(Topic topic) {
-    return switch (topic) {
-      case CLUSTER, RAFT, SNAPSHOT, RANGE_MESSAGE -> ClusterFormat.OLDEST;
-      case PULSE, SNAPSHOT_ORDER -> ClusterFormat.RELEASE_0_4;
-      case DISK_WORD -> ClusterFormat.RELEASE_0_5;
-    };
-  }
-
-  @Override
-  public boolean allReadFullSizes() {
-    return format.inUse() >= ClusterFormat.RELEASE_0_5;
-  }
-
-  @Override
   public void listen(Topic topic, Listener listener) {
     listeners.put(topic, listener);
   }
@@ -196,7 +169,7 @@ public final class PeerTransport implements Peers {
       return;
     }
     if (sender == null
-        ? !format.canRead(frame.version())
+        ? !format.admits(frame.from(), frame.version())
         : !format.admits(sender, frame.version())) {
       return;
     }
@@ -230,10 +203,6 @@ public final class PeerTransport implements Peers {
     return greeting;
   }
 
-  private byte[] shortGreeting() {
-    return format.inUse() >= ClusterFormat.RELEASE_0_5 ? addressMark : PeerFrame.NO_GREETING;
-  }
-
   private void deliver(long from, Topic topic, byte[] frame, int offset, int length) {
     Listener listener = listeners.get(topic);
     if (listener != null) {
@@ -244,7 +213,7 @@ public final class PeerTransport implements Peers {
   private void transmit(long node, Network.Lane lane, ByteWriter parts) {
     Member to = book.member(node);
     if (to != null && cluster != NO_CLUSTER) {
-      byte[] hello = book.takeGreetingTurn(node, GREETING_MILLIS) ? greeting() : shortGreeting();
+      byte[] hello = book.takeGreetingTurn(node, GREETING_MILLIS) ? greeting() : addressMark;
       network.send(
           to.peer(),
           lane,

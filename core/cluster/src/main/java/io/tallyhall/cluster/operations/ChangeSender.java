@@ -8,7 +8,6 @@ import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminReply.Failed;
 import io.tallyhall.cluster.directory.ChangeOrder;
 import io.tallyhall.cluster.directory.DirectoryClient;
-import io.tallyhall.cluster.directory.DirectoryProtocol;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Outcome;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Proposal;
 import io.tallyhall.cluster.net.Retry;
@@ -30,7 +29,6 @@ final class ChangeSender {
   private final DirectoryClient directory;
   private final Proposal proposal;
   private final AdminCaller caller;
-  private final boolean hasTickets;
   private final Consumer<AdminReply> reply;
   private final LongConsumer made;
 
@@ -44,13 +42,11 @@ final class ChangeSender {
       DirectoryClient directory,
       Proposal proposal,
       AdminCaller caller,
-      boolean hasTickets,
       Consumer<AdminReply> reply,
       LongConsumer made) {
     this.directory = directory;
     this.proposal = proposal;
     this.caller = caller;
-    this.hasTickets = hasTickets;
     this.reply = reply;
     this.made = made;
     lastTicket = caller.ticket();
@@ -64,7 +60,7 @@ final class ChangeSender {
         () -> fail(Status.BUSY, "the directory has no leader; see status"));
   }
 
-  void conclude(Outcome outcome) {
+  private void conclude(Outcome outcome) {
     if (outcome.refusal() == null) {
       made.accept(outcome.settingsVersion());
     } else {
@@ -73,7 +69,7 @@ final class ChangeSender {
   }
 
   private void attempt(Retry retry) {
-    if (keepsItsTicket() || !hasTickets) {
+    if (keepsItsTicket()) {
       confirm(lastTicket, retry);
       return;
     }
@@ -101,8 +97,6 @@ final class ChangeSender {
         waits -> {
           if (!waits) {
             fail(Status.INVALID, "the caller no longer waits");
-          } else if (ticket == NO_TICKET) {
-            directory.call(DirectoryProtocol.CHANGE, proposal, answered);
           } else {
             directory.call(
                 ChangeOrder.CHANGE, new ChangeOrder.Ticketed(ticket, proposal), answered);

@@ -9,9 +9,7 @@ import io.tallyhall.cluster.directory.DirectoryClient;
 import io.tallyhall.cluster.directory.DirectoryCommand;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
 import io.tallyhall.cluster.directory.SharedSettingsCache;
-import io.tallyhall.cluster.directory.TokenCheck;
 import io.tallyhall.cluster.gossip.NodeReporter;
-import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.Retry;
 import io.tallyhall.cluster.net.RpcEndpoint;
@@ -92,19 +90,7 @@ public final class DirectoryChanges {
       LongConsumer saved) {
     var change = new DirectoryCommand.SetSetting(put.key(), put.value());
     var proposal = new DirectoryProtocol.Proposal(change, List.of(), put.terms());
-    ChangeSender sender = senderOf(proposal, caller, reply, saved);
-    // A leader of an earlier release ignores the terms, so then this node's copy must do.
-    DirectoryProtocol.Outcome refused =
-        isUpgrading() ? TokenCheck.refuse(proposal, sharedSettings.current()) : null;
-    if (refused != null) {
-      sender.conclude(refused);
-    } else {
-      sender.start(timers);
-    }
-  }
-
-  boolean isUpgrading() {
-    return sharedSettings.current().format() < ClusterFormat.RELEASE_0_5;
+    senderOf(proposal, caller, reply, saved).start(timers);
   }
 
   private void change(
@@ -121,7 +107,6 @@ public final class DirectoryChanges {
         directory,
         proposal,
         caller,
-        !isUpgrading(),
         reply,
         version -> awaitSettings(version, () -> then.accept(version)));
   }

@@ -4,7 +4,6 @@ import io.tallyhall.cluster.directory.DirectoryClient;
 import io.tallyhall.cluster.directory.DirectoryCommand;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
 import io.tallyhall.cluster.directory.HealthCheck;
-import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.raft.Arbiter.Claim;
@@ -23,8 +22,8 @@ import java.util.stream.Stream;
  * <p>Neither can tell a dead peer from a cut, so a third party decides, and it must be the same for
  * both. Each needs the promise of every learner that it knows of. One that cannot be sure that the
  * other knows of such a learner needs the directory too. If the pair is the directory, only one of
- * its voters, fixed in advance, may then go on. An arbiter that cannot keep a claim, as in release
- * 0.4.0, lets nobody go on.
+ * its voters, fixed in advance, may then go on. An arbiter that cannot keep a claim lets nobody go
+ * on.
  */
 public final class PairArbiter {
   record Request(long group, long term, long committedTerm) {}
@@ -36,19 +35,12 @@ public final class PairArbiter {
   private static final long TIMEOUT_MILLIS = 500;
 
   private final long self;
-  private final ClusterFormat format;
   private final RpcEndpoint rpc;
   private final DirectoryClient directory;
   private final ReplicaHost host;
 
-  public PairArbiter(
-      long self,
-      ClusterFormat format,
-      RpcEndpoint rpc,
-      DirectoryClient directory,
-      ReplicaHost host) {
+  public PairArbiter(long self, RpcEndpoint rpc, DirectoryClient directory, ReplicaHost host) {
     this.self = self;
-    this.format = format;
     this.rpc = rpc;
     this.directory = directory;
     this.host = host;
@@ -84,8 +76,6 @@ public final class PairArbiter {
       verdict.accept(VouchOutcome.OTHERS_RIGHT);
     } else if (pair.group() == Groups.DIRECTORY) {
       askLearners.run();
-    } else if (format.inUse() < ClusterFormat.RELEASE_0_5) {
-      verdict.accept(VouchOutcome.UPGRADE_UNFINISHED);
     } else {
       directory.callUntilAnswered(
           DirectoryProtocol.CHANGE,

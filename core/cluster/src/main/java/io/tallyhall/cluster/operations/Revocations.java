@@ -69,15 +69,10 @@ public final class Revocations {
         removal,
         caller,
         reply,
-        version -> {
-          // Nodes of 0.4.0 cannot be asked.
-          if (changes.isUpgrading()) {
-            reply.accept(new Done("saved"));
-          } else {
+        version ->
             listings.nodes(
-                all -> tell(all.nodes().stream().map(ListedNode::member).toList(), version, reply));
-          }
-        });
+                all ->
+                    tell(all.nodes().stream().map(ListedNode::member).toList(), version, reply)));
   }
 
   private void tell(List<Member> members, long version, Consumer<AdminReply> reply) {

@@ -1,7 +1,5 @@
 package io.tallyhall.cluster.placement;
 
-import io.tallyhall.cluster.net.ClusterFormat;
-
 /** Runs repair, splitting and balancing in turn, and less often on an idle node. */
 public final class Placement {
   /** After this long without load or change, a node looks for work less often. */
@@ -12,7 +10,6 @@ public final class Placement {
   private final Site site;
   private final PlacementSettings settings;
 
-  private final ClusterFormat format;
   private final Relocations relocations;
   private final LeadershipTransfer handover;
 
@@ -26,7 +23,6 @@ public final class Placement {
 
   public Placement(
       Site site,
-      ClusterFormat format,
       Relocations relocations,
       LeadershipTransfer handover,
       PlacementSettings settings,
@@ -35,7 +31,6 @@ public final class Placement {
       Balancer balancer,
       SplitPolicy splitPolicy) {
     this.site = site;
-    this.format = format;
     this.relocations = relocations;
     this.handover = handover;
 
@@ -57,11 +52,7 @@ public final class Placement {
   public boolean tick(Departure departure, boolean stopping) {
     boolean leaving = departure != Departure.NONE;
     site.meter().setDraining(departure == Departure.DRAINING);
-    // A move by release 0.4.0 would offer a refused copy on and on, and keep its range from repair.
-    site.host()
-        .room()
-        .setDraining(
-            departure == Departure.DRAINING && format.inUse() >= ClusterFormat.RELEASE_0_5);
+    site.host().room().setDraining(departure == Departure.DRAINING);
     handover.stepAsideIfExpired();
 
     long now = site.nowMillis();

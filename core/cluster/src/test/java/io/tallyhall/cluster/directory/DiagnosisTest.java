@@ -16,11 +16,11 @@ import io.tallyhall.replication.Arrears;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Node 1 is down in every case. */
 class DiagnosisTest {
+  private static final Arrears NO_ARREARS = new Arrears(List.of(), List.of());
   private static final long RANGE = 7;
   private static final StuckReplica LEADERLESS = stuck(ReplicaView.Wait.LEADER, false);
   private static final StuckReplica WAITS_FOR_1 = stuck(ReplicaView.Wait.PEERS, false, 1L);
@@ -163,7 +163,7 @@ class DiagnosisTest {
   void followersThatLackALeaderDoNotOutweighOneThatStillLeads() {
     var led =
         List.of(new RangeDescriptor(RANGE, Bounds.ALL, 1, 1, 2, List.of(2L, 3L, 4L), List.of()));
-    leading(2, 1, null);
+    leading(2, 1, NO_ARREARS);
     List.of(3, 4).forEach(node -> up(node, LEADERLESS));
     assertThat(healthCheck.health(5, led, 3, "n2").unavailable()).isEmpty();
 
@@ -173,7 +173,7 @@ class DiagnosisTest {
 
   @Test
   void aListedLeaderThatHasLostItsReplicaDoesNotHideAnOutage() {
-    leading(2, 0, null);
+    leading(2, 0, NO_ARREARS);
     up(3, LEADERLESS);
 
     assertThat(healthLedBy2().unavailableRanges()).isEqualTo(1);
@@ -209,7 +209,7 @@ class DiagnosisTest {
     List<Long> voters = List.of(1L, 2L, 3L);
     var parent = new RangeDescriptor(RANGE, Bounds.ALL, 2, 1, 1, voters, List.of());
     var child = new RangeDescriptor(RANGE + 1, Bounds.ALL, 2, 1, 2, voters, List.of());
-    leading(2, 0, null);
+    leading(2, 0, NO_ARREARS);
     up(3, LEADERLESS);
 
     Wait wait = healthCheck.health(3, List.of(parent, child), 3, "n2").unavailable().getLast();
@@ -221,7 +221,7 @@ class DiagnosisTest {
   /** A known issue: counting it on these reports raised false alarms. */
   @Test
   void expectedToFailSoIsOneThatOnlyAFollowerStillHasThoughAllRun() {
-    leading(2, 0, null);
+    leading(2, 0, NO_ARREARS);
     up(4, List.of(), List.of());
     up(3, leaderlessIn(1));
 
@@ -230,7 +230,7 @@ class DiagnosisTest {
 
   @Test
   void aFollowerWhoseReportIsOlderThanTheElectionRaisesNoAlarm() {
-    leading(2, 0, null);
+    leading(2, 0, NO_ARREARS);
     up(4, List.of(), List.of());
     up(3, leaderlessIn(0));
 
@@ -239,7 +239,7 @@ class DiagnosisTest {
 
   @Test
   void aLeaderWhoseReportIsOlderThanItsElectionHasLostNothing() {
-    leading(2, 0, null);
+    leading(2, 0, NO_ARREARS);
     up(3, List.of(), List.of());
 
     assertThat(healthLedBy2().unavailable()).isEmpty();
@@ -304,7 +304,7 @@ class DiagnosisTest {
     assertThat(health.unavailable()).hasSize(2).allMatch(wait -> wait.vouch() == null);
   }
 
-  private void leading(long node, int ranges, @Nullable Arrears arrears) {
+  private void leading(long node, int ranges, Arrears arrears) {
     var load = new Load(0, 0, 0, 0, ranges, ranges, true, 1, false, null);
     healthCheck.up(
         node,
@@ -320,7 +320,7 @@ class DiagnosisTest {
             List.of(),
             arrears,
             false,
-            null));
+            List.of()));
   }
 
   private void missing(long node, long silent, List<RangeLoad> led) {
@@ -336,9 +336,9 @@ class DiagnosisTest {
             true,
             null,
             List.of(),
-            null,
+            NO_ARREARS,
             false,
-            null));
+            List.of()));
   }
 
   private Health healthLedBy2() {
@@ -376,9 +376,9 @@ class DiagnosisTest {
             true,
             null,
             lackingRecords,
-            null,
+            NO_ARREARS,
             false,
-            null));
+            List.of()));
   }
 
   private Health health(List<Long> voters, List<Long> learners) {

@@ -75,8 +75,8 @@ class PeerTransportTest {
     sender.receive(frames.getLast());
     frame();
     byte[] ungreeted = frame();
-    assertThat(PeerFrame.decode(ungreeted).greeting()).isEmpty();
-    for (int version : List.of(ClusterFormat.OLDEST - 1, ClusterFormat.NEWEST + 1)) {
+    assertThat(PeerFrame.decode(ungreeted).introducesSender()).isFalse();
+    for (int version : List.of(ClusterFormat.OLDEST_FRAME - 1, ClusterFormat.NEWEST + 1)) {
       ungreeted[0] = (byte) version;
       receiver.receive(ungreeted);
     }
@@ -86,7 +86,6 @@ class PeerTransportTest {
 
   @Test
   void aRefusedRunsFramesDoNotCountBetweenItsGreetings() {
-    sender.format().raiseTo(ClusterFormat.RELEASE_0_5);
     PeerTransport receiver = links(2, CLUSTER);
     receiver.send(1, Peers.Topic.CLUSTER, new byte[] {0});
     receiver.flush();

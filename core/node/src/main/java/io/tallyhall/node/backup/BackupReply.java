@@ -57,7 +57,7 @@ public sealed interface BackupReply {
    * The image's bounds, and the time of its last entry.
    *
    * @param nextSinceMs the range's later decisions are recorded under this time or a later one
-   * @param scans whether {@link BackupRequest.Scan} is answered: not in a salvage, nor by 0.2.0
+   * @param scans whether {@link BackupRequest.Scan} is answered: not in a salvage
    * @param lostKeys only in a salvage: the disk is damaged, so some records will be left out
    */
   record Opened(Bounds bounds, long timeMs, long nextSinceMs, boolean scans, boolean lostKeys)
@@ -74,7 +74,7 @@ public sealed interface BackupReply {
 
   /**
    * @param finished whether the range has finished this restore
-   * @param timeMs of the range's log; 0 from a node of 0.4.0 or earlier
+   * @param timeMs of the range's log
    */
   record Restored(boolean finished, long timeMs) implements BackupReply {}
 }

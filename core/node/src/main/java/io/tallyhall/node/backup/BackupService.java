@@ -14,7 +14,6 @@ import io.tallyhall.cluster.Cluster;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.directory.RestoreMark;
-import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.Ledger;
@@ -249,8 +248,6 @@ public final class BackupService {
   private void restore(LeaderTerm leader, Command.Restore command, Consumer<BackupReply> reply) {
     if (!leader.equals(ranges.termAt(command.bounds().first()))) {
       reply.accept(notLeader());
-    } else if (cluster.transport().format().inUse() < ClusterFormat.RELEASE_0_5) {
-      reply.accept(busy("not every node is known to run release 0.5.0 or later"));
     } else if (!leader.pipeline().knowsTime()) {
       reply.accept(busy(NO_TIME));
     } else if (command.timeMs() > leader.pipeline().nowMs() + MAX_CLOCK_LAG_MS) {
