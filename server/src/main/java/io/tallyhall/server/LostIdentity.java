@@ -85,7 +85,7 @@ final class LostIdentity {
               .formatted(PATIENCE_SECONDS, loss.getMessage()));
     }
     Path aside = disk.setAside(loss.dataFiles(), "set-aside-" + world.clock().wallMillis());
-    log.warn("Joining as a new node. Once it is ready, delete its former files in {}", aside);
+    log.warn("Joining as a new node. Its former files are kept in {}", aside);
   }
 
   private boolean isSpare(InetSocketAddress port, @Nullable SslContext tls, Environment world)

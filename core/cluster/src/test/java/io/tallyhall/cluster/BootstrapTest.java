@@ -301,7 +301,7 @@ class BootstrapTest {
     node.kill();
     node.disk.rot("node-1", 20);
     node.disk.rot("node-2", 20);
-    assertThatThrownBy(node::start).hasMessageContaining("empty the data folder");
+    assertThatThrownBy(node::start).hasMessageContaining("keep this folder and start on a new one");
   }
 
   @Test

@@ -178,8 +178,12 @@ final class LeaderState {
         .toList();
   }
 
+  /**
+   * A long election raises the timeout too, so only a leader that has served is given that long.
+   */
   boolean isStalled() {
-    return ticksWithoutCommit >= Math.max(Timeouts.STALLED, quorumTimeout.ticks());
+    return ticksWithoutCommit
+        >= Math.max(Timeouts.STALLED, isServing() ? quorumTimeout.ticks() : 0);
   }
 
   boolean isInTouch() {

@@ -242,7 +242,7 @@ public final class NodeReporter {
   private void act(ReportReply reply) {
     if (reply.status() != status() && reply.status() == MemberStatus.REMOVED) {
       LOG.error(
-          "This node was removed from the cluster; empty its data folder to rejoin, unless `status` shows a range with no majority. A salvage may then need it");
+          "This node was removed from the cluster; to rejoin, start it on a new data folder. Keep this one, which a salvage may need");
     } else if (reply.status() != status() && reply.status() == MemberStatus.NAME_TAKEN) {
       LOG.warn(
           "Another running node is named {}; waiting for it to stop", book.nameOf(book.selfId()));

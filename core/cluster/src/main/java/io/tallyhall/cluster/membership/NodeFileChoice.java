@@ -17,8 +17,8 @@ final class NodeFileChoice {
       Pattern.compile(
           "node-[12]|charter|control|checkpoint|records|(log|records|snapshot|expired)-\\p{XDigit}{16}");
   private static final String ADVICE =
-      ", so this node's identity is lost; put the right ones back, or empty the data folder"
-          + " to rejoin as a new node";
+      ", so this node's identity is lost; put the right ones back, or keep this folder and"
+          + " start on a new one to rejoin as a new node";
   private static final Comparator<Content> BY_AGE =
       Comparator.comparing((Content copy) -> copy.admission() != null)
           .thenComparing(Content::settled)
