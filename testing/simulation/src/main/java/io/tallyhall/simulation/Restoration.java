@@ -13,6 +13,7 @@ import io.tallyhall.simulation.backup.Origin;
 import io.tallyhall.simulation.backup.RestoredWorkspace;
 import io.tallyhall.simulation.backup.SavedBackup;
 import io.tallyhall.simulation.backup.SimulatedAccess;
+import io.tallyhall.simulation.faults.Fault;
 import io.tallyhall.simulation.faults.Nemesis;
 import io.tallyhall.simulation.history.History;
 import io.tallyhall.simulation.history.LoggedPeriods;
@@ -56,7 +57,6 @@ final class Restoration {
   private final Scenario scenario;
   private final Origin origin;
   private final Input input;
-  private final Restore.Options options;
   private final SimulatedCluster cluster;
   private final Nemesis nemesis;
   private final Inquiry inquiry;
@@ -68,6 +68,7 @@ final class Restoration {
    */
   private final @Nullable BackupJob job;
 
+  private Restore.Options options;
   private Restore.@Nullable Result result;
   private String failure = "";
 
@@ -76,10 +77,12 @@ final class Restoration {
     this.origin = origin;
     this.input = input;
     random = world.newRandom();
+    boolean hadWrongClocks = old.faults().stream().anyMatch(Fault::spoilsOneClock);
     options =
         new Restore.Options(input.log().lines(), List.of(), false, ZoneTable.draw(random, true))
-            .withChanges(input.log().changes(), CallersLog.CLOCK_ERROR_MS)
-            .guessing();
+            .withChanges(
+                input.log().changes(),
+                hadWrongClocks ? CallersLog.CLOCK_ERROR_MS : Restore.Options.CLOCK_ERROR_MS);
     scenario = old.ofAnotherSize(random);
     world.trace(() -> "RESTORING into " + scenario);
     var watch = new ReplicaWatch(world, new LoggedPeriods());
@@ -150,6 +153,9 @@ final class Restoration {
     progress.demand("getting ready after the restore", cluster::isReady);
     if (random.chance(0.3)) {
       nemesis.restartEverything();
+    }
+    if (options.guesses() == requireNonNull(result).undetermined().isEmpty()) {
+      throw new Violation("restore", "it must refuse exactly when a period is undetermined");
     }
     Restore.Result told = requireNonNullElse(input.first(), requireNonNull(result));
     complete("asking for restored keys", each -> each.checkKeysAndLimits(told));
@@ -228,10 +234,25 @@ final class Restoration {
     return false;
   }
 
+  /** The operator accepts guesses only once a restore has refused for want of that. */
   private boolean restore(SimulatedAccess access) {
+    try {
+      return runCommand(access);
+    } catch (IllegalArgumentException refusal) {
+      if (options.guesses() || !String.valueOf(refusal.getMessage()).endsWith("--accept-guesses")) {
+        throw refusal;
+      }
+      world.reached("restore refused to guess");
+      options = options.guessing();
+      return runCommand(access);
+    }
+  }
+
+  private boolean runCommand(SimulatedAccess access) {
+    String name = options.work().isEmpty() ? "restore" : "restore --work";
     Optional<Restore.Result> finished =
         access.run(
-            options.work().isEmpty() ? "restore" : "restore --work",
+            options.guesses() ? name + " --accept-guesses" : name,
             nodes -> Restore.run(nodes, input.folder(), options, this::trace));
     failure = access.failure();
     result = finished.orElse(result);
