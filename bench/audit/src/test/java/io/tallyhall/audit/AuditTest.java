@@ -162,11 +162,27 @@ class AuditTest extends ScriptedHistory {
   }
 
   @Test
-  void aRaiseKeepsTheLimitAtWhichACutStopped() {
-    cutBelowAHoldThatThenEnds();
-    resize(30);
-    call(READ, usage(80, 0, 0));
+  void aCutFallsWhenItsHoldEnds() {
+    call(reserve("a", 80), HELD);
+    resize(10);
+    call(READ, usage(80, 0, 80));
+    call(Decide.release("w", "a"), RELEASED);
+    call(READ, usage(10, 0, 0));
     broken();
+  }
+
+  @Test
+  void p2ACutThatStaysWhereItsHoldWas() {
+    cutBelowAHoldThatThenEnds();
+    call(READ, usage(80, 0, 0));
+    broken(P2);
+  }
+
+  @Test
+  void p5AChargeInTheRoomThatAHoldGaveBackAfterACut() {
+    cutBelowAHoldThatThenEnds();
+    call(charge("b", 11), ALLOWED);
+    broken(P5);
   }
 
   @Test

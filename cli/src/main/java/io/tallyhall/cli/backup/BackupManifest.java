@@ -38,7 +38,7 @@ record BackupManifest(
     Map<String, String> tokens,
     @Nullable List<String> zoneRules,
     @Nullable TokensAge tokensAge) {
-  static final int FORMAT = 4;
+  static final int FORMAT = 5;
 
   /**
    * @param settingsVersion of the shared settings that had the tokens

@@ -19,6 +19,7 @@ final class ChangeColumns implements CsvColumns {
                   "period_start",
                   "period_end",
                   "period_limit",
+                  "period_used",
                   "sent_at",
                   "if_version"))
           .toList();
@@ -60,7 +61,7 @@ final class ChangeColumns implements CsvColumns {
 
   @Override
   public boolean isAmount(String name, List<String> header) {
-    return name.equals("limit") || name.equals("period_limit") || name.equals("amount");
+    return List.of("limit", "period_limit", "period_used", "amount").contains(name);
   }
 
   @Override

@@ -72,7 +72,8 @@ public record ChangeFile(String thousands, @Nullable ZoneId zone) {
         has(fields, "period_start")
             ? log.timeMs("period_start", given(fields, "period_start"))
             : null,
-        whole(fields, "period_limit"));
+        whole(fields, "period_limit"),
+        whole(fields, "period_used"));
   }
 
   private Request.PutLimit put(LimitRow row, Map<String, String> fields) {

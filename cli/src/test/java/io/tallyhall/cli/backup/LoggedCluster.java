@@ -61,10 +61,21 @@ abstract class LoggedCluster {
   }
 
   void logPeriodLimitOfLastChange(long limit, @Nullable Long startMs) {
+    logRowOfLastChange(limit, null, startMs);
+  }
+
+  void logRowOfLastChange(long limit, @Nullable Long used, @Nullable Long startMs) {
     ChangeLine it = changes.removeLast();
     changes.add(
         new ChangeLine(
-            it.place(), it.request(), it.sentAtMs(), it.timeMs(), it.version(), startMs, limit));
+            it.place(),
+            it.request(),
+            it.sentAtMs(),
+            it.timeMs(),
+            it.version(),
+            startMs,
+            limit,
+            used));
   }
 
   MemoryAccess restore(Restore.Options options) throws IOException {

@@ -13,9 +13,11 @@ import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -57,6 +59,11 @@ final class RandomCaller {
   final List<ObjectNode> unansweredWork = new ArrayList<>();
   final List<Call> changes = new ArrayList<>();
   final List<String> story = new ArrayList<>();
+
+  /**
+   * No log says whether a hold's commit came before such a cut, and so what its shortfall became.
+   */
+  final Set<String> cutUnderHolds = new HashSet<>();
 
   private final SplittableRandom random;
   private final long clockErrorMs;
@@ -258,8 +265,13 @@ final class RandomCaller {
       usage.limits().stream()
           .filter(row -> row.name().equals(put.name()))
           .forEach(
-              row ->
-                  line.put("period_limit", row.limit()).put("period_start", row.periodStartMs()));
+              row -> {
+                line.put("period_limit", row.limit()).put("period_used", row.used());
+                line.put("period_start", row.periodStartMs());
+                if (row.held() > 0 && row.remaining() == 0) {
+                  cutUnderHolds.add(row.name());
+                }
+              });
     }
   }
 

@@ -6,6 +6,7 @@ import static io.tallyhall.cli.backup.RestoreRig.billing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Op;
@@ -13,6 +14,7 @@ import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.cli.billing.LimitRow;
+import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.ledger.backup.ChangeLine;
 import io.tallyhall.ledger.backup.WorkLine;
 import io.tallyhall.platform.Zones;
@@ -49,20 +51,53 @@ class RestoreChangesTest extends LoggedCluster {
   }
 
   @Test
-  void aChargeInTheRoomThatAHoldKeptFromACutIsNoOverage() throws IOException {
+  void workAfterACutHasFallenIsOverage() throws IOException {
     change(put(PeriodKind.DAY, 1_000));
     rig.backUp(false);
     source.ask(Decide.reserve("acme", "hold", tokens(800), 60_000));
-    change(put(PeriodKind.DAY, 100));
+    changeCalmly(put(PeriodKind.DAY, 100));
+    logPeriodLimitOfLastChange(800, null);
     source.ask(Decide.release("acme", "hold"));
-    spend(Op.CHARGE, 800);
+    spend(Op.CHARGE, 100);
     spend(Op.RECORD, 5);
 
-    assertUndetermined(billing(work).withChanges(changes, 0), "a raise, grant or hold");
-    logPeriodLimitOfLastChange(800, null);
-    MemoryAccess copy = restore(billing(work).withChanges(changes, 0));
+    assertRestoresExactly(List.of(100L, 100L, 5L));
+  }
 
-    assertThat(bills(copy, rig.nowMs())).containsExactly(List.of(800L, 800L, 5L));
+  @Test
+  void aCutAtAFullLimitNeedsItsPeriodUsed() throws IOException {
+    change(put(PeriodKind.DAY, 1_000));
+    rig.backUp(false);
+    source.ask(Decide.reserve("acme", "not logged", tokens(800), 60_000));
+    spend(Op.RECORD, 1_500);
+    source.ask(Decide.release("acme", "not logged"));
+    changeCalmly(put(PeriodKind.DAY, 100));
+
+    logPeriodLimitOfLastChange(1_000, null);
+    assertUndetermined(billing(work).withChanges(changes), "period_used");
+    logRowOfLastChange(1_000, 1_000L, null);
+    assertRestoresExactly(List.of(1_000L, 1_000L, 500L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCutGoesOnFallingInTheRestoredCluster(boolean cutIsInTheBackup) throws IOException {
+    change(put(PeriodKind.DAY, 1_000));
+    source.admin(new AdminRequest.Split("acme", 3, null, 0));
+    List<String> held = IntStream.range(0, 8).mapToObj(i -> "hold" + i).toList();
+    held.forEach(key -> source.ask(Decide.reserve("acme", key, tokens(100), 3_600_000)));
+    if (cutIsInTheBackup) {
+      changeCalmly(put(PeriodKind.DAY, 50));
+    }
+    rig.backUp(false);
+    changeCalmly(put(PeriodKind.DAY, 50));
+
+    MemoryAccess copy = restore(billing(work).withChanges(changes));
+    copy.admin(new AdminRequest.Split("acme", 3, null, 0));
+    assertThat(bills(copy, rig.nowMs())).containsExactly(List.of(800L, 0L, 0L));
+    copy.ask(Decide.commit("acme", held.getFirst(), tokens(70)));
+    held.subList(1, 8).forEach(key -> copy.ask(Decide.release("acme", key)));
+    assertThat(bills(copy, rig.nowMs())).containsExactly(List.of(70L, 70L, 0L));
   }
 
   @Test
@@ -98,7 +133,7 @@ class RestoreChangesTest extends LoggedCluster {
     source.pause(nextMs - 10_000 - rig.nowMs());
     long reservedAt = reserve("job", 3_000);
     changeCalmly(put(PeriodKind.MINUTE, 1_000));
-    commit("job", 3_000, reservedAt);
+    commit("job", 3_500, reservedAt);
     source.pause(10_000);
 
     for (Long startMs : new Long[] {null, nextMs}) {
@@ -107,7 +142,7 @@ class RestoreChangesTest extends LoggedCluster {
     }
     logPeriodLimitOfLastChange(3_000, nextMs - 60_000);
     assertThat(bills(restore(billing(work).withChanges(changes)), reservedAt))
-        .containsExactly(List.of(3_000L, 3_000L, 0L));
+        .containsExactly(List.of(3_000L, 3_000L, 500L));
   }
 
   @Test
@@ -245,10 +280,7 @@ class RestoreChangesTest extends LoggedCluster {
     source.pause(30_000);
     change(put(PeriodKind.DAY, 100));
 
-    assertUndetermined(billing(work).withChanges(changes), "the period_limit of");
-    MemoryAccess copy = restore(billing(work).withChanges(changes).guessing());
-
-    assertThat(bills(copy, rig.nowMs())).containsExactly(List.of(100L, 0L, 0L));
+    assertRestoresExactly(List.of(100L, 0L, 0L));
   }
 
   @ParameterizedTest
@@ -319,7 +351,10 @@ class RestoreChangesTest extends LoggedCluster {
   }
 
   private void commit(String key, long amount, long reservedAtMs) {
-    source.ask(Decide.commit("acme", key, tokens(amount)));
-    work.add(new WorkLine(key, "acme", key, tokens(amount), reservedAtMs, Op.COMMIT));
+    var answer = (Answer.Committed) source.ask(Decide.commit("acme", key, tokens(amount)));
+    Amounts shortfall = tokens(answer.shortfall().get(METER));
+    work.add(
+        new WorkLine(
+            key, "acme", key, tokens(amount), reservedAtMs, Op.COMMIT, true, shortfall, false));
   }
 }

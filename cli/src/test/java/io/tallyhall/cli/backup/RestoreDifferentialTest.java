@@ -38,8 +38,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Runs random histories on a cluster, and restores it from its backup and its callers' logs. Every
  * row of usage must then read as it did, unless the restore has named its period, which it may not
- * if the logs are full and nothing raced. Every resend must replay. {@code -Drestore.seed} and
- * {@code -Drestore.seeds} choose others.
+ * if the logs are full, nothing raced and no cut met open holds. Every resend must replay. {@code
+ * -Drestore.seed} and {@code -Drestore.seeds} choose others.
  */
 class RestoreDifferentialTest {
   private static final int HISTORIES_A_SEED = 25;
@@ -184,7 +184,9 @@ class RestoreDifferentialTest {
     Map<Row, List<Long>> after = rowsOf(copy, caller.workspace, startMs, endMs);
     count("restores of a history");
     if (caller.style.determinesEveryBill()) {
-      assertThat(doubtsOf(caller)).as(() -> describe(caller, "doubts")).isEmpty();
+      assertThat(doubtsOf(caller))
+          .as(() -> describe(caller, "doubts"))
+          .allMatch(it -> caller.cutUnderHolds.contains(it.name()) && it.missing().contains("cut"));
       count("restores that may name nothing");
     }
     for (Row row :

@@ -57,7 +57,7 @@ class ChangeFileTest {
     assertThat(reader.parse("log", text))
         .containsExactly(
             new ChangeLine(
-                "log, line 1", delete, 1_800_000_001_000L, 1_800_000_002_000L, 0, null, null),
+                "log, line 1", delete, 1_800_000_001_000L, 1_800_000_002_000L, 0, null, null, null),
             new LoggedChange.KnownPeriod(
                 "w", "t", new Period(1_800_000_000_000L, 1_800_000_060_000L)),
             new LoggedChange.Revocation("gateway", 1_800_000_003_000L));

@@ -23,7 +23,7 @@ final class Debts {
     Allotment pool = home.touch(limit, timeMs);
     pool.raiseDebtTo(total);
     if (home.isShared()) {
-      pool.gatherIfInDebt();
+      pool.gatherIfInArrears();
     }
   }
 

@@ -14,7 +14,10 @@ import java.util.function.Supplier;
 
 /** A ledger at one instant, for checkpoints and snapshots. Any one thread may encode it, once. */
 public final class LedgerImage {
-  private static final int FORMAT = 3;
+  /** Of a ledger that {@link Ledger#usesFormat6}. */
+  private static final int FORMAT = 4;
+
+  private static final int FORMAT_WITH_DEBTS = 3;
 
   /** Marks a ledger that has yet to apply {@link Command.Upgrade}, as when an old log replays. */
   private static final int FORMAT_WITHOUT_DEBTS = 2;
@@ -32,6 +35,7 @@ public final class LedgerImage {
 
   private final long timeMs;
   private final boolean upgraded;
+  private final boolean usesFormat6;
   private final RestoreState restoreState;
   private final Accounts accounts;
   private final FrozenTable holds;
@@ -41,6 +45,7 @@ public final class LedgerImage {
   LedgerImage(
       long timeMs,
       boolean upgraded,
+      boolean usesFormat6,
       RestoreState restoreState,
       Accounts accounts,
       FrozenTable holds,
@@ -48,6 +53,7 @@ public final class LedgerImage {
       Claims claims) {
     this.timeMs = timeMs;
     this.upgraded = upgraded;
+    this.usesFormat6 = usesFormat6;
     this.restoreState = restoreState;
     this.accounts = accounts;
     this.holds = holds;
@@ -57,7 +63,8 @@ public final class LedgerImage {
 
   /** Equal ledgers give equal bytes. */
   public void encode(Consumer<byte[]> pieces) {
-    ByteWriter head = new ByteWriter().u8(upgraded ? FORMAT : FORMAT_WITHOUT_DEBTS).varint(timeMs);
+    int earlierFormat = upgraded ? FORMAT_WITH_DEBTS : FORMAT_WITHOUT_DEBTS;
+    ByteWriter head = new ByteWriter().u8(usesFormat6 ? FORMAT : earlierFormat).varint(timeMs);
     if (!restoreState.equals(RestoreState.NONE)) {
       restoreState.write(head);
     }
@@ -90,8 +97,11 @@ public final class LedgerImage {
     }
     Ledger ledger = new Ledger(bounds, records);
     ledger.advanceTo(head.varint());
-    if (format == FORMAT) {
+    if (format == FORMAT_WITH_DEBTS) {
       ledger.markUpgraded();
+    } else if (format == FORMAT) {
+      ledger.markUpgraded();
+      ledger.markFormat6();
     }
     if (head.remaining() > 0) {
       ledger.setRestoreState(RestoreState.read(head));

@@ -9,6 +9,7 @@ import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.budget.Pool;
+import io.tallyhall.ledger.budget.ResizeRule;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
@@ -21,21 +22,18 @@ final class LimitChanges {
   private final Command.Change change;
   private final long nowMs;
   private final boolean upgraded;
+  private final ResizeRule rule;
   private Account account;
 
-  LimitChanges(
-      Accounts accounts,
-      Account account,
-      Ledger.RecordSink records,
-      Command.Change change,
-      long nowMs,
-      boolean upgraded) {
-    this.accounts = accounts;
+  LimitChanges(Ledger ledger, Account account, Ledger.RecordSink records, Command.Change change) {
     this.account = account;
     this.records = records;
     this.change = change;
-    this.nowMs = nowMs;
-    this.upgraded = upgraded;
+    accounts = ledger.accounts();
+    nowMs = ledger.timeMs();
+    upgraded = ledger.isUpgraded();
+    ResizeRule current = ledger.usesFormat6() ? ResizeRule.CUT_FALLS : ResizeRule.CUT_STOPS;
+    rule = change.version1() ? ResizeRule.ANY_CHANGE_CUTS : current;
   }
 
   /**
@@ -99,7 +97,7 @@ final class LimitChanges {
       return new Answer.Conflict(
           "a PUT changes only the size; to change the meter, period, time_zone or anchor, add \"replace\": true",
           null);
-    } else if (live != null && replaced == null && live.size() == put.size()) {
+    } else if (live != null && replaced == null && live.size() == put.size() && !resumesCut(live)) {
       return live.view();
     } else if (live == null && limitSet.live().size() == LimitSet.MAX_LIVE_LIMITS) {
       return invalid("name: a workspace may have " + LimitSet.MAX_LIVE_LIMITS + " limits");
@@ -128,14 +126,19 @@ final class LimitChanges {
       if (allotment.period().endMs() <= nowMs) {
         continue;
       }
-      if (change.version1()) {
-        allotment.resizeAsVersion1(limit.size(), account.limitSet().version());
-      } else {
-        allotment.resize(limit.size(), account.limitSet().version());
+      allotment.resize(limit.size(), rule, account.limitSet().version());
+      if (account.isShared() && allotment.pool().falls()) {
+        allotment.gatherIfInArrears();
       }
     }
     settleIfAlone();
     return limit.view();
+  }
+
+  /** Whether putting the same size again makes a cut fall that an earlier release has stopped. */
+  private boolean resumesCut(Limit live) {
+    return rule == ResizeRule.CUT_FALLS
+        && account.preview(live.id(), nowMs).pool().hasStoppedShort();
   }
 
   private Answer delete(Request.DeleteLimit delete) {
@@ -169,7 +172,7 @@ final class LimitChanges {
       return null;
     }
     Pool pool = account.peek(live.id(), nowMs).pool();
-    if (pool.cap() + grant.amount() > Rules.MAX_AMOUNT) {
+    if (pool.capForNewWork() + grant.amount() > Rules.MAX_AMOUNT) {
       return invalid("amount would raise this period's limit above " + Rules.MAX_AMOUNT);
     } else if (pool.grants().size() == Pool.MAX_GRANTS) {
       return invalid("key: a limit may have " + Pool.MAX_GRANTS + " grants in one period");

@@ -48,7 +48,8 @@ public sealed interface RestoreItem {
   record OfPeriod(String workspace, int limit, Period period, Pool pool, BudgetCounters counters)
       implements RestoreItem {
     public OfPeriod {
-      require(period.startMs() < period.endMs() && pool.owed() == 0);
+      require(period.startMs() < period.endMs() && isAmount(pool.capOncePaid()));
+      require(pool.owed() == 0 || (pool.falls() && !pool.isBeingCut() && counters.free() == 0));
       require(isAmount(pool.size()) && isAmount(pool.cap()) && isAmount(counters.free()));
       require(isAmount(counters.used()) && isAmount(counters.held()));
       require(counters.free() + counters.used() + counters.held() == pool.cap());
@@ -61,8 +62,8 @@ public sealed interface RestoreItem {
   }
 
   /**
-   * A loaded period that has overage and open holds, for each range of its workspace. What those
-   * holds free must go to home and repay the overage. From cluster format 5.
+   * A loaded period that has open holds beside overage or a falling cut, for each range of its
+   * workspace. What those holds free must go to home. From cluster format 5.
    */
   record OfDebt(Position position, String workspace, int limit, Period period)
       implements OfEveryHolder {

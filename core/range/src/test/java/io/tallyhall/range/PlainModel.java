@@ -18,7 +18,6 @@ final class PlainModel {
     final LimitSpec spec;
     final String meter;
     long size;
-    long limit;
     long granted;
     long used;
     long held;
@@ -29,12 +28,16 @@ final class PlainModel {
       this.meter = spec.meter();
     }
 
+    long limit() {
+      return Math.max(size + granted, used + held);
+    }
+
     long remaining() {
-      return Math.max(0, limit - used - held - overage);
+      return Math.max(0, limit() - used - held - overage);
     }
 
     void repay() {
-      long paid = Math.min(overage, limit - used - held);
+      long paid = Math.min(overage, limit() - used - held);
       used += paid;
       overage -= paid;
     }
@@ -75,7 +78,7 @@ final class PlainModel {
       case Request.Grant grant -> grant(grant);
       default ->
           live.values().stream()
-              .map(c -> List.of(c.limit, c.used, c.held, c.size, c.overage, c.remaining()))
+              .map(c -> List.of(c.limit(), c.used, c.held, c.size, c.overage, c.remaining()))
               .toList()
               .toString();
     };
@@ -112,11 +115,8 @@ final class PlainModel {
     }
     Counter counter =
         ever.computeIfAbsent(List.of(put.name(), put.spec()), _ -> new Counter(put.spec()));
-    if (!counter.equals(live.put(put.name(), counter)) || counter.size != put.size()) {
-      long floor = put.size() < counter.size ? counter.used + counter.held : counter.limit;
-      counter.size = put.size();
-      counter.limit = Math.max(put.size() + counter.granted, floor);
-    }
+    live.put(put.name(), counter);
+    counter.size = put.size();
     return "OK";
   }
 
@@ -130,7 +130,7 @@ final class PlainModel {
     }
     grants.put(grant.name() + grant.key(), grant.amount());
     counter.granted += grant.amount();
-    counter.limit += grant.amount();
+
     return "GRANTED";
   }
 

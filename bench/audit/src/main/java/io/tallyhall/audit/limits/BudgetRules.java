@@ -47,15 +47,16 @@ final class BudgetRules {
   private void neverOverLimit() {
     for (long heard : period.ticksOfHearing()) {
       long taken = period.leastTaken(heard + 1, heard + 1);
-      long most = size.most(heard, heard + 1);
+      // Holds may outlast a cut, but the last admission had to fit beside them.
+      long sent = period.lastAdmissionFrom(heard);
+      long most = size.most(sent, heard + 1);
       if (taken > most) {
         reporter.report(
             Promise.P5, heard, heard, "used + held was at least %d of %d".formatted(taken, most));
         return;
       }
-      long sent = period.lastAdmissionFrom(heard);
       long owed = period.leastShortfall(sent);
-      if (owed > 0 && taken + owed > size.most(sent, heard + 1)) {
+      if (owed > 0 && taken + owed > most) {
         reporter.report(
             Promise.P5, sent, heard, "%d was admitted beside a debt of %d".formatted(taken, owed));
         return;
@@ -64,7 +65,8 @@ final class BudgetRules {
   }
 
   private void allowedCheck(long from, long to, long amount) {
-    if (period.leastTaken(from, to) + period.leastShortfall(from) + amount > size.most(from, to)) {
+    long taken = period.leastTaken(from, to) + period.leastShortfall(from);
+    if (amount > 0 && taken + amount > size.most(from, to)) {
       reporter.report(
           Promise.P5, from, to, "a check allowed " + amount + ", which cannot have fitted");
     }

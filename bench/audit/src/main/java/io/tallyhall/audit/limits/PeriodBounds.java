@@ -27,7 +27,7 @@ final class PeriodBounds {
     evidence = limit.period(startMs);
     evidence.sure.forEach((kind, flow) -> sure.put(kind, flow.envelope()));
     evidence.unsure.forEach((kind, flow) -> unsure.put(kind, flow.envelope()));
-    size = new SizeBounds(limit, startMs, settings, this::mostTaken);
+    size = new SizeBounds(limit, startMs, settings);
   }
 
   /** All work, overage too, plus every hold that may have been open between the ticks. */

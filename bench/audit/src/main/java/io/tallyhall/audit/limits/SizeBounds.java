@@ -4,10 +4,10 @@ import io.tallyhall.api.Rules;
 import io.tallyhall.audit.history.AuditSettings;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongBinaryOperator;
 
 /**
- * The least and the most that a limit can have been in one period, given its changes and grants.
+ * The least and the most that a limit's size plus its grants can have been in one period. Nothing
+ * is admitted beyond that, although a cut leaves the period's limit at what is used and held.
  */
 final class SizeBounds {
   /** A size that was put between {@code first} and {@code heard}, and replaced by {@code last}. */
@@ -16,9 +16,6 @@ final class SizeBounds {
     long heard;
     long last = Long.MAX_VALUE;
     long size;
-
-    /** Above {@code size} where a cut stopped at what was used or held. */
-    long most;
 
     boolean mayFollow(Span before) {
       return before.first <= heard && first <= before.last;
@@ -37,19 +34,14 @@ final class SizeBounds {
   /** Facts whose times were not kept lie before this, and are held to the first size. */
   private final long firstPut;
 
-  /** {@code mostTaken} bounds {@code used + held} between two ticks, which is where a cut stops. */
-  SizeBounds(
-      LimitEvidence limit,
-      long periodStartMs,
-      AuditSettings settings,
-      LongBinaryOperator mostTaken) {
+  SizeBounds(LimitEvidence limit, long periodStartMs, AuditSettings settings) {
     mayEndAt = limit.period(periodStartMs).mayEndAt;
     for (SentChange change : limit.changes) {
       Span span = new Span();
       span.first = settings.tickNoLaterThan(change.sentAt);
       span.heard = settings.tickNoEarlierThan(change.acknowledgedAt);
       span.size = change.amount;
-      span.most = change.amount;
+
       spans.add(span);
     }
     for (Span span : spans) {
@@ -57,8 +49,11 @@ final class SizeBounds {
           .filter(later -> later.first > span.heard)
           .forEach(later -> span.last = Math.min(span.last, later.heard));
     }
-    spans.forEach(span -> stopIfCut(span, mostTaken));
-    keepThroughRaises();
+    for (Span span : spans) {
+      if (spans.stream().anyMatch(before -> span.mayFollow(before) && before.size > span.size)) {
+        cuts.add(new Cut(span.first, span.heard));
+      }
+    }
     firstPut = spans.stream().mapToLong(span -> span.first).min().orElse(0);
     Flow grants = new Flow();
     for (SentChange grant : limit.grants) {
@@ -86,7 +81,7 @@ final class SizeBounds {
     long most = 0;
     for (Span span : spans) {
       if (mayBeInForce(span, from, to)) {
-        most = Math.max(most, span.most);
+        most = Math.max(most, span.size);
       }
     }
     return most + granted.atMost(to);
@@ -94,33 +89,5 @@ final class SizeBounds {
 
   private boolean mayBeInForce(Span span, long from, long to) {
     return span.first <= Math.max(to, firstPut) && Math.min(from, mayEndAt) <= span.last;
-  }
-
-  private void stopIfCut(Span span, LongBinaryOperator mostTaken) {
-    if (spans.stream().anyMatch(before -> span.mayFollow(before) && before.size > span.size)) {
-      long largest =
-          spans.stream()
-              .filter(it -> it.first <= span.heard)
-              .mapToLong(it -> it.size)
-              .max()
-              .orElseThrow();
-      span.most = Math.clamp(mostTaken.applyAsLong(span.first, span.heard), span.size, largest);
-      cuts.add(new Cut(span.first, span.heard));
-    }
-  }
-
-  /** A raise or a delete leaves the limit where an earlier cut stopped, if that is higher. */
-  private void keepThroughRaises() {
-    for (boolean grew = true; grew; ) {
-      grew = false;
-      for (Span span : spans) {
-        for (Span before : spans) {
-          if (span.mayFollow(before) && before.size <= span.size && before.most > span.most) {
-            span.most = before.most;
-            grew = true;
-          }
-        }
-      }
-    }
   }
 }

@@ -29,9 +29,8 @@ final class UsageRules {
       reporter.tally().readsJudged++;
       explain(read);
     }
-    neverFalls(Promise.P7, "used", Reading::used, BEGINNING, endOfTime);
-    neverFalls(
-        Promise.P7, "used + overage", read -> read.used() + read.overage(), BEGINNING, endOfTime);
+    neverFalls("used", Reading::used);
+    neverFalls("used + overage", read -> read.used() + read.overage());
     limitFallsOnlyByCuts();
   }
 
@@ -62,26 +61,47 @@ final class UsageRules {
   }
 
   private boolean hasASizeThatWasPut(Reading read) {
-    return atLeast(
-            read, Promise.P2, "limit", read.limit(), period.size.least(read.from(), read.to()))
-        && atMost(
-            read, Promise.P2, "limit", read.limit(), period.size.most(read.from(), read.to()));
+    long from = read.from();
+    long to = read.to();
+    long most = Math.max(period.size.most(from, to), mostKeptFromCuts(read));
+    return atLeast(read, Promise.P2, "limit", read.limit(), period.size.least(from, to))
+        && atMost(read, Promise.P2, "limit", read.limit(), most);
+  }
+
+  /** A cut takes nothing that is used or held. */
+  private long mostKeptFromCuts(Reading read) {
+    if (period.size.cuts.stream().allMatch(cut -> cut.first() > read.to())) {
+      return 0;
+    }
+    long taken = read.closed() ? read.used() : period.mostTaken(read.from(), read.to());
+    return Math.min(taken, period.size.most(BEGINNING, read.to()));
   }
 
   private void limitFallsOnlyByCuts() {
     List<SizeBounds.Cut> cuts = new ArrayList<>(period.size.cuts);
     cuts.sort(Comparator.comparingLong(SizeBounds.Cut::first));
+    ToLongFunction<Reading> landed =
+        read -> read.limit() > mostKeptFromCuts(read) ? read.limit() : 0;
     long uncutFrom = BEGINNING;
     for (SizeBounds.Cut cut : cuts) {
-      neverFalls(Promise.P2, "limit", Reading::limit, uncutFrom, cut.first());
+      neverFalls(Promise.P2, "limit", Reading::limit, landed, uncutFrom, cut.first());
       uncutFrom = Math.max(uncutFrom, cut.heard());
     }
-    neverFalls(Promise.P2, "limit", Reading::limit, uncutFrom, endOfTime);
+    neverFalls(Promise.P2, "limit", Reading::limit, landed, uncutFrom, endOfTime);
   }
 
-  /** Compares the reads that lie wholly between two ticks. */
+  private void neverFalls(String what, ToLongFunction<Reading> figure) {
+    neverFalls(Promise.P7, what, figure, figure, BEGINNING, endOfTime);
+  }
+
+  /** Compares each read that lies wholly between two ticks with the earlier ones' {@code floor}. */
   private void neverFalls(
-      Promise promise, String what, ToLongFunction<Reading> figure, long after, long before) {
+      Promise promise,
+      String what,
+      ToLongFunction<Reading> figure,
+      ToLongFunction<Reading> floor,
+      long after,
+      long before) {
     List<Reading> reads =
         period.evidence.readings.stream()
             .filter(read -> after < read.from() && read.to() < before)
@@ -91,7 +111,7 @@ final class UsageRules {
     int ended = 0;
     for (Reading read : sorted(reads, Reading::from)) {
       for (; ended < byEnd.size() && byEnd.get(ended).to() < read.from(); ended++) {
-        highest = Math.max(highest, figure.applyAsLong(byEnd.get(ended)));
+        highest = Math.max(highest, floor.applyAsLong(byEnd.get(ended)));
       }
       if (figure.applyAsLong(read) < highest) {
         reporter.report(

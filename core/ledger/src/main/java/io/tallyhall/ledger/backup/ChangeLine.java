@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param version that a PUT or DELETE gave the limit; 0 if its answer was not logged
  * @param periodStartMs from a grant's answer, or from the row that has the {@code periodLimit}
  * @param periodLimit the current period's limit once a PUT was answered, if that was read
+ * @param periodUsed from the same row
  */
 public record ChangeLine(
     String place,
@@ -24,7 +25,8 @@ public record ChangeLine(
     long timeMs,
     long version,
     @Nullable Long periodStartMs,
-    @Nullable Long periodLimit)
+    @Nullable Long periodLimit,
+    @Nullable Long periodUsed)
     implements LoggedChange {
   private static final long UNDATED = 0;
 
@@ -38,7 +40,7 @@ public record ChangeLine(
       long timeMs,
       long version,
       @Nullable Long periodStartMs) {
-    this(place, request, timeMs, timeMs, version, periodStartMs, null);
+    this(place, request, timeMs, timeMs, version, periodStartMs, null, null);
   }
 
   public static ChangeLine undated(String place, Request.LimitChange change) {
@@ -53,6 +55,7 @@ public record ChangeLine(
   public void write(ByteWriter out) {
     out.string(request.workspace()).string(name()).varint(sentAtMs).varint(timeMs).varint(version);
     out.fixed64(PastChange.idOf(request)).varint(periodLimit == null ? 0 : periodLimit + 1);
+    out.varint(periodUsed == null ? 0 : periodUsed + 1);
     long startMs = periodStartMs == null ? timeMs : periodStartMs;
     switch (request) {
       case Request.PutLimit put -> put.spec().write(out.u8(0).varint(put.size()).varint(startMs));
@@ -98,7 +101,8 @@ public record ChangeLine(
         timeMs,
         version,
         periodStartMs != null || !isGrant() ? periodStartMs : other.periodStartMs,
-        periodLimit);
+        periodLimit,
+        periodUsed);
   }
 
   /** Whether it is a resend of that earlier line. A key that was forgotten can be used again. */

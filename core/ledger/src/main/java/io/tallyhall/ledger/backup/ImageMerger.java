@@ -58,6 +58,9 @@ public final class ImageMerger {
   private long forgottenThroughMs;
   private long restoredAtMs;
 
+  /** By the last image of a range that had been used, which shows the old cluster's format. */
+  private boolean cutsFall = true;
+
   public ImageMerger(MergeInput input) {
     this.input = input;
     lostKeys = new ArrayList<>(input.lostKeys());
@@ -87,6 +90,7 @@ public final class ImageMerger {
         };
     Ledger image = LedgerImage.restore(bounds, sink, NO_CALENDAR, pieces.iterator());
     imageTimes.put(used.first(), image.timeMs());
+    cutsFall = image.timeMs() == 0 ? cutsFall : image.usesFormat6();
     if (!bounds.equals(used)) {
       behind.add(new Behind(used, image.timeMs(), image.timeMs() != 0));
     }
@@ -236,6 +240,6 @@ public final class ImageMerger {
   }
 
   private WorkspaceMerger workspace(String name) {
-    return open.computeIfAbsent(name, _ -> new WorkspaceMerger(name, input, report));
+    return open.computeIfAbsent(name, _ -> new WorkspaceMerger(name, input, report, cutsFall));
   }
 }

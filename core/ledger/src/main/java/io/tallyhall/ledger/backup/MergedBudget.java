@@ -5,23 +5,35 @@ import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.BudgetCounters;
+import io.tallyhall.ledger.budget.Pool;
 import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /** One limit's totals for one period, over all holders, and the logged work that fell into it. */
 final class MergedBudget {
   /** No hold is open for longer, even through an outage. */
   private static final long LONGEST_HOLD_MS = Rules.MAX_TTL_MS + WorkBiller.MISDATED_MS;
 
-  /** Logged work. That of a hold was done at some time after {@code timeMs}. */
-  private record Work(long timeMs, long amount, boolean isCharge, boolean mayHaveHeld) {}
+  /**
+   * Logged work. That of a hold was done at some time after {@code timeMs}.
+   *
+   * @param covered the part that an open hold of the images had
+   * @param fitted the part that is known to be no overage
+   */
+  private record Work(
+      long timeMs, long amount, long covered, long fitted, boolean isCharge, boolean mayHaveHeld) {
+    boolean endedBefore(TimedChange change) {
+      return timeMs + (mayHaveHeld ? LONGEST_HOLD_MS : 0) < change.fromMs();
+    }
+  }
 
   /** An open hold of the images that no line has ended. */
   private record Open(long expiresAtMs, long amount) {}
 
   final int limit;
+  private final String meter;
   final Period period;
 
   /** Whether the true usage may be more than the images have. */
@@ -52,8 +64,9 @@ final class MergedBudget {
   /** How much of the added work has been given its answer. */
   private long answered;
 
-  MergedBudget(int limit, Period period) {
+  MergedBudget(int limit, String meter, Period period) {
     this.limit = limit;
+    this.meter = meter;
     this.period = period;
   }
 
@@ -67,12 +80,13 @@ final class MergedBudget {
     repaid -= moved;
   }
 
-  void bill(WorkLine line, long amount, boolean wasHeld) {
-    added.add(workOf(line, amount, wasHeld));
+  /** {@code imagedHold} is what the line's hold has in the images, or 0. */
+  void bill(WorkLine line, long amount, long imagedHold, boolean wasHeld) {
+    added.add(workOf(line, amount, Math.min(amount, imagedHold), wasHeld));
   }
 
   void noteLogged(WorkLine line, long amount, boolean mayBeHeld) {
-    logged.add(workOf(line, amount, mayBeHeld));
+    logged.add(workOf(line, amount, 0, mayBeHeld));
   }
 
   void noteHold(long beganMs) {
@@ -84,8 +98,16 @@ final class MergedBudget {
     open.add(new Open(hold.expiresAtMs(), amount));
   }
 
-  boolean hasRoomForHold(long amount, long cap) {
-    return amount == 0 || used + held + amount <= cap;
+  boolean hasRoomForHold(long amount, PeriodLimit allowed) {
+    return amount == 0 || allowed.hasRoomForHolds(used, held + amount);
+  }
+
+  long held() {
+    return held;
+  }
+
+  Pool pool(PeriodLimit allowed) {
+    return allowed.pool(used, held);
   }
 
   void hold(long amount) {
@@ -99,7 +121,7 @@ final class MergedBudget {
 
   /** All that is known to have been done, whether or not it fitted. */
   long work() {
-    return total(sum(used, overage), _ -> true);
+    return total(sum(used, overage), Work::amount);
   }
 
   /** With the open holds that last until then. */
@@ -112,24 +134,47 @@ final class MergedBudget {
 
   /** What must have fitted, since a charge is never overage. */
   long allowed() {
-    return total(used, Work::isCharge);
+    return total(used, work -> work.isCharge ? work.amount : 0);
+  }
+
+  /** As {@link #allowed}, with what holds and logged shortfalls show to have fitted. */
+  long fitted() {
+    return total(used, Work::fitted);
+  }
+
+  /** If nothing was free from the images on, only their holds can have added to what is used. */
+  long mostUsed(boolean nothingWasFree) {
+    return nothingWasFree && !unsure ? total(used, Work::covered) : work();
   }
 
   long leastTakenAt(TimedChange cut) {
+    return total(imagedBefore(cut), work -> work.endedBefore(cut) ? work.amount : 0);
+  }
+
+  /** With what the holds of that moment went on to cover. */
+  long leastUsedIfNoneOwedAt(TimedChange cut) {
     return total(
-        cut.defined() ? used : sum(used, overage),
-        work -> work.timeMs + (work.mayHaveHeld ? LONGEST_HOLD_MS : 0) < cut.fromMs());
+        imagedBefore(cut),
+        work -> work.endedBefore(cut) ? work.amount : work.timeMs < cut.fromMs() ? work.fitted : 0);
+  }
+
+  private long imagedBefore(TimedChange cut) {
+    return cut.defined() ? used : sum(used, overage);
   }
 
   /** No log says what a hold held, or when it ended. */
   long mostTakenAt(TimedChange cut) {
-    boolean mayBeHeld =
-        cut.defined()
-            || holdsBeganMs.stream()
-                .anyMatch(ms -> ms <= cut.throughMs() && ms + LONGEST_HOLD_MS >= cut.fromMs());
-    return mayBeHeld
-        ? Rules.MAX_AMOUNT
-        : total(sum(used, overage), work -> work.timeMs <= cut.throughMs());
+    return mayHaveHeldAt(cut) ? Rules.MAX_AMOUNT : workBegunBy(cut);
+  }
+
+  boolean mayHaveHeldAt(TimedChange cut) {
+    return cut.defined()
+        || holdsBeganMs.stream()
+            .anyMatch(ms -> ms <= cut.throughMs() && ms + LONGEST_HOLD_MS >= cut.fromMs());
+  }
+
+  long workBegunBy(TimedChange cut) {
+    return total(sum(used, overage), work -> work.timeMs <= cut.throughMs() ? work.amount : 0);
   }
 
   /** The overage that stays once the holds are released; 0 unless the log has added to it. */
@@ -156,17 +201,22 @@ final class MergedBudget {
    * The images and the log each count no work twice, so neither does the greater of them. It is
    * exact if the log has the whole period.
    */
-  private long total(long imaged, Predicate<Work> which) {
-    long known = sumOf(added, which, imaged);
-    return unsure ? Math.max(known, sumOf(logged, which, 0)) : known;
+  private long total(long imaged, ToLongFunction<Work> part) {
+    long known = sumOf(added, part, imaged);
+    return unsure ? Math.max(known, sumOf(logged, part, 0)) : known;
   }
 
-  private static long sumOf(List<Work> lines, Predicate<Work> which, long start) {
-    return lines.stream().filter(which).mapToLong(Work::amount).reduce(start, MergedBudget::sum);
+  private static long sumOf(List<Work> lines, ToLongFunction<Work> part, long start) {
+    return lines.stream().mapToLong(part).reduce(start, MergedBudget::sum);
   }
 
-  private static Work workOf(WorkLine line, long amount, boolean mayHaveHeld) {
-    return new Work(line.timeMs(), amount, line.op() == Op.CHARGE && !mayHaveHeld, mayHaveHeld);
+  private Work workOf(WorkLine line, long amount, long covered, boolean mayHaveHeld) {
+    boolean isCharge = line.op() == Op.CHARGE && !mayHaveHeld;
+    long fitted =
+        isCharge
+            ? amount
+            : Math.max(line.unanswered() ? 0 : covered, line.leastFitted(meter, amount));
+    return new Work(line.timeMs(), amount, covered, fitted, isCharge, mayHaveHeld);
   }
 
   private static long sum(long one, long other) {

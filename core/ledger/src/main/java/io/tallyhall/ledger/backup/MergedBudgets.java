@@ -42,6 +42,7 @@ final class MergedBudgets {
 
   private final String workspace;
   private final MergeInput.Calendar calendar;
+  private final boolean cutsFall;
   private final Map<Integer, NavigableMap<Long, MergedBudget>> periodsByLimit = new TreeMap<>();
   private final Map<MergedBudget, PeriodLimit> allowed = new HashMap<>();
 
@@ -59,8 +60,9 @@ final class MergedBudgets {
   private long homeTimeMs = Long.MIN_VALUE;
   private long imagedAtMs = Long.MIN_VALUE;
 
-  MergedBudgets(String workspace, MergeInput.Calendar calendar) {
+  MergedBudgets(String workspace, MergeInput.Calendar calendar, boolean cutsFall) {
     this.workspace = workspace;
+    this.cutsFall = cutsFall;
     this.calendar = calendar;
   }
 
@@ -262,7 +264,9 @@ final class MergedBudgets {
     if (stored != null) {
       return stored;
     }
-    MergedBudget made = new MergedBudget(limit, period.within(gapAround(limit, timeMs)));
+    MergedBudget made =
+        new MergedBudget(
+            limit, limitSet().limit(limit).spec().meter(), period.within(gapAround(limit, timeMs)));
     periodsOf(limit).put(made.period.startMs(), made);
     return made;
   }
@@ -301,6 +305,7 @@ final class MergedBudgets {
             .findFirst()
             .orElse(limitSet().limit(budget.limit).size());
     PeriodLimit limit = imagedLimitOf(budget, firstSize);
+    limit.continueCut(budget, isCutInEveryImage(budget));
     for (Replayed each : changes) {
       if (each.granted != null) {
         if (each.granted.equals(budget)) {
@@ -312,7 +317,7 @@ final class MergedBudgets {
         limit.beginWith(each.change);
       }
     }
-    limit.settle(budget.allowed(), budget.takenAt(limit.lastCutMs()));
+    limit.settle(budget);
     return limit;
   }
 
@@ -322,7 +327,7 @@ final class MergedBudgets {
         budget.limit < imaged.limits().size() ? imaged.limit(budget.limit).size() : sizeIfNew;
     Account home = homeOf(budget);
     if (home == null) {
-      return new PeriodLimit(size, size, size, Map.of());
+      return new PeriodLimit(size, size, size, Map.of(), cutsFall);
     }
     Pool pool = home.preview(budget.limit, budget.period.middleMs()).pool();
     Limit atHome = homesLimits().limit(budget.limit);
@@ -334,7 +339,20 @@ final class MergedBudgets {
         resized && (isLast || current) ? size : pool.size(),
         resized && current ? pool.capFor(size) : pool.capOncePaid(),
         pool.cap(),
-        pool.grants());
+        pool.grants(),
+        cutsFall || pool.falls());
+  }
+
+  /** Home is copied before its holders, so a cut that had settled by then binds them all. */
+  private boolean isCutInEveryImage(MergedBudget budget) {
+    if (homes.isEmpty() || budget.limit >= homes.getLast().limitSet().limits().size()) {
+      return false;
+    }
+    Account first = homes.getLast();
+    Pool pool = first.preview(budget.limit, budget.period.middleMs()).pool();
+    return pool.falls()
+        && !pool.isBeingCut()
+        && first.limitSet().limit(budget.limit).equals(imaged.limit(budget.limit));
   }
 
   /** The newest that has the period stored, or else the limit. Null if none has. */
@@ -358,9 +376,8 @@ final class MergedBudgets {
   }
 
   private void add(MergedBudget budget, List<RestoreItem> items) {
-    Pool pool = limitOf(budget).pool();
+    Pool pool = budget.pool(limitOf(budget));
     BudgetCounters counters = budget.counters(pool.cap());
-    long cap = counters.free() + counters.used() + counters.held();
     List<String> keys = List.copyOf(pool.grants().keySet());
     for (int from = 0; from == 0 || from < keys.size(); from += GRANTS_PER_ITEM) {
       Map<String, Long> grants = new TreeMap<>();
@@ -368,13 +385,9 @@ final class MergedBudgets {
           .forEach(key -> grants.put(key, pool.grants().get(key)));
       items.add(
           new RestoreItem.OfPeriod(
-              workspace,
-              budget.limit,
-              budget.period,
-              new Pool(pool.size(), cap, 0, 0, grants),
-              counters));
+              workspace, budget.limit, budget.period, pool.withGrants(grants), counters));
     }
-    if (counters.overage() > 0 && counters.held() > 0) {
+    if ((counters.overage() > 0 || pool.falls()) && counters.held() > 0) {
       items.add(
           new RestoreItem.OfDebt(Position.home(workspace), workspace, budget.limit, budget.period));
     }

@@ -12,13 +12,17 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one period allows, as the changes since the backup are made again by home's rules. A cut
- * stops at what was taken at its moment, which the logs may only bound, so the cap has bounds too.
+ * What one period allows, as the changes since the backup are made again by home's rules. Where a
+ * cut ends depends on what was used and held at its moment, which the logs may only bound, so the
+ * cap has bounds too.
  */
 final class PeriodLimit {
   private record Bounds(long least, long most) {}
 
   private final Map<String, Long> grants;
+
+  /** False for a cluster from before format 6, whose cuts stopped. */
+  private final boolean cutsFall;
 
   /** From each change on. */
   private final NavigableMap<Long, Bounds> since = new TreeMap<>();
@@ -26,6 +30,11 @@ final class PeriodLimit {
   private long size;
   private long least;
   private long most;
+
+  /** The cap if nothing were used or held. */
+  private long aim;
+
+  private @Nullable FallingCut cut;
 
   /** The cap if no cut had taken anything. */
   private long uncut;
@@ -39,7 +48,9 @@ final class PeriodLimit {
   private @Nullable String contradiction;
 
   /** The two caps differ while a cut is under way. */
-  PeriodLimit(long size, long capOnceCut, long uncut, Map<String, Long> grants) {
+  PeriodLimit(long size, long capOnceCut, long uncut, Map<String, Long> grants, boolean cutsFall) {
+    this.cutsFall = cutsFall;
+    this.aim = capOnceCut;
     this.size = size;
     this.least = capOnceCut;
     this.uncut = Math.max(capOnceCut, uncut);
@@ -49,7 +60,18 @@ final class PeriodLimit {
     since.put(Long.MIN_VALUE, new Bounds(least, most));
   }
 
-  /** The images' own until {@link #settle}. */
+  /**
+   * For a cut that the images have.
+   *
+   * @param bindsEveryImage whether each holder obeyed it before its image was taken
+   */
+  void continueCut(MergedBudget budget, boolean bindsEveryImage) {
+    if (cutsFall && most > aim) {
+      cut = new FallingCut(0, Math.min(most, budget.mostUsed(bindsEveryImage)), lacking);
+    }
+  }
+
+  /** Once no hold is open. The images' own until {@link #settle}. */
   long cap() {
     return cap;
   }
@@ -60,20 +82,31 @@ final class PeriodLimit {
     return then == null ? cap : Math.clamp(cap, then.least, then.most);
   }
 
-  long lastCutMs() {
-    return lastCutMs;
+  /** Whether that much can have been used and held together, beside the work that surely fitted. */
+  boolean hasRoomForHolds(long used, long held) {
+    return cut == null ? used + held <= cap : Math.max(used, cut.least()) + held <= most;
   }
 
-  Pool pool() {
-    return new Pool(size, cap, 0, 0, grants);
+  /** Beside holds that are still open. */
+  Pool pool(long used, long held) {
+    long taken = cut == null ? 0 : Math.clamp(most - held, cut.least(), cut.most());
+    long now = Math.max(cut == null ? cap : aim, Math.max(used, taken) + held);
+    return new Pool(size, now, cut == null ? 0 : now - aim, 0, true, grants);
+  }
+
+  private long capFor(long newSize) {
+    return Pool.of(size).withGrants(grants).capFor(newSize);
   }
 
   /** For a PUT within the period. No change but a cut lowers the cap. */
   void resize(TimedChange change, MergedBudget budget) {
     long newSize = sizeOf(change);
-    long target = pool().capFor(newSize);
+    long target = capFor(newSize);
+    long leastBefore = least;
+    boolean cuts = newSize < size || (cutsFall && newSize == size && target < aim);
+    aim = cuts ? target : Math.max(aim, target);
     uncut = Math.max(uncut, target);
-    if (newSize < size) {
+    if (cuts) {
       least = Math.min(least, budget.leastTakenAt(change));
       most = Math.min(most, budget.mostTakenAt(change));
       lastCutMs = change.atMs();
@@ -91,7 +124,33 @@ final class PeriodLimit {
     } else if (read != null) {
       contradiction = "a change that explains the period_limit of " + change.line().place();
     }
+    if (cuts && cutsFall) {
+      cut = restOf(change, budget, read, leastBefore);
+    }
+    least = cut == null ? least : Math.max(aim, cut.least());
     since.put(change.atMs(), new Bounds(least, most));
+  }
+
+  /**
+   * @param read the period's limit just after the cut, if that was logged
+   */
+  private FallingCut restOf(
+      TimedChange change, MergedBudget budget, @Nullable Long read, long leastCapBefore) {
+    long mostTaken = read == null ? budget.mostTakenAt(change) : read;
+    long used = cut == null ? 0 : cut.least();
+    if (mostTaken < leastCapBefore) {
+      used = Math.max(used, budget.leastUsedIfNoneOwedAt(change));
+    } else if (read == null && !budget.mayHaveHeldAt(change)) {
+      used = Math.max(used, Math.min(leastCapBefore, budget.leastTakenAt(change)));
+    }
+    if (read != null) {
+      used = Math.max(used, Objects.requireNonNullElse(change.line().periodUsed(), 0L));
+    }
+    return new FallingCut(
+        used,
+        Math.min(most, budget.workBegunBy(change)),
+        "the period_limit of %s with its period_start and period_used, and each shortfall: work near that cut may be usage or overage"
+            .formatted(change.line().place()));
   }
 
   /** Null if it may have been read in a later period, whose limit is just the size. */
@@ -107,7 +166,9 @@ final class PeriodLimit {
   /** For a PUT before the period began. */
   void beginWith(TimedChange change) {
     size = sizeOf(change);
-    uncut = pool().capFor(size);
+    uncut = capFor(size);
+    aim = uncut;
+    cut = null;
     least = uncut;
     most = uncut;
     since.put(Long.MIN_VALUE, new Bounds(least, most));
@@ -120,8 +181,10 @@ final class PeriodLimit {
           "a limit may have " + Pool.MAX_GRANTS + " grants in one period");
     }
     grants.put(grant.key(), grant.amount());
-    least = Math.min(least + grant.amount(), Rules.MAX_AMOUNT);
-    most = Math.min(most + grant.amount(), Rules.MAX_AMOUNT);
+    aim = Math.min(aim + grant.amount(), Rules.MAX_AMOUNT);
+    long raise = cut == null ? grant.amount() : 0;
+    least = Math.clamp(least + raise, aim, Rules.MAX_AMOUNT);
+    most = Math.clamp(most + raise, aim, Rules.MAX_AMOUNT);
     uncut = Math.min(uncut + grant.amount(), Rules.MAX_AMOUNT);
     since.put(change.atMs(), new Bounds(least, most));
   }
@@ -129,21 +192,33 @@ final class PeriodLimit {
   /**
    * After the last change. Within its bounds the cap fits what is taken, so that no overage is
    * billed that may not be true, and no budget is free that may not have been.
-   *
-   * @param allowed what is known to have fitted
    */
-  void settle(long allowed, long taken) {
-    if (allowed > most) {
+  void settle(MergedBudget budget) {
+    long allowed = cut == null ? budget.allowed() : budget.fitted();
+    if (allowed > (cut == null ? most : Math.max(aim, cut.most()))) {
       contradiction = "a raise, grant or hold that gave room to the allowed work";
       most = uncut;
     }
-    least = Math.clamp(allowed, least, most);
-    cap = Math.clamp(taken, least, most);
+    if (cut == null) {
+      least = Math.clamp(allowed, least, most);
+      cap = Math.clamp(budget.takenAt(lastCutMs), least, most);
+    } else {
+      long used = Math.clamp(allowed, cut.least(), most);
+      cut = new FallingCut(used, Math.max(used, cut.most()), cut.lacking());
+      cap = Math.max(aim, cut.most());
+    }
   }
 
-  /** What the logs lack to determine the cap; null if nothing. */
-  @Nullable String missing() {
-    return contradiction != null || least == most ? contradiction : lacking;
+  /** What the logs lack to determine the cap, beside the holds that are open; null if nothing. */
+  @Nullable String missing(long held) {
+    if (contradiction != null) {
+      return contradiction;
+    } else if (cut == null) {
+      return least == most ? null : lacking;
+    }
+    return cut.least() == cut.most() || Math.min(most, cut.most() + held) <= aim
+        ? null
+        : cut.lacking();
   }
 
   static long sizeOf(TimedChange put) {

@@ -92,7 +92,9 @@ record WorkBiller(MergedBudgets budgets, MergeInput input, KeyGaps gaps, Doubts 
       if (inDoubt) {
         budget.unsure = true;
       } else {
-        budget.bill(line, limitSet.amountOn(limit, asked), held);
+        boolean commits = hold != null && IntStream.of(hold.limits()).anyMatch(id -> id == limit);
+        long imagedHold = hold != null && commits ? limitSet.amountOn(limit, hold.cost()) : 0;
+        budget.bill(line, limitSet.amountOn(limit, asked), imagedHold, held);
       }
       if (work().mayBeLoggedTwice(line)) {
         doubts.add(

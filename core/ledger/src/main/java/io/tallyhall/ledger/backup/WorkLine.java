@@ -64,6 +64,11 @@ public record WorkLine(
         unanswered);
   }
 
+  /** How much of its {@code amount} on that meter fitted every limit; 0 if the log does not say. */
+  long leastFitted(String meter, long amount) {
+    return shortfall.toMap().containsKey(meter) ? Math.max(0, amount - shortfall.get(meter)) : 0;
+  }
+
   boolean mayHaveHeld() {
     return op == Op.COMMIT || !namesItsCall;
   }

@@ -46,11 +46,11 @@ final class WorkspaceMerger {
   private final Doubts doubts = new Doubts();
   private long countedThroughMs = Long.MIN_VALUE;
 
-  WorkspaceMerger(String name, MergeInput input, MergeReport report) {
+  WorkspaceMerger(String name, MergeInput input, MergeReport report, boolean cutsFall) {
     this.name = name;
     this.input = input;
     this.report = report;
-    budgets = new MergedBudgets(name, input.calendar());
+    budgets = new MergedBudgets(name, input.calendar(), cutsFall);
   }
 
   String name() {
@@ -183,7 +183,7 @@ final class WorkspaceMerger {
       if (!budget.hasAddedWork() && budget.period.endMs() <= budgets.homeTimeMs()) {
         continue;
       }
-      String missing = budgets.limitOf(budget).missing();
+      String missing = budgets.limitOf(budget).missing(budget.held());
       if (missing != null) {
         doubts.add(budget.limit, budget.period, missing);
       }
@@ -280,7 +280,7 @@ final class WorkspaceMerger {
     MergedBudget[] held = budgetsOf(hold);
     for (MergedBudget budget : held) {
       long amount = budgets.limitSet().amountOn(budget.limit, hold.cost());
-      if (!budget.hasRoomForHold(amount, budgets.limitOf(budget).cap())) {
+      if (!budget.hasRoomForHold(amount, budgets.limitOf(budget))) {
         return false;
       }
     }

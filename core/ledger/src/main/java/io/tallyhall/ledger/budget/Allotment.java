@@ -83,9 +83,9 @@ public final class Allotment {
     return repaid;
   }
 
-  /** If so, nothing is free here. */
-  public boolean isInDebt() {
-    return debt > repaid;
+  /** What freed budget must pay before any of it is free again. Unless 0, nothing is free here. */
+  public long arrears() {
+    return debt - repaid + (pool.falls() ? pool.owed() : 0);
   }
 
   public BudgetCounters counters() {
@@ -116,18 +116,24 @@ public final class Allotment {
     repay();
   }
 
-  /** Must follow whatever frees budget at home, before anything else can take it. */
+  /**
+   * Must follow whatever frees budget at home, before anything else can take it. What falls away
+   * with a cut pays no overage.
+   */
   public void repay() {
-    if (isInDebt()) {
+    if (pool.falls()) {
+      payCut();
+    }
+    if (debt > repaid) {
       long paid = Math.min(free, debt - repaid);
       take(paid);
       repaid += paid;
     }
   }
 
-  /** Makes every holder send what it frees to home, where it repays the debt. */
-  public void gatherIfInDebt() {
-    if (isInDebt() && !isGathered()) {
+  /** Makes every holder send what it frees to home, where it pays the arrears. */
+  public void gatherIfInArrears() {
+    if (arrears() > 0 && !isGathered()) {
       round++;
     }
   }
@@ -154,9 +160,9 @@ public final class Allotment {
     claimsPaid += amount;
   }
 
-  /** A budget in debt stays gathered. */
+  /** A budget in arrears stays gathered. */
   public void enterRound(long newRound) {
-    if (!isInDebt() || newRound % 2 == 1) {
+    if (arrears() == 0 || newRound % 2 == 1) {
       round = Math.max(round, newRound);
     }
   }
@@ -195,42 +201,30 @@ public final class Allotment {
     }
   }
 
-  /**
-   * At home. A cut takes what the pool has now, and the rest as holders return it. Any other change
-   * takes nothing, even if an earlier cut stopped above the new size.
-   */
-  public void resize(long size, long limitSetVersion) {
-    long floor = size < pool.size() ? 0 : pool.capOncePaid();
-    aimAt(Math.max(floor, pool.capFor(size)), size, limitSetVersion);
-  }
-
-  /** As {@link #resize}, except that a raise too may lower the cap. */
-  public void resizeAsVersion1(long size, long limitSetVersion) {
-    aimAt(pool.capFor(size), size, limitSetVersion);
-  }
-
-  private void aimAt(long target, long size, long limitSetVersion) {
+  /** At home. A cut takes what the pool has now, and the rest as it comes back. */
+  public void resize(long size, ResizeRule rule, long limitSetVersion) {
+    long target = rule.aim(pool, size);
     long cap = Math.max(target, pool.cap());
     free += cap - pool.cap();
-    pool = new Pool(size, cap, cap - target, limitSetVersion, pool.grants());
+    boolean falls = rule == ResizeRule.CUT_FALLS;
+    pool = new Pool(size, cap, cap - target, limitSetVersion, falls, pool.grants());
     repay();
     payCut();
   }
 
-  /** At home, once every holder has returned what it had at that version: the cut stops here. */
+  /** At home, once every holder has returned what it had at that version. */
   public void endCut(long limitSetVersion) {
-    if (pool.owed() > 0 && pool.cutVersion() <= limitSetVersion) {
+    if (pool.isBeingCut() && pool.cutVersion() <= limitSetVersion) {
       payCut();
-      pool = new Pool(pool.size(), pool.cap(), 0, 0, pool.grants());
+      long owed = pool.falls() ? pool.owed() : 0;
+      pool = new Pool(pool.size(), pool.cap(), owed, 0, pool.falls(), pool.grants());
     }
   }
 
   public void grant(String key, long amount) {
-    Map<String, Long> grants = new TreeMap<>();
-    grants.putAll(pool.grants());
-    grants.put(key, amount);
+    rememberGrants(Map.of(key, amount));
     free += amount;
-    pool = new Pool(pool.size(), pool.cap() + amount, pool.owed(), pool.cutVersion(), grants);
+    pool = pool.with(pool.cap() + amount, pool.owed());
     repay();
   }
 
@@ -238,7 +232,7 @@ public final class Allotment {
   void rememberGrants(Map<String, Long> more) {
     Map<String, Long> grants = new TreeMap<>(pool.grants());
     grants.putAll(more);
-    pool = new Pool(pool.size(), pool.cap(), pool.owed(), pool.cutVersion(), grants);
+    pool = pool.withGrants(grants);
   }
 
   /** Moves a fraction of what is free into the allotment of a holder that a split is making. */
@@ -306,9 +300,7 @@ public final class Allotment {
     long paid = Math.min(free, pool.owed());
     if (paid > 0) {
       take(paid);
-      pool =
-          new Pool(
-              pool.size(), pool.cap() - paid, pool.owed() - paid, pool.cutVersion(), pool.grants());
+      pool = pool.with(pool.cap() - paid, pool.owed() - paid);
     }
   }
 

@@ -34,7 +34,7 @@ public final class Periods {
 
   private final TreeMap<Long, Allotment> byStart = new TreeMap<>();
 
-  /** Periods that are over and have no grants and no cut. Touching one unpacks it. */
+  /** Periods that are over and have no grants and no cut under way. Touching one unpacks it. */
   private PackedPeriods packed = PackedPeriods.NONE;
 
   private @Nullable Allotment lastUsed;
@@ -242,7 +242,7 @@ public final class Periods {
 
   private static boolean canPack(Allotment allotment, long nowMs) {
     Pool pool = allotment.pool();
-    return allotment.period().endMs() <= nowMs && pool.grants().isEmpty() && pool.owed() == 0;
+    return allotment.period().endMs() <= nowMs && pool.grants().isEmpty() && !pool.isBeingCut();
   }
 
   private Allotment get(Period stored) {

@@ -11,23 +11,44 @@ import java.util.TreeMap;
  *
  * @param size the limit's size as last set during this period
  * @param cap this period's limit: all the budget there is, wherever it lies
- * @param owed what a cut still wants back from the holders
- * @param cutVersion the limit set version that made that cut
+ * @param owed what a cut still wants back
+ * @param cutVersion the limit set version that made that cut, until the holders have returned all
+ *     that they had free
+ * @param falls whether the cut also takes what holds give back later. One that was made before
+ *     cluster format 6 stops instead.
  * @param grants amounts by key; never changed in place
  */
-public record Pool(long size, long cap, long owed, long cutVersion, Map<String, Long> grants) {
+public record Pool(
+    long size, long cap, long owed, long cutVersion, boolean falls, Map<String, Long> grants) {
   public static final int MAX_GRANTS = 10_000;
 
   /** What a holder other than home has. */
   static final Pool NONE = of(0);
 
-  public static Pool of(long size) {
-    return new Pool(size, size, 0, 0, Map.of());
+  /** Set in a stored {@code cutVersion}, so that every other pool keeps its bytes. */
+  private static final long FALLS = 1L << 62;
+
+  public Pool {
+    falls &= owed > 0;
   }
 
-  /** The cap if the holders return all that a cut wants. */
+  public static Pool of(long size) {
+    return new Pool(size, size, 0, 0, false, Map.of());
+  }
+
+  /** The cap once a cut has all that it wants. */
   public long capOncePaid() {
     return cap - owed;
+  }
+
+  /** Nothing new is admitted beyond this, whatever holds give back. */
+  public long capForNewWork() {
+    return falls ? capOncePaid() : cap;
+  }
+
+  /** Whether holders may still have free budget that a cut wants. */
+  public boolean isBeingCut() {
+    return owed > 0 && cutVersion != 0;
   }
 
   /** The cap that a limit of this size would have, with this period's grants. */
@@ -36,20 +57,33 @@ public record Pool(long size, long cap, long owed, long cutVersion, Map<String, 
         .reduce(newSize, (sum, grant) -> Math.min(sum + grant, Rules.MAX_AMOUNT));
   }
 
+  /** Whether a cut from before cluster format 6 has stopped above the size and the grants. */
+  public boolean hasStoppedShort() {
+    return capOncePaid() > capFor(size);
+  }
+
+  public Pool withGrants(Map<String, Long> others) {
+    return new Pool(size, cap, owed, cutVersion, falls, others);
+  }
+
+  Pool with(long newCap, long newOwed) {
+    return new Pool(size, newCap, newOwed, cutVersion, falls, grants);
+  }
+
   public void write(ByteWriter out) {
-    out.varint(size).varint(cap).varint(owed).varint(cutVersion);
+    out.varint(size).varint(cap).varint(owed).varint(falls ? cutVersion | FALLS : cutVersion);
     out.list(grants.entrySet(), (grant, to) -> to.string(grant.getKey()).varint(grant.getValue()));
   }
 
   public static Pool read(ByteReader in) {
-    return new Pool(in.varint(), in.varint(), in.varint(), in.varint(), readGrants(in));
-  }
-
-  private static Map<String, Long> readGrants(ByteReader in) {
+    long size = in.varint();
+    long cap = in.varint();
+    long owed = in.varint();
+    long cut = in.varint();
     Map<String, Long> grants = new TreeMap<>();
     for (int left = in.count(); left > 0; left--) {
       grants.put(in.string(), in.varint());
     }
-    return grants;
+    return new Pool(size, cap, owed, cut & ~FALLS, (cut & FALLS) != 0, grants);
   }
 }

@@ -14,6 +14,7 @@ import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.PendingClaim;
 import io.tallyhall.ledger.RestoreItem;
+import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.claims.DenialGrounds;
 import io.tallyhall.ledger.limits.Cost;
@@ -124,6 +125,40 @@ class ImageMergerTest {
     assertThat(merger.add(Bounds.ALL, pieces, Bounds.ALL))
         .anyMatch(item -> item instanceof RestoreItem.OfPeriod day && day.counters().used() == 60);
     assertThat(merger.report().unsure).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 800})
+  void aCutInAClusterFromBeforeFormat6StopsWhereItDid(long periodLimit) {
+    Ledger image = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
+    image.beginEntry(5, NOW_MS);
+    LimitSpec spec = LimitSpec.of("t", PeriodKind.DAY);
+    var put = new Request.PutLimit("w", "t", spec, 1_000, null, 0);
+    image.apply(new Command.Change(HOME, put, new Period(0, 86_400_000), false));
+    var cut = new Request.PutLimit("w", "t", spec, 100, null, 0);
+    Long read = periodLimit == 0 ? null : periodLimit;
+    var change = new ChangeLine("", cut, 2_000, 2_000, 2, null, read, null);
+    List<WorkLine> lines =
+        List.of(
+            new WorkLine("", "w", "charged", Amounts.of("t", 700), 3_000, Op.CHARGE),
+            new WorkLine("", "w", "recorded", Amounts.of("t", 105), 4_000, Op.RECORD));
+    WorkLog work = new WorkLog(lines, key -> "record of " + key);
+    var merger =
+        new ImageMerger(
+            new MergeInput(
+                work, List.of(change), List.of(), 0, 4_000, (_, _, _) -> null, 0, List.of(), 0));
+
+    List<RestoreItem> items = merger.add(Bounds.ALL, piecesOf(image), Bounds.ALL);
+
+    if (read == null) {
+      assertThat(merger.report().undetermined.toString()).contains("a raise, grant or hold");
+    } else {
+      assertThat(merger.report().undetermined).isEmpty();
+      assertThat(items)
+          .filteredOn(RestoreItem.OfPeriod.class::isInstance)
+          .extracting(item -> ((RestoreItem.OfPeriod) item).counters())
+          .containsExactly(new BudgetCounters(0, 800, 0, 0, 5));
+    }
   }
 
   private static List<RestoreItem> merge(Ledger... ranges) {

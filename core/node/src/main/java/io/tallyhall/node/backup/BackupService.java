@@ -248,6 +248,8 @@ public final class BackupService {
   private void restore(LeaderTerm leader, Command.Restore command, Consumer<BackupReply> reply) {
     if (!leader.equals(ranges.termAt(command.bounds().first()))) {
       reply.accept(notLeader());
+    } else if (!leader.node().usesFormat6()) {
+      reply.accept(busy("not every node is known to run release 0.6.0 or later"));
     } else if (!leader.pipeline().knowsTime()) {
       reply.accept(busy(NO_TIME));
     } else if (command.timeMs() > leader.pipeline().nowMs() + MAX_CLOCK_LAG_MS) {

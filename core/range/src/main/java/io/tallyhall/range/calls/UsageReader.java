@@ -65,7 +65,7 @@ final class UsageReader extends CensusWaiter {
     List<LimitUsage> usage = new ArrayList<>();
     for (Budget budget : budgets(account, timeMs)) {
       Allotment pool = account.peek(budget);
-      if (pool.pool().owed() > 0) {
+      if (pool.pool().isBeingCut()) {
         // Half-way through a cut, the cap is neither the old limit nor the new one.
         return null;
       }

@@ -36,6 +36,11 @@ public interface LeaderContext {
     return clusterFormat() >= StepBatch.FORMAT_5;
   }
 
+  /** Whether what release 0.6.0 added may be logged and sent. */
+  default boolean usesFormat6() {
+    return clusterFormat() >= StepBatch.FORMAT_6;
+  }
+
   /** At least one, since the caller is one. */
   int ledRanges();
 

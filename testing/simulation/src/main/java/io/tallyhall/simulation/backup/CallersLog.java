@@ -66,6 +66,7 @@ public final class CallersLog {
                 done.end() / MILLI,
                 done.answer() instanceof Answer.Limit limit ? limit.version() : 0,
                 done.answer() instanceof Answer.Granted granted ? granted.periodStartMs() : null,
+                null,
                 null));
       }
     }
