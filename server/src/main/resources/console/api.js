@@ -8,9 +8,6 @@ import { clickEnded } from "./patch.js";
 /** The server's message for these speaks of charging, which misleads about a read. */
 const UNDECIDED = ["busy", "moving", "unknown"];
 
-/** From a node of 0.4.0, to which a proxy may pass a call. */
-const NO_WORKSPACE_IN_QUERY = "workspace is not a query parameter of this call";
-
 /** @param {string} token */
 export function useToken(token) {
   sessionStorage.setItem("token", token);
@@ -38,23 +35,17 @@ export async function call(path, { body, tolerated = [] } = {}) {
   if (token && /[^!-~]/.test(token)) {
     throw new Error("That is not a token: a token has only ASCII letters, digits and signs.");
   }
-  /** @param {string} to */
-  const send = (to) =>
-    fetch(`/v1/${to}`, {
-      method: body ? "POST" : "GET",
-      headers: {
-        "content-type": "application/json",
-        ...(token ? { authorization: `Bearer ${token}` } : {}),
-      },
-      body: body && JSON.stringify(body),
-      signal: AbortSignal.timeout(15_000),
-    })
-      .then(async (response) => ({ ...(await response.json()), ok: response.ok }))
-      .catch(() => Promise.reject(new Error("This node is not answering.")));
-  let answer = await send(safeForProxies(path));
-  if (answer.message === NO_WORKSPACE_IN_QUERY) {
-    answer = await send(path);
-  }
+  const answer = await fetch(`/v1/${safeForProxies(path)}`, {
+    method: body ? "POST" : "GET",
+    headers: {
+      "content-type": "application/json",
+      ...(token ? { authorization: `Bearer ${token}` } : {}),
+    },
+    body: body && JSON.stringify(body),
+    signal: AbortSignal.timeout(15_000),
+  })
+    .then(async (response) => ({ ...(await response.json()), ok: response.ok }))
+    .catch(() => Promise.reject(new Error("This node is not answering.")));
   await clickEnded();
   if (!answer.ok && !tolerated.includes(answer.status)) {
     throw new Error(

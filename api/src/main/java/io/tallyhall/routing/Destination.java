@@ -19,9 +19,6 @@ final class Destination {
 
   long troubleSinceNanos;
 
-  /** Whether it understands {@link io.tallyhall.api.Request.Relay}. */
-  boolean relays;
-
   long nextPingNanos;
   long nextConnectAheadNanos;
 

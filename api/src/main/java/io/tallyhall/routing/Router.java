@@ -231,11 +231,6 @@ public final class Router {
     sendWaiting(node);
   }
 
-  /** From the transport: whether the node that has just greeted can relay. */
-  public void greeted(String address, boolean relays) {
-    nodes.at(address).relays = relays;
-  }
-
   /** From the transport: the connection ended, and whatever is unanswered may have arrived. */
   public void broken(String address) {
     Answer lost = unknown("the connection to " + address + " broke");
@@ -263,7 +258,7 @@ public final class Router {
     }
     Route route = routes.get(attempt.position);
     Route hint = refusal.route();
-    if (shouldRelay(attempt, from, hint)) {
+    if (shouldRelay(attempt, hint)) {
       attempt.relay = from;
       List<Attempt> joined = attempt.takeJoined();
       offer(from, attempt, remainingMs(attempt));
@@ -300,10 +295,9 @@ public final class Router {
   }
 
   /** A node that still names a leader which this router has long lost can probably reach it. */
-  private boolean shouldRelay(Attempt attempt, Destination from, @Nullable Route hint) {
+  private boolean shouldRelay(Attempt attempt, @Nullable Route hint) {
     return attempt.mayBeRelayed
         && attempt.relay == null
-        && from.relays
         && hint != null
         && hint.leader() != null
         && nodes.isCutOff(hint.leader())

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * one that it will serve.
  *
  * @param token a bearer token, or empty; always empty from a node
- * @param cluster null from a client, and from a node of 0.4.0
+ * @param cluster null from a client, and from a node before 0.5.0
  */
 public record Hello(int version, String token, @Nullable ClusterName cluster) {
   public static final int VERSION = 3;
@@ -40,7 +40,8 @@ public record Hello(int version, String token, @Nullable ClusterName cluster) {
     int start = Frames.begin(out);
     out.fixed64(MAGIC).varint(version).string(token);
     if (cluster != null) {
-      out.u8(CLUSTER_FOLLOWS).fixed64(cluster.id()).bool(cluster.givenByAll());
+      // Without the flag, 0.5.0 would take a node that names no cluster for one of this cluster.
+      out.u8(CLUSTER_FOLLOWS).fixed64(cluster.id()).bool(true);
     }
     Frames.end(out, start);
     return out.toArray();
@@ -62,7 +63,7 @@ public record Hello(int version, String token, @Nullable ClusterName cluster) {
       throw new MalformedException("the token is longer than " + MAX_TOKEN_LENGTH);
     }
     boolean named = in.remaining() > 1 + Long.BYTES && in.u8() == CLUSTER_FOLLOWS;
-    return new Hello(version, token, named ? new ClusterName(in.fixed64(), in.u8() != 0) : null);
+    return new Hello(version, token, named ? new ClusterName(in.fixed64()) : null);
   }
 
   @Override

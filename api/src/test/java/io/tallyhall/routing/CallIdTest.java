@@ -25,15 +25,6 @@ class CallIdTest {
     assertThat(answer(EXTENDED)).isNotIn(first, 0L);
   }
 
-  @Test
-  void aNodeOfAnEarlierReleaseGetsNone() {
-    call();
-    answer(new Answer.Refused(Status.INVALID, RequestCodec.UNKNOWN_TAG + 30));
-
-    assertThat(answer(EXTENDED)).isZero();
-    assertThat(stage.answers).containsExactly(EXTENDED);
-  }
-
   private void call() {
     stage.resender.send(EXTEND, 10_000, stage.answers::add);
   }

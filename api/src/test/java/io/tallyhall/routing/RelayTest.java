@@ -24,8 +24,6 @@ class RelayTest {
   void loseTheLeader() {
     stage.responsive.remove("a");
     stage.router.unreachable("a", "no route to host");
-    stage.router.greeted("b", true);
-    stage.router.greeted("c", true);
   }
 
   @Test
@@ -42,15 +40,6 @@ class RelayTest {
 
   @Test
   void notWhileTheLeaderMayJustHaveDied() {
-    stage.attempt("k", 2_000);
-    assertThat(turnAway()).noneMatch(Request.Relay.class::isInstance);
-  }
-
-  @Test
-  void notThroughANodeOfAnOlderRelease() {
-    stage.router.greeted("b", false);
-    stage.router.greeted("c", false);
-    stage.pass(1_000);
     stage.attempt("k", 2_000);
     assertThat(turnAway()).noneMatch(Request.Relay.class::isInstance);
   }

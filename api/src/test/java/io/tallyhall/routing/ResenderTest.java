@@ -66,18 +66,6 @@ class ResenderTest {
     assertThat(((Answer.Retry) stage.answers.get(0)).message()).contains("upgrade");
   }
 
-  @Test
-  void anOlderLeaderIsAskedForHoldsWithoutTheirLimits() {
-    Position home = Position.home("w");
-    stage.resender.send(new Request.ListHolds("w", home, 10, true), 2_000, stage.answers::add);
-    stage.answerNext(new Answer.Refused(Status.INVALID, "no request has the tag 27"));
-    stage.pass(300);
-
-    assertThat(stage.answerNext(new Answer.Holds(List.of(), null)).request())
-        .isEqualTo(new Request.ListHolds("w", home, 10));
-    assertThat(stage.statuses()).containsExactly(Status.OK);
-  }
-
   @ParameterizedTest
   @EnumSource(names = {"MOVING", "BUSY"})
   void afterALeaderLosesItsTermARefusalIsNotReported(Status status) {
@@ -261,6 +249,27 @@ class ResenderTest {
     stage.pass(900);
     assertThat(stage.sent).isEmpty();
     assertThat(stage.statuses()).containsExactly(Status.UNKNOWN);
+  }
+
+  @Test
+  void aRefusalDoesNotWaitOutALongTimeoutForALostAttempt() {
+    stage.call("k", 60_000);
+    stage.sent.remove();
+    stage.pass(2_100);
+    stage.answerNext(NO_LIMIT);
+    stage.pass(2_200);
+    assertThat(stage.statuses()).containsExactly(Status.UNKNOWN);
+  }
+
+  @Test
+  void aFarLeadersRefusalStillWaitsForItsOtherAnswers() {
+    stage.call("k", 60_000);
+    stage.pass(5_000);
+    while (!stage.sent.isEmpty()) {
+      stage.answerNext(NO_LIMIT);
+      stage.pass(2_050);
+    }
+    assertThat(stage.statuses()).containsExactly(Status.NO_LIMIT);
   }
 
   @Test

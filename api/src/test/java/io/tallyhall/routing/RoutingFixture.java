@@ -123,7 +123,7 @@ final class RoutingFixture implements Transport, Scheduler {
   public void send(String address, long id, long timeoutMs, Request request, Position position) {
     Sent message = new Sent(address, id, timeoutMs, request);
     if (request instanceof Request.TakeTicket && givesTickets) {
-      answer(message, new Answer.Ticket(0));
+      answer(message, new Answer.Ticket(1));
     } else if (!(request instanceof Request.FindRoutes)) {
       sent.add(message);
     } else if (responsive.contains(address)) {

@@ -75,15 +75,6 @@ class TicketsTest implements Resender.Listener {
   }
 
   @Test
-  void aCallerThatAsksAnOlderNodeForATicketGetsNone() {
-    stage.sent.clear();
-    stage.resender.forward(TAKE, TAKE.position(), 2_000, this);
-    stage.answerNext(new Answer.Refused(Status.INVALID, "no request has the tag 28"));
-
-    assertThat(stage.answers).containsExactly(new Answer.Ticket(0));
-  }
-
-  @Test
   void aSlowTicketIsStillUsed() {
     stage.pass(3_000);
     stage.answerNext(new Answer.Ticket(7));
@@ -93,15 +84,15 @@ class TicketsTest implements Resender.Listener {
   }
 
   @Test
-  void aNodeThatKnowsNoTicketsGetsTheChangeWithoutOne() {
-    stage.answerNext(new Answer.Refused(Status.INVALID, "no request has the tag 28"));
-    stage.pass(0);
+  void aLeaderThatGivesNoTicketYetIsAskedAgain() {
+    stage.answerNext(new Answer.Ticket(0));
+    stage.pass(20);
 
-    assertThat(stage.sent).extracting(RoutingFixture.Sent::request).containsExactly(CHANGE);
+    assertThat(stage.sent).extracting(RoutingFixture.Sent::request).containsExactly(TAKE);
   }
 
   @Test
-  void noOtherRefusalOfATicketLetsTheChangeGoWithoutOne() {
+  void noRefusalOfATicketLetsTheChangeGoWithoutOne() {
     stage.answerNext(new Answer.Refused(Status.INVALID, "the frame is malformed"));
     stage.pass(0);
 

@@ -181,7 +181,6 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
       end("the node greets");
     } else if (!ended) {
       greeted = true;
-      router.greeted(address, cluster != null);
       cancelTimeout();
       watchForSilence();
       flush();

@@ -39,18 +39,6 @@ final class Api {
     }
   }
 
-  /** No {@link Refusal}, since commands take those for the truth about one workspace. */
-  private static final class OlderNode extends IOException {
-    OlderNode(Refusal cause) {
-      super("this needs the cluster's upgrade to end: a node said " + cause.getMessage(), cause);
-    }
-
-    static boolean explains(Refusal refusal) {
-      return refusal.is("invalid")
-          && refusal.answer.path("message").asText().endsWith("a query parameter of this call");
-    }
-  }
-
   private final Endpoints endpoints;
   private volatile boolean resentInDoubt;
 
@@ -132,30 +120,16 @@ final class Api {
   }
 
   private JsonNode run(Call call) throws IOException {
-    Optional<Call> safeForProxies = call.withDottedWorkspaceInQuery();
-    try {
-      return resend(safeForProxies.orElse(call));
-    } catch (OlderNode older) {
-      if (safeForProxies.isEmpty()) {
-        throw older;
-      }
-      return resend(call);
-    }
-  }
-
-  private JsonNode resend(Call call) throws IOException {
     try {
       if (call.kind() != Call.Kind.READ) {
         endpoints.probeOnce();
       }
-      Attempts attempts = new Attempts(endpoints, call);
+      Attempts attempts = new Attempts(endpoints, call.withDottedWorkspaceInQuery().orElse(call));
       JsonNode answer = attempts.run();
       if (attempts.inDoubt()) {
         resentInDoubt = true;
       }
       return answer;
-    } catch (Refusal refusal) {
-      throw OlderNode.explains(refusal) ? new OlderNode(refusal) : refusal;
     } catch (InterruptedException e) {
       throw interrupted(e);
     }

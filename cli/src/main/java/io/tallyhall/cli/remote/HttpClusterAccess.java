@@ -180,12 +180,7 @@ final class HttpClusterAccess implements ClusterAccess {
             || request instanceof BackupRequest.Scan;
     Map<String, String> meant = Map.of("Tallyhall-Cluster", Long.toString(cluster()));
     Call call = new Call(Call.Kind.CHANGE, "POST", path, meant, body);
-    R answer = JSON.treeToValue(send(node, url, call, slow ? timeout() : SHORT_TIMEOUT), reply);
-    // A node of 0.4.0 ignores the header.
-    if (answer instanceof BackupReply.Inventory has && has.cluster() != cluster()) {
-      throw new Unavailable(node + ": its address leads to another cluster");
-    }
-    return answer;
+    return JSON.treeToValue(send(node, url, call, slow ? timeout() : SHORT_TIMEOUT), reply);
   }
 
   private synchronized long cluster() throws IOException {

@@ -153,20 +153,6 @@ class ApiTest {
             "/v1/workspaces/-/limits/tokens?workspace=a%2F..", "/v1/workspaces/a..%2Fb/usage");
   }
 
-  @Test
-  void anOlderNodeGetsSuchANameInThePath() throws IOException {
-    api(AMPLE_SECONDS, node("lacks:workspace ok")).get(Api.workspacePath("../a") + "/usage");
-    assertThat(targets).endsWith("/v1/workspaces/..%2Fa/usage");
-  }
-
-  @Test
-  void anOptionThatAnOlderNodeLacksIsNoRefusalOfOneWorkspace() throws IOException {
-    Api api = api(AMPLE_SECONDS, node("lacks:period"));
-    assertThatThrownBy(() -> api.get(Api.workspacePath("a") + "/usage?period=month"))
-        .isNotInstanceOf(Api.Refusal.class)
-        .hasMessageContaining("upgrade");
-  }
-
   private static Api api(int seconds, String... urls) {
     return new Api(
         new Endpoints(
@@ -193,13 +179,6 @@ class ApiTest {
             exchange.sendResponseHeaders(503, 0);
             Api.JSON.writeValue(
                 exchange.getResponseBody(), Api.body().put("status", "busy").put("ticket", step));
-          } else if (step.startsWith("lacks:")) {
-            String message =
-                step.substring("lacks:".length()) + " is not a query parameter of this call";
-            exchange.sendResponseHeaders(400, 0);
-            Api.JSON.writeValue(
-                exchange.getResponseBody(),
-                Api.body().put("status", "invalid").put("message", message));
           } else if (!step.equals("drop")) {
             int code =
                 step.equals("proxy")

@@ -87,9 +87,9 @@ class TallyhallClientTest {
     try (var seed = new ScriptedNode(r -> ALLOWED);
         var stranger = new ScriptedNode(r -> ALLOWED);
         var client = new TallyhallClient(seed.settings())) {
-      seed.cluster = new ClusterName(1, true);
+      seed.cluster = new ClusterName(1);
       seed.leader = stranger;
-      stranger.cluster = new ClusterName(2, true);
+      stranger.cluster = new ClusterName(2);
       assertThat(client.charge("w", ONE).allowed()).isTrue();
       assertThat(stranger.frames).hasValue(0);
     }
@@ -101,9 +101,9 @@ class TallyhallClientTest {
     try (var seed = new ScriptedNode(r -> seen.incrementAndGet() == 2 ? null : ALLOWED);
         var added = new ScriptedNode(r -> ALLOWED);
         var client = new TallyhallClient(seed.settings())) {
-      seed.cluster = new ClusterName(1, true);
+      seed.cluster = new ClusterName(1);
       assertThat(client.charge("w", ONE).allowed()).isTrue();
-      seed.cluster = new ClusterName(2, true);
+      seed.cluster = new ClusterName(2);
       added.cluster = seed.cluster;
       seed.leader = added;
       assertThat(client.charge("w", ONE).allowed()).as("across a new hello").isTrue();

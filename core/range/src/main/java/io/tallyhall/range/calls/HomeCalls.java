@@ -108,7 +108,7 @@ public final class HomeCalls {
   /** It needs neither the time nor the log: a deposed leader's ticket is good nowhere. */
   public void giveTicket(RangeAttempt attempt) {
     LeaderContext node = term.node();
-    attempt.reply(new Answer.Ticket(node.usesFormat5() ? node.tickets().next(node.nanos()) : 0));
+    attempt.reply(new Answer.Ticket(node.tickets().next(node.nanos())));
   }
 
   public void change(RangeAttempt attempt, Request.OnWorkspace request) {
