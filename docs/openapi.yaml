@@ -368,6 +368,8 @@ paths:
       operationId: split
       tags: [admin]
       summary: Spread a workspace over at least this many ranges
+      parameters:
+        - $ref: "#/components/parameters/ticket"
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/Split" } } }
@@ -396,6 +398,8 @@ paths:
       operationId: drain
       tags: [admin]
       summary: Start moving every replica off a node
+      parameters:
+        - $ref: "#/components/parameters/ticket"
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/Drain" } } }
@@ -410,6 +414,8 @@ paths:
       operationId: remove
       tags: [admin]
       summary: Forget a drained or dead node
+      parameters:
+        - $ref: "#/components/parameters/ticket"
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/Remove" } } }
@@ -536,6 +542,8 @@ paths:
       operationId: backupToken
       tags: [backup]
       summary: Put back a token, unless one has its name
+      parameters:
+        - $ref: "#/components/parameters/ticket"
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/BackupTokenCall" } } }
@@ -551,6 +559,8 @@ paths:
       tags: [admin]
       summary: Let a node stop waiting for nodes that are lost for good
       description: It is a `conflict` if some replica refused and none changed.
+      parameters:
+        - $ref: "#/components/parameters/ticket"
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/Vouch" } } }
@@ -565,6 +575,8 @@ paths:
       operationId: createToken
       tags: [admin]
       summary: Make a bearer token, which is shown only now
+      parameters:
+        - $ref: "#/components/parameters/ticket"
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/NewToken" } } }
@@ -591,6 +603,7 @@ paths:
       summary: Revoke a token
       parameters:
         - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/ticket"
       responses:
         "200":
           description: OK
@@ -653,8 +666,10 @@ components:
       name: Tallyhall-Ticket
       in: header
       description: >-
-        `none` asks for a ticket, which comes in a `busy` answer. Sent with that ticket, the change
-        gets `busy` if a later one has come first, however long it was on its way.
+        `none` asks for a ticket, which comes in a `busy` answer, or with `Prefer: ticket-ok` in a
+        200 whose `status` is `ticket`. Sent with that ticket, the change gets `busy` if a later one
+        has come first, however long it was on its way. Without this header, `vouch`, `remove` and
+        changes of tokens get their ticket in a 428.
       schema: { type: string, pattern: "^(none|[1-9][0-9]{0,18})$" }
     idempotency_key:
       name: Idempotency-Key
@@ -1060,6 +1075,7 @@ components:
         status: { enum: [invalid, unauthorized, forbidden, no_limit, not_found, conflict, mismatch, too_old] }
         workspace: { $ref: "#/components/schemas/Echo" }
         key: { $ref: "#/components/schemas/Echo" }
+        ticket: { type: string, description: "In a 428, for the header `Tallyhall-Ticket` of the next attempt" }
         message: { type: string }
         hold: { $ref: "#/components/schemas/HoldState" }
         usage: { $ref: "#/components/schemas/UsageList" }

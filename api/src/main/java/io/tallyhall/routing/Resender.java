@@ -1,20 +1,12 @@
 package io.tallyhall.routing;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
-import io.tallyhall.api.Route;
 import io.tallyhall.api.Status;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -102,7 +94,8 @@ public final class Resender {
             request.asFinishOnly(),
             request.position(),
             deadline,
-            (answer, resent) -> done.accept(answer), counts);
+            (answer, resent) -> done.accept(answer),
+            counts);
     call.beginInDoubt();
     dispatch(call, timeoutMs);
   }
@@ -230,8 +223,9 @@ public final class Resender {
     }
 
     /**
-     * After a rejection. The other attempts began before now, so one is overdue once it has had a timeout more than
-     * this one took. It may be lost for good, and the deadline may be a minute away.
+     * After a rejection. The other attempts began before now, so one is overdue once it has had a
+     * timeout more than this one took. It may be lost for good, and the deadline may be a minute
+     * away.
      */
     private void awaitTheOthers() {
       long tookMs = remainingAtStartMs - remainingMs(call);

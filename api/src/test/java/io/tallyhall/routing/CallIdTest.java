@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
-import io.tallyhall.api.Status;
-import io.tallyhall.wire.RequestCodec;
 import org.junit.jupiter.api.Test;
 
 /** How the resender marks the attempts at one extension. */

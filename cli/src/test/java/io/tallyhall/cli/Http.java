@@ -123,7 +123,9 @@ public record Http(HttpClient client, String url, List<String> headers) {
         i++) {
       response = once(method, path, bytes);
     }
-    return response;
+    return response.code() == 428
+        ? header("Tallyhall-Ticket", response.text("/ticket")).send(method, path, body)
+        : response;
   }
 
   public Response once(String method, String path, byte[] body) {

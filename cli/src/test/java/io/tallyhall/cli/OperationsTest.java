@@ -81,6 +81,31 @@ class OperationsTest {
     }
   }
 
+  @Test
+  void aTicketIsNoErrorAndIsRequiredWhereALateCopyCouldLoseData() throws Exception {
+    try (ProcessCluster cluster = ProcessCluster.start(dir, 1)) {
+      Http http = cluster.http(0);
+      String limit = "/v1/workspaces/" + cluster.workspace(1) + "/limits/tokens";
+      Http asking = http.header("Tallyhall-Ticket", "none");
+      assertThat(asking.once("DELETE", limit, new byte[0]).expect(503, "busy").text("/ticket"))
+          .as("for a caller of 0.5.0")
+          .isNotEmpty();
+
+      String ticket =
+          asking
+              .header("Prefer", "wait=5, ticket-ok")
+              .send("DELETE", limit, "")
+              .expect(200, "ticket")
+              .text("/ticket");
+      http.get(limit).expect(200, "ok");
+      http.header("Tallyhall-Ticket", ticket).send("DELETE", limit, "").expect(200, "ok");
+
+      String node = http.get("/v1/admin/nodes").text("/nodes/0/name");
+      byte[] body = ("{\"node\":\"" + node + "\"}").getBytes(StandardCharsets.UTF_8);
+      http.once("POST", "/v1/admin/vouch", body).expect(428, "invalid");
+    }
+  }
+
   private static double countedResponses(Http http) {
     return http.get("/metrics")
         .body()

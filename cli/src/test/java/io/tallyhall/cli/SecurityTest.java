@@ -142,7 +142,9 @@ class SecurityTest {
             .getSocketFactory()
             .createSocket(node.host(), node.port())) {
       socket.setSoTimeout(30_000);
-      String headers = "Authorization: Bearer " + token + "\r\n";
+      String ticket = admin.once("DELETE", "/v1/admin/tokens/late", new byte[0]).text("/ticket");
+      String headers =
+          "Authorization: Bearer %s\r\nTallyhall-Ticket: %s\r\n".formatted(token, ticket);
       String requests =
           HttpProtocolTest.request("DELETE /v1/admin/tokens/late", headers, "")
               + HttpProtocolTest.request("POST /v1/charge", headers, charge)
@@ -154,6 +156,21 @@ class SecurityTest {
           .contains("revoked late", "unauthorized")
           .doesNotContain("allowed", "backdoor");
     }
+  }
+
+  @Test
+  void tokensChangeOnlyWithATicketThatNoLaterChangeHasOvertaken() throws Exception {
+    String path = "/v1/admin/tokens";
+    byte[] make = "{\"name\":\"bare\",\"scopes\":[\"read\"]}".getBytes(StandardCharsets.UTF_8);
+    String early = admin.once("POST", path, make).expect(428, "invalid").text("/ticket");
+    assertThat(admin.get(path).body()).doesNotContain("bare");
+
+    token("bare", "'scopes':['read']");
+    admin.once("DELETE", path + "/bare", new byte[0]).expect(428, "invalid");
+    assertThat(admin.get(path).body()).contains("bare");
+
+    admin.send("DELETE", path + "/bare", "").expect(200, "ok");
+    admin.header("Tallyhall-Ticket", early).once("POST", path, make).expect(503, "busy");
   }
 
   @Test

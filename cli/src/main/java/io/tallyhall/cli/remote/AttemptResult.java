@@ -7,6 +7,9 @@ sealed interface AttemptResult {
   /** Tallyhall's own answer, with any status. */
   record Answered(JsonNode answer, boolean success) implements AttemptResult {}
 
+  /** Nothing changed, and the change may be sent again with this. */
+  record Ticket(String number) implements AttemptResult {}
+
   /**
    * The request reached no node.
    *

@@ -135,9 +135,8 @@ final class Attempts {
     awaitedUntil = 0;
     String url = attempt.url();
     switch (attempt.outcome().join()) {
-      case AttemptResult.Answered(JsonNode answer, boolean success)
-          when !success && answer.path("ticket").asText().matches("\\d+") -> {
-        ticket = answer.path("ticket").asText();
+      case AttemptResult.Ticket(String number) -> {
+        ticket = number;
         due.put(url, BEFORE_ALL_OTHERS);
       }
       case AttemptResult.Answered(JsonNode answer, boolean success) -> {

@@ -40,6 +40,7 @@ record Call(
   Call withTicket(String ticket) {
     Map<String, String> all = new HashMap<>(headers);
     all.put(TICKET_HEADER, ticket);
+    all.put("Prefer", "ticket-ok");
     return new Call(kind, method, path, all, body);
   }
 

@@ -39,6 +39,9 @@ final class Endpoints {
   /** A healthy node answers within 2 s, if only with "unknown". */
   private static final Duration LONGEST_SILENCE = Duration.ofMillis(2_500);
 
+  /** A node of 0.5.0 says "busy". */
+  private static final List<String> WITH_TICKETS = List.of("ticket", "busy");
+
   private static final Call PROBE =
       new Call(Call.Kind.READ, "GET", "/health/ready", Map.of(), null);
 
@@ -146,7 +149,13 @@ final class Endpoints {
         lost(url, "HTTP " + response.statusCode() + " without Tallyhall's JSON");
     try {
       JsonNode answer = Api.JSON.readTree(response.body());
-      Status status = Status.valueOf(answer.path("status").asText().toUpperCase(Locale.ROOT));
+      String word = answer.path("status").asText();
+      String ticket = answer.path("ticket").asText();
+      if (WITH_TICKETS.contains(word) && ticket.matches("\\d+")) {
+        worthWaitingFor = true;
+        return new AttemptResult.Ticket(ticket);
+      }
+      Status status = Status.valueOf(word.toUpperCase(Locale.ROOT));
       if (status.httpCode() / 100 != response.statusCode() / 100) {
         return foreign;
       }

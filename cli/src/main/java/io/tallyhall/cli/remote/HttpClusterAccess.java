@@ -235,6 +235,7 @@ final class HttpClusterAccess implements ClusterAccess {
           }
           yield answer;
         }
+        case AttemptResult.Ticket _ -> throw new IOException(node + " gave a ticket unasked");
         case AttemptResult.NotSent(String problem, _) -> throw new Unavailable(problem);
         case AttemptResult.Lost(String problem) -> throw new Unavailable(problem);
       };

@@ -176,9 +176,14 @@ class ApiTest {
           if (step.equals("hang")) {
             return;
           } else if (step.matches("\\d+")) {
-            exchange.sendResponseHeaders(503, 0);
+            // Even tickets come as they do from a node of 0.5.0.
+            boolean ok =
+                Integer.parseInt(step) % 2 == 1
+                    && "ticket-ok".equals(exchange.getRequestHeaders().getFirst("Prefer"));
+            exchange.sendResponseHeaders(ok ? 200 : 503, 0);
             Api.JSON.writeValue(
-                exchange.getResponseBody(), Api.body().put("status", "busy").put("ticket", step));
+                exchange.getResponseBody(),
+                Api.body().put("status", ok ? "ticket" : "busy").put("ticket", step));
           } else if (!step.equals("drop")) {
             int code =
                 step.equals("proxy")

@@ -287,13 +287,7 @@ class LateChangeTest {
     return rig.ask(ticketed(sized("tokens", 1_000))).status();
   }
 
-  @Test
-  void noTicketIsGivenBesideOlderNodes() {
-    assertThat(rig.ask(new Request.TakeTicket(SHOP))).isEqualTo(new Answer.Ticket(0));
-  }
-
   private Request.LimitChange ticketed(Request.LimitChange change) {
-    rig.clusterFormat = 5;
     return change.withTicket(((Answer.Ticket) rig.ask(new Request.TakeTicket(SHOP))).number());
   }
 

@@ -10,23 +10,32 @@ import java.util.function.Consumer;
 final class AdminChanges implements AdminCaller {
   private final RunningNode node;
   private final HttpCall call;
-  private final boolean wantsTicket;
+  private final boolean getsTicket;
   private final long ticket;
 
   /** Once the caller has been answered here, the node's reply is dropped. */
   private boolean answered;
 
-  private AdminChanges(RunningNode node, HttpCall call) {
+  private AdminChanges(RunningNode node, HttpCall call, AdminRequest request) {
     this.node = node;
     this.call = call;
-    this.wantsTicket = CallerTickets.isWanted(call);
     this.ticket = CallerTickets.brought(call);
+    this.getsTicket =
+        CallerTickets.isWanted(call.headers()) || (ticket == NO_TICKET && needsTicket(request));
   }
 
   /** {@code reply} runs on the call's thread. */
   static void make(
       RunningNode node, HttpCall call, AdminRequest request, Consumer<AdminReply> reply) {
-    new AdminChanges(node, call).start(request, reply);
+    new AdminChanges(node, call, request).start(request, reply);
+  }
+
+  /** A late copy of these could lose data or let someone in. */
+  private static boolean needsTicket(AdminRequest request) {
+    return request instanceof AdminRequest.Vouch
+        || request instanceof AdminRequest.VouchAlone
+        || request instanceof AdminRequest.Remove
+        || request instanceof AdminRequest.PutSetting;
   }
 
   private void start(AdminRequest request, Consumer<AdminReply> reply) {
@@ -63,9 +72,9 @@ final class AdminChanges implements AdminCaller {
     call.thread()
         .execute(
             () -> {
-              if (wantsTicket && taken != NO_TICKET) {
+              if (getsTicket) {
                 answered = true;
-                call.reply(CallerTickets.resendWith(taken));
+                call.reply(CallerTickets.resendWith(call, taken));
                 onNode.accept(false);
               } else {
                 call.forwarded().whetherCallerWaits(onNode);

@@ -2,6 +2,7 @@ package io.tallyhall.server.http;
 
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Request;
@@ -17,22 +18,32 @@ final class CallerTickets {
   private static final String HEADER = "Tallyhall-Ticket";
   private static final String WANTED = "none";
   private static final Pattern NUMBER = Pattern.compile("[1-9][0-9]{0,18}");
-  private static final Answer RESEND =
-      new Answer.Retry(
-          Status.BUSY, "busy: nothing changed yet; resend with the ticket in " + HEADER, 0, null);
+  private static final String RESEND = "nothing changed yet; resend with the ticket in " + HEADER;
+
+  /** A preference, so that a node of 0.5.0 ignores it and still gives a ticket. */
+  private static final String PREFERENCE = "ticket-ok";
+
+  /** Callers of 0.5.0 state no preference, and would take a 200 for the change itself. */
+  private static final Answer BUSY = new Answer.Retry(Status.BUSY, "busy: " + RESEND, 0, null);
+
+  private static final Answer REQUIRED =
+      new Answer.Refused(
+          Status.INVALID, "this change needs a ticket, so that no late copy is made: " + RESEND);
 
   private CallerTickets() {}
 
   static void change(HttpCall call, Request.LimitChange change) {
-    if (isWanted(call)) {
-      call.ask(new Request.TakeTicket(change.workspace()), answer -> taken(call, change, answer));
+    if (isWanted(call.headers())) {
+      call.ask(
+          new Request.TakeTicket(change.workspace()),
+          answer ->
+              call.reply(
+                  answer instanceof Answer.Ticket(long number)
+                      ? resendWith(call, number)
+                      : Responses.of(answer)));
     } else {
       call.relay(change.withTicket(brought(call)));
     }
-  }
-
-  static boolean isWanted(HttpCall call) {
-    return isWanted(call.headers());
   }
 
   static boolean isWanted(HttpHeaders headers) {
@@ -42,7 +53,7 @@ final class CallerTickets {
   /** 0 if the caller has none. */
   static long brought(HttpCall call) {
     List<String> given = call.headers().getAll(HEADER);
-    if (given.isEmpty() || isWanted(call)) {
+    if (given.isEmpty() || isWanted(call.headers())) {
       return 0;
     }
     if (given.size() > 1 || !NUMBER.matcher(given.getFirst()).matches()) {
@@ -51,22 +62,27 @@ final class CallerTickets {
     return Long.parseUnsignedLong(given.getFirst());
   }
 
-  private static void taken(HttpCall call, Request.LimitChange change, Answer answer) {
-    if (answer instanceof Answer.Ticket(long number) && number != 0) {
-      call.reply(resendWith(number));
-    } else if (answer instanceof Answer.Ticket) {
-      // There are no tickets while a node of 0.4.0 runs.
-      call.relay(change);
-    } else {
-      call.reply(Responses.of(answer));
+  /** For a caller that asked for a ticket, or that did not and must have one. */
+  static FullHttpResponse resendWith(HttpCall call, long ticket) {
+    if (!isWanted(call.headers())) {
+      return refusal(REQUIRED, ticket).setStatus(HttpResponseStatus.PRECONDITION_REQUIRED);
+    } else if (!call.headers().containsValue("Prefer", PREFERENCE, true)) {
+      return refusal(BUSY, ticket);
     }
+    return Responses.json(
+        HttpResponseStatus.OK.code(),
+        json -> {
+          json.writeStringField("status", "ticket");
+          json.writeStringField("message", RESEND);
+          json.writeStringField("ticket", Long.toString(ticket));
+        });
   }
 
-  static FullHttpResponse resendWith(long ticket) {
+  private static FullHttpResponse refusal(Answer answer, long ticket) {
     return Responses.of(
-        RESEND,
+        answer,
         json -> {
-          new AnswerJson(json).write(RESEND);
+          new AnswerJson(json).write(answer);
           json.writeStringField("ticket", Long.toString(ticket));
         });
   }

@@ -223,7 +223,7 @@ final class HttpExchange implements Responder {
     return response != null;
   }
 
-  /** A probe, and a request for a ticket, get 503 from a sound cluster too. */
+  /** A probe, and a request of 0.5.0 for a ticket, get 503 from a sound cluster too. */
   boolean showsHowCallersFare(FullHttpResponse sent) {
     boolean isProbe = head.method().equals(HttpMethod.OPTIONS) || head.uri().startsWith("/health/");
     return !isProbe

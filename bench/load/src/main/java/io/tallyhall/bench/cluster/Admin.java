@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Admin {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration CHANGE_TIMEOUT = Duration.ofMinutes(10);
+  private static final int TICKET_REQUIRED = 428;
 
   /** A failure that a resend would meet too, such as a 4xx answer. */
   public static final class RefusedException extends IOException {
@@ -64,7 +65,7 @@ public final class Admin {
   private HttpResponse<String> exchange(HttpRequest.Builder builder)
       throws IOException, InterruptedException {
     HttpRequest request =
-        (token.isEmpty() ? builder : builder.header("Authorization", "Bearer " + token)).build();
+        (token.isEmpty() ? builder : builder.setHeader("Authorization", "Bearer " + token)).build();
     try {
       return http.send(request, HttpResponse.BodyHandlers.ofString());
     } catch (IOException e) {
@@ -74,6 +75,10 @@ public final class Admin {
 
   private String send(HttpRequest.Builder builder) throws IOException, InterruptedException {
     HttpResponse<String> response = exchange(builder);
+    if (response.statusCode() == TICKET_REQUIRED) {
+      String ticket = StrictJson.MAPPER.readTree(response.body()).path("ticket").asText();
+      response = exchange(builder.setHeader("Tallyhall-Ticket", ticket));
+    }
     if (response.statusCode() == 200) {
       return response.body();
     }
