@@ -61,6 +61,13 @@ final class NodeCommand implements Callable<Integer> {
   Path data = Path.of("");
 
   @Option(
+      names = "--boot-notes",
+      paramLabel = "DIR",
+      description =
+          "A folder on a tmpfs that outlasts the process. A note there lets the node restart beside a dead peer (/dev/shm).")
+  @Nullable Path bootNotes;
+
+  @Option(
       names = "--http",
       paramLabel = "HOST:PORT",
       description = "For HTTP callers (${DEFAULT-VALUE}).")
@@ -234,6 +241,7 @@ final class NodeCommand implements Callable<Integer> {
     return new ServerSettings(
         node,
         data,
+        bootNotes,
         bindHost,
         credentials,
         Duration.ofSeconds(warmUpSeconds),

@@ -10,6 +10,7 @@ import io.tallyhall.node.Node;
 import io.tallyhall.node.NodeSettings;
 import io.tallyhall.node.Tuning;
 import io.tallyhall.node.admission.ConcurrencyLimiter;
+import io.tallyhall.platform.BootNote;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.server.binary.BinaryConnection;
@@ -26,6 +27,7 @@ import io.tallyhall.server.net.ConnectionRoom;
 import io.tallyhall.server.net.IoThread;
 import io.tallyhall.server.net.PeerNetwork;
 import io.tallyhall.server.net.Sockets;
+import io.tallyhall.server.runtime.BootNoteFolder;
 import io.tallyhall.server.runtime.DecisionBridge;
 import io.tallyhall.server.runtime.DecisionThread;
 import io.tallyhall.server.runtime.FolderDisk;
@@ -74,7 +76,6 @@ public final class Server {
   private static final int ATTEMPT_ROOM = 4 * ConcurrencyLimiter.MOST_ROOM;
 
   private static final int MAX_PEER_CONNECTIONS = 10_000;
-  private static final long MAX_SEAL_MS = 5_000;
   private static final long STOP_POLL_MS = 10;
   private static final long MAX_HAND_OVER_MS = 5_500;
 
@@ -93,6 +94,7 @@ public final class Server {
   private final TrafficPaths paths;
   private final Tokens tokens;
   private final FolderDisk disk;
+  private final BootNote.Shelf bootNotes;
   private final Metrics metrics;
   private final Sockets clientSockets;
   private final Sockets peerSockets;
@@ -125,6 +127,7 @@ public final class Server {
     paths = settings.node().testing() ? new FaultyPaths(clock, tokens) : TrafficPaths.DIRECT;
     disk = new FolderDisk(settings.data());
     disk.guardLock();
+    bootNotes = BootNoteFolder.on(settings.bootNotes(), settings.data(), settings.node().peer());
     boolean hasData = !disk.list().isEmpty();
     warmUp.start(HttpWarmUp::json);
     metrics = new Metrics(disk, settings.indexMemoryBytes());
@@ -155,7 +158,6 @@ public final class Server {
     do {
       Thread.sleep(STOP_POLL_MS);
     } while (http.callsUnderWay() > 0 && clock.nanos() < deadline);
-    node.stopCleanly().completeOnTimeout(null, MAX_SEAL_MS, TimeUnit.MILLISECONDS).join();
     log.info("Stopped");
   }
 
@@ -190,7 +192,8 @@ public final class Server {
                       metrics.timeLogWrite(nanos);
                     })),
             new HugePages(),
-            new JdkZones());
+            new JdkZones(),
+            bootNotes);
     long heapBytes = Runtime.getRuntime().maxMemory();
     Tuning tuning = Tuning.DEFAULTS.within(heapBytes, settings.indexMemoryBytes());
     Node logic;

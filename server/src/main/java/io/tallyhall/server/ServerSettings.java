@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Everything that a node process is started with.
  *
+ * @param bootNotes a folder on a tmpfs, or null for the usual one
  * @param bindHost where to listen, or null for the host of each advertised address
  * @param credentials a {@code node} folder made by {@link CertificateAuthority}, or null for none
  * @param maxConnections on each of the HTTP and binary ports
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record ServerSettings(
     NodeSettings node,
     Path data,
+    @Nullable Path bootNotes,
     @Nullable String bindHost,
     @Nullable Path credentials,
     Duration warmUp,

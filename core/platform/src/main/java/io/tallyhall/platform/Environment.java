@@ -11,7 +11,8 @@ public record Environment(
     Disk disk,
     Workers workers,
     Memory memory,
-    Zones zones) {
+    Zones zones,
+    BootNote.Shelf bootNotes) {
   public Environment(
       Clock clock,
       Timers timers,
@@ -19,14 +20,27 @@ public record Environment(
       Network network,
       Disk disk,
       Workers workers) {
-    this(clock, timers, random, network, disk, workers, Memory.PLAIN, Zones.UTC_ONLY);
+    this(
+        clock,
+        timers,
+        random,
+        network,
+        disk,
+        workers,
+        Memory.PLAIN,
+        Zones.UTC_ONLY,
+        BootNote.Shelf.NONE);
   }
 
   public Environment withWorkers(Workers other) {
-    return new Environment(clock, timers, random, network, disk, other, memory, zones);
+    return new Environment(clock, timers, random, network, disk, other, memory, zones, bootNotes);
   }
 
   public Environment withZones(Zones table) {
-    return new Environment(clock, timers, random, network, disk, workers, memory, table);
+    return new Environment(clock, timers, random, network, disk, workers, memory, table, bootNotes);
+  }
+
+  public Environment withBootNotes(BootNote.Shelf shelf) {
+    return new Environment(clock, timers, random, network, disk, workers, memory, zones, shelf);
   }
 }

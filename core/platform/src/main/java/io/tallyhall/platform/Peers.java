@@ -42,6 +42,11 @@ public interface Peers {
     return true;
   }
 
+  /** Whether what release 0.6.0 added may be sent and stored. Once true, it stays so. */
+  default boolean allReadFormat6() {
+    return true;
+  }
+
   /** Whether that node does. Until all do, it may go back to a release that does not. */
   default boolean reads(long node, Topic topic) {
     return allRead(topic);

@@ -65,6 +65,8 @@ public sealed interface Message {
    * Answers {@code question}.
    *
    * @param recoveringRun the sender's incarnation while it is recovering, and otherwise 0
+   * @param resumedRun its incarnation if it was resumed, and otherwise 0. As a leader it may have
+   *     committed entries that it had not synced itself, and has now lost.
    * @param damaged the sender is recovering from a damaged disk, so may have forgotten any of this
    * @param committed the last entry known to be committed; none while earlier releases run
    * @param settled the newest membership known to be committed
@@ -73,6 +75,7 @@ public sealed interface Message {
       long term,
       Question question,
       long recoveringRun,
+      long resumedRun,
       boolean damaged,
       LogId last,
       LogId committed,
@@ -82,15 +85,17 @@ public sealed interface Message {
 
     /** The answer of a node that dropped its replica because of {@code removedBy}. */
     public static Report ofDropped(Question question, Membership removedBy) {
-      return new Report(0, question, 0, false, LogId.NONE, LogId.NONE, removedBy, removedBy);
+      return new Report(0, question, 0, 0, false, LogId.NONE, LogId.NONE, removedBy, removedBy);
+    }
+
+    /** The sender's incarnation if it may lack something that it once knew, and otherwise 0. */
+    long restartedRun() {
+      return recoveringRun == 0 ? resumedRun : recoveringRun;
     }
   }
 
-  /** The sender is stopping cleanly, and has made its last promise. */
-  record SealRequest(long incarnation) implements Message {}
-
-  /** Gives a {@link Seal}'s value to that run: the one that is stopping, or the first one after. */
-  record SealGrant(long incarnation, long value) implements Message {}
+  /** From a node of release 0.5.0, which goes on without an answer. */
+  record AboutASeal() implements Message {}
 
   /**
    * An append from a leader that has yet to store its entries after {@code stored}. The receiver

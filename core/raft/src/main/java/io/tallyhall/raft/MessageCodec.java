@@ -12,8 +12,6 @@ import io.tallyhall.raft.Message.Offer;
 import io.tallyhall.raft.Message.Question;
 import io.tallyhall.raft.Message.Rejected;
 import io.tallyhall.raft.Message.Report;
-import io.tallyhall.raft.Message.SealGrant;
-import io.tallyhall.raft.Message.SealRequest;
 import io.tallyhall.raft.Message.Sleep;
 import io.tallyhall.raft.Message.Succession;
 import io.tallyhall.raft.Message.TimeAnswer;
@@ -43,6 +41,9 @@ final class MessageCodec {
   private static final int NOMINATION = 16;
   private static final int SUCCESSION = 17;
   private static final int REPORT_WITH_COMMIT = 18;
+
+  /** A run, and then a report. */
+  private static final int RESUMED = 20;
 
   private MessageCodec() {}
 
@@ -87,10 +88,12 @@ final class MessageCodec {
         writeHandover(m.handover(), out.u8(SUCCESSION));
         out.u8(m.transferTicks()).bool(m.offered());
       }
-      case SealRequest m -> out.u8(SEAL_REQUEST).fixed64(m.incarnation());
-      case SealGrant m -> out.u8(SEAL_GRANT).fixed64(m.incarnation()).fixed64(m.value());
+      case Message.AboutASeal _ -> out.u8(SEAL_REQUEST).fixed64(0);
       case Question m -> writeQuestion(m, out.u8(QUESTION));
       case Report m -> {
+        if (m.resumedRun() != 0) {
+          out.u8(RESUMED).fixed64(m.resumedRun());
+        }
         boolean hasCommit = !m.committed().equals(LogId.NONE);
         writeQuestion(
             m.question(), out.u8(hasCommit ? REPORT_WITH_COMMIT : REPORT).varint(m.term()));
@@ -123,20 +126,32 @@ final class MessageCodec {
       case NOMINATION -> new Nomination(in.varint());
       case SUCCESSION -> new Succession(readHandover(in), in.u8(), in.bool());
       case QUESTION -> readQuestion(in);
-      case REPORT, REPORT_WITH_COMMIT ->
-          new Report(
-              in.varint(),
-              readQuestion(in),
-              in.fixed64(),
-              in.bool(),
-              LogId.read(in),
-              tag == REPORT ? LogId.NONE : LogId.read(in),
-              Membership.read(in),
-              Membership.read(in));
-      case SEAL_REQUEST -> new SealRequest(in.fixed64());
-      case SEAL_GRANT -> new SealGrant(in.fixed64(), in.fixed64());
+      case REPORT, REPORT_WITH_COMMIT -> readReport(0, tag, in);
+      case RESUMED -> readReport(in.fixed64(), in.u8(), in);
+      case SEAL_REQUEST, SEAL_GRANT -> skipSeal(tag, in);
       default -> throw new MalformedException("no Raft message has the tag " + tag);
     };
+  }
+
+  private static Report readReport(long resumedRun, int tag, ByteReader in) {
+    return new Report(
+        in.varint(),
+        readQuestion(in),
+        in.fixed64(),
+        resumedRun,
+        in.bool(),
+        LogId.read(in),
+        tag == REPORT ? LogId.NONE : LogId.read(in),
+        Membership.read(in),
+        Membership.read(in));
+  }
+
+  private static Message skipSeal(int tag, ByteReader in) {
+    in.fixed64();
+    if (tag == SEAL_GRANT) {
+      in.fixed64();
+    }
+    return new Message.AboutASeal();
   }
 
   private static void writeAccepted(Accepted reply, ByteWriter out) {

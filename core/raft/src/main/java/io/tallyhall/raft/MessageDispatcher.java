@@ -11,8 +11,6 @@ import io.tallyhall.raft.Message.Offer;
 import io.tallyhall.raft.Message.Question;
 import io.tallyhall.raft.Message.Rejected;
 import io.tallyhall.raft.Message.Report;
-import io.tallyhall.raft.Message.SealGrant;
-import io.tallyhall.raft.Message.SealRequest;
 import io.tallyhall.raft.Message.Sleep;
 import io.tallyhall.raft.Message.Succession;
 import io.tallyhall.raft.Message.TimeAnswer;
@@ -32,8 +30,6 @@ final class MessageDispatcher {
   private final RestartRecovery recovery;
   private final Election election;
   private final ForcedReconfiguration forcedReconfiguration;
-  private final HeldSeals heldSeals;
-  private final CleanStop stop;
   private final Reports reports;
   private final TimeWitnesses witnesses;
   private final Role role;
@@ -45,8 +41,6 @@ final class MessageDispatcher {
       RestartRecovery recovery,
       Election election,
       ForcedReconfiguration forcedReconfiguration,
-      HeldSeals heldSeals,
-      CleanStop stop,
       Reports reports,
       TimeWitnesses witnesses,
       Role role) {
@@ -56,17 +50,12 @@ final class MessageDispatcher {
     this.recovery = recovery;
     this.election = election;
     this.forcedReconfiguration = forcedReconfiguration;
-    this.heldSeals = heldSeals;
-    this.stop = stop;
     this.reports = reports;
     this.witnesses = witnesses;
     this.role = role;
   }
 
   void receive(long from, Message message) {
-    if (stop.isStopped()) {
-      return;
-    }
     forcedReconfiguration.hear(from, message.unwrapped());
     role.beforeMessage(from, message);
     switch (message) {
@@ -120,23 +109,13 @@ final class MessageDispatcher {
         role.succeed(succession);
       }
       case Question question -> {
-        heldSeals.askedBy(from, question);
         if (role.leadership() == null) {
           reports.answer(from, question);
         } else {
           reports.answerAsLeader(from, question);
         }
       }
-      case SealRequest request -> {
-        heldSeals.grant(from, request);
-        if (role.leadership() != null) {
-          role.leadership().withFollower(from, follower -> follower.stops(request.incarnation()));
-        }
-      }
-      case SealGrant grant -> {
-        recovery.hear(from, grant);
-        stop.granted(from, grant, election.leader());
-      }
+      case Message.AboutASeal _ -> {}
       case Report report -> receiveReport(from, report);
     }
     role.settle();
@@ -179,6 +158,7 @@ final class MessageDispatcher {
     // The host applies what it can before it drops the replica: a split may be among it.
     reports.noteRemoval(report, election.leader() != NOBODY).ifPresent(role::learnCommitted);
     if (report.question().incarnation() == self.incarnation()) {
+      role.catchUp().hear(from, report.last());
       if (!recovery.isDone()) {
         role.observe(report.term());
       }

@@ -41,7 +41,6 @@ final class Progress {
   /** It found the last offer old and would refuse the next, so it gets entries once stored. */
   private boolean findsOffersOld;
 
-  private long stoppingRun = UNKNOWN;
   private long probeRound;
   private long acceptedRound;
 
@@ -112,15 +111,11 @@ final class Progress {
   }
 
   boolean isAvailableWithin(int ticks) {
-    return countsWithin(ticks) && incarnation != stoppingRun;
+    return countsWithin(ticks);
   }
 
   boolean needsSnapshot() {
     return needsSnapshot;
-  }
-
-  void stops(long run) {
-    stoppingRun = run;
   }
 
   boolean answeredWithin(int ticks) {

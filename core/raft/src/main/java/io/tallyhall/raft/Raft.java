@@ -196,25 +196,11 @@ public interface Raft {
    */
   RaftStart childStart(Entry split, long firstLeader);
 
-  /**
-   * Begins a clean stop, and tells the leader to plan nothing that needs this replica. False for
-   * one that would gain nothing by a seal.
-   */
-  boolean requestSeal();
+  /** Whether it votes and counts as freely as if it had never restarted. */
+  boolean hasRecovered();
 
-  /**
-   * Ends this replica's part for good, and gives the seal for the host to store. Null, with nothing
-   * done, until a voter has granted one and any change of members is committed.
-   */
-  @Nullable Seal stopCleanly();
-
-  /**
-   * Right after {@link #start}, if the disk has a seal.
-   *
-   * @param mayProve the disk is not damaged, and the seal has not expired by this node's time of
-   *     day
-   */
-  void restartedFrom(Seal seal, boolean mayProve);
+  /** Whether it has also got what its group committed while it was down. */
+  boolean hasCaughtUp();
 
   /** False only if that entry was committed after this node's process started. */
   boolean mayHaveAppliedBefore(long index);

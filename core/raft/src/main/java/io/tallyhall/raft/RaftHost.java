@@ -26,14 +26,6 @@ public interface RaftHost {
     return readFullSizes();
   }
 
-  long monotonicMillis();
-
-  /**
-   * No run can redeem the seal on the disk any more. Storing {@link Seal#SPENT} spares later runs a
-   * wait for it.
-   */
-  default void noteSealSpent() {}
-
   /**
    * Whether a restarted replica that finds itself the only voter may believe that. It has no member
    * to ask whether the group has grown since its disk was written.

@@ -15,8 +15,6 @@ final class RaftReplica implements Raft {
   private final RestartRecovery recovery;
   private final Election election;
   private final ForcedReconfiguration forcedReconfiguration;
-  private final CleanStop stop;
-  private final StoredSeal storedSeal;
   private final Reports reports;
   private final TimeWitnesses witnesses;
   private final Role role;
@@ -30,27 +28,13 @@ final class RaftReplica implements Raft {
     // A crash may have come between storing a snapshot and storing its term.
     durability =
         new Durability(host, log, vote.term() < loggedTerm ? new Vote(loggedTerm, node) : vote);
-    storedSeal = new StoredSeal(host);
-    recovery =
-        new RestartRecovery(
-            self, log, durability, storedSeal, start.mode(), host::confirmsOnlyVoter);
+    recovery = new RestartRecovery(self, log, durability, start.mode(), host::confirmsOnlyVoter);
     election = new Election(self, log, durability, recovery, random);
     forcedReconfiguration = new ForcedReconfiguration(self, log, durability, random);
-    stop = new CleanStop(self, log, durability);
     reports = new Reports(self, host, log, durability, recovery);
-    var heldSeals = new HeldSeals(log, durability, host::monotonicMillis, random);
     witnesses = new TimeWitnesses(node, log, durability, host);
     role =
-        new Role(
-            self,
-            host,
-            log,
-            durability,
-            recovery,
-            election,
-            forcedReconfiguration,
-            stop,
-            witnesses);
+        new Role(self, host, log, durability, recovery, election, forcedReconfiguration, witnesses);
     dispatcher =
         new MessageDispatcher(
             self,
@@ -59,8 +43,6 @@ final class RaftReplica implements Raft {
             recovery,
             election,
             forcedReconfiguration,
-            heldSeals,
-            stop,
             reports,
             witnesses,
             role);
@@ -305,26 +287,13 @@ final class RaftReplica implements Raft {
   }
 
   @Override
-  public boolean requestSeal() {
-    Membership members = log.membership();
-    boolean gains =
-        recovery.waitingFor() == null
-            && members.isVoter(self.node())
-            && members.voters().size() > 1;
-    if (gains) {
-      stop.request();
-    }
-    return gains;
+  public boolean hasRecovered() {
+    return recovery.isDone();
   }
 
   @Override
-  public @Nullable Seal stopCleanly() {
-    return role.stopCleanly();
-  }
-
-  @Override
-  public void restartedFrom(Seal seal, boolean mayProve) {
-    storedSeal.found(seal, mayProve);
+  public boolean hasCaughtUp() {
+    return recovery.isDone() && role.catchUp().isOver();
   }
 
   @Override

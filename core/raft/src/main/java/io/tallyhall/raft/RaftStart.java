@@ -19,6 +19,8 @@ public record RaftStart(
     LEADING,
     /** New: it cannot have promised anything before. */
     FOLLOWING,
+    /** Restarted, with all that it has ever synced. */
+    RESUMED,
     /** It may have promised things that its disk does not show. */
     RECOVERING,
     /** The same, and its disk is known to have lost something. */
@@ -73,6 +75,11 @@ public record RaftStart(
   public RaftStart filling(Vote ofEmpty) {
     Vote kept = ofEmpty.term() > vote.term() ? ofEmpty : vote;
     return new RaftStart(Mode.RECOVERING, kept, base, membership, entries, committed);
+  }
+
+  /** This start, for a replica that had recovered and has forgotten nothing since. */
+  public RaftStart resumed() {
+    return new RaftStart(Mode.RESUMED, vote, base, membership, entries, committed);
   }
 
   /** This start, on a disk that was found damaged. */

@@ -10,8 +10,6 @@ public record RecoveryWait(Reason reason, List<Long> nodes) {
     SNAPSHOT,
     /** It has not heard from these members since it started; it neither votes nor counts. */
     UNHEARD_VOTERS,
-    /** It has given up on the holder of its seal, which has yet to expire. */
-    SEAL,
     /** These nodes reported a more recent log; it votes only for one as recent. */
     BETTER_LOG
   }

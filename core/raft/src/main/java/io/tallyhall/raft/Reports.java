@@ -44,6 +44,7 @@ final class Reports {
         durability.term(),
         question,
         run,
+        recovery.wasResumed() ? self.incarnation() : 0,
         recovery.isDamaged(),
         last,
         host.readCommitsInReports() ? log.idAt(log.committed()) : LogId.NONE,

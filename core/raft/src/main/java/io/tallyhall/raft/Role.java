@@ -11,7 +11,6 @@ import io.tallyhall.raft.Message.Succession;
 import io.tallyhall.raft.RaftStart.Mode;
 import java.util.Collection;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Whether a replica leads or follows, and every step that can change that. */
@@ -21,9 +20,9 @@ final class Role {
   private final RaftLog log;
   private final Durability durability;
   private final RestartRecovery recovery;
+  private final CatchUp catchUp;
   private final Election election;
   private final ForcedReconfiguration forcedReconfiguration;
-  private final CleanStop stop;
   private final TimeWitnesses witnesses;
   private @Nullable LeaderState leadership;
   private @Nullable FollowerState following;
@@ -41,16 +40,15 @@ final class Role {
       RestartRecovery recovery,
       Election election,
       ForcedReconfiguration forcedReconfiguration,
-      CleanStop stop,
       TimeWitnesses witnesses) {
     this.self = self;
     this.host = host;
     this.log = log;
     this.durability = durability;
     this.recovery = recovery;
+    this.catchUp = new CatchUp(self, log, durability, recovery.wasResumed());
     this.election = election;
     this.forcedReconfiguration = forcedReconfiguration;
-    this.stop = stop;
     this.witnesses = witnesses;
   }
 
@@ -58,13 +56,17 @@ final class Role {
     switch (start.mode()) {
       case LEADING -> lead(null);
       case FOLLOWING -> election.heardFrom(start.vote().votedFor());
-      case RECOVERING, DAMAGED -> {}
+      case RESUMED, RECOVERING, DAMAGED -> {}
     }
   }
 
   /** Null unless this replica leads. */
   @Nullable LeaderState leadership() {
     return leadership;
+  }
+
+  CatchUp catchUp() {
+    return catchUp;
   }
 
   /** Takes entries from the leader of the current term. */
@@ -88,8 +90,7 @@ final class Role {
     }
     if (message instanceof Question
         || message instanceof Message.Report
-        || message instanceof Message.VoteRequest
-        || message instanceof Message.SealRequest) {
+        || message instanceof Message.VoteRequest) {
       if (leadership != null) {
         leadership.withFollower(from, Progress::spokeUp);
       } else if (sleep != null && from == election.leader()) {
@@ -99,10 +100,6 @@ final class Role {
   }
 
   boolean isAsleep() {
-    if (stop.isRequested()
-        || !recovery.skipped().stream().allMatch(host.peerNodes()::isUnreachable)) {
-      return false;
-    }
     if (leadership != null) {
       return leadership.isAsleep(witnesses.asksFirst());
     }
@@ -111,6 +108,7 @@ final class Role {
         && sleep.isSettled()
         && election.isSettled()
         && !recovery.isAsking()
+        && (log.isEmpty() || catchUp.isOver())
         && forcedReconfiguration.outcome() != VouchOutcome.ASKING;
   }
 
@@ -118,9 +116,7 @@ final class Role {
     if (leadership != null) {
       return leadership.reliesOn();
     }
-    return sleepAsFollower() == null
-        ? List.of()
-        : Stream.concat(Stream.of(election.leader()), recovery.skipped().stream()).toList();
+    return sleepAsFollower() == null ? List.of() : List.of(election.leader());
   }
 
   void doubtLeader() {
@@ -136,14 +132,7 @@ final class Role {
   }
 
   void tick(long number) {
-    if (stop.isStopped()) {
-      return;
-    }
-    stop.ask();
     boolean heartbeat = number % Timeouts.HEARTBEAT == 0;
-    if (number % Timeouts.ELECTION == 0) {
-      recovery.askSkipped();
-    }
     if (leadership != null) {
       if (!leadership.tick(heartbeat) || !witnesses.tick(heartbeat)) {
         stepDown();
@@ -164,7 +153,8 @@ final class Role {
       sleep.tick();
     }
     election.tick();
-    questionsDue |= heartbeat && (recovery.isAsking() || election.leader() == NOBODY);
+    questionsDue |=
+        heartbeat && (recovery.isAsking() || !catchUp.isOver() || election.leader() == NOBODY);
     boolean lacksLeader = election.leader() == NOBODY || (sleep != null && sleep.isInDoubt());
     if (number % Timeouts.ELECTION == 0 && lacksLeader && !log.isEmpty()) {
       // A replica that missed its removal hears from no leader again.
@@ -212,6 +202,7 @@ final class Role {
       questionsDue = false;
       settle();
       recovery.ask();
+      catchUp.ask();
     }
     if (following != null) {
       following.flush(!recovery.isAsking());
@@ -256,21 +247,15 @@ final class Role {
     Mode mode;
     if (firstLeader == self.node() && split.term() >= firstTermLed) {
       mode = Mode.LEADING;
+    } else if (firstLeader == self.node() && recovery.wasResumed()) {
+      // It may have led the child already, though with nothing synced.
+      mode = Mode.RESUMED;
     } else if (firstLeader == self.node() || recovery.mayHaveAppliedBefore(split.index())) {
       mode = Mode.RECOVERING;
     } else {
       mode = Mode.FOLLOWING;
     }
     return RaftStart.first(mode, log.membershipAt(split.index()), firstLeader);
-  }
-
-  @Nullable Seal stopCleanly() {
-    Seal seal = stop.tryToStop();
-    if (seal != null) {
-      stepDown();
-      following = null;
-    }
-    return seal;
   }
 
   VouchOutcome giveUpOn(Collection<Long> gone) {
@@ -291,7 +276,7 @@ final class Role {
 
   /** Takes the steps that need no further input. */
   void settle() {
-    if (leadership != null || stop.isStopped()) {
+    if (leadership != null) {
       return;
     }
     recovery.advance();
@@ -320,6 +305,7 @@ final class Role {
             ? election.leaderlessTicks()
             : Math.max(succession.transferTicks(), election.raisedTimeoutTicks());
     election.heardFrom(self.node());
+    catchUp.end();
     firstTermLed = Math.min(firstTermLed, durability.term());
     witnesses.beginTerm(succession != null && succession.showsQuickLinks());
     leadership =

@@ -1,10 +1,10 @@
 package io.tallyhall.raft;
 
-/** What came of an operator's word at one replica. Only the first two change anything. */
+/** What came of an operator's word at one replica. Only the first changes anything. */
 public enum VouchOutcome {
   ACCEPTED,
-  /** It takes effect once the seal that one of those nodes holds has expired. */
-  DEFERRED,
+  /** A node of release 0.5.0 may still hold a seal for this one. */
+  TOO_SOON,
   /** The replica waits for nothing that an operator's word could end. */
   NOT_WAITING,
   /** It is still asking its members whether it may go on alone. */

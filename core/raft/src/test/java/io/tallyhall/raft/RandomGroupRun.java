@@ -94,7 +94,7 @@ final class RandomGroupRun {
       case 9, 10 -> restoreOldDisk(node);
       case 11 -> node.syncMillis = 1 << random.nextInt(9);
       case 12 -> node.act(_ -> node.checkpoint(random.nextInt(2) * 1_000L));
-      case 13 -> stopCleanly(node);
+      case 13 -> node.crashWithoutReboot();
       default -> {
         if (group.chance(20)) {
           group.nodes.forEach(this::crash);
@@ -112,22 +112,6 @@ final class RandomGroupRun {
         group.after(random.nextInt(5), () -> peer.act(raft -> raft.peerLost(node.id)));
       }
     }
-  }
-
-  /** A copy is kept, so that seals are also presented after they were spent. */
-  private void stopCleanly(TestNode node) {
-    node.act(Raft::requestSeal);
-    group.run(random.nextInt(1 << random.nextInt(8)));
-    node.act(
-        raft -> {
-          Seal seal = raft.stopCleanly();
-          if (seal != null) {
-            node.disk.write(seal);
-            node.disk.sync(node.disk.size());
-          }
-        });
-    crash(node);
-    backups.computeIfAbsent(node.id, _ -> new ArrayList<>()).add(node.disk.copy());
   }
 
   private void restoreOldDisk(TestNode node) {

@@ -50,11 +50,6 @@ class RemovedReplicaTest implements RaftHost {
   }
 
   @Override
-  public long monotonicMillis() {
-    return 0;
-  }
-
-  @Override
   public long write(Entry entry) {
     return 1;
   }

@@ -14,8 +14,7 @@ final class TestDisk {
   record Dropped(Membership removedBy) {}
 
   /** What a restart finds; {@code start} is null if there is no replica. */
-  record Contents(
-      @Nullable RaftStart start, long digest, Membership removedBy, @Nullable Seal seal) {}
+  record Contents(@Nullable RaftStart start, long digest, Membership removedBy) {}
 
   private final List<Object> records = new ArrayList<>();
   private int synced;
@@ -56,18 +55,15 @@ final class TestDisk {
     Membership removedBy = Membership.NONE;
     List<Entry> entries = new ArrayList<>();
     long committed = 0;
-    Seal seal = null;
     for (Object record : records) {
       switch (record) {
         case Vote written -> vote = written;
         case Entry entry -> entries.add(entry);
         case Committed note -> committed = Math.max(committed, note.index());
-        case Seal written -> seal = written;
         case Snapshot written -> snapshot = written;
         case Dropped dropped -> {
           removedBy = dropped.removedBy();
           snapshot = null;
-          seal = null;
           entries.clear();
           committed = 0;
         }
@@ -75,12 +71,11 @@ final class TestDisk {
       }
     }
     if (snapshot == null) {
-      return new Contents(null, 0, removedBy, null);
+      return new Contents(null, 0, removedBy);
     }
     return new Contents(
         RaftStart.restarted(vote, snapshot.last(), snapshot.membership(), entries, committed),
         snapshot.digest(),
-        removedBy,
-        seal);
+        removedBy);
   }
 }

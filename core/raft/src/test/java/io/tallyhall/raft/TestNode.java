@@ -35,6 +35,11 @@ final class TestNode implements RaftHost, RaftClock, Pulses.Host<Raft> {
   private long leapsSeen;
   private long asleepAtIndex;
 
+  /** The size of the disk when the replica was first seen to have recovered. */
+  private int recoveredAt = Integer.MAX_VALUE;
+
+  private boolean resumes;
+
   /** Rises at each crash or drop, which cancels what was scheduled before. */
   private int run;
 
@@ -74,8 +79,16 @@ final class TestNode implements RaftHost, RaftClock, Pulses.Host<Raft> {
   void crash(int unsyncedWritesSpared) {
     disk.cut(unsyncedWritesSpared);
     up = false;
+    resumes = false;
     close();
     pulses = new Pulses<>(run + 1, this);
+  }
+
+  /** A crash that leaves a boot note, and only what is synced. */
+  void crashWithoutReboot() {
+    boolean hadRecovered = up ? recoveredAt <= disk.size() - disk.unsynced() : resumes;
+    crash();
+    resumes = hadRecovered;
   }
 
   void restart() {
@@ -85,11 +98,7 @@ final class TestNode implements RaftHost, RaftClock, Pulses.Host<Raft> {
     removedBy = contents.removedBy();
     applied.clear();
     if (contents.start() != null) {
-      open(contents.start());
-      Seal seal = contents.seal();
-      if (seal != null) {
-        act(replica -> replica.restartedFrom(seal, true));
-      }
+      open(resumes ? contents.start().resumed() : contents.start());
     }
   }
 
@@ -221,11 +230,6 @@ final class TestNode implements RaftHost, RaftClock, Pulses.Host<Raft> {
   }
 
   @Override
-  public long monotonicMillis() {
-    return group.millis();
-  }
-
-  @Override
   public boolean isKnown() {
     return knowsTime;
   }
@@ -282,6 +286,7 @@ final class TestNode implements RaftHost, RaftClock, Pulses.Host<Raft> {
     if (raft != null) {
       pulses.rely(raft, List.of());
     }
+    recoveredAt = Integer.MAX_VALUE;
     raft = Raft.start(group.id, id, start, this, group.random);
     turn();
   }
@@ -307,6 +312,9 @@ final class TestNode implements RaftHost, RaftClock, Pulses.Host<Raft> {
     }
     group.invariants.check(id, replica);
     replica.flush();
+    if (replica.hasRecovered()) {
+      recoveredAt = Math.min(recoveredAt, disk.size());
+    }
     Membership removal = replica.removedBy();
     if (removal != null) {
       removedBy = removal;

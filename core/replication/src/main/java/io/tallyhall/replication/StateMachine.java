@@ -31,11 +31,6 @@ public interface StateMachine {
     default long oldDataRead() {
       return 0;
     }
-
-    /** The latest time of day in any command that its machines have seen, or 0. */
-    default long latestStampMs() {
-      return 0;
-    }
   }
 
   /**

@@ -37,7 +37,7 @@ final class Tally implements StateMachine {
   /** From this key on, each makes a piece of the image larger than any frame may be. */
   static final long FIRST_HUGE_KEY = 1L << 40;
 
-  record Maker(KeyRecords records, long latestStampMs) implements Factory {
+  record Maker(KeyRecords records) implements Factory {
     @Override
     public StateMachine empty(Bounds bounds) {
       return new Tally(bounds, records, new TreeSet<>());

@@ -9,7 +9,6 @@ import io.tallyhall.platform.Workers;
 import io.tallyhall.platform.fake.FakeMachine;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.replication.host.ReplicaHost;
-import io.tallyhall.replication.persistence.ReplicaLogRecord.Sealed;
 import io.tallyhall.storage.KeyRecords;
 import io.tallyhall.storage.StorageSettings;
 import io.tallyhall.storage.records.RecordStore;
@@ -41,9 +40,6 @@ final class TestNode implements Peers, ReplicaListener {
   /** It runs for {@link #RUNS_FOR_MILLIS} in each such period. */
   int runsEveryMillis = 1;
 
-  /** The time of its last entry, as its next start will find it. */
-  long latestStampMs;
-
   boolean besideEarlierRelease;
 
   /** It stands for a node of that release, so the others send it nothing newer. */
@@ -69,7 +65,7 @@ final class TestNode implements Peers, ReplicaListener {
       Environment environment = machine.environment();
       records =
           RecordStore.open(environment, StorageSettings.TINY, machine.clock(), () -> 86_400_000);
-      var maker = new Tally.Maker(records, latestStampMs);
+      var maker = new Tally.Maker(records);
       host =
           ReplicaHost.open(
               environment,
@@ -88,39 +84,14 @@ final class TestNode implements Peers, ReplicaListener {
   }
 
   void kill() {
-    host = null;
-    stalledLanes.clear();
+    killLeavingItsNote();
     machine.kill();
   }
 
-  /** As release 0.4.0 does. A time of day that stays at 0 gives the same record. */
-  void stopWithUndatedSeals() {
-    long wallMillis = machine.clock().wallMillis();
-    stopCleanly(() -> setWallMillis(Sealed.UNDATED - 1));
-    setWallMillis(wallMillis);
-  }
-
-  void setWallMillis(long millis) {
-    machine.clock().jumpWallMillis(millis - machine.clock().wallMillis());
-  }
-
-  void stopCleanly() {
-    stopCleanly(() -> {});
-  }
-
-  private void stopCleanly(Runnable beforeEachMillisecond) {
-    boolean[] stopped = {false};
-    host()
-        .stopCleanly(
-            (node, nearMillis) -> nearMillis + 3L * cluster.node(node).delayMillis,
-            () -> stopped[0] = true);
-    cluster.await(
-        "the clean stop",
-        () -> {
-          beforeEachMillisecond.run();
-          return stopped[0];
-        });
-    cutPower();
+  void killLeavingItsNote() {
+    host = null;
+    stalledLanes.clear();
+    machine.killLeavingItsNote();
   }
 
   /** The first millisecond from that one on in which it runs. */
@@ -221,6 +192,11 @@ final class TestNode implements Peers, ReplicaListener {
   @Override
   public long self() {
     return id;
+  }
+
+  @Override
+  public boolean allReadFormat6() {
+    return !besideEarlierRelease;
   }
 
   @Override

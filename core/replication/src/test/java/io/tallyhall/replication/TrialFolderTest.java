@@ -208,7 +208,7 @@ class TrialFolderTest {
     Map<String, byte[]> trial = tryOutWithout(a);
     decideAndRest(10, 50);
     if (realNodeRestarted) {
-      b.stopCleanly();
+      b.killLeavingItsNote();
       b.start();
       decideAndRest(50, 60);
     }
@@ -646,7 +646,7 @@ class TrialFolderTest {
     trial.run(2_000);
     decideAndRest(10, 12);
 
-    a.stopCleanly();
+    a.killLeavingItsNote();
     putBack(b, trial.node(b.id).backUp());
     a.start();
     cluster.run(10_000);
@@ -727,7 +727,7 @@ class TrialFolderTest {
     decideAndRest(0, 10);
     Map<String, byte[]> old = b.backUp();
     for (TestNode node : restarted) {
-      node.stopCleanly();
+      node.killLeavingItsNote();
       cluster.loses = lostMeanwhile;
       node.start();
       cluster.run(2_000);

@@ -16,6 +16,7 @@ enum Libc {
       FunctionDescriptor.of(ADDRESS, ADDRESS, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG)),
   MUNMAP("munmap", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG)),
   MADVISE("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT)),
+  STATFS("statfs", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS)),
   GETPRIORITY("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT)),
   SETPRIORITY("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
 

@@ -137,12 +137,6 @@ public final class RunningNode {
     return done;
   }
 
-  public CompletableFuture<Void> stopCleanly() {
-    CompletableFuture<Void> done = new CompletableFuture<>();
-    thread.execute(() -> node.stopCleanly(() -> done.complete(null)));
-    return done;
-  }
-
   /** The node is ready, and keeps its leadership, only while this holds. */
   public void watchCertificate(BooleanSupplier holds) {
     certificateHolds = holds;

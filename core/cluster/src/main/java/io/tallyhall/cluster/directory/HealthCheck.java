@@ -382,7 +382,6 @@ public final class HealthCheck {
     return waitForSilentNode(group, stuck)
         // A learner's vote is needed if its promotion is in the logs but not yet committed.
         .or(() -> waitForSilentNode(group, stuckAmong(group, group.learners())))
-        .or(() -> down.isEmpty() ? Optional.empty() : waitForSeal(group, stuck))
         .or(() -> explainUncommittedPair(group, stuck, isDirectoryDown))
         .orElseGet(
             () ->
@@ -400,13 +399,6 @@ public final class HealthCheck {
   /** A group's only voter waits for nodes that are not members of it. */
   private static boolean awaitsWitnesses(StuckReplica stuck) {
     return stuck.waitsFor() == ReplicaView.Wait.PEERS && stuck.unheard().isEmpty();
-  }
-
-  /** Beside a node that is down, a sound replica that misses nobody has been vouched for. */
-  private Optional<AdminReply.Wait> waitForSeal(RangeDescriptor group, List<StuckOn> stuck) {
-    List<Long> vouched = nodesOf(stuck, each -> awaitsWitnesses(each) && !each.damaged());
-    String text = "the vouch for %s to take effect, within 30 s of that node's start";
-    return vouched.isEmpty() ? Optional.empty() : Optional.of(waitOf(group, vouched, text));
   }
 
   /** It advises no vouch, since only the operator knows which folder ran in a trial. */

@@ -65,6 +65,11 @@ public final class PeerTransport implements Peers {
   }
 
   @Override
+  public boolean allReadFormat6() {
+    return format.inUse() >= ClusterFormat.RELEASE_0_6;
+  }
+
+  @Override
   public long self() {
     return book.selfId();
   }

@@ -10,7 +10,6 @@ import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Peers;
-import io.tallyhall.raft.Seal;
 import io.tallyhall.raft.VouchOutcome;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.host.ReplicaHost;
@@ -175,9 +174,7 @@ public final class VouchService {
     String detail =
         switch (outcome) {
           case ACCEPTED -> change;
-          case DEFERRED ->
-              "%s once its seal has expired, within %d s"
-                  .formatted(change, Seal.LIFE_MILLIS / 1_000);
+          case TOO_SOON -> "takes no vouch in its first 30 s while an upgrade is unfinished";
           case NOT_WAITING, ASKING -> null;
           case PEER_ANSWERS -> "waits for a node that is running";
           case NO_MAJORITY -> "would have no majority without the silent nodes";
@@ -194,7 +191,7 @@ public final class VouchService {
               "needs format 5, to rule out that its other voter goes on too; finish the upgrade, and remove any member that is lost for good";
           case NEWER_MEMBERS -> "has missed a change of members";
         };
-    boolean changed = outcome == VouchOutcome.ACCEPTED || outcome == VouchOutcome.DEFERRED;
+    boolean changed = outcome == VouchOutcome.ACCEPTED;
     if (changed) {
       LOG.warn("On an operator's word, the replica of range {} {}", view.group(), detail);
     }

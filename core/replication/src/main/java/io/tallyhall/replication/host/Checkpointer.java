@@ -125,7 +125,7 @@ public final class Checkpointer {
     List<Long> replaced = snapshotFiles.inUse();
     Checkpoint checkpoint = replicas.freeze();
     LogPosition logStart = log.position();
-    replicas.all().forEach(replica -> replica.seal().logAgain());
+    replicas.logMarksAgain();
     long oldData = oldDataRead();
     Runnable write = () -> write(checkpoint, logStart, bytesAtFreeze, oldData, replaced);
     // The log is the only copy of its records until they are in synced files.

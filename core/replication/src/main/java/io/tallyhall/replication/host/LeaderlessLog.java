@@ -61,7 +61,6 @@ public final class LeaderlessLog {
                 ? "this node's disk was damaged, and too few voters have a sound one"
                 : "this node has restarted, and has to hear from "
                     + (wait.nodes().isEmpty() ? "another node or its seeds" : names(wait.nodes()));
-        case SEAL -> "this node was vouched for, and waits for its seal to expire";
         case BETTER_LOG -> "this node has restarted, and lacks entries of " + names(wait.nodes());
       };
     }

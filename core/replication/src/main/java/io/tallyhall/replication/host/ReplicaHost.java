@@ -42,6 +42,7 @@ import io.tallyhall.replication.snapshot.SnapshotSender;
 import io.tallyhall.replication.state.AppliedState;
 import io.tallyhall.replication.state.StateMachineFactories;
 import io.tallyhall.storage.StorageSettings;
+import io.tallyhall.storage.log.LogNote;
 import io.tallyhall.storage.log.SharedLog;
 import io.tallyhall.storage.records.RecordStore;
 import java.io.IOException;
@@ -50,10 +51,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongBinaryOperator;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs all of a node's Raft groups on one log. Decision thread only.
@@ -62,6 +64,8 @@ import org.jspecify.annotations.Nullable;
  * sync, and starts one sync for all of them. An idle group sleeps, and gets none of these.
  */
 public final class ReplicaHost {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaHost.class);
+
   /** After damage, the leaders of groups that the disk has forgotten have this long to call. */
   private static final long HEAR_LEADERS_MILLIS = 2_000;
 
@@ -81,7 +85,6 @@ public final class ReplicaHost {
   private final StateMemory memory;
   private final VouchHandler vouches;
   private long clockTicks;
-  private boolean stopping;
   private long ticksToHearLeaders;
 
   private ReplicaHost(
@@ -132,6 +135,12 @@ public final class ReplicaHost {
 
   private void start() {
     host.replicaLog().write(new ReplicaLogRecord.StoreSaved(host.records().version()));
+    if (log.note().contradictsTheLog()) {
+      LOG.warn("The data folder is an old copy: it lacks what the node's boot note knows of");
+      // All the folders may have been put back together, as with a peer that recalls a later one.
+      replicas.diskIsOld(true);
+    }
+    replicas.markRecoveredOncePossible();
     replicas.applyCommitted();
     host.records().endReplay();
     host.peers().listen(Peers.Topic.RAFT, new RaftInbox(host, replicas, checkpointer::logHasGap));
@@ -180,10 +189,8 @@ public final class ReplicaHost {
     orders.tick();
     sender.tick();
     receiver.sweep();
-    if (!stopping) {
-      // A checkpoint would drop the seals with the log.
-      checkpointer.tick();
-    }
+    replicas.markRecoveredOncePossible();
+    checkpointer.tick();
   }
 
   private void receiveSnapshot(long from, byte[] bytes) {
@@ -436,14 +443,14 @@ public final class ReplicaHost {
         && maintenance.tended().stream().allMatch(maintenance::hasSettled);
   }
 
-  /**
-   * Ends every replica's part for good. After {@code done}, a restart needs only a quorum.
-   *
-   * @param stretch takes a node and a wait that suits a near one, and gives the wait for that node
-   */
-  public void stopCleanly(LongBinaryOperator stretch, Runnable done) {
-    stopping = true;
-    new CleanShutdown(host, replicas, stretch, done).run();
+  /** See {@link LogNote#lineage}. */
+  public long lineage() {
+    return log.note().lineage();
+  }
+
+  /** For a process that must end because another has run as this node: the next is not resumed. */
+  public void endLineage() {
+    log.note().erase();
   }
 
   /** Closes the log, once the workers have stopped. */

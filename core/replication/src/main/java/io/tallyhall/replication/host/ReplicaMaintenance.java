@@ -116,6 +116,7 @@ public final class ReplicaMaintenance {
     observed.hasSettled |=
         raft.leader() != Raft.NOBODY
             && raft.recoveryWait() == null
+            && raft.hasCaughtUp()
             && raft.applied().term() == raft.term()
             && !replica.hasUnapplied()
             && !(repair.isNeededBy(replica) && raft.membership().voters().size() > 1);

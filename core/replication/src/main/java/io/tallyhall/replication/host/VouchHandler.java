@@ -14,7 +14,14 @@ import java.util.function.Consumer;
 
 /** Passes a {@code vouch} command to one replica, and answers for this node as a learner. */
 public final class VouchHandler {
+  /**
+   * A node of release 0.5.0 holds a seal for this long after a peer's clean stop. If a vouch passed
+   * over it sooner, it could still let an old copy of this folder in unasked.
+   */
+  private static final long SEAL_LIFE_MILLIS = 30_000;
+
   private final HostContext host;
+  private final long startedNanos;
   private final ReplicaRegistry replicas;
   private final Map<Long, AlonePromise> promises;
 
@@ -22,12 +29,16 @@ public final class VouchHandler {
       HostContext host, ReplicaRegistry replicas, Map<Long, AlonePromise> promises) {
     this.promises = promises;
     this.host = host;
+    this.startedNanos = host.nanos();
     this.replicas = replicas;
   }
 
   public VouchOutcome giveUpOn(long group, Collection<Long> gone) {
     LocalReplica replica = replicas.get(group);
     if (replica != null) {
+      if (!replica.raft().hasRecovered() && mayHaveASeal()) {
+        return replicas.damage().affects(group) ? VouchOutcome.DAMAGED : VouchOutcome.TOO_SOON;
+      }
       replicas.ticks().tickOutOfTurn(replica);
       return replica.drive().giveUpOn(gone);
     }
@@ -71,6 +82,10 @@ public final class VouchHandler {
       host.replicaLog().write(new Promised(group, promise));
       host.replicaLog().whenDurable(() -> done.accept(VouchOutcome.ACCEPTED));
     }
+  }
+
+  private boolean mayHaveASeal() {
+    return !host.peers().allReadFormat6() && !host.hasPassed(SEAL_LIFE_MILLIS, startedNanos);
   }
 
   private void awaitOutcome(LocalReplica replica, Consumer<VouchOutcome> done) {

@@ -13,7 +13,6 @@ import io.tallyhall.raft.Raft;
 import io.tallyhall.raft.RaftClock;
 import io.tallyhall.raft.RaftHost;
 import io.tallyhall.raft.RaftStart;
-import io.tallyhall.raft.Seal;
 import io.tallyhall.raft.Vote;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.Replica;
@@ -64,7 +63,6 @@ public final class LocalReplica implements Replica, RaftHost {
   private final long group;
   private final HostContext host;
   private final Owner owner;
-  private final ReplicaSeal seal;
   private final Raft raft;
   private final Queue<Proposal> proposals = new ArrayDeque<>();
   private final Queue<AwaitingTime> awaitingTime = new ArrayDeque<>();
@@ -84,7 +82,6 @@ public final class LocalReplica implements Replica, RaftHost {
   private boolean awaitsSync;
   private boolean installUnsynced;
   private boolean retired;
-  private boolean sealed;
 
   // What the node looks up for a busy replica in every turn is kept here, and not in hash tables.
 
@@ -96,6 +93,9 @@ public final class LocalReplica implements Replica, RaftHost {
 
   /** Commits through here tell {@link DiskWitness} nothing new. */
   long markedIndex;
+
+  /** Whether the log has its {@link RecoveryMarks mark}. */
+  boolean isMarkedRecovered;
 
   /** What it had applied when it last resigned for want of records to send. */
   private long strandedAtIndex = -1;
@@ -109,7 +109,6 @@ public final class LocalReplica implements Replica, RaftHost {
     this.state = state;
     this.host = host;
     this.owner = owner;
-    this.seal = new ReplicaSeal(host, group);
     this.raft = Raft.start(group, host.self(), start, this, host.environment().random());
     this.markedIndex = raft.lastIndex();
   }
@@ -240,20 +239,6 @@ public final class LocalReplica implements Replica, RaftHost {
   }
 
   @Override
-  public long monotonicMillis() {
-    return host.environment().clock().monotonicMillis();
-  }
-
-  @Override
-  public void noteSealSpent() {
-    seal.spent();
-  }
-
-  public ReplicaSeal seal() {
-    return seal;
-  }
-
-  @Override
   public boolean readFullSizes() {
     return host.peers().allReadFullSizes();
   }
@@ -291,20 +276,6 @@ public final class LocalReplica implements Replica, RaftHost {
     }
     lastReshapingIndex = raft.lastIndex();
     return true;
-  }
-
-  /** Takes the next step of a clean stop. True once there is nothing left to wait for. */
-  public boolean stopCleanly() {
-    if (sealed || !drive().requestSeal()) {
-      return true;
-    }
-    // The children of a split that is applied only after the restart would have no seals.
-    Seal granted = holdsSplit(raft.lastIndex()) ? null : raft.stopCleanly();
-    if (granted != null) {
-      sealed = true;
-      seal.store(granted);
-    }
-    return sealed;
   }
 
   /** Whether any split that this replica has yet to apply was committed after the node started. */

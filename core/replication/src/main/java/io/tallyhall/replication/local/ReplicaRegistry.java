@@ -17,7 +17,6 @@ import io.tallyhall.replication.persistence.ReplicaLogRecord.Dropped;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.FoundForked;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.FoundOld;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Repaired;
-import io.tallyhall.replication.persistence.ReplicaLogRecord.Sealed;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.SplitApplied;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Started;
 import io.tallyhall.replication.persistence.SavedReplica;
@@ -69,6 +68,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   private final DamagedGroups damage;
   private final Testimony testimony;
   private final DiskWitness witness;
+  private final RecoveryMarks marks;
   private long lastOwner;
   private boolean forked;
 
@@ -87,13 +87,30 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     this.testimony = replay.testimony();
     this.witness = new DiskWitness(host, this, testimony);
     views.findRivalsBy(witness::isRival);
+    this.marks = new RecoveryMarks(host);
+    long lineage = host.replicaLog().lineage();
+    int resumed = 0;
     for (RecoveredReplica replica : replay.replicas()) {
-      LocalReplica started = start(replica.group(), replica.start(), replica.state());
-      Sealed sealed = replica.sealed();
-      if (sealed != null) {
-        started.seal().found(sealed, started.raft(), damage.affects(replica.group()));
-      }
+      boolean resumes = replica.hasRecoveredIn(lineage) && !damage.affects(replica.group());
+      RaftStart start = resumes ? replica.start().resumed() : replica.start();
+      start(replica.group(), start, replica.state()).isMarkedRecovered = resumes;
+      resumed += resumes ? 1 : 0;
     }
+    if (resumed > 0) {
+      LOG.info("By its boot note, this node resumes {} of {} replicas", resumed, byGroup.size());
+    }
+  }
+
+  /** Marks the replicas that recovered before the format allowed it, though they may sleep now. */
+  public void markRecoveredOncePossible() {
+    if (marks.becomePossible()) {
+      all().forEach(marks::markIfRecovered);
+    }
+  }
+
+  /** After {@link #freeze}, since a checkpoint has no marks. */
+  public void logMarksAgain() {
+    byGroup.values().forEach(marks::logAgain);
   }
 
   public @Nullable LocalReplica get(long group) {
@@ -151,7 +168,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   }
 
   /** The replicas that have recovered already count as repaired at their next step. */
-  void diskIsOld(boolean recalled) {
+  public void diskIsOld(boolean recalled) {
     damage.found(recalled);
     host.replicaLog().write(new FoundOld(recalled));
     for (LocalReplica replica : byGroup.values()) {
@@ -171,9 +188,6 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
         replica.applySome();
       }
       replica.previewUnapplied();
-    }
-    for (LocalReplica replica : all()) {
-      replica.seal().dateIfUndated(replica.raft(), damage.affects(replica.group()));
     }
     witness.noteStart(tombstones);
     ticks.queueSearches();
@@ -224,6 +238,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
         && replica.hasAppliedAllOlderSplits()) {
       noteRepaired(replica.group());
     }
+    marks.markIfRecovered(replica);
     views.report(replica);
     if (split) {
       // Behind its children, so that their routes are known when it turns their requests away.
@@ -328,6 +343,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     if (start.mode() != RaftStart.Mode.RECOVERING && !wasDropped) {
       // A new child's only promise is the empty replica's vote, which it has taken over.
       host.replicaLog().whenDurable(() -> filled.drive().skipRecovery());
+      marks.mark(filled);
     }
   }
 
@@ -373,6 +389,8 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
       tombstones.remove(group);
     }
     replica.markRecords();
+    // In the same sync as what made it, or a crash between the two would leave it waiting.
+    marks.markIfRecovered(replica);
     changed.add(replica);
     wake(replica);
     earlyMessages.take(group).forEach(m -> replica.raft().receive(m.from(), m.message()));

@@ -77,7 +77,7 @@ public final class ReplicaViews {
     }
     return switch (wait.reason()) {
       case SNAPSHOT -> ReplicaView.Wait.SNAPSHOT;
-      case UNHEARD_VOTERS, SEAL -> ReplicaView.Wait.PEERS;
+      case UNHEARD_VOTERS -> ReplicaView.Wait.PEERS;
       case BETTER_LOG -> ReplicaView.Wait.BEST_LOG;
     };
   }

@@ -5,7 +5,6 @@ import io.tallyhall.raft.LogId;
 import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.RaftStart;
 import io.tallyhall.raft.Vote;
-import io.tallyhall.replication.persistence.ReplicaLogRecord.Sealed;
 import io.tallyhall.replication.state.AppliedState;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -23,7 +22,9 @@ public final class RecoveredReplica {
   private LogId applied;
   private Membership appliedMembership;
   private long committed;
-  private @Nullable Sealed sealed;
+
+  /** The lineage in which it last recovered, or 0. */
+  long recoveredIn;
 
   RecoveredReplica(long group, RaftStart start, @Nullable AppliedState state) {
     this.group = group;
@@ -65,13 +66,8 @@ public final class RecoveredReplica {
     return RaftStart.restarted(vote, applied, appliedMembership, List.copyOf(unapplied), committed);
   }
 
-  /** Of the last clean stop since the checkpoint. It may have been spent. */
-  public @Nullable Sealed sealed() {
-    return sealed;
-  }
-
-  void sealed(@Nullable Sealed newer) {
-    sealed = newer;
+  public boolean hasRecoveredIn(long lineage) {
+    return recoveredIn == lineage;
   }
 
   void vote(Vote newer) {

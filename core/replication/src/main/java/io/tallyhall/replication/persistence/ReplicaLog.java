@@ -42,6 +42,11 @@ public final class ReplicaLog {
     afterNextSync.add(action);
   }
 
+  /** See {@code LogNote#lineage}. */
+  public long lineage() {
+    return log.note().lineage();
+  }
+
   public long durable() {
     return log.durableEnd();
   }

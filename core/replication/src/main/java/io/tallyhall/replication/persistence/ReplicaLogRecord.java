@@ -5,7 +5,6 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.raft.Entry;
 import io.tallyhall.raft.Membership;
-import io.tallyhall.raft.Seal;
 import io.tallyhall.raft.Vote;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.storage.records.StoreVersion;
@@ -88,11 +87,11 @@ public sealed interface ReplicaLogRecord {
 
   record Promised(long group, AlonePromise promise) implements ReplicaLogRecord {}
 
-  /** The replica stopped cleanly, at that time of day. */
-  record Sealed(long group, Seal seal, long wallMillis) implements ReplicaLogRecord {
-    /** Stored by release 0.4.0, which also reads no further than the seal. */
-    public static final long UNDATED = 0;
-  }
+  /** Releases up to 0.5.0 stored this at a clean stop. It means nothing now. */
+  record Sealed(long group) implements ReplicaLogRecord {}
+
+  /** The replica needs to ask nobody after a restart that keeps this {@code LogNote#lineage}. */
+  record Recovered(long group, long lineage) implements ReplicaLogRecord {}
 
   /** What follows relies on the record store having come this far. It is of no one group. */
   record StoreSaved(StoreVersion version) implements ReplicaLogRecord {
@@ -113,12 +112,8 @@ public sealed interface ReplicaLogRecord {
       case Dropped r -> r.removedBy().write(out.u8(5).fixed64(group()));
       case Repaired _ -> out.u8(6).fixed64(group());
       case StoreSaved r -> r.version().write(out.u8(7));
-      case Sealed r -> {
-        r.seal().write(out.u8(8).fixed64(group()));
-        if (r.wallMillis() != Sealed.UNDATED) {
-          out.fixed64(r.wallMillis());
-        }
-      }
+      case Sealed _ -> out.u8(8).fixed64(group());
+      case Recovered r -> out.u8(20).fixed64(group()).fixed64(r.lineage());
       case FoundForked _ -> out.u8(10).fixed64(group());
       case FoundOld r -> skippable(out).u8(9).fixed64(group()).bool(r.recalled());
       case Lacking r -> out.u8(15).fixed64(r.node()).bool(r.lacks());
@@ -152,7 +147,7 @@ public sealed interface ReplicaLogRecord {
       case 5 -> new Dropped(id, Membership.read(in));
       case 6 -> id == NO_GROUP ? read(in) : new Repaired(id);
       case 7 -> new StoreSaved(new StoreVersion(id, in.varint()));
-      case 8 -> new Sealed(id, Seal.read(in), in.remaining() > 0 ? in.fixed64() : Sealed.UNDATED);
+      case 8 -> new Sealed(id);
       case 9 -> new FoundOld(in.bool());
       case 10 -> new FoundForked(id);
       case 11 -> new Witnessed(id, DiskMark.read(in));
@@ -160,6 +155,7 @@ public sealed interface ReplicaLogRecord {
       case 13 -> new Stamped(RunHistory.Stamp.read(in), id);
       case 15 -> new Lacking(id, in.bool());
       case 16 -> new Echoed(id);
+      case 20 -> new Recovered(id, in.fixed64());
       default -> throw new MalformedException("no log record has the tag " + tag);
     };
   }

@@ -19,6 +19,7 @@ import io.tallyhall.replication.persistence.ReplicaLogRecord.FoundForked;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.FoundOld;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Lacking;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Promised;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.Recovered;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Repaired;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Sealed;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.SplitApplied;
@@ -57,7 +58,7 @@ import org.slf4j.LoggerFactory;
  * <p>The log is replayed in the order in which things happened. So a parent is applied through its
  * split, putting its records again, before anything of a child is read, and before a snapshot
  * replaces it. Damage leaves an earlier state or none, which is no worse than an old disk: every
- * replica starts as recovering.
+ * replica then starts as recovering.
  */
 public final class StartupReplay {
   private static final Logger LOG = LoggerFactory.getLogger(StartupReplay.class);
@@ -118,6 +119,9 @@ public final class StartupReplay {
       LOG.warn("The data folder is damaged, and will be rebuilt from peers: {}", findings);
     }
 
+    if (lostState) {
+      found.noteLoss();
+    }
     SharedLog log = SharedLog.open(environment, settings, found);
     if (storeFits) {
       store.keep(requireNonNull(storeNeeded), log::durablePosition);
@@ -259,7 +263,8 @@ public final class StartupReplay {
       case Voted r -> replica(group).vote(r.vote());
       case Committed r -> replica(group).commit(r.index());
       case SplitApplied r -> split(replica(group), r);
-      case Sealed r -> replica(group).sealed(r);
+      case Sealed _ -> {}
+      case Recovered r -> replica(group).recoveredIn = r.lineage();
       case Started r -> start(r);
       case FoundForked _ -> forkedGroup = group;
       case FoundOld r -> damage.found(r.recalled());
@@ -297,6 +302,7 @@ public final class StartupReplay {
     RaftStart start = started.replica().start();
     GroupConfig config = requireNonNull(started.replica().config());
     noteGivenUp(group, config.bounds());
+    long recoveredIn = started.snapshot() == Started.FOUNDED ? 0 : replica(group).recoveredIn;
     try {
       put(
           group,
@@ -304,6 +310,7 @@ public final class StartupReplay {
           started.snapshot() == Started.FOUNDED
               ? machines.empty(group, config)
               : machines.restore(group, config, snapshotFiles.read(started.snapshot())));
+      replica(group).recoveredIn = recoveredIn;
     } catch (DamagedException e) {
       noteDamage(String.valueOf(e.getMessage()));
       put(group, RaftStart.empty(start.vote(), Membership.NONE), null);
@@ -321,11 +328,7 @@ public final class StartupReplay {
   }
 
   private void put(long group, RaftStart start, @Nullable AppliedState state) {
-    var replica = new RecoveredReplica(group, start, state);
-    RecoveredReplica earlier = replicas.put(group, replica);
-    if (earlier != null) {
-      replica.sealed(earlier.sealed());
-    }
+    replicas.put(group, new RecoveredReplica(group, start, state));
     if (state != null) {
       tombstones.remove(group);
     }

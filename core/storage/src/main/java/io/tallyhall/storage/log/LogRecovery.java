@@ -51,6 +51,7 @@ public final class LogRecovery {
   private LogPosition replayed;
   private long highestEnd;
   private boolean needsControl;
+  private boolean hasLoss;
   private @Nullable String damage;
 
   private LogRecovery(long owner, LogPosition from, Replay replay) {
@@ -96,13 +97,27 @@ public final class LogRecovery {
 
   /** Notes damage unless the log has come through the position that this file knows of. */
   public void expect(LogPosition synced, String file) {
-    if (synced.number() > 0
-        && synced.number() >= from.number()
-        && synced.number() > replayedByRun.getOrDefault(synced.run(), 0L)) {
+    if (lacks(synced)) {
       noteDamage(
           "the log does not reach record %d, which the file '%s' knows of: a log file is missing or old, or that file is from another folder"
               .formatted(synced.number(), file));
     }
+  }
+
+  /** Something that the log refers to is lost, though the log itself may be sound. */
+  public void noteLoss() {
+    hasLoss = true;
+  }
+
+  boolean isWhole() {
+    return damage == null && !hasLoss;
+  }
+
+  /** False for a position before the checkpoint, of which nothing is known. */
+  boolean lacks(LogPosition synced) {
+    return synced.number() > 0
+        && synced.number() >= from.number()
+        && synced.number() > replayedByRun.getOrDefault(synced.run(), 0L);
   }
 
   public boolean hasSegments() {

@@ -29,6 +29,7 @@ public final class SharedLog {
   private final HangWatch writer;
   private final Segments segments;
   private final ControlFile control;
+  private final LogNote note;
   private final long maxWaitingBytes;
   private final long run;
   private final boolean damaged;
@@ -63,6 +64,7 @@ public final class SharedLog {
         segments.writeAgain(found.unconfirmed);
       }
     }
+    note = new LogNote(environment.bootNotes().open(found.owner), found, run);
   }
 
   /** Goes on after what was read, blocking. A torn tail is cut. */
@@ -79,6 +81,10 @@ public final class SharedLog {
    */
   public boolean isDamaged() {
     return damaged;
+  }
+
+  public LogNote note() {
+    return note;
   }
 
   /** Copies the record and returns its number. Never fails or blocks. */
@@ -233,6 +239,7 @@ public final class SharedLog {
     busy = false;
     full = false;
     durable = frame.end();
+    note.synced(durableEnd());
     writeIfWanted();
     for (LongConsumer listener : listeners) {
       listener.accept(durableEnd());

@@ -12,6 +12,7 @@ public final class FakeMachine {
   private final SplittableRandom random;
   private final ManualClock clock = new ManualClock();
   private final MemoryDisk disk;
+  private final MemoryNotes notes = new MemoryNotes();
   private FailingReads.Plan failingReads = FailingReads.Plan.NONE;
   private ManualWorkers workers = new ManualWorkers();
   private Timers timers = new Timers(clock);
@@ -28,7 +29,8 @@ public final class FakeMachine {
 
   public Environment environment(Network network) {
     var failing = new FailingReads(disk, (name, at, bytes) -> failingReads.fails(name, at, bytes));
-    return new Environment(clock, timers, random, network, failing, workers);
+    return new Environment(clock, timers, random, network, failing, workers)
+        .withBootNotes(notes.at("its one place"));
   }
 
   /** Takes effect at once, in every {@link #environment}. */
@@ -55,11 +57,17 @@ public final class FakeMachine {
     workers.runAll();
   }
 
-  /** Ends the process, with its jobs and timers. Unsynced writes stay. */
-  public void kill() {
+  /** Ends the process, with its jobs and timers. Unsynced writes and the boot note stay. */
+  public void killLeavingItsNote() {
     disk.kill();
     workers = new ManualWorkers();
     timers = new Timers(clock);
+  }
+
+  /** The same where no boot notes are kept. */
+  public void kill() {
+    killLeavingItsNote();
+    notes.reboot();
   }
 
   public void powerCut() {

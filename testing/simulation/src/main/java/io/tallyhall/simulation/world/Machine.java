@@ -6,10 +6,12 @@ import static io.tallyhall.simulation.world.World.MILLI;
 import io.tallyhall.cluster.identity.DisplacedException;
 import io.tallyhall.node.Node;
 import io.tallyhall.node.NodeSettings;
+import io.tallyhall.platform.BootNote;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.fake.FailingReads;
 import io.tallyhall.platform.fake.MemoryDisk;
+import io.tallyhall.platform.fake.MemoryNotes;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.storage.DamagedException;
 import java.io.IOException;
@@ -35,6 +37,7 @@ public final class Machine {
   private final long usualClockErrorMs;
   private final Map<Long, ReplicaView> replicas = new TreeMap<>();
   private final Set<Long> identities = new LinkedHashSet<>();
+  private final MemoryNotes notes = new MemoryNotes();
   private NodeSettings settings;
   private MemoryDisk disk;
   private ZoneTable zones;
@@ -136,13 +139,14 @@ public final class Machine {
             then.run();
           }
         };
-    input(node -> node.handOver(() -> node.stopCleanly(() -> world.after(0, exit))));
+    input(node -> node.handOver(() -> world.after(0, exit)));
   }
 
   public void cutPower() {
     end(false);
     powered = false;
     disk.powerCut();
+    notes.reboot();
   }
 
   /** The machine is never seen again. */
@@ -283,6 +287,10 @@ public final class Machine {
 
   public void setFailingReads(double share) {
     failingReads = share;
+  }
+
+  BootNote.Shelf bootNotes() {
+    return notes.at(settings.peer());
   }
 
   Disk diskForProcess() {

@@ -86,7 +86,8 @@ public final class SimulatedProcess implements Workers, Clock {
                       network,
                       machine.diskForProcess(),
                       this)
-                  .withZones(machine.zones());
+                  .withZones(machine.zones())
+                  .withBootNotes(machine.bootNotes());
           try {
             node = Node.open(machine.settings(), environment, tuning);
             machine.opened(node.id());

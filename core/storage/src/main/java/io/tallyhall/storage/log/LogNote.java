@@ -1,0 +1,72 @@
+package io.tallyhall.storage.log;
+
+import io.tallyhall.platform.BootNote;
+import io.tallyhall.platform.BootNote.Content;
+
+/**
+ * Keeps the log's synced end in the {@link BootNote}, and compares the log with it at a start. A
+ * node promises only what is synced, so a log that ends as noted has forgotten nothing.
+ */
+public final class LogNote {
+  private final BootNote note;
+  private final LogPosition foundEnd;
+  private final long run;
+  private final long lineage;
+  private final boolean contradicts;
+  private boolean written;
+
+  /** All that was found is durable by now. */
+  LogNote(BootNote note, LogRecovery found, long run) {
+    this.note = note;
+    this.run = run;
+    foundEnd = found.replayed();
+    Content last = note.found();
+    contradicts = last != null && found.lacks(syncedEnd(last));
+    if (last != null && found.isWhole() && endsAsNoted(last)) {
+      lineage = last.lineage();
+      synced(foundEnd.number());
+    } else {
+      // The old note stays until the first sync, which stores what it has shown.
+      lineage = run;
+    }
+  }
+
+  /**
+   * A random number that a start keeps if it has forgotten nothing since the last process, and
+   * otherwise draws anew. Whatever was stored under this lineage is still true.
+   */
+  public long lineage() {
+    return lineage;
+  }
+
+  /** Whether the log lacks records that this node has synced, and so is an old copy. */
+  public boolean contradictsTheLog() {
+    return contradicts;
+  }
+
+  /** The next start begins a new lineage. */
+  public void erase() {
+    note.erase();
+  }
+
+  /** After each sync, and before anything relies on it. */
+  void synced(long end) {
+    if (written) {
+      note.advance(end);
+    } else {
+      note.write(new Content(lineage, foundEnd.run(), foundEnd.number(), run, end));
+      written = true;
+    }
+  }
+
+  /** The process may have ended between a write and its note. Any other's frames void the note. */
+  private boolean endsAsNoted(Content last) {
+    return foundEnd.equals(syncedEnd(last))
+        || (foundEnd.run() == last.run() && foundEnd.number() > last.end());
+  }
+
+  private static LogPosition syncedEnd(Content content) {
+    boolean hasLogged = content.end() != content.foundEnd();
+    return new LogPosition(hasLogged ? content.run() : content.foundRun(), content.end());
+  }
+}
