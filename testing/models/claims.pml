@@ -5,8 +5,8 @@
  * splits, gathering, scattering and, with CUT, a cut of the first limit by one run meanwhile.
  *
  * Checked: a key is charged once (P1) and its answers agree with its record (P3, P4); budget is
- * conserved (P5); a cut stops only at what is taken; a census answer has all that was acknowledged
- * before the census began (P7); and only a full limit denies or counts overage (P8).
+ * conserved (P5); an acknowledged cut leaves only what is taken; a census answer has all that was
+ * acknowledged before the census began (P7); and only a full limit denies or counts overage (P8).
  *
  * Each step is one committed log entry, or an answer. Messages need no state: whatever was ever
  * committed may arrive at any time, which covers loss, repeats, reordering and deposed leaders.
@@ -42,7 +42,7 @@ bool counting, exact[BUDGETS];
 /* The cut: what it still wants back, and whether the census under way began after it. */
 byte cap[BUDGETS] = LIMIT;
 byte owed;
-bool cut, countingCut;
+bool cut, countingCut, cutAcknowledged;
 
 /* The truth, what callers were told, and what they had been told when the census began. */
 byte taken[BUDGETS];
@@ -76,6 +76,7 @@ inline check() {
     assert(sum == cap[b] && taken[b] <= cap[b]);
     assert(!exact[b] || POOL(b) == cap[b] - taken[b])
   }
+  assert(!cutAcknowledged || cap[0] == (taken[0] == LIMIT -> LIMIT : LIMIT - 1));
   for (i : 0 .. PLACES - 1) {
     assert(told[i] == 0 || record[i] == 0 || told[i] == DECISION(record[i]))
   }
@@ -289,10 +290,10 @@ inline beginCensus() {
 #else
 #define IN_ROUND true
 #endif
-#ifndef BROKEN_CUT_STOPS_WITHOUT_GATHERING
-#define CUT_MAY_STOP (tiles && ODD(ROUND(0)))
+#ifndef BROKEN_CUT_SETTLES_WITHOUT_GATHERING
+#define CUT_SETTLES (tiles && (owed == 0 || ODD(ROUND(0))))
 #else
-#define CUT_MAY_STOP tiles
+#define CUT_SETTLES tiles
 #endif
 
 /* Also gives a census up. A budget is exact once answers of its round tile the workspace. */
@@ -313,7 +314,11 @@ inline endCensus() {
     exact[b] = exact[b] || (ODD(ROUND(b)) && tiles);
     payCut();
     if
-    :: b == 0 && owed > 0 && countingCut && CUT_MAY_STOP -> assert(taken[0] == cap[0]); owed = 0
+    :: b == 0 && countingCut && CUT_SETTLES ->
+       cutAcknowledged = true
+#ifdef BROKEN_CUT_STOPS_AT_ITS_HOLDS
+       ; owed = 0
+#endif
     :: else
     fi
   }
@@ -321,10 +326,15 @@ inline endCensus() {
   counting = false; countingCut = false
 }
 
-#ifndef BROKEN_DENIES_AFTER_SCATTERING
-#define NEXT_ROUND(x) STEP(x < BUDGETS && ROUND(x) < ROUNDS, ROUND(x)++; exact[x] = false)
+#ifndef BROKEN_SCATTERS_UNDER_A_CUT
+#define MAY_TURN(x) (x < BUDGETS && ROUND(x) < ROUNDS && !(x == 0 && owed > 0 && ODD(ROUND(0))))
 #else
-#define NEXT_ROUND(x) STEP(x < BUDGETS && ROUND(x) < ROUNDS, ROUND(x)++)
+#define MAY_TURN(x) (x < BUDGETS && ROUND(x) < ROUNDS)
+#endif
+#ifndef BROKEN_DENIES_AFTER_SCATTERING
+#define NEXT_ROUND(x) STEP(MAY_TURN(x), ROUND(x)++; exact[x] = false)
+#else
+#define NEXT_ROUND(x) STEP(MAY_TURN(x), ROUND(x)++)
 #endif
 
 proctype home() {

@@ -56,7 +56,7 @@ def denied_beside_an_expired_hold(second: float) -> Doctor:
 
 
 def grant_and_small_raise(limit: int) -> Doctor:
-    """After a cut to 20 that stopped at 55."""
+    """After a cut to 20 with 55 used."""
 
     def doctor(script: Script) -> None:
         later = ("raise", "after raise", "delete", "while deleted", "export", "put again", "get")
@@ -176,7 +176,7 @@ DOCTORED: list[tuple[str, str, Doctor]] = [
     ("cuts", "a cut ignored", amend("after cut", usage=usage(56, 55, next_limit=20))),
     ("cuts", "a cut not shown", amend("after cut", usage=usage(55, 55))),
     ("cuts", "a cut shown half done", read_during_the_cut(60)),
-    ("cuts", "a raise takes a grant", grant_and_small_raise(55)),
+    ("cuts", "a grant on top of what is used", grant_and_small_raise(60)),
     ("grants", "added twice", amend("after grant", usage=usage(120, 55, next_limit=100))),
     ("grants", "two first answers", grant_repeats),
     ("if_version", "two winners", rival_wins_too),
@@ -222,9 +222,10 @@ class CheckTest(unittest.TestCase):
         both(amend("refused", status="lost"), charged("c", 5))(script)
         assert not check(script.history()).broken
 
-    def test_a_raise_keeps_the_limit_at_which_a_cut_stopped(self) -> None:
-        for limit, broken in ((60, False), (55, True)):
+    def test_a_cut_falls_when_its_hold_ends_unless_it_came_before_an_upgrade(self) -> None:
+        for limit, upgraded_at, broken in ((55, 1, False), (60, 1, True), (60, 30, False)):
             script = Script()
+            fault("upgraded", upgraded_at)(script)
             held = answer("allowed", decided_at=at(17.5), hold="open", expires_at=at(47.5))
             script.add("hold", 17.5, "reserve", held, key="r", amounts=tokens(5), ttl_ms=30_000)
             script.amend("after cut", usage=usage(60, 55, 5, next_limit=20))
@@ -244,7 +245,7 @@ class CheckTest(unittest.TestCase):
             backdated("too_old"),
             both(LONGER_RETENTION, backdated("allowed")),
             denied_beside_an_expired_hold(10.9),
-            grant_and_small_raise(60),
+            grant_and_small_raise(55),
         ):
             script = Script()
             doctor(script)

@@ -17,7 +17,7 @@ def judge(ledgers: Ledgers, keys: list[Key], attempts: list[Attempt], report: Re
     for key in keys:
         if key.decision == "allowed":
             _judge_allowed(ledgers, key, report)
-            _judge_beside_debt(ledgers, key, report)
+            _judge_beside_debt_or_cut(ledgers, key, report)
             _judge_shortfall(ledgers, key, report)
         elif key.decision == "denied":
             denials = [a for a in key.opening if a.status == "denied"] or [key.closing]
@@ -50,18 +50,27 @@ def _judge_allowed(ledgers: Ledgers, key: Key, report: Report) -> None:
                 key.breach(report, "P5", f"{limit.name}: at least {taken} of at most {size} taken")
 
 
-def _judge_beside_debt(ledgers: Ledgers, key: Key, report: Report) -> None:
-    """A hold, a charge and what fitted of an excess each needed room beside earlier overage."""
+def _judge_beside_debt_or_cut(ledgers: Ledgers, key: Key, report: Report) -> None:
+    """A hold, a charge and what fitted of an excess each needed room that no cut or debt had."""
     for limit in ledgers.binding(key.decided, *key.record["amounts"]):
         ledger = ledgers.at(limit, key.decided_at)
         work = Work.of(key, limit.meter, ledgers.timeline)
         for span, amount in ((key.decided, work.held), (work.span, work.taken - work.held)):
             owed = ledger.least_owed(span)
-            if amount > 0 and key in ledger.keys and owed > ledger.least_taken(span):
-                report.count("debt", "allowed after overage")
-                if owed + amount > (size := ledger.most_limit(span)):
-                    why = f"{limit.name}: {amount} was allowed beside {owed} of at most {size}"
-                    key.breach(report, "debt", why)
+            if amount <= 0 or key not in ledger.keys:
+                continue
+            size = ledger.most_spendable(span)
+            if owed > ledger.least_taken(span):
+                promise = "debt"
+                report.count(promise, "allowed after overage")
+            elif size < ledger.most_limit(span):
+                promise = "cuts"
+                report.count(promise, "allowed after it fell")
+            else:
+                continue
+            if owed + amount > size:
+                why = f"{limit.name}: {amount} was allowed beside {owed} of at most {size}"
+                key.breach(report, promise, why)
 
 
 def _room(ledger: Ledger, span: Span) -> int:
@@ -126,7 +135,8 @@ def _judge_check(ledgers: Ledgers, check: Attempt, span: Span, report: Report) -
     fitted: dict[str, bool] = {}
     for limit in ledgers.binding(span, *amounts):
         ledger = ledgers.at(limit, seconds(check.answer["decided_at"]))
-        spare = max(0, ledger.most_limit(span) - ledger.least_owed(span)) - amounts[limit.meter]
+        room = max(0, ledger.most_spendable(span) - ledger.least_owed(span))
+        spare = room - amounts[limit.meter]
         fitted[limit.name] = spare >= 0 or fitted.get(limit.name, False)
         if spare < ledger.expired(span.earliest) - ledger.expired(
             span.earliest - _JUST_EXPIRED_SECONDS

@@ -32,6 +32,10 @@ class Timeline:
         starts = self._starts[kinds]
         return bisect_left(starts, first) < bisect_left(starts, last)
 
+    def cuts_fall(self, time: float) -> bool:
+        """Until an upgrade from 0.5.0 has ended, a cut stops at what is taken at its moment."""
+        return all(fault.ended < time for fault in self._faults if fault.fault == "upgraded")
+
     def skewed(self, time: float, margin: float = 0) -> bool:
         return any(began - margin <= time <= ended + margin for began, ended in self._skews)
 

@@ -23,7 +23,7 @@ def judge_export(export: Attempt, report: Report) -> None:
 def share(export: Attempt, workspace: str) -> Attempt:
     """One workspace's part of an export, as the usage read that it stands for."""
     rows = [row for row in export.answer["usage"] if row["workspace"] == workspace]
-    request = export.request | {"workspace": workspace, "include_deleted": "true"}
+    request = export.request | {"workspace": workspace}
     return replace(export, op="usage", request=request, answer={"status": "ok", "usage": rows})
 
 
@@ -46,9 +46,7 @@ def _judge_window(ledgers: Ledgers, read: Attempt, report: Report) -> None:
         ledger = ledgers.at(limit, first - 0.001)
         while ledger.end < last:
             present = not limit.may_be_absent(ledger.start, ledger.end)
-            if (live and present) or (
-                "include_deleted" in read.request and ledger.least_work(read.sent)
-            ):
+            if (live and present) or ledger.least_work(read.sent):
                 report.count("windows", None if live else "of a replaced limit")
                 report.expect("windows", ledger in shown, f"{limit.name} skips a period", read)
             ledger = ledgers.at(limit, ledger.end)

@@ -22,14 +22,12 @@ class Size:
 
     least: int
     most: int
+    spendable: int
+    """The most that anything new may be admitted up to. A cut keeps the rest only while taken."""
     asked: int
-    """The size and the grants, which is the limit unless a cut stopped above it."""
+    """The size and the grants."""
     change: Change
     is_raise: bool = False
-
-    @property
-    def is_cut(self) -> bool:
-        return self.least > self.asked
 
 
 @dataclass
@@ -57,7 +55,7 @@ class Ledger:
         self.least_taken, self.expired = least.least_taken, least.expired
         self.most_work, self.most_held = most.most_work, most.most_held
         self.quiet_from = max([self.end, *most.hold_ends])
-        self._sizes = self._fold(limit.changes)
+        self._sizes = self._fold(limit.changes, timeline)
         self._superseded = [size.change.span.latest for size in self._sizes[1:]]
         self._proposed = [size.change.span.earliest for size in self._sizes]
 
@@ -94,9 +92,12 @@ class Ledger:
     def most_limit(self, span: Span) -> int:
         return max(size.most for size in self.sizes(span))
 
-    def _fold(self, changes: list[Change]) -> list[Size]:
+    def most_spendable(self, span: Span) -> int:
+        return max(size.spendable for size in self.sizes(span))
+
+    def _fold(self, changes: list[Change], timeline: Timeline) -> list[Size]:
         created = changes[0].request["limit"]
-        sizes = [Size(created, created, created, changes[0])]
+        sizes = [Size(created, created, created, created, changes[0])]
         granted = 0
         for change in changes[1:]:
             last, span = sizes[-1], change.span
@@ -104,20 +105,22 @@ class Ledger:
                 if self.end == FOREVER or seconds(change.answer["period_start"]) == self.start:
                     amount = change.request["amount"]
                     granted += amount
-                    least, most = last.least + amount, last.most + amount
-                    sizes.append(Size(least, most, last.asked + amount, change))
+                    before = (last.least, last.most, last.spendable, last.asked)
+                    least, most, spendable, asked = (each + amount for each in before)
+                    sizes.append(Size(least, most, spendable, asked, change))
             elif change.op != "put":
-                sizes.append(Size(0, last.most, last.asked, change))
+                sizes.append(Size(0, last.most, last.spendable, last.asked, change))
             elif span.earliest < self.end + CLOCK_SECONDS:
-                asked = change.request["limit"] + granted
-                least = max(asked, self.least_taken(span), min(last.least, self.least_owed(span)))
-                most = max(asked, min(last.most, self.most_taken(span)))
-                if asked >= last.asked:
-                    # A raise takes nothing, even if an earlier cut stopped above it.
-                    least, most = max(least, last.least), max(asked, last.most)
+                least = asked = change.request["limit"] + granted
+                if is_raise := asked >= last.asked:
+                    most, spendable = max(asked, last.most), max(asked, last.spendable)
+                else:
+                    most = max(asked, min(last.most, self.most_taken(span)))
+                    spendable = asked if timeline.cuts_fall(span.earliest) else most
                 if span.latest > self.end - CLOCK_SECONDS:
                     least, most = min(least, last.least), max(most, last.most)
-                sizes.append(Size(least, most, asked, change, is_raise=asked >= last.asked))
+                    spendable = max(spendable, last.spendable)
+                sizes.append(Size(least, most, spendable, asked, change, is_raise))
         return sizes
 
 

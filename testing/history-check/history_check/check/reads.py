@@ -168,13 +168,13 @@ def _judge_limit(read: Read) -> None:
     ledger, row, span = read.ledger, read.row, read.span
     sizes = ledger.sizes(span)
     promise = "grants" if sizes[0].change.op == "grant" else "changes"
-    if any(size.is_cut for size in sizes):
+    if any(ledger.least_taken(span) > size.asked or size.most > size.asked for size in sizes):
         promise = "cuts"
         read.report.count(promise, "after a raise" if sizes[0].is_raise else None)
     if ledger.end > ledger.limit.changes[0].span.latest:
-        read.within(
-            promise, "limit", row["limit"], ledger.least_limit(span), ledger.most_limit(span)
-        )
+        taken = row["used"] if row["final"] else ledger.most_taken(span)
+        most = min(ledger.most_limit(span), max(ledger.most_spendable(span), taken))
+        read.within(promise, "limit", row["limit"], ledger.least_limit(span), most)
     if row.get("deleted"):
         return
     if ledger.end == FOREVER:

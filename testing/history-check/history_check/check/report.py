@@ -34,7 +34,7 @@ PROMISES = {
     "check": "check tells whether amounts fit now",
     "include_usage": "usage is read after the decision",
     "changes": "a change binds once, when acknowledged",
-    "cuts": "a cut stops at used + held",
+    "cuts": "a cut falls as far as used + held lets it",
     "grants": "a grant adds exactly once",
     "if_version": "one change wins each version",
     "deletes": "a deleted limit refuses, and keeps its usage",

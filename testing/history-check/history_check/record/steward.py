@@ -58,7 +58,7 @@ class Steward:
         step = self._random.randint(1, self._stride) * (-1 if change == "cut" else 2)
         size = max(0, row["used"] + row["held"] + debt - granted + step)
         if change == "nudge":
-            size = limit["limit"]  # The smallest raise, which must leave a stopped cut's grants.
+            size = limit["limit"]  # The smallest raise, which must lift only where a cut lands.
         elif change == "replace":
             other = self._random.choice(REPLACEMENTS).definition(self._anchor)
             self._definition = self._path | other | {"replace": True}

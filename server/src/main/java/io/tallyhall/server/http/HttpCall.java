@@ -47,12 +47,12 @@ record HttpCall(
     return text == null ? null : TextForms.parseWhole(name, text);
   }
 
-  boolean flagQuery(String name) {
+  boolean flagQuery(String name, boolean ifAbsent) {
     String text = query(name);
     if (text != null && !text.equals("true") && !text.equals("false")) {
       throw new InvalidRequestException(name + " must be true or false");
     }
-    return "true".equals(text);
+    return text == null ? ifAbsent : text.equals("true");
   }
 
   JsonFields body() {

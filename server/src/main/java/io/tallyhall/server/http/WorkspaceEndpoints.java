@@ -153,9 +153,11 @@ final class WorkspaceEndpoints {
     return new Request.FindGrants(workspace(call), key);
   }
 
+  /** A window is read for an invoice, which must not miss a replaced or deleted limit's usage. */
   private static Request usage(HttpCall call) {
-    return new Request.ReadUsage(
-        workspace(call), instant(call, "at"), call.flagQuery("include_deleted"), window(call));
+    UsageWindow window = window(call);
+    boolean includeDeleted = call.flagQuery("include_deleted", window != null);
+    return new Request.ReadUsage(workspace(call), instant(call, "at"), includeDeleted, window);
   }
 
   private static @Nullable UsageWindow window(HttpCall call) {
