@@ -92,7 +92,8 @@ class LimitContractTest {
     http.send("PUT", limit, "{'limit':9,'period':'year','replace':true}");
     http.charge(workspace, "before", 3);
     Instant end = Instant.parse(http.usage(workspace).text("/usage/0/period_end"));
-    String invoice = base + "/usage?period=year&ended_from=" + end + "&ended_before=" + end.plusSeconds(1);
+    String invoice =
+        base + "/usage?period=year&ended_from=" + end + "&ended_before=" + end.plusSeconds(1);
 
     http.send("PUT", limit, "{'limit':9,'period':'lifetime','replace':true}");
     http.get(invoice).with("/usage/0/deleted", "true").with("/usage/0/used", "3");
