@@ -11,7 +11,7 @@
 **Left as it is.** A node of 0.4.0 does not report the time that it carries. If its clock is wrong and the third node is down, an upgraded node sees a tie and refuses
 (`upgrade-beside-wrong-clock`). No fix is possible on the new node, so the changelog says to check the clocks first.
 
-**Still open.** If all three restart, none finds a time until the wrong clock is set (seed 66102574). `expectedToFailTwoOfFourThatHaveAllRestartedOutvoteOneBesideADeadOne` shows it.
+**Still open.** If all three restart, none finds a time until the wrong clock is set (seed 66102574). `twoOfFourThatHaveAllRestartedDoNotOutvoteOneBesideADeadOne` shows it.
 
 It is not the only behaviour that keeps the promises: if one clock at most is wrong, the two that agree are right. But after a restart no node has watched that time pass, and
 a node cannot tell this from two equally wrong clocks beside a right one and a dead one. Machines that start together can share an error. Believing them could stamp up to 180 days ahead, which nothing undoes,
@@ -20,3 +20,5 @@ while the stall ends when one clock is set. So it stays. `status` says that the 
 **Cost.** None.
 
 **Test.** `MajorityClockTest.twoOfFourOutvoteOneBesideADeadOneButNotTwo`.
+
+**Settled in 0.6.0:** [a minority of the clocks has no time](../minority-of-clocks.md).

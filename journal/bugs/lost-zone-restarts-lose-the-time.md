@@ -13,4 +13,6 @@
 **Test.** `AgreedTimeTest.theHalfOfAClusterThatIsLeftKeepsTheTimeThroughRestartsInTurn`.
 
 **Checked** by a model that did not write this. That wait outlasts a `vouch` and the removal of the lost nodes. It ends once an empty node starts in the place of one. It is a choice, as [with one wrong clock of four](four-nodes-one-dead-one-wrong-clock.md): machines that start together can share an error.
-`AgreedTimeTest.expectedToFailTheHalfThatIsLeftFindsTheTimeAfterRestartingAtOnce` shows it. No fix was tried.
+`AgreedTimeTest.theHalfThatIsLeftWaitsForAThirdClockAfterRestartingAtOnce` shows it. No fix was tried.
+
+**Settled in 0.6.0:** [a minority of the clocks has no time](../minority-of-clocks.md).

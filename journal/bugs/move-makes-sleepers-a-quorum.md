@@ -14,5 +14,5 @@ node that becomes a learner asks its peers at once, and a follower in doubt is n
 
 **Cost.** A round of heartbeats for each replica that a node is given.
 
-**Test.** `MajorityClockTest.aSuspendedNodeCatchesUpThoughAFellowSleeperAlwaysAnswersFirst` and `twoOfFiveKeepTheirTimeOnlyWhileNoOtherObjects`; the
+**Test.** `MajorityClockTest.aSuspendedNodeCatchesUpThoughAFellowSleeperAlwaysAnswersFirst` and `twoOfFiveHaveNoTimeUntilAThirdAgrees`; the
 simulation moves replicas as machines wake.

@@ -25,5 +25,7 @@ In a cluster of five or more, a leader's calls wait one more round trip after a 
 **What is left.** Clocks that run fast together, or gain in steps of under a second, leave no gap. To the two, such a run is the same as a plain cut.
 Only refusing in every cut would prevent it, and deciding is promised wherever a range's majority can talk. Two also suffice for a node that has only two peers, since they are most of its voters.
 
-**Tests.** `LeapingPairTest`, whose seven leaps fail without the fix, and whose `expectedToFailClocksThatRunFastTogetherInACutPutNoStampAhead` shows what is left.
+**Tests.** `LeapingPairTest`, whose seven leaps fail without the fix, and whose `clocksThatRunFastTogetherInACutPutNoStampAhead` shows what is left.
 `AgreedTimeTest`: `twoOfFiveThatLeapALittleWhileCutOffHaveNoTimeUntilTheCutEnds` and `theHalfThatIsLeftGoesOnAfterASharedPauseOfTwoSeconds`.
+
+**Settled in 0.6.0:** [a minority of the clocks has no time](../minority-of-clocks.md).

@@ -12,6 +12,6 @@ them has watched it pass. And records are dropped only by a time that a real maj
 
 **Cost.** All nodes of a cut-off minority that are paused together for over 3 s refuse until they hear a majority. A minority keeps its records past the retention.
 
-**Tests.** `MajorityClockTest.twoOfFiveThatLeapTogetherHaveNoTimeUntilAMajorityAnswers` and `aTimeThatOnlyAMinorityHasConfirmedDropsNoRecords`.
+**Tests.** `MajorityClockTest.twoOfFiveThatLeapTogetherHaveNoTimeUntilAMajorityAnswers` and `aTimeThatOnlyHalfHaveConfirmedDropsNoRecords`.
 
 **Checked** by a model that did not write this. A leap of 1 to 3 s still broke the promise of stamps within a second. The two cannot tell it from a shared pause, but they could refuse after both, so it is a choice. It has [since been fixed](two-leap-a-little.md).

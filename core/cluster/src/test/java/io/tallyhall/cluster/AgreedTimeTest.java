@@ -150,9 +150,9 @@ class AgreedTimeTest {
     assertThat(four.running()).allMatch(node -> node.agreedClock().mayStampBy());
   }
 
-  /** A known issue: once they find a time by themselves, this fails, and should demand that. */
+  /** Neither has kept a time, and two clocks of four are no majority. */
   @Test
-  void expectedToFailTheHalfThatIsLeftFindsTheTimeAfterRestartingAtOnce() {
+  void theHalfThatIsLeftWaitsForAThirdClockAfterRestartingAtOnce() {
     TestCluster four = halfOfFour();
     List<TestNode> left = four.running();
     left.forEach(TestNode::kill);
@@ -169,6 +169,22 @@ class AgreedTimeTest {
         "an empty node in a lost one's place ends the wait",
         60_000,
         () -> left.stream().allMatch(TestNode::isReady));
+  }
+
+  @Test
+  void aNodeWhosePeersAreMostlyInALostZoneBorrowsClocksAndNeverLacksTheTime() {
+    TestCluster five = new TestCluster().plan(5);
+    for (int i = 0; i < 5; i++) {
+      five.nodes.get(i).zone = "zone" + i % 3;
+    }
+    five.startAll().run(20_000);
+
+    five.nodes.stream().filter(node -> node.zone.equals("zone1")).forEach(TestNode::unplug);
+
+    for (int step = 0; step < 200; step++) {
+      five.run(100);
+      assertThat(five.running()).hasSize(3).allMatch(node -> node.agreedClock().isKnown());
+    }
   }
 
   @Test

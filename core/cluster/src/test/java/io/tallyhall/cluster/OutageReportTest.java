@@ -116,6 +116,8 @@ class OutageReportTest {
             .anyMatch(group -> group.voters().stream().filter(up::contains).count() < 2);
 
     List<Long> led = cluster.groups().stream().map(RangeDescriptor::group).toList();
+    // A minority of the nodes has no agreed time.
+    int deciding = 2 * up.size() > size ? led.size() : 0;
     for (TestNode asked : cluster.running()) {
       AdminReply.Health health = health(cluster, asked);
       assertThat(health.stale()).isTrue();
@@ -123,7 +125,7 @@ class OutageReportTest {
       assertThat(health.nodes()).isEqualTo(size);
       assertThat(health.nodesUp()).isEqualTo(cluster.running().size());
       assertThat(health.ranges()).isEqualTo(ranges);
-      assertThat(health.unavailableRanges()).isEqualTo(ranges - led.size()).isPositive();
+      assertThat(health.unavailableRanges()).isEqualTo(ranges - deciding).isPositive();
       assertThat(ranges(cluster, asked).ranges())
           .hasSize(ranges)
           .allMatch(

@@ -12,9 +12,8 @@ import java.util.stream.LongStream;
  * @param votes this node's, and then those of the witnesses that have answered lately
  * @param voters how many there would be if all had answered
  * @param members how many nodes the cluster has, as far as this one knows
- * @param disputed a peer has lately named a later time, whether or not it has answered since
  */
-record Ballot(List<Vote> votes, int voters, int members, boolean disputed) {
+record Ballot(List<Vote> votes, int voters, int members) {
   /** This near the median, the machine's own clock is better than a noisy sample. */
   private static final long OWN_CLOCK_MILLIS = 50;
 
@@ -44,23 +43,19 @@ record Ballot(List<Vote> votes, int voters, int members, boolean disputed) {
         || count(fresh.and(vote -> vote.keeps(time) && vote.gapMillis() == 0)) > 0;
   }
 
-  /**
-   * Half of the voters include a right clock if the wrong ones are a minority. Fewer will do only
-   * while nobody objects, so that a range with a majority goes on in a cluster that has none.
-   */
-  private boolean fewerSuffice(long time) {
+  /** Half of the voters include a right clock if the wrong ones are a minority. Fewer may not. */
+  private boolean halfSuffice(long time) {
     int support = count(vote -> vote.supports(time));
-    boolean unopposed = support == votes.size() && !disputed;
-    long toleratedGapMillis = includesARightClock(support) ? MajorityClock.LATELY_MILLIS : 0;
     return support > 1
-        && (unopposed || (2 * support == voters && 2 * support > votes.size()))
+        && includesARightClock(support)
+        && 2 * support > votes.size()
         // Otherwise they may all have leapt together.
-        && count(vote -> vote.keeps(time) && vote.gapMillis() <= toleratedGapMillis) > 0;
+        && count(vote -> vote.keeps(time) && vote.gapMillis() <= MajorityClock.LATELY_MILLIS) > 0;
   }
 
   /** If no time of day shows a kept time, all its keepers may have slept. */
   private boolean stands(long time) {
-    return (majoritySupports(time) || fewerSuffice(time))
+    return (majoritySupports(time) || halfSuffice(time))
         && count(vote -> vote.keeps(time)) > 0
         && count(vote -> vote.wallShows(time)) > 0;
   }

@@ -33,7 +33,7 @@ public final class MajorityClock implements AgreedClock {
   /** A slower reply says too little. */
   private static final long MAX_ROUND_TRIP_MILLIS = 5_000;
 
-  /** How long a vote, a ballot or an objection counts. */
+  /** How long a vote, a ballot or a doubt counts. */
   static final long LATELY_MILLIS = 3_000;
 
   /** Longer than a vote lives, so two nodes that are wrong in turn never add up to a majority. */
@@ -87,7 +87,6 @@ public final class MajorityClock implements AgreedClock {
   private long confirmedAtMillis = NEVER;
   private long couldStampAtMillis = NEVER;
   private long doubtedAtMillis = NEVER;
-  private long disputedAtMillis = NEVER;
   private long doubtedByPeerAtMillis = NEVER;
   private @Nullable Step step;
   private boolean refusingJump;
@@ -193,7 +192,6 @@ public final class MajorityClock implements AgreedClock {
     Long theirs = report.carriedMillis();
     if (kept && !alone && theirs != null && theirs - millis() > AGREEMENT_MILLIS) {
       boolean news = !votes.containsKey(node) || votes.get(node).carries(offset);
-      disputedAtMillis = report.wallMillis() - millis() > AGREEMENT_MILLIS ? now : disputedAtMillis;
       // A peer that stays wrong must not keep the time in doubt.
       if (news && !isLately(doubtedByPeerAtMillis, now)) {
         doubtedByPeerAtMillis = now;
@@ -223,6 +221,11 @@ public final class MajorityClock implements AgreedClock {
     return !isKnown() || gapMillis != 0 || !vote.carries(offset) || !vote.wallShows(offset);
   }
 
+  public boolean hasVoteOf(long node) {
+    Vote vote = votes.get(node);
+    return vote != null && isLately(vote.heardMillis(), clock.monotonicMillis());
+  }
+
   /**
    * Counts the votes.
    *
@@ -239,7 +242,7 @@ public final class MajorityClock implements AgreedClock {
     others.stream().map(votes::get).filter(Objects::nonNull).forEach(cast::add);
     // A node that knows of no other yet is no majority.
     int voters = alone ? 1 : Math.max(2, others.size() + 1);
-    var ballot = new Ballot(cast, voters, mostMembers, isLately(disputedAtMillis, now));
+    var ballot = new Ballot(cast, voters, mostMembers);
     OptionalLong time = decide(ballot, now);
     byMajority = time.isPresent() && ballot.majoritySupports(time.getAsLong());
     witnessMayShareALeap = ballot.twoAreAMinority();

@@ -9,25 +9,20 @@ import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.load.RangeLoad;
 import io.tallyhall.cluster.net.AddressBook;
-import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.LocalReplicas;
-import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Clock;
-import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.local.NodeRoom;
 import io.tallyhall.replication.local.StateMemory;
 import io.tallyhall.storage.Shortage;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,22 +46,19 @@ public final class Heartbeats {
   private static final RpcMethod<Heartbeat, Heartbeat> HEARTBEAT =
       new RpcMethod<>("heartbeat", Heartbeat.class, Heartbeat.class);
   private static final long TIMEOUT_MILLIS = 900;
-  private static final int SPARE_WITNESSES = 4;
-  private static final long SPARE_TIMEOUT_MILLIS = 30_000;
 
   private final Clock clock;
   private final AddressBook book;
   private final RpcEndpoint rpc;
   private final MajorityClock agreedClock;
   private final LocalReplicas replicas;
-  private final RouteCache routes;
   private final DirectoryClient directory;
   private final SharedSettingsCache sharedSettings;
   private final NodeLoadMeter meter;
   private final StateMemory memory;
   private final NodeRoom room;
   private final PeerLoads peerLoads;
-  private final Set<Long> spares = new TreeSet<>();
+  private final ClockWitnesses witnesses;
   private @Nullable Shortage toldShortage;
 
   public Heartbeats(
@@ -87,13 +79,13 @@ public final class Heartbeats {
     this.rpc = rpc;
     this.agreedClock = agreedClock;
     this.replicas = replicas;
-    this.routes = routes;
     this.directory = directory;
     this.sharedSettings = sharedSettings;
     this.meter = meter;
     this.memory = memory;
     this.room = room;
     this.peerLoads = peerLoads;
+    witnesses = new ClockWitnesses(book, replicas, routes, peerLoads);
     rpc.serve(
         HEARTBEAT,
         (caller, heartbeat, reply) -> {
@@ -112,8 +104,8 @@ public final class Heartbeats {
   }
 
   public void sendAll() {
-    Set<Long> witnesses = witnesses();
-    tally(witnesses);
+    ClockWitnesses.Choice chosen = witnesses.choose();
+    tally(chosen);
     if (replicas.peers().size() < 2
         && peerLoads.overview().members() == 0
         && !directory.relays().isEmpty()) {
@@ -122,7 +114,8 @@ public final class Heartbeats {
       return;
     }
     long asked = clock.monotonicMillis();
-    for (long witness : witnesses) {
+    for (long witness :
+        Stream.concat(chosen.voters().stream(), chosen.borrowed().stream()).toList()) {
       rpc.call(
           witness,
           HEARTBEAT,
@@ -132,65 +125,29 @@ public final class Heartbeats {
             if (heartbeat != null) {
               hear(witness, heartbeat);
               if (agreedClock.vote(witness, heartbeat.clocks(), asked)) {
-                tally(witnesses());
+                tally(witnesses.choose());
               }
             }
           });
     }
   }
 
-  private void tally(Set<Long> witnesses) {
+  private void tally(ClockWitnesses.Choice chosen) {
+    Set<Long> counted = new TreeSet<>(chosen.voters());
+    chosen.borrowed().stream().filter(agreedClock::hasVoteOf).forEach(counted::add);
     agreedClock.hearOfMembers(peerLoads.overview().members());
-    agreedClock.tally(witnesses, witnesses.size() < 2 && isAnOnlyVoter() && !isUntried(witnesses));
+    agreedClock.tally(counted, counted.size() < 2 && isAnOnlyVoter() && !isUntried(counted));
   }
 
   /** A move can make a joiner an only voter before it has met the third node that outvotes it. */
-  private boolean isUntried(Set<Long> witnesses) {
-    return !agreedClock.hasKeptATime()
-        && !witnesses.isEmpty()
-        && peerLoads.overview().members() > 2;
+  private boolean isUntried(Set<Long> counted) {
+    return !agreedClock.hasKeptATime() && !counted.isEmpty() && peerLoads.overview().members() > 2;
   }
 
   private boolean isAnOnlyVoter() {
     List<Long> self = List.of(book.selfId());
     return replicas.anyHasOneVoter()
         && replicas.all().stream().anyMatch(view -> view.voters().equals(self));
-  }
-
-  /** The peers, or for a node with too few to outvote it, any others that it knows of. */
-  private Set<Long> witnesses() {
-    Set<Long> witnesses = onePerAddress(replicas.peers());
-    if (witnesses.size() >= 2) {
-      spares.clear();
-      return witnesses;
-    }
-    spares.removeIf(
-        spare -> !book.isReachable(spare) && book.silenceMillis(spare) > SPARE_TIMEOUT_MILLIS);
-    peerLoads.all().keySet().stream()
-        .filter(peer -> !spares.contains(peer))
-        .limit(SPARE_WITNESSES - spares.size())
-        .toList()
-        .forEach(spares::add);
-    witnesses.addAll(spares);
-    RangeDescriptor directoryGroup = routes.get(Groups.DIRECTORY);
-    if (witnesses.size() < 2 && directoryGroup != null) {
-      witnesses.addAll(directoryGroup.voters());
-      witnesses.remove(book.selfId());
-    }
-    return witnesses;
-  }
-
-  /** A machine that has had several identities has one clock, and is silent at most once. */
-  private Set<Long> onePerAddress(Set<Long> peers) {
-    Map<String, Long> lastHeard = new HashMap<>();
-    for (long peer : peers) {
-      Member member = book.member(peer);
-      lastHeard.merge(
-          member == null ? Long.toString(peer) : member.peer(),
-          peer,
-          BinaryOperator.minBy(Comparator.comparingLong(book::silenceMillis)));
-    }
-    return new TreeSet<>(lastHeard.values());
   }
 
   private Heartbeat heartbeatFor(long receiver) {

@@ -45,14 +45,16 @@ class MajorityClockTest {
   }
 
   @Test
-  void twoOfFiveKeepTheirTimeOnlyWhileNoOtherObjects() {
+  void twoOfFiveHaveNoTimeUntilAThirdAgrees() {
     hearAll();
     monotonicMillis += 10_000;
     vote(FELLOW_SLEEPER, report(0, true));
-    assertThat(agreed.isKnown()).isTrue();
+    assertThat(agreed.isKnown()).isFalse();
 
     vote(2, report(-9_000, true));
     assertThat(agreed.isKnown()).isFalse();
+    vote(3, report(0, true));
+    assertThat(agreed.isKnown()).isTrue();
   }
 
   @Test
@@ -71,13 +73,14 @@ class MajorityClockTest {
   }
 
   @Test
-  void aTimeThatOnlyAMinorityHasConfirmedDropsNoRecords() {
+  void aTimeThatOnlyHalfHaveConfirmedDropsNoRecords() {
     hearAll();
     assertThat(agreed.mayForgetBy()).isTrue();
 
     for (int second = 0; second < 20; second++) {
       monotonicMillis += 1_000;
-      vote(FELLOW_SLEEPER, agreed.reportTo(FELLOW_SLEEPER));
+      agreed.vote(FELLOW_SLEEPER, agreed.reportTo(FELLOW_SLEEPER), monotonicMillis);
+      agreed.tally(Set.of(FELLOW_SLEEPER, 2L, 3L), false);
     }
 
     assertThat(agreed.isKnown()).isTrue();
@@ -103,9 +106,8 @@ class MajorityClockTest {
     assertThat(agreed.isKnown()).isFalse();
   }
 
-  /** A known issue: once such a node finds a time, this fails, and should demand that. */
   @Test
-  void expectedToFailTwoOfFourThatHaveAllRestartedOutvoteOneBesideADeadOne() {
+  void twoOfFourThatHaveAllRestartedDoNotOutvoteOneBesideADeadOne() {
     for (int second = 0; second < 60; second++) {
       monotonicMillis += 1_000;
       agreed.vote(1, report(0, false), monotonicMillis);

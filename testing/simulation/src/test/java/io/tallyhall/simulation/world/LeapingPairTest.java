@@ -5,6 +5,7 @@ import static io.tallyhall.simulation.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Position;
+import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
 import io.tallyhall.replication.Groups;
 import java.util.ArrayList;
@@ -58,8 +59,8 @@ class LeapingPairTest extends ShopOnThreeNodes {
   }
 
   @Test
-  void inACutTheyGoOnThroughPausesInTurnAndShortOnesTogether() {
-    cutOffThePair();
+  void besideADeadThirdTheyGoOnThroughPausesInTurnAndShortOnesTogether() {
+    thirdReplica.kill();
     for (Machine machine : pair) {
       world.runFor(5 * SECOND);
       world.after(2_500 * MILLI, machine.pause());
@@ -76,9 +77,25 @@ class LeapingPairTest extends ShopOnThreeNodes {
   }
 
   @Test
+  void inACutTheyRefuseUntilItEnds() {
+    Runnable heal = cutOffThePair();
+    world.runFor(7 * SECOND);
+    leadsMs.clear();
+    world.runFor(20 * SECOND);
+    assertThat(leadsMs).isEmpty();
+
+    heal.run();
+    world.runFor(10 * SECOND);
+    assertNoStampWasAhead();
+  }
+
+  @Test
   void aNeededLeaderThatRunsOnlyEveryTwoSecondsGoesOn() {
     thirdReplica.kill();
     starve(pair.getFirst());
+    for (int i = 0; i < 5; i++) {
+      expect(Decide.charge(SHOP, "slow" + i, tokens(1)), Status.ALLOWED);
+    }
     world.runFor(10 * SECOND);
     leadsMs.clear();
     world.runFor(60 * SECOND);
@@ -88,26 +105,28 @@ class LeapingPairTest extends ShopOnThreeNodes {
 
   @Test
   void oneWhoseRoundTripOutlastsItsWakingHandsOver() {
-    others().forEach(Machine::kill);
+    thirdReplica.kill();
     cluster.network().delay(pair.getFirst(), 100 * MILLI, 100 * MILLI);
     starve(pair.getFirst());
     world.runFor(20 * SECOND);
     leadsMs.clear();
-    world.runFor(60 * SECOND);
+    // Before the third replica is replaced, while the slow one is still needed.
+    world.runFor(9 * SECOND);
+    assertNoStampWasAhead();
+    world.runFor(51 * SECOND);
 
     assertNoStampWasAhead();
   }
 
-  /** A known issue: once they are right or refuse, this fails, and should demand that. */
   @Test
-  void expectedToFailClocksThatRunFastTogetherInACutPutNoStampAhead() {
+  void clocksThatRunFastTogetherInACutPutNoStampAhead() {
     cutOffThePair();
     for (int i = 0; i < 200; i++) {
       pair.forEach(machine -> machine.leap(10));
       world.runFor(100 * MILLI);
     }
 
-    assertThat(leadsMs).anyMatch(lead -> lead > 1_000);
+    assertNoStampWasAhead();
   }
 
   private void starve(Machine machine) {

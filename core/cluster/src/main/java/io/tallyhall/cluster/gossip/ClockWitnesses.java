@@ -1,0 +1,92 @@
+package io.tallyhall.cluster.gossip;
+
+import io.tallyhall.cluster.load.PeerLoads;
+import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.routes.LocalReplicas;
+import io.tallyhall.cluster.routes.RangeDescriptor;
+import io.tallyhall.cluster.routes.RouteCache;
+import io.tallyhall.replication.Groups;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BinaryOperator;
+
+/**
+ * Chooses the nodes whose clocks this one compares with its own. These are its peers. Where they
+ * are too few, or no majority of them answers, it adds others from the directory's sample.
+ */
+final class ClockWitnesses {
+  private static final int SPARES = 4;
+  private static final long SPARE_TIMEOUT_MILLIS = 30_000;
+
+  /**
+   * @param voters count whether or not they answer
+   * @param borrowed count only if they answer, so that a node which has lost a zone of its peers
+   *     can still find a majority, and one that is cut off cannot
+   */
+  record Choice(Set<Long> voters, Set<Long> borrowed) {}
+
+  private final AddressBook book;
+  private final LocalReplicas replicas;
+  private final RouteCache routes;
+  private final PeerLoads peerLoads;
+  private final Set<Long> spares = new TreeSet<>();
+
+  ClockWitnesses(AddressBook book, LocalReplicas replicas, RouteCache routes, PeerLoads peerLoads) {
+    this.book = book;
+    this.replicas = replicas;
+    this.routes = routes;
+    this.peerLoads = peerLoads;
+  }
+
+  Choice choose() {
+    Set<Long> voters = onePerAddress(replicas.peers());
+    if (voters.size() < 2) {
+      return new Choice(enoughToOutvote(voters), Set.of());
+    }
+    long silent = voters.stream().filter(peer -> !book.isReachable(peer)).count();
+    long lacking = 2 * silent - voters.size();
+    spares.removeIf(spare -> lacking <= 0 || voters.contains(spare) || !book.isReachable(spare));
+    if (lacking > 0) {
+      addSpares(lacking + 1, replicas.peers());
+    }
+    return new Choice(voters, new TreeSet<>(spares));
+  }
+
+  private Set<Long> enoughToOutvote(Set<Long> voters) {
+    spares.removeIf(
+        spare -> !book.isReachable(spare) && book.silenceMillis(spare) > SPARE_TIMEOUT_MILLIS);
+    addSpares(SPARES, Set.of());
+    voters.addAll(spares);
+    RangeDescriptor directoryGroup = routes.get(Groups.DIRECTORY);
+    if (voters.size() < 2 && directoryGroup != null) {
+      voters.addAll(directoryGroup.voters());
+      voters.remove(book.selfId());
+    }
+    return voters;
+  }
+
+  private void addSpares(long wanted, Set<Long> excluded) {
+    for (long node : peerLoads.all().keySet()) {
+      if (spares.size() < wanted && !excluded.contains(node)) {
+        spares.add(node);
+      }
+    }
+  }
+
+  /** A machine that has had several identities has one clock, and is silent at most once. */
+  private Set<Long> onePerAddress(Set<Long> peers) {
+    Map<String, Long> lastHeard = new HashMap<>();
+    for (long peer : peers) {
+      Member member = book.member(peer);
+      lastHeard.merge(
+          member == null ? Long.toString(peer) : member.peer(),
+          peer,
+          BinaryOperator.minBy(Comparator.comparingLong(book::silenceMillis)));
+    }
+    return new TreeSet<>(lastHeard.values());
+  }
+}
