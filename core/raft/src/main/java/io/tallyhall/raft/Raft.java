@@ -199,6 +199,15 @@ public interface Raft {
   /** Whether it votes and counts as freely as if it had never restarted. */
   boolean hasRecovered();
 
+  /** It has yet to hear what it may have forgotten, and until then neither votes nor counts. */
+  boolean isAsking();
+
+  /**
+   * That node has begun a later life, so what it has answered may lack its promises. For this node
+   * itself, all answers are void: another process may have made promises since they were given.
+   */
+  void voidAnswerOf(long node);
+
   /** Whether it has also got what its group committed while it was down. */
   boolean hasCaughtUp();
 

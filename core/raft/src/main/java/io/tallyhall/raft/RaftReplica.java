@@ -287,6 +287,16 @@ final class RaftReplica implements Raft {
   }
 
   @Override
+  public boolean isAsking() {
+    return recovery.isAsking();
+  }
+
+  @Override
+  public void voidAnswerOf(long node) {
+    recovery.voidAnswerOf(node);
+  }
+
+  @Override
   public boolean hasRecovered() {
     return recovery.isDone();
   }

@@ -38,6 +38,7 @@ public final class Checkpointer {
   private final SharedLog log;
   private final ReplicaRegistry replicas;
   private final StateMemory memory;
+  private final LoggedLives lives;
   private final SnapshotFiles snapshotFiles;
   private long dueAtBytes;
   private long fastUntilNanos;
@@ -48,17 +49,19 @@ public final class Checkpointer {
   private boolean hasFile;
   private boolean filesVanished;
 
-  public Checkpointer(
+  Checkpointer(
       HostContext host,
       SharedLog log,
       ReplicaRegistry replicas,
       StateMemory memory,
+      LoggedLives lives,
       SnapshotFiles snapshotFiles,
       StartupReplay replay) {
     this.host = host;
     this.log = log;
     this.replicas = replicas;
     this.memory = memory;
+    this.lives = lives;
     this.snapshotFiles = snapshotFiles;
     this.fastUntilNanos = host.environment().clock().nanos();
     this.logHasGap = log.isDamaged();
@@ -125,6 +128,7 @@ public final class Checkpointer {
     List<Long> replaced = snapshotFiles.inUse();
     Checkpoint checkpoint = replicas.freeze();
     LogPosition logStart = log.position();
+    lives.logAgain();
     replicas.logMarksAgain();
     long oldData = oldDataRead();
     Runnable write = () -> write(checkpoint, logStart, bytesAtFreeze, oldData, replaced);

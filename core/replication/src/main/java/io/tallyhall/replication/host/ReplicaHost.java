@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.KnownLives;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.raft.Arbiter;
 import io.tallyhall.raft.Entry;
@@ -83,6 +84,7 @@ public final class ReplicaHost {
   private final ReplicaMaintenance maintenance;
   private final Handovers handovers = new Handovers();
   private final StateMemory memory;
+  private final LoggedLives lives;
   private final VouchHandler vouches;
   private long clockTicks;
   private long ticksToHearLeaders;
@@ -96,7 +98,8 @@ public final class ReplicaHost {
     views = new ReplicaViews(replay.damage());
     replicas = new ReplicaRegistry(host, views, requests, replay);
     memory = new StateMemory(replicas, host.room());
-    checkpointer = new Checkpointer(host, log, replicas, memory, snapshotFiles, replay);
+    lives = new LoggedLives(host, replicas, replay.lives(), this::endLineage);
+    checkpointer = new Checkpointer(host, log, replicas, memory, lives, snapshotFiles, replay);
     ticksToHearLeaders = replay.lostState() ? HEAR_LEADERS_MILLIS / Raft.TICK_MILLIS : 0;
     repair = new RecordRepair(host, replicas);
     sender = new SnapshotSender(host, replicas);
@@ -441,6 +444,15 @@ public final class ReplicaHost {
   public boolean isCaughtUp() {
     return ticksToHearLeaders == 0
         && maintenance.tended().stream().allMatch(maintenance::hasSettled);
+  }
+
+  public KnownLives lives() {
+    return lives;
+  }
+
+  /** Whether a replica here votes or counts, and so may rely on what it was told at its start. */
+  public boolean anyReplicaCounts() {
+    return replicas.any(replica -> !replica.raft().isAsking());
   }
 
   /** See {@link LogNote#lineage}. */

@@ -3,6 +3,7 @@ package io.tallyhall.replication.persistence;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.platform.Life;
 import io.tallyhall.raft.Entry;
 import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.Vote;
@@ -93,6 +94,14 @@ public sealed interface ReplicaLogRecord {
   /** The replica needs to ask nobody after a restart that keeps this {@code LogNote#lineage}. */
   record Recovered(long group, long lineage) implements ReplicaLogRecord {}
 
+  /** The latest life of that node, as learned under that lineage. It is of no one group. */
+  record LifeKnown(long node, Life life, long lineage) implements ReplicaLogRecord {
+    @Override
+    public long group() {
+      return Groups.DIRECTORY;
+    }
+  }
+
   /** What follows relies on the record store having come this far. It is of no one group. */
   record StoreSaved(StoreVersion version) implements ReplicaLogRecord {
     @Override
@@ -113,6 +122,13 @@ public sealed interface ReplicaLogRecord {
       case Repaired _ -> out.u8(6).fixed64(group());
       case StoreSaved r -> r.version().write(out.u8(7));
       case Sealed _ -> out.u8(8).fixed64(group());
+      case LifeKnown r ->
+          out.u8(26)
+              .fixed64(r.node())
+              .fixed64(r.life().place())
+              .fixed64(r.life().start())
+              .fixed64(r.life().number())
+              .fixed64(r.lineage());
       case Recovered r -> out.u8(20).fixed64(group()).fixed64(r.lineage());
       case FoundForked _ -> out.u8(10).fixed64(group());
       case FoundOld r -> skippable(out).u8(9).fixed64(group()).bool(r.recalled());
@@ -156,6 +172,8 @@ public sealed interface ReplicaLogRecord {
       case 15 -> new Lacking(id, in.bool());
       case 16 -> new Echoed(id);
       case 20 -> new Recovered(id, in.fixed64());
+      case 26 ->
+          new LifeKnown(id, new Life(in.fixed64(), in.fixed64(), in.fixed64()), in.fixed64());
       default -> throw new MalformedException("no log record has the tag " + tag);
     };
   }

@@ -18,6 +18,7 @@ import io.tallyhall.replication.persistence.ReplicaLogRecord.Echoed;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.FoundForked;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.FoundOld;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Lacking;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.LifeKnown;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Promised;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Recovered;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Repaired;
@@ -43,6 +44,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -67,6 +69,7 @@ public final class StartupReplay {
   private final SnapshotFiles snapshotFiles;
   private final TreeMap<Long, RecoveredReplica> replicas = new TreeMap<>();
   private final TreeMap<Long, Membership> tombstones = new TreeMap<>();
+  private final Map<Long, LifeKnown> lives = new LinkedHashMap<>();
   private final DamagedGroups damage = new DamagedGroups();
   private final Testimony testimony = new Testimony();
 
@@ -152,6 +155,10 @@ public final class StartupReplay {
 
   public Map<Long, Membership> tombstones() {
     return tombstones;
+  }
+
+  public Collection<LifeKnown> lives() {
+    return lives.values();
   }
 
   public DamagedGroups damage() {
@@ -263,6 +270,7 @@ public final class StartupReplay {
       case Voted r -> replica(group).vote(r.vote());
       case Committed r -> replica(group).commit(r.index());
       case SplitApplied r -> split(replica(group), r);
+      case LifeKnown r -> lives.put(r.node(), r);
       case Sealed _ -> {}
       case Recovered r -> replica(group).recoveredIn = r.lineage();
       case Started r -> start(r);

@@ -1,0 +1,25 @@
+package io.tallyhall.platform;
+
+import org.jspecify.annotations.Nullable;
+
+/** The latest life that a node knows of each identity, its own included. */
+public interface KnownLives {
+  /**
+   * @param recalled only a disk that may be old, or from another history, speaks for it
+   */
+  record Known(Life life, boolean recalled) {}
+
+  @Nullable Known of(long node);
+
+  /** Stores it ahead of any later promise, and voids the answers of the node's earlier lives. */
+  void put(long node, Known known);
+
+  /** Whether this node is sure to know that life after a restart, or else to ask again. */
+  boolean isKept(long node);
+
+  /** Rises with every {@link #put}. */
+  long changes();
+
+  /** Whether some replica here still asks what it may have forgotten. */
+  boolean isAsking();
+}

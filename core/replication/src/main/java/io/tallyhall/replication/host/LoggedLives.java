@@ -1,0 +1,108 @@
+package io.tallyhall.replication.host;
+
+import io.tallyhall.platform.KnownLives;
+import io.tallyhall.replication.local.HostContext;
+import io.tallyhall.replication.local.LocalReplica;
+import io.tallyhall.replication.local.ReplicaRegistry;
+import io.tallyhall.replication.persistence.ReplicaLog;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.LifeKnown;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps lives in the shared log, so that they are as durable as the promises that follow them, and
+ * the boot note answers for both. Beyond {@link #CAPACITY} the least recently used are forgotten.
+ */
+final class LoggedLives implements KnownLives {
+  private static final int CAPACITY = 4_096;
+
+  /** No lineage has this number. */
+  private static final long RECALLED = 0;
+
+  private record Row(Known known, long ticket) {}
+
+  private final ReplicaLog log;
+  private final ReplicaRegistry replicas;
+  private final Runnable endLineage;
+  private final LinkedHashMap<Long, Row> rows = new LinkedHashMap<>(64, 0.75f, true);
+  private long changes;
+  private boolean lineageEnded;
+
+  LoggedLives(
+      HostContext host,
+      ReplicaRegistry replicas,
+      Collection<LifeKnown> stored,
+      Runnable endLineage) {
+    this.log = host.replicaLog();
+    this.replicas = replicas;
+    this.endLineage = endLineage;
+    for (LifeKnown row : stored) {
+      keep(row.node(), new Row(new Known(row.life(), row.lineage() != log.lineage()), 0));
+    }
+  }
+
+  @Override
+  public @Nullable Known of(long node) {
+    Row row = rows.get(node);
+    return row == null ? null : row.known();
+  }
+
+  @Override
+  public void put(long node, Known known) {
+    Row before = rows.get(node);
+    long ticket = write(node, known);
+    changes++;
+    if (before != null && before.known().life().equals(known.life())) {
+      keep(node, new Row(known, before.ticket()));
+      return;
+    }
+    keep(node, new Row(known, ticket));
+    for (LocalReplica replica : replicas.all()) {
+      if (replica.raft().isAsking()) {
+        replica.drive().voidAnswerOf(node);
+      }
+    }
+  }
+
+  /** A disk that cannot write must not hold up a peer's restart. It costs the boot note instead. */
+  @Override
+  public boolean isKept(long node) {
+    Row row = rows.get(node);
+    if (row == null || row.ticket() <= log.durable()) {
+      return row != null;
+    }
+    if (!lineageEnded && !log.hasRoom()) {
+      lineageEnded = true;
+      endLineage.run();
+    }
+    return !log.hasRoom();
+  }
+
+  @Override
+  public long changes() {
+    return changes;
+  }
+
+  @Override
+  public boolean isAsking() {
+    return replicas.any(replica -> replica.raft().isAsking());
+  }
+
+  /** For a checkpoint, which drops the log. */
+  void logAgain() {
+    rows.forEach((node, row) -> write(node, row.known()));
+  }
+
+  private long write(long node, Known known) {
+    return log.write(
+        new LifeKnown(node, known.life(), known.recalled() ? RECALLED : log.lineage()));
+  }
+
+  private void keep(long node, Row row) {
+    rows.put(node, row);
+    if (rows.size() > CAPACITY) {
+      rows.pollFirstEntry();
+    }
+  }
+}
