@@ -74,11 +74,32 @@ paths:
         "410": { $ref: "#/components/responses/Closed" }
         4XX: { $ref: "#/components/responses/Refused" }
         5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/report:
+    post:
+      operationId: report
+      tags: [decisions]
+      summary: Give a reserved key's total work so far, which is billed once
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Report" } } }
+      responses:
+        "200":
+          description: "`committed` for a final report, and otherwise `reported`"
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - $ref: "#/components/schemas/Reported"
+                  - $ref: "#/components/schemas/Committed"
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
   /v1/record:
     post:
       operationId: record
       tags: [decisions]
-      summary: Report work that is done already; never denied
+      summary: Bill work that is done already; never denied
       parameters:
         - $ref: "#/components/parameters/idempotency_key"
       requestBody:
@@ -845,6 +866,19 @@ components:
         amounts: { $ref: "#/components/schemas/SomeAmounts" }
         include_usage: { type: boolean }
         first_sent_at: { $ref: "#/components/schemas/Instant" }
+    Report:
+      type: object
+      additionalProperties: false
+      required: [workspace, amounts]
+      properties:
+        workspace: { $ref: "#/components/schemas/Text" }
+        key: { $ref: "#/components/schemas/Text" }
+        amounts: { $ref: "#/components/schemas/SomeAmounts", description: The total so far on every reserved meter. The highest of each is kept. }
+        ttl_ms: { $ref: "#/components/schemas/Ttl", default: 60000, description: Extends an open hold. }
+        final: { type: boolean, description: Commits an open hold. }
+        hold: { $ref: "#/components/schemas/SomeAmounts", description: "Grows an open hold to these sizes, all or none. Not with `final`." }
+        include_usage: { type: boolean }
+        first_sent_at: { $ref: "#/components/schemas/Instant" }
     Extend:
       type: object
       additionalProperties: false
@@ -879,11 +913,13 @@ components:
       additionalProperties: false
       required: [op, workspace]
       properties:
-        op: { enum: [charge, reserve, commit, record, release, extend, check, lookup] }
+        op: { enum: [charge, reserve, commit, report, record, release, extend, check, lookup] }
         workspace: { $ref: "#/components/schemas/Text" }
         key: { $ref: "#/components/schemas/Text" }
         amounts: { $ref: "#/components/schemas/SomeAmounts" }
         ttl_ms: { $ref: "#/components/schemas/Ttl" }
+        final: { type: boolean }
+        hold: { $ref: "#/components/schemas/SomeAmounts" }
         owner: { $ref: "#/components/schemas/Owner" }
         finish_only: { type: boolean }
         include_usage: { type: boolean }
@@ -1004,15 +1040,31 @@ components:
     Committed:
       type: object
       additionalProperties: false
-      required: [status, workspace, key, amounts]
+      required: [status, workspace, key, amounts, billed]
       properties:
         status: { enum: [committed] }
         workspace: { $ref: "#/components/schemas/Echo" }
         key: { $ref: "#/components/schemas/Echo" }
         amounts: { $ref: "#/components/schemas/Amounts" }
         shortfall: { $ref: "#/components/schemas/Amounts" }
-        decided_at: { $ref: "#/components/schemas/Instant", description: Only for a record. }
+        billed: { $ref: "#/components/schemas/Amounts", description: "All the key's work so far: `amounts` plus `shortfall`." }
+        decided_at: { $ref: "#/components/schemas/Instant", description: "Of a record, or of the last work that was billed after the hold had ended." }
         replayed: { type: boolean }
+        usage: { $ref: "#/components/schemas/UsageList" }
+        usage_error: { $ref: "#/components/schemas/UsageError" }
+    Reported:
+      type: object
+      additionalProperties: false
+      required: [status, workspace, key, amounts, hold, expires_at]
+      properties:
+        status: { enum: [reported] }
+        workspace: { $ref: "#/components/schemas/Echo" }
+        key: { $ref: "#/components/schemas/Echo" }
+        amounts: { $ref: "#/components/schemas/Amounts", description: The highest totals so far. All are billed unless the hold is open. }
+        hold: { $ref: "#/components/schemas/HoldState" }
+        expires_at: { $ref: "#/components/schemas/Instant" }
+        grown: { type: boolean, description: Whether the hold has the size that `hold` asked for. False is not final. }
+        decided_at: { $ref: "#/components/schemas/Instant", description: Of the last work that was billed after the hold had ended. }
         usage: { $ref: "#/components/schemas/UsageList" }
         usage_error: { $ref: "#/components/schemas/UsageError" }
     Released:
@@ -1052,7 +1104,7 @@ components:
     Found:
       type: object
       additionalProperties: false
-      required: [status, workspace, key, decision, amounts, decided_at]
+      required: [status, workspace, key, decision, amounts, decided_at, billed]
       properties:
         status: { enum: [found] }
         workspace: { $ref: "#/components/schemas/Echo" }
@@ -1064,6 +1116,7 @@ components:
         expires_at: { $ref: "#/components/schemas/Instant" }
         committed: { $ref: "#/components/schemas/Amounts" }
         shortfall: { $ref: "#/components/schemas/Amounts" }
+        billed: { $ref: "#/components/schemas/Amounts", description: "All the key's work that is billed so far, shortfall included." }
         limit: { $ref: "#/components/schemas/Name" }
         usage: { $ref: "#/components/schemas/UsageList" }
         usage_error: { $ref: "#/components/schemas/UsageError" }
@@ -1078,6 +1131,7 @@ components:
         ticket: { type: string, description: "In a 428, for the header `Tallyhall-Ticket` of the next attempt" }
         message: { type: string }
         hold: { $ref: "#/components/schemas/HoldState" }
+        meter: { $ref: "#/components/schemas/Name", description: The meter that has no limit. }
         usage: { $ref: "#/components/schemas/UsageList" }
         usage_error: { $ref: "#/components/schemas/UsageError" }
     Undecided:
@@ -1112,6 +1166,7 @@ components:
               - $ref: "#/components/schemas/Allowed"
               - $ref: "#/components/schemas/Denied"
               - $ref: "#/components/schemas/Committed"
+              - $ref: "#/components/schemas/Reported"
               - $ref: "#/components/schemas/Released"
               - $ref: "#/components/schemas/Extended"
               - $ref: "#/components/schemas/Closed"

@@ -98,7 +98,9 @@ def visit_decisions(tour: Tour) -> None:
     tour.decide("reserve", "allowed", key="h", amounts=one, ttl_ms=60_000, owner="me")
     tour.decide("extend", "extended", key="h", ttl_ms=90_000)
     assert tour.call("listHolds", "ok")["holds"]
+    tour.decide("report", "reported", key="h", amounts=one, ttl_ms=1_000, hold={"tokens": 2})
     tour.decide("commit", "committed", key="h", amounts={"tokens": 999})
+    tour.decide("report", "committed", key="h", amounts={"tokens": 1_000}, final=True)
     tour.decide("record", "mismatch", key="h", amounts=one)
     tour.decide("release", "conflict", key="h")
     tour.decide("release", "released", key="unseen")

@@ -54,7 +54,7 @@ public final class Claims {
     return pending.values().stream()
         .flatMap(queue -> queue.from(0).stream())
         .map(PendingClaim::claim)
-        .filter(claim -> claim.kind() != Claim.Kind.SETTLEMENT)
+        .filter(claim -> !claim.kind().isOnHold())
         .mapToLong(Claim::timeMs)
         .min()
         .orElse(Long.MAX_VALUE);

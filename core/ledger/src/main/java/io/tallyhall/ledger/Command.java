@@ -55,27 +55,62 @@ public sealed interface Command {
     }
   }
 
-  /** Work that was done with no hold. */
-  record RecordWork(Position position, int rank, Cost cost, Proof proof) implements OnNewKey {
+  /**
+   * Work that was done with no hold.
+   *
+   * @param link null for a record; else the work was reported after the key's hold had ended
+   */
+  record RecordWork(
+      Position position, int rank, Cost cost, Proof proof, EndedHold.@Nullable Link link)
+      implements OnNewKey {
     @Override
     public RecordWork with(Proof newProof) {
-      return new RecordWork(position, rank, cost, newProof);
+      return new RecordWork(position, rank, cost, newProof, link);
+    }
+
+    /** A key's first report is stored even if it adds nothing, and then meets no limit. */
+    public boolean onlyNotesAReport() {
+      return link != null && cost.isZero();
+    }
+
+    /** If all of it fits. */
+    KeyRecord.Work record(long timeMs) {
+      return link == null
+          ? new KeyRecord.Recorded(timeMs, cost, Fit.of(cost))
+          : new KeyRecord.Addition(timeMs, link, cost, Fit.of(cost));
     }
   }
 
   /**
    * @param keptOpen whether the commit came before its hold expired, however long it then waited
-   * @param version1 whether every limit takes only what fits the tightest, and has no overage
    */
-  record Commit(Position position, Cost asked, boolean keptOpen, Proof proof, boolean version1)
+  record Commit(Position position, Cost asked, boolean keptOpen, Proof proof, Form form)
       implements Spending, OnHold {
+    public enum Form {
+      PLAIN,
+      /** Every limit takes only what fits the tightest, and has no overage. */
+      VERSION_1,
+      FINAL_REPORT
+    }
+
     public Commit(Position position, Cost asked, boolean keptOpen, Proof proof) {
-      this(position, asked, keptOpen, proof, false);
+      this(position, asked, keptOpen, proof, Form.PLAIN);
     }
 
     @Override
     public Commit with(Proof newProof) {
-      return new Commit(position, asked, keptOpen, newProof, version1);
+      return new Commit(position, asked, keptOpen, newProof, form);
+    }
+  }
+
+  /** Stores the totals with the hold, and extends it. */
+  record Report(Position position, Cost totals, long ttlMs) implements OnHold {}
+
+  /** Raises what a hold with a report holds to {@code size}, on all of its meters or none. */
+  record Grow(Position position, Cost size, Proof proof) implements Spending, OnHold {
+    @Override
+    public Grow with(Proof newProof) {
+      return new Grow(position, size, newProof);
     }
   }
 

@@ -24,16 +24,21 @@ public final class CommandCodec {
 
   public static void write(Command command, ByteWriter out) {
     switch (command) {
-      case Command.Admit a ->
-          writeAdmit(
-              a.position(), a.rank(), a.cost(), a.ttlMs(), a.key(), a.owner(), a.proof(), out);
+      case Command.Admit admit -> writeAdmit(admit, out);
       case Command.RecordWork work -> {
-        work.cost().write(start(Tag.RECORD, work.position(), out).varint(work.rank()));
+        Tag tag = work.link() == null ? Tag.RECORD : Tag.ADD_WORK;
+        work.cost().write(start(tag, work.position(), out).varint(work.rank()));
         work.proof().write(out);
+        if (work.link() != null) {
+          work.link().write(out);
+        }
       }
-      case Command.Commit commit -> {
-        Tag tag = commit.version1() ? Tag.VERSION_1_COMMIT : Tag.COMMIT;
-        writeCommit(tag, commit.position(), commit.asked(), commit.keptOpen(), commit.proof(), out);
+      case Command.Commit commit -> writeCommit(commit, out);
+      case Command.Report(Position position, Cost totals, long ttlMs) ->
+          totals.write(start(Tag.REPORT, position, out).varint(ttlMs));
+      case Command.Grow(Position position, Cost size, Proof proof) -> {
+        size.write(start(Tag.GROW, position, out));
+        proof.write(out);
       }
       case Command.Release(Position position) -> writeRelease(position, out);
       case Command.Extend(Position position, long ttlMs, long callId) when callId != 0 ->
@@ -78,37 +83,28 @@ public final class CommandCodec {
     }
   }
 
-  /** A {@link Command.Admit}. A charge leaves out the key and the owner. */
-  public static void writeAdmit(
-      Position position,
-      int rank,
-      Cost cost,
-      long ttlMs,
-      byte[] key,
-      String owner,
-      Proof proof,
-      ByteWriter out) {
-    Tag tag = tagOf(ttlMs, owner);
-    cost.write(start(tag, position, out).varint(rank));
+  /** A charge leaves out the key and the owner. */
+  public static void writeAdmit(Command.Admit admit, ByteWriter out) {
+    Tag tag = tagOf(admit.ttlMs(), admit.owner());
+    admit.cost().write(start(tag, admit.position(), out).varint(admit.rank()));
     if (tag != Tag.CHARGE) {
-      out.varint(ttlMs).bytes(key);
+      out.varint(admit.ttlMs()).bytes(admit.key());
     }
     if (tag == Tag.OWNED_RESERVE) {
-      out.string(owner);
+      out.string(admit.owner());
     }
-    proof.write(out);
+    admit.proof().write(out);
   }
 
-  /** A {@link Command.Commit}. */
-  public static void writeCommit(
-      Position position, Cost asked, boolean keptOpen, Proof proof, ByteWriter out) {
-    writeCommit(Tag.COMMIT, position, asked, keptOpen, proof, out);
-  }
-
-  private static void writeCommit(
-      Tag tag, Position position, Cost asked, boolean keptOpen, Proof proof, ByteWriter out) {
-    asked.write(start(tag, position, out));
-    proof.write(out.bool(keptOpen));
+  public static void writeCommit(Command.Commit commit, ByteWriter out) {
+    Tag tag =
+        switch (commit.form()) {
+          case PLAIN -> Tag.COMMIT;
+          case VERSION_1 -> Tag.VERSION_1_COMMIT;
+          case FINAL_REPORT -> Tag.FINAL_REPORT;
+        };
+    commit.asked().write(start(tag, commit.position(), out));
+    commit.proof().write(out.bool(commit.keptOpen()));
   }
 
   public static void writeRelease(Position position, ByteWriter out) {

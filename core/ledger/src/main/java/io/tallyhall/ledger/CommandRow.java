@@ -27,6 +27,7 @@ final class CommandRow {
   boolean keptOpen;
   Proof proof = Proof.NONE;
   private @Nullable Cost cost;
+  private EndedHold.@Nullable Link link;
 
   /** Null unless the command may become a claim. */
   @Nullable DenialGrounds grounds;
@@ -42,7 +43,19 @@ final class CommandRow {
     other = null;
     switch (tag) {
       case CHARGE, RECORD, RESERVE, OWNED_RESERVE -> readOnNewKey(in);
-      case COMMIT, VERSION_1_COMMIT -> {
+      case ADD_WORK -> {
+        readOnNewKey(in);
+        link = EndedHold.Link.read(in);
+      }
+      case REPORT -> {
+        ttlMs = in.varint();
+        cost = Cost.read(in);
+      }
+      case GROW -> {
+        cost = Cost.read(in);
+        proof = Proof.read(in);
+      }
+      case COMMIT, VERSION_1_COMMIT, FINAL_REPORT -> {
         cost = Cost.read(in);
         keptOpen = in.bool();
         proof = Proof.read(in);
@@ -57,7 +70,7 @@ final class CommandRow {
     }
   }
 
-  /** What an admission or a record takes, or a commit asks. */
+  /** What an admission or a record takes, or a command on a hold asks. */
   Cost cost() {
     return requireNonNull(cost);
   }
@@ -67,7 +80,16 @@ final class CommandRow {
   }
 
   boolean isCommit() {
-    return tag == Tag.COMMIT || tag == Tag.VERSION_1_COMMIT;
+    return tag == Tag.COMMIT || tag == Tag.FINAL_REPORT || tag == Tag.VERSION_1_COMMIT;
+  }
+
+  Command.Commit.Form commitForm() {
+    if (tag == Tag.COMMIT) {
+      return Command.Commit.Form.PLAIN;
+    }
+    return tag == Tag.FINAL_REPORT
+        ? Command.Commit.Form.FINAL_REPORT
+        : Command.Commit.Form.VERSION_1;
   }
 
   Command toCommand() {
@@ -83,9 +105,12 @@ final class CommandRow {
       case CHARGE -> new Command.Admit(position, rank, cost(), 0, NO_KEY, "", proof);
       case RESERVE, OWNED_RESERVE ->
           new Command.Admit(position, rank, cost(), ttlMs, key, owner, proof);
-      case RECORD -> new Command.RecordWork(position, rank, cost(), proof);
-      case COMMIT, VERSION_1_COMMIT ->
-          new Command.Commit(position, cost(), keptOpen, proof, tag == Tag.VERSION_1_COMMIT);
+      case RECORD -> new Command.RecordWork(position, rank, cost(), proof, null);
+      case ADD_WORK -> new Command.RecordWork(position, rank, cost(), proof, link);
+      case COMMIT, VERSION_1_COMMIT, FINAL_REPORT ->
+          new Command.Commit(position, cost(), keptOpen, proof, commitForm());
+      case REPORT -> new Command.Report(position, cost(), ttlMs);
+      case GROW -> new Command.Grow(position, cost(), proof);
       case RELEASE -> new Command.Release(position);
       case EXTEND -> new Command.Extend(position, ttlMs, callId);
       case REVIEW -> new Command.Review(position);

@@ -1,7 +1,6 @@
 package io.tallyhall.ledger;
 
 import io.tallyhall.ledger.budget.Account;
-import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
@@ -38,13 +37,8 @@ final class Excess {
     }
   }
 
-  static Excess of(Account account, HoldTerms hold, Command.Commit commit, Proof proof) {
-    Excess excess =
-        new Excess(account, hold.limits(), hold.decidedAtMs(), hold.cost(), commit.asked(), proof);
-    return commit.version1()
-        ? new Excess(
-            account, hold.limits(), hold.decidedAtMs(), hold.cost(), excess.fit().charged(), proof)
-        : excess;
+  static Excess of(Account account, HoldTerms hold, Cost work, Proof proof) {
+    return new Excess(account, hold.limits(), hold.decidedAtMs(), hold.cost(), work, proof);
   }
 
   static Excess of(Account account, int[] limits, Cost work, Proof proof, long timeMs) {
@@ -69,17 +63,13 @@ final class Excess {
     return fit;
   }
 
-  /** The account must be ready to be changed, and {@link #isFree} true. */
-  void charge(boolean overageIsDebt) {
+  /** What does not fit, in the order of the limits. */
+  long[] overages() {
+    long[] overages = new long[limits.length];
     for (int i = 0; i < limits.length; i++) {
-      Allotment allotment = account.touch(limits[i], timeMs);
-      allotment.charge(taken[i]);
-      long overage = on(limits[i]) - taken[i];
-      allotment.addOverage(overage);
-      if (overage > 0 && overageIsDebt) {
-        Debts.add(account, limits[i], timeMs, overage);
-      }
+      overages[i] = on(limits[i]) - taken[i];
     }
+    return overages;
   }
 
   private long on(int limit) {

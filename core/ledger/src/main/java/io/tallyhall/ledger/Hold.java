@@ -1,20 +1,27 @@
 package io.tallyhall.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Position;
+import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An open reservation. It is range state until it ends, and only then gets its record.
  *
  * @param rank with the position's workspace hash, names the account
  * @param owner the only one whose resends of the reserve are replayed while it is open
+ * @param cost what it holds now
  * @param limits the ids of the limits that admitted it, which are those that settle it
  * @param periods where each of them admitted it; a split may take it to a range without them
+ * @param progress null until it has a report
  */
 public record Hold(
     Position position,
@@ -25,22 +32,57 @@ public record Hold(
     int[] limits,
     List<Period> periods,
     long decidedAtMs,
-    long expiresAtMs)
+    long expiresAtMs,
+    @Nullable Progress progress)
     implements KeyState {
-  Hold expiringAt(long timeMs) {
-    return new Hold(position, rank, key, owner, cost, limits, periods, decidedAtMs, timeMs);
+  /** No hold has 0 limits, so that count says that flags and their fields come first. */
+  private static final int FLAGS_FOLLOW = 0;
+
+  private static final int HAS_PROGRESS = 1;
+
+  public HoldTerms terms() {
+    return new HoldTerms(position, rank, cost, limits, decidedAtMs, expiresAtMs, progress);
+  }
+
+  /** Never an earlier expiry, or one beyond the longest life. */
+  Hold lastingUntil(long timeMs) {
+    long untilMs = Math.max(expiresAtMs, Math.min(timeMs, decidedAtMs + Rules.MAX_TTL_MS));
+    return with(cost, untilMs, progress);
+  }
+
+  Hold reporting(Cost totals) {
+    return with(cost, expiresAtMs, new Progress(terms().reserved(), terms().totalsWith(totals)));
+  }
+
+  /** Only for one with a report. */
+  Hold grownTo(Cost size) {
+    return with(cost.atLeast(size), expiresAtMs, requireNonNull(progress));
+  }
+
+  private Hold with(Cost newCost, long untilMs, @Nullable Progress newProgress) {
+    return new Hold(
+        position, rank, key, owner, newCost, limits, periods, decidedAtMs, untilMs, newProgress);
+  }
+
+  /** In another cluster, which may rank its account otherwise. */
+  Hold ranked(int newRank) {
+    return new Hold(
+        position, newRank, key, owner, cost, limits, periods, decidedAtMs, expiresAtMs, progress);
   }
 
   /** Adds what version 1 did not write. */
   Hold with(List<Period> newPeriods, String newOwner) {
     return new Hold(
-        position, rank, key, newOwner, cost, limits, newPeriods, decidedAtMs, expiresAtMs);
+        position, rank, key, newOwner, cost, limits, newPeriods, decidedAtMs, expiresAtMs, null);
   }
 
   void write(ByteWriter out) {
     position.write(out);
     out.varint(rank).bytes(key);
     cost.write(out);
+    if (progress != null) {
+      progress.write(out.varint(FLAGS_FOLLOW).varint(HAS_PROGRESS));
+    }
     out.varint(limits.length);
     for (int limit : limits) {
       out.varint(limit);
@@ -89,15 +131,27 @@ public record Hold(
         terms.limits(),
         List.of(periods),
         decidedAtMs,
-        terms.expiresAtMs());
+        terms.expiresAtMs(),
+        terms.progress());
   }
 
   private static HoldTerms readAfterKey(Position position, int rank, ByteReader in) {
-    return new HoldTerms(position, rank, Cost.read(in), readLimits(in), in.varint(), in.varint());
+    Cost cost = Cost.read(in);
+    int count = in.count();
+    Progress progress = null;
+    if (count == FLAGS_FOLLOW) {
+      if (in.varint() != HAS_PROGRESS) {
+        throw new MalformedException("a hold has flags that are unknown to this release");
+      }
+      progress = Progress.read(in);
+      count = in.count();
+    }
+    int[] limits = readLimits(count, in);
+    return new HoldTerms(position, rank, cost, limits, in.varint(), in.varint(), progress);
   }
 
-  private static int[] readLimits(ByteReader in) {
-    int[] limits = new int[in.count()];
+  private static int[] readLimits(int count, ByteReader in) {
+    int[] limits = new int[count];
     for (int i = 0; i < limits.length; i++) {
       limits[i] = in.upTo(LimitSet.MAX_LIMITS_EVER);
     }

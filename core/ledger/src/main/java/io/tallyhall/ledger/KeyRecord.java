@@ -1,12 +1,14 @@
 package io.tallyhall.ledger;
 
 import io.tallyhall.api.HoldState;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.LimitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A key's finished outcome, which never changes. A one-meter charge encodes to about four bytes.
@@ -35,12 +37,22 @@ public sealed interface KeyRecord extends KeyState {
   /** A finish-only resend or a release came before any original. */
   record Voided(long decidedAtMs) implements KeyRecord {}
 
+  /** How a hold ended. */
+  sealed interface HoldEnd extends KeyRecord {
+    long expiresAtMs();
+
+    /** What its reserve asked for. */
+    Cost cost();
+
+    HoldState state();
+  }
+
   /** A hold that was given back: {@code RELEASED} or {@code EXPIRED}. */
   record Unused(long decidedAtMs, long expiresAtMs, Cost cost, HoldState state)
-      implements KeyRecord {}
+      implements HoldEnd {}
 
-  /** Work that was reported once it was done. */
-  sealed interface Reported extends KeyRecord {
+  /** Work that was billed once it was done. */
+  sealed interface Work extends KeyRecord {
     Cost asked();
 
     Fit fit();
@@ -50,15 +62,54 @@ public sealed interface KeyRecord extends KeyState {
       return fit().charged();
     }
 
-    Reported with(Fit fit);
+    Work with(Fit fit);
   }
 
-  /** {@code cost} was held. */
-  record Committed(long decidedAtMs, long expiresAtMs, Cost cost, Cost asked, Fit fit)
-      implements Reported {
+  /**
+   * @param reportedSize null unless the key has a report; then what it held at its end
+   */
+  record Committed(
+      long decidedAtMs,
+      long expiresAtMs,
+      Cost cost,
+      Cost asked,
+      Fit fit,
+      @Nullable Cost reportedSize)
+      implements Work, HoldEnd {
+    private static final int GROWN = 1;
+    private static final int SHORT = 2;
+
+    @Override
+    public HoldState state() {
+      return HoldState.COMMITTED;
+    }
+
     @Override
     public Committed with(Fit newFit) {
-      return new Committed(decidedAtMs, expiresAtMs, cost, asked, newFit);
+      return new Committed(decidedAtMs, expiresAtMs, cost, asked, newFit, reportedSize);
+    }
+
+    private void writeReported(long endedAtMs, Cost size, ByteWriter out) {
+      int flags = (size.equals(cost) ? 0 : GROWN) | (asked.equals(charged()) ? 0 : SHORT);
+      out.u8(Kind.REPORTED.ordinal()).u8(flags);
+      cost.write(out.varint(endedAtMs - decidedAtMs).varint(expiresAtMs - decidedAtMs));
+      asked.write(out);
+      if ((flags & SHORT) != 0) {
+        charged().write(out);
+      }
+      if ((flags & GROWN) != 0) {
+        size.write(out);
+      }
+    }
+
+    private static Committed read(long endedAtMs, int flags, boolean reported, ByteReader in) {
+      long decidedAtMs = endedAtMs - in.varint();
+      long expiresAtMs = decidedAtMs + in.varint();
+      Cost cost = Cost.read(in);
+      Cost asked = Cost.read(in);
+      Fit fit = Fit.of((flags & SHORT) == 0 ? asked : Cost.read(in));
+      Cost size = (flags & GROWN) == 0 ? cost : Cost.read(in);
+      return new Committed(decidedAtMs, expiresAtMs, cost, asked, fit, reported ? size : null);
     }
 
     static void write(
@@ -80,10 +131,27 @@ public sealed interface KeyRecord extends KeyState {
     }
   }
 
-  record Recorded(long decidedAtMs, Cost asked, Fit fit) implements Reported {
+  record Recorded(long decidedAtMs, Cost asked, Fit fit) implements Work {
     @Override
     public Recorded with(Fit newFit) {
       return new Recorded(decidedAtMs, asked, newFit);
+    }
+  }
+
+  /**
+   * Work that a report added after its hold had ended: see {@link EndedHold}.
+   *
+   * @param asked the excess over all that was billed before
+   */
+  record Addition(long decidedAtMs, EndedHold.Link link, Cost asked, Fit fit) implements Work {
+    @Override
+    public Addition with(Fit newFit) {
+      return new Addition(decidedAtMs, link, asked, newFit);
+    }
+
+    @Override
+    public Position positionFor(Position key) {
+      return EndedHold.positionOf(key, link.holdDecidedAtMs(), link.number());
     }
   }
 
@@ -111,26 +179,37 @@ public sealed interface KeyRecord extends KeyState {
      * Followed by its age when stored, and a record as if stored that much earlier. From cluster
      * format 5.
      */
-    LATE
+    LATE,
+    /** From cluster format 6, as is the next. */
+    REPORTED,
+    ADDITION
+  }
+
+  /** Where it is stored, if it is about that key. */
+  default Position positionFor(Position key) {
+    return key;
   }
 
   /** This record itself, unless it has something that nodes of cluster format 2 cannot read. */
   default KeyRecord asFormat2() {
-    return this instanceof Reported reported && reported.fit().namesLimit()
-        ? reported.with(Fit.of(reported.charged()))
+    return this instanceof Work work && work.fit().namesLimit()
+        ? work.with(Fit.of(work.charged()))
         : this;
   }
 
   /** The store keeps {@code endedAtMs} itself, so times are written relative to it. */
   default void write(long endedAtMs, ByteWriter out) {
     if (endedAtMs > decidedAtMs()
-        && (this instanceof Charged || this instanceof Denied || this instanceof Recorded)) {
+        && (this instanceof Charged
+            || this instanceof Denied
+            || this instanceof Recorded
+            || this instanceof Addition)) {
       // These take their decided_at from the store.
       write(decidedAtMs(), out.u8(Kind.LATE.ordinal()).varint(endedAtMs - decidedAtMs()));
       return;
     }
-    if (this instanceof Reported reported && reported.fit().namesLimit()) {
-      out.u8(Kind.PASSED_LIMIT.ordinal()).varint(reported.fit().passedLimit());
+    if (this instanceof Work work && work.fit().namesLimit()) {
+      out.u8(Kind.PASSED_LIMIT.ordinal()).varint(work.fit().passedLimit());
     }
     switch (this) {
       case Charged charged -> Charged.write(charged.cost, out);
@@ -144,6 +223,13 @@ public sealed interface KeyRecord extends KeyState {
         out.u8((unused.state == HoldState.RELEASED ? Kind.RELEASED : Kind.EXPIRED).ordinal());
         out.varint(endedAtMs - unused.decidedAtMs).varint(unused.expiresAtMs - unused.decidedAtMs);
         unused.cost.write(out);
+      }
+      case Committed made when made.reportedSize != null ->
+          made.writeReported(endedAtMs, made.reportedSize, out);
+      case Addition added -> {
+        added.link.write(out.u8(Kind.ADDITION.ordinal()));
+        added.asked.write(out);
+        added.charged().write(out);
       }
       case Committed made ->
           Committed.write(
@@ -176,8 +262,8 @@ public sealed interface KeyRecord extends KeyState {
       return read(kind, endedAtMs, in);
     }
     int limit = in.upTo(LimitSet.MAX_LIMITS_EVER);
-    if (read(in.oneOf(Kind.values()), endedAtMs, in) instanceof Reported reported) {
-      return reported.with(new Fit(reported.charged(), limit));
+    if (read(in.oneOf(Kind.values()), endedAtMs, in) instanceof Work work) {
+      return work.with(new Fit(work.charged(), limit));
     }
     throw new MalformedException("only a commit or a record can pass a limit");
   }
@@ -199,18 +285,11 @@ public sealed interface KeyRecord extends KeyState {
             Cost.read(in),
             kind == Kind.RELEASED ? HoldState.RELEASED : HoldState.EXPIRED);
       }
-      case COMMITTED, COMMITTED_SHORT -> {
-        long decidedAtMs = endedAtMs - in.varint();
-        long expiresAtMs = decidedAtMs + in.varint();
-        Cost cost = Cost.read(in);
-        Cost asked = Cost.read(in);
-        yield new Committed(
-            decidedAtMs,
-            expiresAtMs,
-            cost,
-            asked,
-            Fit.of(kind == Kind.COMMITTED ? asked : Cost.read(in)));
-      }
+      case COMMITTED -> Committed.read(endedAtMs, 0, false, in);
+      case COMMITTED_SHORT -> Committed.read(endedAtMs, Committed.SHORT, false, in);
+      case REPORTED -> Committed.read(endedAtMs, in.u8(), true, in);
+      case ADDITION ->
+          new Addition(endedAtMs, EndedHold.Link.read(in), Cost.read(in), Fit.of(Cost.read(in)));
       case RECORDED -> new Recorded(endedAtMs, Cost.read(in), Fit.of(Cost.read(in)));
       case LIMIT_CHANGE -> new LimitChange(endedAtMs, PastChange.read(in), in.varint());
       case PASSED_LIMIT -> throw new MalformedException("a record names one passed limit");

@@ -19,8 +19,10 @@ public sealed interface Outcome
     NO_LIMIT,
     /** The entry's time lies in a period that has not been opened here. */
     NO_PERIOD,
-    /** The key has a claim that waits for its verdict. */
+    /** The key has a claim or a commit that waits to be judged. */
     CLAIMED,
+    /** There is no room for a hold to grow. */
+    NOT_GROWN,
     /**
      * This holder has too little and no proof that the others have too, or would free gathered
      * budget.

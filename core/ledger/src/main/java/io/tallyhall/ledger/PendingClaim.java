@@ -33,7 +33,7 @@ public record PendingClaim(Position position, Claim claim, KeyState wanted) impl
       return new PendingClaim(
           position,
           new Claim(Claim.Kind.RECORD, timeMs, 0, lines),
-          new KeyRecord.Recorded(timeMs, cost, Fit.of(cost)));
+          ((Command.RecordWork) command).record(timeMs));
     }
     long expiresAtMs = admit.ttlMs() == 0 ? 0 : timeMs + admit.ttlMs();
     return new PendingClaim(
@@ -50,16 +50,31 @@ public record PendingClaim(Position position, Claim claim, KeyState wanted) impl
                 limits,
                 lines.stream().map(Claim.Line::period).toList(),
                 timeMs,
-                expiresAtMs));
+                expiresAtMs,
+                null));
+  }
+
+  static PendingClaim ofGrowth(Account account, Hold hold, Cost size) {
+    Cost more = size.beyond(hold.cost());
+    List<Claim.Line> lines = new ArrayList<>(hold.limits().length);
+    for (int limit : hold.limits()) {
+      Period period = account.peek(limit, hold.decidedAtMs()).period();
+      lines.add(new Claim.Line(limit, period, 0, account.limitSet().amountOn(limit, more)));
+    }
+    return new PendingClaim(
+        hold.position(),
+        new Claim(Claim.Kind.GROWTH, hold.decidedAtMs(), hold.expiresAtMs(), lines),
+        hold.grownTo(size));
   }
 
   /** For a command that ends the hold, or finds it expired. */
   static PendingClaim of(Account account, HoldTerms hold, Command.OnKey command, long timeMs) {
     boolean due = hold.expiresAtMs() <= timeMs;
-    Cost asked =
+    KeyRecord wanted =
         command instanceof Command.Commit commit && (commit.keptOpen() || !due)
-            ? commit.asked()
-            : null;
+            ? hold.committed(commit.asked(), commit.form())
+            : hold.unused(due ? HoldState.EXPIRED : HoldState.RELEASED);
+    Cost asked = wanted instanceof KeyRecord.Committed committed ? committed.asked() : null;
     List<Claim.Line> lines = new ArrayList<>(hold.limits().length);
     for (int limit : hold.limits()) {
       lines.add(
@@ -70,16 +85,7 @@ public record PendingClaim(Position position, Claim claim, KeyState wanted) impl
               asked == null ? 0 : account.limitSet().amountOn(limit, asked)));
     }
     return new PendingClaim(
-        hold.position(),
-        new Claim(Claim.Kind.SETTLEMENT, hold.decidedAtMs(), 0, lines),
-        asked == null
-            ? new KeyRecord.Unused(
-                hold.decidedAtMs(),
-                hold.expiresAtMs(),
-                hold.cost(),
-                due ? HoldState.EXPIRED : HoldState.RELEASED)
-            : new KeyRecord.Committed(
-                hold.decidedAtMs(), hold.expiresAtMs(), hold.cost(), asked, Fit.of(asked)));
+        hold.position(), new Claim(Claim.Kind.SETTLEMENT, hold.decidedAtMs(), 0, lines), wanted);
   }
 
   /** The key's state once that verdict is copied, or null if it stays as it was. */
@@ -87,6 +93,9 @@ public record PendingClaim(Position position, Claim claim, KeyState wanted) impl
     return switch (verdict.kind()) {
       case AGAIN -> null;
       case DENIED -> {
+        if (claim.kind() == Claim.Kind.GROWTH) {
+          yield null;
+        }
         Claim.Line line = claim.lines().get(verdict.deniedLine());
         Cost cost = wanted instanceof Hold hold ? hold.cost() : ((KeyRecord.Charged) wanted).cost();
         yield new KeyRecord.Denied(
@@ -97,7 +106,7 @@ public record PendingClaim(Position position, Claim claim, KeyState wanted) impl
   }
 
   private KeyState withShortfall(Verdict verdict, LimitSet limitSet) {
-    KeyRecord.Reported reported = (KeyRecord.Reported) wanted;
+    KeyRecord.Work reported = (KeyRecord.Work) wanted;
     Fit fit = reported.fit();
     for (int i = 0; i < claim.lines().size(); i++) {
       Claim.Line line = claim.lines().get(i);

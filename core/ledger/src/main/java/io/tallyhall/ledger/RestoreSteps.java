@@ -131,21 +131,12 @@ final class RestoreSteps {
     Account account = ledger.accounts().find(hold.position(), item.workspace());
     if (account != null
         && hasMeters(account.limitSet(), hold.cost())
+        && (hold.progress() == null
+            || (hold.progress().totals().hasMetersOf(hold.cost())
+                && hold.progress().reserved().hasMetersOf(hold.cost())))
         && hold.periods().stream().allMatch(period -> period.contains(hold.decidedAtMs()))
         && Arrays.stream(hold.limits()).allMatch(id -> id < account.limitSet().limits().size())) {
-      ledger
-          .holds()
-          .put(
-              new Hold(
-                  hold.position(),
-                  (int) account.slot().keyLow(),
-                  hold.key(),
-                  hold.owner(),
-                  hold.cost(),
-                  hold.limits(),
-                  hold.periods(),
-                  hold.decidedAtMs(),
-                  hold.expiresAtMs()));
+      ledger.holds().put(hold.ranked((int) account.slot().keyLow()));
     }
   }
 
@@ -165,7 +156,7 @@ final class RestoreSteps {
           hasMeters(limitSet, denied.cost()) && denied.limit() < limitSet.limits().size();
       case KeyRecord.Voided _ -> true;
       case KeyRecord.Unused unused -> hasMeters(limitSet, unused.cost());
-      case KeyRecord.Reported reported ->
+      case KeyRecord.Work reported ->
           hasMeters(limitSet, reported.asked())
               && reported.fit().passedLimit() < limitSet.limits().size();
       case KeyRecord.LimitChange change -> change.limitSetVersion() <= limitSet.version();

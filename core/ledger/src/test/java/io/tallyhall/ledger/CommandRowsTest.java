@@ -77,14 +77,18 @@ class CommandRowsTest {
     Proof proof = random.nextInt(4) == 0 ? Proof.WITHHELD : Proof.NONE;
     long ttlMs = 1 + random.nextInt(100);
     String owner = random.nextBoolean() ? "" : "owner";
-    return switch (random.nextInt(10)) {
+    return switch (random.nextInt(13)) {
       case 0 -> new Command.Admit(key, 0, cost, 0, new byte[0], "", proof);
       case 1, 2 -> new Command.Admit(key, 0, cost, ttlMs, new byte[(int) ttlMs], owner, proof);
       case 3 -> new Command.Commit(key, cost, random.nextBoolean(), proof);
       case 4 -> new Command.MayClaim(new Command.Release(key), DenialGrounds.NONE);
       case 5 -> new Command.Extend(key, ttlMs, ttlMs % 2);
       case 6 -> new Command.Review(key);
-      case 7 -> new Command.RecordWork(key, 0, cost, proof);
+      case 7 -> new Command.RecordWork(key, 0, cost, proof, null);
+      case 9 -> new Command.Report(key, cost, ttlMs);
+      case 10 -> new Command.Commit(key, cost, true, proof, Command.Commit.Form.FINAL_REPORT);
+      case 11 ->
+          new Command.RecordWork(key, 0, cost, proof, new EndedHold.Link(1, 2, cost, Fit.of(cost)));
       case 8 -> new Command.Close(key);
       default -> new Command.Settle(HOME, "w", 1);
     };

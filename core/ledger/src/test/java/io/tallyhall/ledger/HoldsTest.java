@@ -42,7 +42,7 @@ class HoldsTest {
 
     assertThat(holds.terms(KEY))
         .usingRecursiveComparison()
-        .isEqualTo(new HoldTerms(KEY, 1, hold.cost(), hold.limits(), 50, EXPIRY_MS));
+        .isEqualTo(new HoldTerms(KEY, 1, hold.cost(), hold.limits(), 50, EXPIRY_MS, null));
     assertThat(holds.get(KEY)).usingRecursiveComparison().isEqualTo(hold);
     assertThat(holds.terms(NEIGHBOUR)).isNull();
   }
@@ -51,6 +51,15 @@ class HoldsTest {
     Cost twoMeters = Cost.read(new ByteReader(new byte[] {1, 60, 2, 70}));
     List<Period> periods = List.of(new Period(0, 60_000), new Period(10, 86_400_000));
     return new Hold(
-        position, 1, new byte[200], "owner", twoMeters, new int[] {0, 3}, periods, 50, expiresAtMs);
+        position,
+        1,
+        new byte[200],
+        "owner",
+        twoMeters,
+        new int[] {0, 3},
+        periods,
+        50,
+        expiresAtMs,
+        null);
   }
 }

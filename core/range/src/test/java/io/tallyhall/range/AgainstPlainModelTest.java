@@ -63,7 +63,7 @@ class AgainstPlainModelTest {
         random.nextInt(4) == 0
             ? Amounts.of(Map.of("tokens", 20L * random.nextInt(3), "requests", 25L))
             : Rig.tokens(random.nextInt(3) * 17L);
-    return switch (random.nextInt(29)) {
+    return switch (random.nextInt(37)) {
       case 0, 1, 2 -> Request.Decide.charge(SHOP, key, amounts);
       case 3, 4, 5, 6, 7, 8, 9 -> Request.Decide.reserve(SHOP, key, amounts, ttlMs);
       case 10, 11, 12 -> Request.Decide.commit(SHOP, key, Rig.tokens(random.nextInt(4) * 30L));
@@ -83,7 +83,18 @@ class AgainstPlainModelTest {
       case 24 -> Request.Decide.reserve(SHOP, key, amounts, ttlMs).ownedBy("o" + random.nextInt(2));
       case 25 -> respecify(random, limit, 100 + step);
       case 26 -> put(limit, 300 + 100 * random.nextInt(2)).withKey("c" + random.nextInt(4));
+      case 27, 28, 29, 30, 31, 32, 33, 34 -> report(random, key, amounts, ttlMs);
       default -> new Request.ReadUsage(SHOP, null);
+    };
+  }
+
+  private static Request report(Random random, String key, Amounts meters, long ttlMs) {
+    Amounts totals = Amounts.of(meters.size(), meters::meter, _ -> 9L * random.nextInt(8));
+    Request.Decide report = Request.Decide.report(SHOP, key, totals, ttlMs);
+    return switch (random.nextInt(4)) {
+      case 0 -> report.asFinal();
+      case 1 -> report.growingTo(Rig.tokens(20L * random.nextInt(6)));
+      default -> report;
     };
   }
 

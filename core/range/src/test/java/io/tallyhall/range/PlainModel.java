@@ -7,10 +7,12 @@ import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongBinaryOperator;
 
 /** The contract for one workspace within one period, written the obvious way: no ranges, no log. */
 final class PlainModel {
@@ -51,8 +53,19 @@ final class PlainModel {
     List<Counter> counters;
     HoldState hold;
     long expiresAtMs;
-    Amounts committed;
-    String commitAnswer;
+
+    /** What it holds, which may have grown. */
+    Amounts size;
+
+    /** The highest totals; null until it has a report. */
+    Amounts totals;
+
+    Amounts billed = Amounts.NONE;
+    Amounts charged = Amounts.NONE;
+
+    String commitAnswer() {
+      return "COMMITTED " + charged + " of " + billed;
+    }
   }
 
   private final Map<String, Counter> live = new TreeMap<>();
@@ -66,7 +79,8 @@ final class PlainModel {
   String answer(Request request, long nowMs) {
     keys.values().stream()
         .filter(key -> key.hold == HoldState.OPEN && key.expiresAtMs <= nowMs)
-        .forEach(key -> end(key, HoldState.EXPIRED));
+        .sorted(Comparator.comparingLong(key -> key.expiresAtMs))
+        .forEach(PlainModel::expire);
     ever.values().forEach(Counter::repay);
     return switch (request) {
       case Request.Decide decide -> decide(decide, nowMs);
@@ -86,9 +100,16 @@ final class PlainModel {
 
   static String describe(Answer answer) {
     return switch (answer) {
-      case Answer.Committed committed -> "COMMITTED " + committed.amounts();
+      case Answer.Committed committed ->
+          "COMMITTED " + committed.amounts() + " of " + committed.billed();
+      case Answer.Reported reported ->
+          "REPORTED " + reported.amounts() + reported.hold().state() + reported.grown();
       case Answer.Found found ->
-          "FOUND " + found.decision() + " " + (found.hold() == null ? null : found.hold().state());
+          "FOUND "
+              + found.decision()
+              + " "
+              + (found.hold() == null ? null : found.hold().state())
+              + found.billed();
       case Answer.Usage usage ->
           usage.limits().stream()
               .map(
@@ -139,7 +160,7 @@ final class PlainModel {
     if (key == null) {
       return decideNew(request, nowMs);
     } else if (request.op() == Op.LOOKUP) {
-      return "FOUND " + key.decision + " " + key.hold;
+      return "FOUND " + key.decision + " " + key.hold + key.billed;
     } else if (List.of(Op.CHARGE, Op.RESERVE, Op.RECORD).contains(request.op())) {
       return replay(key, request);
     } else if (key.op == Op.CHARGE || key.op == Op.RECORD) {
@@ -149,6 +170,10 @@ final class PlainModel {
         end(key, HoldState.RELEASED);
       }
       return key.hold == HoldState.COMMITTED ? "CONFLICT" : "RELEASED";
+    } else if (request.op() == Op.REPORT || (request.op() == Op.COMMIT && key.totals != null)) {
+      return key.hold == null || key.hold == HoldState.RELEASED
+          ? "CONFLICT"
+          : report(key, request, nowMs);
     } else if (key.hold == HoldState.EXPIRED) {
       return "EXPIRED";
     } else if (request.op() == Op.EXTEND && key.hold == HoldState.OPEN) {
@@ -166,7 +191,7 @@ final class PlainModel {
     } else if (key.hold == HoldState.OPEN && !key.owner.equals(request.owner())) {
       return "CONFLICT";
     }
-    return key.op == Op.RECORD ? key.commitAnswer : key.decision.name();
+    return key.op == Op.RECORD ? key.commitAnswer() : key.decision.name();
   }
 
   private String decideNew(Request.Decide request, long nowMs) {
@@ -178,19 +203,19 @@ final class PlainModel {
       return "NOT_FOUND";
     }
     Key key = new Key();
-    key.counters =
-        live.values().stream().filter(c -> amounts.toMap().containsKey(c.meter)).toList();
-    if (key.counters.stream().map(c -> c.meter).distinct().count() < amounts.size()) {
+    key.counters = countersOn(amounts);
+    if (key.counters == null) {
       return "NO_LIMIT";
     }
     key.op = request.op();
     key.amounts = amounts;
+    key.size = amounts;
     key.owner = request.owner();
     if (key.op == Op.RECORD) {
       keys.put(request.key(), key);
       key.decision = Status.ALLOWED;
-      report(key, amounts);
-      return key.commitAnswer;
+      bill(key, key.counters, amounts, Amounts.NONE);
+      return key.commitAnswer();
     }
     key.decision =
         key.counters.stream().allMatch(c -> amounts.get(c.meter) <= c.remaining())
@@ -201,6 +226,7 @@ final class PlainModel {
     }
     if (key.decision == Status.ALLOWED && key.op == Op.CHARGE) {
       key.counters.forEach(c -> c.used += amounts.get(c.meter));
+      key.billed = amounts;
     } else if (key.decision == Status.ALLOWED && key.op == Op.RESERVE) {
       key.counters.forEach(c -> c.held += amounts.get(c.meter));
       key.hold = HoldState.OPEN;
@@ -209,30 +235,100 @@ final class PlainModel {
     return key.decision.name();
   }
 
-  private String commit(Key key, Amounts asked) {
-    if (key.hold == HoldState.OPEN && asked.toMap().keySet().equals(key.amounts.toMap().keySet())) {
-      end(key, HoldState.COMMITTED);
-      report(key, asked);
-    }
-    return asked.equals(key.committed) ? key.commitAnswer : "MISMATCH";
+  /** Null if a meter has no limit. */
+  private List<Counter> countersOn(Amounts amounts) {
+    List<Counter> counters =
+        live.values().stream().filter(c -> amounts.toMap().containsKey(c.meter)).toList();
+    return counters.stream().map(c -> c.meter).distinct().count() < amounts.size()
+        ? null
+        : counters;
   }
 
-  private static void report(Key key, Amounts work) {
+  private String commit(Key key, Amounts asked) {
+    if (key.hold == HoldState.OPEN && namesItsMeters(key, asked)) {
+      settle(key, asked);
+    }
+    return asked.equals(key.billed) ? key.commitAnswer() : "MISMATCH";
+  }
+
+  private String report(Key key, Request.Decide request, long nowMs) {
+    Amounts asked = request.amounts().isEmpty() ? key.size : request.amounts();
+    if (!namesItsMeters(key, asked)) {
+      return "MISMATCH";
+    }
+    Amounts totals = merged(asked, key.totals == null ? key.billed : key.totals, Math::max);
+    boolean ends = request.op() == Op.COMMIT || request.isFinal();
+    Boolean grown = request.growTo().isEmpty() ? null : false;
+    if (key.hold != HoldState.OPEN) {
+      Map<String, Long> excess = merged(totals, key.billed, (a, b) -> a - b).toMap();
+      excess.values().removeIf(amount -> amount == 0);
+      List<Counter> counters = countersOn(Amounts.of(excess));
+      if (counters == null) {
+        return "NO_LIMIT";
+      }
+      bill(key, counters, merged(totals, key.billed, (a, b) -> a - b), Amounts.NONE);
+    } else if (ends) {
+      settle(key, totals);
+    } else {
+      key.expiresAtMs = Math.max(key.expiresAtMs, nowMs + request.ttlMs());
+      grown = grown == null ? null : grow(key, merged(key.size, request.growTo(), Math::max));
+    }
+    key.totals = totals;
+    return ends ? key.commitAnswer() : "REPORTED " + totals + key.hold + grown;
+  }
+
+  private static boolean grow(Key key, Amounts size) {
+    Amounts more = merged(size, key.size, (a, b) -> a - b);
+    if (key.counters.stream().anyMatch(c -> more.get(c.meter) > c.remaining())) {
+      return false;
+    }
+    key.counters.forEach(c -> c.held += more.get(c.meter));
+    key.size = size;
+    return true;
+  }
+
+  private static void expire(Key key) {
+    if (key.totals == null) {
+      end(key, HoldState.EXPIRED);
+    } else {
+      settle(key, key.totals);
+    }
+    key.counters.forEach(Counter::repay);
+  }
+
+  private static void settle(Key key, Amounts work) {
+    end(key, HoldState.COMMITTED);
+    bill(key, key.counters, work, key.size);
+  }
+
+  private static void bill(Key key, List<Counter> counters, Amounts work, Amounts held) {
     Map<String, Long> charged = work.toMap();
-    for (Counter counter : key.counters) {
+    for (Counter counter : counters) {
       // What its own hold covered does not wait behind a debt.
-      long covered = key.op == Op.RESERVE ? key.amounts.get(counter.meter) : 0;
+      long covered = held.get(counter.meter);
       long taken = Math.min(work.get(counter.meter), Math.max(covered, counter.remaining()));
       counter.used += taken;
       counter.overage += work.get(counter.meter) - taken;
       charged.merge(counter.meter, taken, Math::min);
     }
-    key.committed = work;
-    key.commitAnswer = "COMMITTED " + charged;
+    key.billed = merged(work, key.billed, Long::sum);
+    key.charged = merged(Amounts.of(charged), key.charged, Long::sum);
   }
 
   private static void end(Key key, HoldState state) {
-    key.counters.forEach(c -> c.held -= key.amounts.get(c.meter));
+    key.counters.forEach(c -> c.held -= key.size.get(c.meter));
     key.hold = state;
+  }
+
+  private static boolean namesItsMeters(Key key, Amounts asked) {
+    return asked.toMap().keySet().equals(key.amounts.toMap().keySet());
+  }
+
+  /** On the meters of the first. */
+  private static Amounts merged(Amounts first, Amounts second, LongBinaryOperator rule) {
+    return Amounts.of(
+        first.size(),
+        first::meter,
+        i -> rule.applyAsLong(first.value(i), second.get(first.meter(i))));
   }
 }

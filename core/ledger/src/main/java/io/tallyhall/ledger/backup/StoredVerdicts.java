@@ -51,7 +51,7 @@ final class StoredVerdicts {
 
   /** A survivor's last entries may have been replaced, and their numbers given to other claims. */
   private static boolean couldAnswer(Verdict verdict, Claim claim) {
-    boolean admission = claim.kind() == Claim.Kind.ADMISSION;
+    boolean admission = claim.kind().isAllOrNone();
     return verdict.kind() == Verdict.Kind.DENIED
         ? admission && verdict.deniedLine() < claim.lines().size()
         : verdict.overages().isEmpty()

@@ -324,7 +324,7 @@ record WorkBiller(MergedBudgets budgets, MergeInput input, KeyGaps gaps, Doubts 
   private static Cost costOf(KeyRecord billed) {
     return billed instanceof KeyRecord.Charged charged
         ? charged.cost()
-        : ((KeyRecord.Reported) billed).asked();
+        : ((KeyRecord.Work) billed).asked();
   }
 
   private RestoreItem.OfRecord recordOf(WorkLine line, Cost asked, Fit fit) {
@@ -339,7 +339,7 @@ record WorkBiller(MergedBudgets budgets, MergeInput input, KeyGaps gaps, Doubts 
         timeMs,
         switch (line.op()) {
           case CHARGE -> new KeyRecord.Charged(timeMs, asked);
-          case COMMIT -> new KeyRecord.Committed(timeMs, timeMs, asked, asked, fit);
+          case COMMIT -> new KeyRecord.Committed(timeMs, timeMs, asked, asked, fit, null);
           default -> recorded;
         });
   }
@@ -352,6 +352,11 @@ record WorkBiller(MergedBudgets budgets, MergeInput input, KeyGaps gaps, Doubts 
         hold.position(),
         Math.max(hold.decidedAtMs(), line.timeMs()),
         new KeyRecord.Committed(
-            decidedAtMs, Math.max(decidedAtMs, hold.expiresAtMs()), hold.cost(), asked, fit));
+            decidedAtMs,
+            Math.max(decidedAtMs, hold.expiresAtMs()),
+            hold.terms().reserved(),
+            asked,
+            fit,
+            null));
   }
 }

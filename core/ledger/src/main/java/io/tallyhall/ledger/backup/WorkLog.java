@@ -252,7 +252,7 @@ public final class WorkLog {
   }
 
   private @Nullable Amounts amountsAt(Position position, LimitSet limits) {
-    if (!(billedAt(position) instanceof KeyRecord.Reported reported)) {
+    if (!(billedAt(position) instanceof KeyRecord.Work reported)) {
       return null;
     }
     Cost cost = reported.asked();
@@ -282,9 +282,7 @@ public final class WorkLog {
   private @Nullable KeyRecord billedAt(Position position) {
     RestoreItem.OfRecord found = recordAt(position);
     KeyRecord record = found == null ? null : found.record();
-    return record instanceof KeyRecord.Charged || record instanceof KeyRecord.Reported
-        ? record
-        : null;
+    return record instanceof KeyRecord.Charged || record instanceof KeyRecord.Work ? record : null;
   }
 
   Position recordPosition(WorkLine line) {

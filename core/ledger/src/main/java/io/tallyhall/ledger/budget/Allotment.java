@@ -144,6 +144,12 @@ public final class Allotment {
     openHolds++;
   }
 
+  /** Adds to a hold that is counted already. */
+  public void grow(long amount) {
+    take(amount);
+    held += amount;
+  }
+
   /** Ends a hold of {@code amount}, of which up to {@code charged} becomes usage. */
   public void settle(long amount, long charged) {
     long covered = Math.min(amount, charged);

@@ -2,8 +2,6 @@ package io.tallyhall.ledger.claims;
 
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
-import io.tallyhall.ledger.budget.Account;
-import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
@@ -13,7 +11,7 @@ import java.util.List;
  * What home must know of a request to judge it. It has no key.
  *
  * @param timeMs the request's {@code decided_at}, which selects the periods
- * @param expiresAtMs when a reservation's hold will expire; 0 for anything else
+ * @param expiresAtMs when a new or growing hold will expire; 0 for anything else
  */
 public record Claim(Kind kind, long timeMs, long expiresAtMs, List<Line> lines) {
   /** The order is part of the disk format. */
@@ -23,7 +21,18 @@ public record Claim(Kind kind, long timeMs, long expiresAtMs, List<Line> lines) 
     /** Work with no hold: each limit pays what it can. */
     RECORD,
     /** The end of a hold: each limit gets back what is unused, or pays what it can of an excess. */
-    SETTLEMENT
+    SETTLEMENT,
+    /** More for an open hold: all limits pay, or none. From cluster format 6. */
+    GROWTH;
+
+    public boolean isAllOrNone() {
+      return this == ADMISSION || this == GROWTH;
+    }
+
+    /** If so, the claim has the time at which that hold was admitted. */
+    public boolean isOnHold() {
+      return this == SETTLEMENT || this == GROWTH;
+    }
   }
 
   /** One limit's part. {@code held} is what the hold that ends took from it. */
@@ -40,28 +49,6 @@ public record Claim(Kind kind, long timeMs, long expiresAtMs, List<Line> lines) 
 
   public boolean isReservation() {
     return expiresAtMs != 0;
-  }
-
-  /** Enters a granted claim in its holder's counters. Home's pools have paid for it already. */
-  public void count(Account account, Verdict verdict, long nowMs) {
-    for (int i = 0; i < lines.size(); i++) {
-      Line line = lines.get(i);
-      account.open(line.limit, line.period, timeMs, nowMs);
-      Allotment allotment = account.touch(line.limit, timeMs);
-      long paid = line.need() - verdict.overage(i);
-      long taken = Math.max(paid, 0);
-      allotment.payClaim(-taken);
-      if (isReservation()) {
-        allotment.hold(taken);
-      } else {
-        allotment.charge(taken);
-        allotment.addOverage(verdict.overage(i));
-      }
-      if (kind == Kind.SETTLEMENT) {
-        allotment.settle(line.held, line.asked);
-        allotment.payClaim(taken - paid);
-      }
-    }
   }
 
   public void write(ByteWriter out) {

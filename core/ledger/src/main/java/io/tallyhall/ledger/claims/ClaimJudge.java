@@ -41,7 +41,7 @@ public final class ClaimJudge {
         continue;
       }
       long room = grounds.room(home, line.budget(), nowMs);
-      if (claim.kind() == Claim.Kind.ADMISSION && room < line.need()) {
+      if (claim.kind().isAllOrNone() && room < line.need()) {
         if (denying < 0 || blame.prefers(line.period(), lines.get(denying).period())) {
           denying = i;
         }

@@ -5,7 +5,9 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import java.util.Arrays;
+import java.util.function.LongBinaryOperator;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Amounts with each meter named by its index in the {@link LimitSet}; never empty. */
@@ -83,6 +85,42 @@ public final class Cost {
     LongUnaryOperator cap =
         part -> part >>> AMOUNT_BITS == meter ? Math.min(part, part(meter, amount)) : part;
     return new Cost(cap.applyAsLong(first), Arrays.stream(others).map(cap).toArray());
+  }
+
+  public boolean isZero() {
+    return IntStream.range(0, size()).allMatch(i -> amount(i) == 0);
+  }
+
+  /** On this cost's meters, the greater amount. */
+  public Cost atLeast(Cost other) {
+    return combined(other, Math::max);
+  }
+
+  /** On this cost's meters, the sum. */
+  public Cost plus(Cost other) {
+    return combined(other, Long::sum);
+  }
+
+  /** On this cost's meters, what exceeds {@code other}. */
+  public Cost beyond(Cost other) {
+    return combined(other, (own, theirs) -> Math.max(0, own - theirs));
+  }
+
+  /** Without the meters at 0, unless all are. */
+  public Cost withoutZeros() {
+    long[] parts =
+        IntStream.range(0, size()).filter(i -> amount(i) > 0).mapToLong(this::partAt).toArray();
+    return parts.length == 0
+        ? this
+        : new Cost(parts[0], Arrays.copyOfRange(parts, 1, parts.length));
+  }
+
+  private Cost combined(Cost other, LongBinaryOperator rule) {
+    long[] rest = others.length == 0 ? NO_PARTS : new long[others.length];
+    for (int i = 1; i < size(); i++) {
+      rest[i - 1] = part(meter(i), rule.applyAsLong(amount(i), other.on(meter(i))));
+    }
+    return new Cost(part(meter(0), rule.applyAsLong(amount(0), other.on(meter(0)))), rest);
   }
 
   public void write(ByteWriter out) {

@@ -9,6 +9,7 @@ import io.tallyhall.ledger.Holds;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.range.escrow.Claimant;
 import io.tallyhall.range.escrow.Escrow;
 import io.tallyhall.range.leader.LeaderContext;
@@ -42,7 +43,7 @@ public final class HoldSweeper {
   /** Those of {@link #expiring} that wait for home. */
   private int claimedEnds;
 
-  /** A hold whose commit is under way is left to it, since the commit may have come in time. */
+  /** A hold whose commit or report is under way is left to it, since that may have come in time. */
   public HoldSweeper(LeaderTerm term, Escrow escrow, Predicate<Position> isCommitting) {
     pipeline = term.pipeline();
     ledger = term.ledger();
@@ -79,18 +80,27 @@ public final class HoldSweeper {
   private boolean expire(Position position) {
     if (isCommitting.test(position) || escrow.isUndecided(position)) {
       skippedAny = true;
-    } else if (expiring.add(position)) {
-      HoldTerms hold = requireNonNull(ledger.holds().terms(position));
-      Account gathered = ledger.accountIfEndIsClaimed(hold, null);
-      if (gathered == null) {
-        pipeline.submit(new Command.Review(position), new Expiry(position, false));
-      } else {
-        claimedEnds++;
-        escrow.holder(gathered).claim(new Command.Review(position), new Expiry(position, true));
-      }
+    } else {
+      submitEnd(requireNonNull(ledger.holds().terms(position)));
     }
     behind = expiring.size() >= node.expiringAtOnce();
     return !behind;
+  }
+
+  private void submitEnd(HoldTerms hold) {
+    Position position = hold.position();
+    Cost totals = hold.totals();
+    Account gathered = ledger.accountIfEndIsClaimed(hold, totals);
+    // Totals that may come out short stay in the ledger as a waiting commit.
+    skippedAny |= totals != null && (gathered != null || !hold.cost().covers(totals));
+    if (!expiring.add(position)) {
+      return;
+    } else if (gathered == null || totals != null) {
+      pipeline.submit(new Command.Review(position), new Expiry(position, false));
+    } else {
+      claimedEnds++;
+      escrow.holder(gathered).claim(new Command.Review(position), new Expiry(position, true));
+    }
   }
 
   private void expired(Position position) {

@@ -39,6 +39,9 @@ public final class KeyCalls implements CallRows {
   /** Settlements are never refused so: they free budget and memory. */
   private static final String NO_ROOM = "busy: no room for more key records";
 
+  private static final String AWAITS_UPGRADE =
+      "busy: a report needs every node of the cluster to run release 0.6.0 or later";
+
   final LeaderTerm term;
   final Escrow escrow;
   final KeysInFlight keys;
@@ -73,8 +76,8 @@ public final class KeyCalls implements CallRows {
 
   public void start(RangeAttempt attempt, Request.Decide request, boolean mayBeHeld) {
     Position position = attempt.position();
-    if (request.op() == Op.REPORT) {
-      term.refusals().busy(attempt, "busy: a report needs every node to run release 0.6.0");
+    if (request.op() == Op.REPORT && !term.node().usesFormat6()) {
+      term.refusals().busy(attempt, AWAITS_UPGRADE);
       return;
     }
     HoldTerms hold = mayBeHeld ? ledger.holds().terms(position) : null;
@@ -89,7 +92,8 @@ public final class KeyCalls implements CallRows {
       return;
     }
     boolean onlyWaits = escrow.isUndecided(position);
-    if (!keys.enter(attempt, request.op() == Op.COMMIT, onlyWaits)) {
+    boolean bills = request.op() == Op.COMMIT || request.op() == Op.REPORT;
+    if (!keys.enter(attempt, bills, onlyWaits)) {
       return;
     }
     KeyRecords.Stored known = attempt.knownRecord();
@@ -181,25 +185,24 @@ public final class KeyCalls implements CallRows {
       keys.reply(attempt, noMemory);
       return;
     }
-    String unknownZone = account.isHome() ? known.openPeriods(account, cost) : null;
-    if (unknownZone != null || !known.hasRoomForRecord) {
-      keys.refuse(attempt, unknownZone == null ? NO_ROOM : unknownZone);
-    } else if (request.op() != Op.RECORD && paysAlone(account, cost, request.ttlMs())) {
-      CommandCodec.writeAdmit(
-          attempt.position(),
-          account.rank(),
-          cost,
-          request.ttlMs(),
-          request.keyBytes(),
-          request.owner(),
-          known.proof,
-          pipeline.nextRow());
+    String refusal = refusalToSpend(known, account, cost);
+    if (refusal != null) {
+      keys.refuse(attempt, refusal);
+      return;
+    }
+    Command.OnNewKey command = commandFor(attempt.position(), request, account, cost, known.proof);
+    if (command instanceof Command.Admit admit && paysAlone(account, cost, request.ttlMs())) {
+      CommandCodec.writeAdmit(admit, pipeline.nextRow());
       pipeline.submitRow(attempt, null, request.ttlMs());
     } else {
-      Command.OnNewKey command =
-          commandFor(attempt.position(), request, account, cost, known.proof);
       new KeyAttempt(this, attempt).spend(account, command);
     }
+  }
+
+  /** Opens the periods that the cost needs. Null, or the reason to refuse the call as busy. */
+  static @Nullable String refusalToSpend(WorkspaceFacts known, Account account, Cost cost) {
+    String unknownZone = account.isHome() ? known.openPeriods(account, cost) : null;
+    return unknownZone != null || known.hasRoomForRecord ? unknownZone : NO_ROOM;
   }
 
   private boolean paysAlone(Account account, Cost cost, long ttlMs) {
@@ -210,7 +213,7 @@ public final class KeyCalls implements CallRows {
       Position position, Request.Decide request, Account account, Cost cost, Proof proof) {
     int rank = account.rank();
     if (request.op() == Op.RECORD) {
-      return new Command.RecordWork(position, rank, cost, proof);
+      return new Command.RecordWork(position, rank, cost, proof, null);
     }
     byte[] key = request.op() == Op.RESERVE ? request.keyBytes() : NO_KEY;
     return new Command.Admit(position, rank, cost, request.ttlMs(), key, request.owner(), proof);
@@ -226,36 +229,59 @@ public final class KeyCalls implements CallRows {
     Position position = attempt.position();
     WorkspaceFacts known = factsOf(position, request);
     LimitSet limitSet = requireNonNull(known.account).limitSet();
-    Cost asked = request.op() == Op.COMMIT ? askedOf(request.amounts(), hold, limitSet) : null;
-    boolean ends = asked != null || request.op() == Op.RELEASE;
+    Op op = request.op();
+    boolean reports = op == Op.REPORT || (op == Op.COMMIT && hold.progress() != null);
+    Cost asked = reports || op == Op.COMMIT ? askedOf(request, hold.cost(), limitSet) : null;
     long nowMs = pipeline.nowMs();
     boolean due = hold.expiresAtMs() <= nowMs;
-    Account gathered = due || ends ? ledger.accountIfEndIsClaimed(hold, due ? null : asked) : null;
-    if (gathered != null) {
-      new KeyAttempt(this, attempt)
-          .claim(gathered, commandFor(position, request, asked, known.proof), nowMs);
-    } else if (!ends) {
-      new KeyAttempt(this, attempt).propose(commandFor(position, request, null, known.proof));
-    } else if (asked == null) {
-      CommandCodec.writeRelease(position, pipeline.nextRow());
-      pipeline.submitRow(attempt, Replies.RELEASED, 0);
+    if (reports && (due || asked == null || (op == Op.REPORT && !request.isFinal()))) {
+      new ReportAttempt(this, attempt, asked).begin(due);
+    } else if (asked != null) {
+      commit(attempt, request, hold, hold.totalsWith(asked), known, nowMs);
     } else {
-      CommandCodec.writeCommit(position, asked, !due, known.proof, pipeline.nextRow());
-      pipeline.submitRow(attempt, Replies.committedWhole(request, asked, limitSet), 0);
+      boolean ends = due ? hold.progress() == null : op == Op.RELEASE;
+      Account gathered = ends ? ledger.accountIfEndIsClaimed(hold, null) : null;
+      if (gathered != null) {
+        new KeyAttempt(this, attempt).claim(gathered, commandFor(position, request), nowMs);
+      } else if (op == Op.RELEASE) {
+        CommandCodec.writeRelease(position, pipeline.nextRow());
+        pipeline.submitRow(attempt, Replies.RELEASED, 0);
+      } else {
+        new KeyAttempt(this, attempt).propose(commandFor(position, request));
+      }
     }
   }
 
-  /** Null if a commit names other meters than its hold's. It then only looks at the hold. */
-  private static @Nullable Cost askedOf(Amounts amounts, HoldTerms hold, LimitSet limitSet) {
-    Cost asked = amounts.isEmpty() ? hold.cost() : limitSet.costOf(amounts);
-    return asked != null && asked.hasMetersOf(hold.cost()) ? asked : null;
+  private void commit(
+      RangeAttempt attempt,
+      Request.Decide request,
+      HoldTerms hold,
+      Cost work,
+      WorkspaceFacts known,
+      long nowMs) {
+    boolean due = hold.expiresAtMs() <= nowMs;
+    var form = request.isFinal() ? Command.Commit.Form.FINAL_REPORT : Command.Commit.Form.PLAIN;
+    var commit = new Command.Commit(hold.position(), work, !due, known.proof, form);
+    Account gathered = ledger.accountIfEndIsClaimed(hold, due ? null : work);
+    if (gathered != null) {
+      new KeyAttempt(this, attempt).claim(gathered, commit, nowMs);
+      return;
+    }
+    Amounts amounts =
+        hold.progress() == null && !request.amounts().isEmpty()
+            ? request.amounts()
+            : requireNonNull(known.account).limitSet().amountsOf(work);
+    CommandCodec.writeCommit(commit, pipeline.nextRow());
+    pipeline.submitRow(attempt, Replies.committedWhole(amounts), 0);
   }
 
-  private Command.OnKey commandFor(
-      Position position, Request.Decide request, @Nullable Cost asked, Proof proof) {
-    if (asked != null) {
-      return new Command.Commit(position, asked, false, proof);
-    }
+  /** Null if a commit or report names other meters than its hold's. It then changes nothing. */
+  static @Nullable Cost askedOf(Request.Decide request, Cost held, LimitSet limitSet) {
+    Cost asked = request.amounts().isEmpty() ? held : limitSet.costOf(request.amounts());
+    return asked != null && asked.hasMetersOf(held) ? asked : null;
+  }
+
+  private Command.OnKey commandFor(Position position, Request.Decide request) {
     return switch (request.op()) {
       case RELEASE -> new Command.Release(position);
       case EXTEND -> extension(position, request);
@@ -290,7 +316,7 @@ public final class KeyCalls implements CallRows {
         && LostKeys.throughMsAt(restore.lostKeys(), position) >= remembersSinceMs;
   }
 
-  private WorkspaceFacts factsOf(Position position, Request.Decide request) {
+  WorkspaceFacts factsOf(Position position, Request.Decide request) {
     if (facts == null || !facts.areOf(position, request.workspace())) {
       facts = new WorkspaceFacts(term, position, request.workspace());
     }

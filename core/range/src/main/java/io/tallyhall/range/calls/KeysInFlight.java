@@ -21,7 +21,10 @@ final class KeysInFlight {
   private final LeaderContext node;
   private final RangeRefusals refusals;
 
-  /** Commits that are at work are flagged. A resend that only waits must not pass for one. */
+  /**
+   * Commits and reports that are at work are flagged. A resend that only waits must not pass for
+   * one.
+   */
   private final KeyMarks inFlight;
 
   /** Commits wait apart, since they go first and have a bound of their own. */

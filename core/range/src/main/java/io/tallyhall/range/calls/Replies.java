@@ -1,17 +1,20 @@
 package io.tallyhall.range.calls;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import io.tallyhall.ledger.EndedHold;
+import io.tallyhall.ledger.Fit;
 import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.KeyState;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.LimitSet;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the answer to a call from the state of its key. */
@@ -21,6 +24,9 @@ final class Replies {
 
   static final Answer RELEASED = new Answer.Closed(Status.RELEASED, false);
 
+  /** Always marked: the hold ran out before this attempt, even if this one recorded that. */
+  private static final Answer EXPIRED = new Answer.Closed(Status.EXPIRED, true);
+
   static final Answer RETAKEN =
       new Answer.Refused(
           Status.TOO_OLD,
@@ -28,20 +34,59 @@ final class Replies {
 
   private Replies() {}
 
-  /** The first answer to a commit that was charged all of {@code asked}. */
-  static Answer committedWhole(Request.Decide commit, Cost asked, LimitSet limitSet) {
-    Amounts amounts = commit.amounts().isEmpty() ? limitSet.amountsOf(asked) : commit.amounts();
-    return new Answer.Committed(amounts, Amounts.NONE, false);
+  /** The first answer to a commit that was charged all of its work. */
+  static Answer committedWhole(Amounts work) {
+    return new Answer.Committed(work, Amounts.NONE, false);
   }
 
-  /** {@code fresh} says that this very attempt brought the key to that state. */
+  /**
+   * {@code fresh} says that this very attempt brought the key to that state. A hold's end is taken
+   * to have no additions.
+   */
   static Answer to(Request.Decide request, KeyState state, LimitSet limitSet, boolean fresh) {
-    return switch (request.op()) {
+    Op op = request.op();
+    if (state instanceof KeyRecord record && readsAdditions(op) && EndedHold.takesReports(record)) {
+      return toEnded(request, new EndedHold((KeyRecord.HoldEnd) record, null), limitSet, !fresh);
+    }
+    return switch (op) {
       case CHARGE, RESERVE, RECORD -> decision(request, state, limitSet, !fresh);
       case COMMIT, RELEASE, EXTEND, REPORT -> settlement(request, state, limitSet, !fresh);
       case LOOKUP -> found(state, limitSet);
       case CHECK -> throw new AssertionError("a check has no key");
     };
+  }
+
+  /** Whether the answer depends on the work that was billed after a hold's end. */
+  static boolean readsAdditions(Op op) {
+    return op == Op.COMMIT || op == Op.REPORT || op == Op.LOOKUP;
+  }
+
+  /** For such a call, once it has nothing more to bill. */
+  static Answer toEnded(
+      Request.Decide request, EndedHold ended, LimitSet limitSet, boolean replayed) {
+    KeyRecord.HoldEnd end = ended.end();
+    boolean billsNothing = end.state() == HoldState.EXPIRED && !ended.hasReport();
+    if (request.op() == Op.LOOKUP) {
+      return billsNothing
+          ? found(end, limitSet)
+          : found(end, ended.billed(), ended.fit(), limitSet);
+    } else if (request.op() == Op.COMMIT && billsNothing) {
+      return EXPIRED;
+    }
+    Cost asked = KeyCalls.askedOf(request, ended.size(), limitSet);
+    if (request.op() == Op.COMMIT && !ended.hasReport() && !ended.billed().equals(asked)) {
+      return mismatch(
+          "this hold was committed with the amounts " + limitSet.amountsOf(ended.billed()));
+    } else if (asked == null) {
+      return otherMeters(end.cost(), limitSet);
+    } else if (request.op() == Op.REPORT && !request.isFinal()) {
+      return new Answer.Reported(
+          limitSet.amountsOf(ended.billed()),
+          new Answer.HoldView(end.state(), end.expiresAtMs()),
+          request.growTo().isEmpty() ? null : false,
+          ended.addedAtMs());
+    }
+    return committed(ended.billed(), ended.fit(), limitSet, replayed, ended.addedAtMs());
   }
 
   private static Answer allowed(KeyState state, boolean replayed) {
@@ -65,11 +110,7 @@ final class Replies {
     } else if (state instanceof Hold hold && !hold.owner().equals(request.owner())) {
       return new Answer.Conflict("the hold is open under another owner", HoldState.OPEN);
     } else if (state instanceof KeyRecord.Recorded record) {
-      return new Answer.Committed(
-          limitSet.amountsOf(record.charged()),
-          shortfall(record, limitSet),
-          replayed,
-          record.decidedAtMs());
+      return committed(record.asked(), record.fit(), limitSet, replayed, record.decidedAtMs());
     }
     return state instanceof KeyRecord.Denied denied
         ? new Answer.Denied(
@@ -90,16 +131,11 @@ final class Replies {
       case Hold hold ->
           request.op() == Op.EXTEND
               ? new Answer.Extended(hold.expiresAtMs())
-              : mismatch(
-                  "amounts must name the reserved meters, "
-                      + limitSet.amountsOf(hold.cost()).toMap().keySet());
-      case KeyRecord.Committed committed ->
-          request.op() == Op.COMMIT
-              ? committed(request, committed, limitSet, replayed)
-              : new Answer.Conflict("the hold was committed", HoldState.COMMITTED);
+              : otherMeters(hold.cost(), limitSet);
+      case KeyRecord.Committed _ ->
+          new Answer.Conflict("the hold was committed", HoldState.COMMITTED);
       case KeyRecord.Unused unused when unused.state() == HoldState.EXPIRED ->
-          // Always marked: the hold ran out before this attempt, even if this one recorded that.
-          release ? NOTHING_TO_RELEASE : new Answer.Closed(Status.EXPIRED, true);
+          release ? NOTHING_TO_RELEASE : EXPIRED;
       case KeyRecord.Unused _ ->
           release
               ? new Answer.Closed(Status.RELEASED, replayed)
@@ -108,62 +144,53 @@ final class Replies {
           release
               ? NOTHING_TO_RELEASE
               : new Answer.Conflict("no hold was granted under this key", null);
-      case KeyRecord.LimitChange change -> throw new AssertionError(change);
+      case KeyRecord.LimitChange _, KeyRecord.Addition _ -> throw new AssertionError(state);
     };
+  }
+
+  private static Answer otherMeters(Cost reserved, LimitSet limitSet) {
+    return mismatch(
+        "amounts must name the reserved meters, " + limitSet.amountsOf(reserved).toMap().keySet());
   }
 
   private static Answer committed(
-      Request.Decide request, KeyRecord.Committed record, LimitSet limitSet, boolean replayed) {
-    if (replayed
-        && !record
-            .asked()
-            .equals(
-                request.amounts().isEmpty() ? record.cost() : limitSet.costOf(request.amounts()))) {
-      return mismatch(
-          "this hold was committed with the amounts " + limitSet.amountsOf(record.asked()));
-    }
+      Cost work, Fit fit, LimitSet limitSet, boolean replayed, @Nullable Long decidedAtMs) {
     return new Answer.Committed(
-        limitSet.amountsOf(record.charged()), shortfall(record, limitSet), replayed);
+        limitSet.amountsOf(fit.charged()), shortfall(work, fit, limitSet), replayed, decidedAtMs);
   }
 
-  private static Amounts shortfall(KeyRecord.Reported record, LimitSet limitSet) {
-    if (record.asked().equals(record.charged())) {
-      return Amounts.NONE;
-    }
-    Amounts charged = limitSet.amountsOf(record.charged());
-    Map<String, Long> shortfall = limitSet.amountsOf(record.asked()).toMap();
-    shortfall.replaceAll((meter, asked) -> asked - charged.get(meter));
-    shortfall.values().removeIf(missing -> missing == 0);
-    return Amounts.of(shortfall);
+  private static Amounts shortfall(Cost work, Fit fit, LimitSet limitSet) {
+    return work.equals(fit.charged())
+        ? Amounts.NONE
+        : limitSet.amountsOf(work.beyond(fit.charged()).withoutZeros());
   }
 
   private static Answer found(KeyState state, LimitSet limitSet) {
+    if (state instanceof KeyRecord.Work work) {
+      return found(state, work.asked(), work.fit(), limitSet);
+    }
     Cost cost = costOf(state);
-    Status decision =
-        cost == null
-            ? Status.VOIDED
-            : state instanceof KeyRecord.Denied ? Status.DENIED : Status.ALLOWED;
-    Amounts committed =
-        state instanceof KeyRecord.Reported record
-            ? limitSet.amountsOf(record.charged())
-            : Amounts.NONE;
+    String limit =
+        state instanceof KeyRecord.Denied denied ? limitSet.limit(denied.limit()).name() : null;
     return new Answer.Found(
-        decision,
+        cost == null ? Status.VOIDED : limit == null ? Status.ALLOWED : Status.DENIED,
         cost == null ? Amounts.NONE : limitSet.amountsOf(cost),
         state.decidedAtMs(),
         holdOf(state),
-        committed,
-        state instanceof KeyRecord.Reported record ? shortfall(record, limitSet) : Amounts.NONE,
-        deniedOrPassedLimit(state, limitSet));
+        Amounts.NONE,
+        Amounts.NONE,
+        limit);
   }
 
-  private static @Nullable String deniedOrPassedLimit(KeyState state, LimitSet limitSet) {
-    return switch (state) {
-      case KeyRecord.Denied denied -> limitSet.limit(denied.limit()).name();
-      case KeyRecord.Reported reported when reported.fit().namesLimit() ->
-          limitSet.limit(reported.fit().passedLimit()).name();
-      default -> null;
-    };
+  private static Answer found(KeyState state, Cost work, Fit fit, LimitSet limitSet) {
+    return new Answer.Found(
+        Status.ALLOWED,
+        limitSet.amountsOf(requireNonNull(costOf(state))),
+        state.decidedAtMs(),
+        holdOf(state),
+        limitSet.amountsOf(fit.charged()),
+        shortfall(work, fit, limitSet),
+        fit.namesLimit() ? limitSet.limit(fit.passedLimit()).name() : null);
   }
 
   /** The call that used the key. A voided key is settled as a reservation's would be. */
@@ -188,13 +215,12 @@ final class Replies {
   private static @Nullable Cost costOf(KeyState state) {
     return switch (state) {
       case KeyRecord.Charged charged -> charged.cost();
-      case Hold hold -> hold.cost();
-      case KeyRecord.Committed committed -> committed.cost();
+      case Hold hold -> hold.terms().reserved();
+      case KeyRecord.HoldEnd end -> end.cost();
       case KeyRecord.Recorded recorded -> recorded.asked();
-      case KeyRecord.Unused unused -> unused.cost();
       case KeyRecord.Denied denied -> denied.cost();
       case KeyRecord.Voided _ -> null;
-      case KeyRecord.LimitChange change -> throw new AssertionError(change);
+      case KeyRecord.LimitChange _, KeyRecord.Addition _ -> throw new AssertionError(state);
     };
   }
 
@@ -203,10 +229,8 @@ final class Replies {
       case KeyRecord.Charged _, KeyRecord.Denied _, KeyRecord.Voided _, KeyRecord.Recorded _ ->
           null;
       case Hold hold -> new Answer.HoldView(HoldState.OPEN, hold.expiresAtMs());
-      case KeyRecord.Committed committed ->
-          new Answer.HoldView(HoldState.COMMITTED, committed.expiresAtMs());
-      case KeyRecord.Unused unused -> new Answer.HoldView(unused.state(), unused.expiresAtMs());
-      case KeyRecord.LimitChange change -> throw new AssertionError(change);
+      case KeyRecord.HoldEnd end -> new Answer.HoldView(end.state(), end.expiresAtMs());
+      case KeyRecord.LimitChange _, KeyRecord.Addition _ -> throw new AssertionError(state);
     };
   }
 

@@ -298,14 +298,14 @@ final class ClaimRequests {
     void judged(PendingClaim claim, Verdict verdict) {
       Account account = requireNonNull(holder.account());
       holder.judged(account, claim.claim(), verdict);
-      KeyState state = claim.stateAfter(verdict, account.limitSet());
-      if (state == null) {
+      if (verdict.kind() == Verdict.Kind.AGAIN) {
         gotAgain = true;
         putOffAtNanos = node.nanos();
         wasClaim = true;
         advance(this);
       } else {
-        claimant.applied(state);
+        KeyState state = claim.stateAfter(verdict, account.limitSet());
+        claimant.applied(state == null ? Outcome.Plain.NOT_GROWN : state);
       }
     }
 

@@ -1,0 +1,97 @@
+package io.tallyhall.ledger;
+
+import io.tallyhall.api.HoldState;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.LimitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A hold that expired or was committed, and all that has been billed under its key.
+ *
+ * <p>A record never changes, so each later report that bills more adds a record of its own. These
+ * are numbered from 1 without gaps, and each sums up those before it. They share the first half of
+ * the key's hash, so no split parts them from the hold's record, which they outlive.
+ *
+ * @param last the newest addition, if there is one
+ */
+public record EndedHold(KeyRecord.HoldEnd end, KeyRecord.@Nullable Addition last) {
+  /**
+   * An addition's place after its hold.
+   *
+   * @param holdDecidedAtMs tells this hold from one that used the key before it was forgotten
+   * @param before all the work that was billed until then
+   * @param fitBefore how much of that fitted
+   */
+  public record Link(long holdDecidedAtMs, long number, Cost before, Fit fitBefore) {
+    void write(ByteWriter out) {
+      before.write(out.varint(holdDecidedAtMs).varint(number));
+      fitBefore.charged().write(out);
+      out.varint(fitBefore.passedLimit() + 1L);
+    }
+
+    static Link read(ByteReader in) {
+      return new Link(
+          in.varint(),
+          in.varint(),
+          Cost.read(in),
+          new Fit(Cost.read(in), in.upTo(LimitSet.MAX_LIMITS_EVER + 1) - 1));
+    }
+  }
+
+  /** Whether a report may bill more under the key of that record. */
+  public static boolean takesReports(KeyRecord record) {
+    return record instanceof KeyRecord.HoldEnd end && end.state() != HoldState.RELEASED;
+  }
+
+  /** Of the addition with that number. This is part of the disk format. */
+  public static Position positionOf(Position key, long holdDecidedAtMs, long number) {
+    long offset = holdDecidedAtMs * 0x9e3779b97f4a7c15L + number;
+    return new Position(key.workspace(), key.keyHigh(), key.keyLow() + offset);
+  }
+
+  /** If so, a commit is a final report. */
+  public boolean hasReport() {
+    return last != null || reportedSize() != null;
+  }
+
+  /** What it held at its end. */
+  public Cost size() {
+    Cost size = reportedSize();
+    return size == null ? end.cost() : size;
+  }
+
+  /** All the work, on every reserved meter. */
+  public Cost billed() {
+    if (last != null) {
+      return last.link().before().plus(last.asked());
+    }
+    return end instanceof KeyRecord.Work work ? work.asked() : end.cost().beyond(end.cost());
+  }
+
+  /** Of all the work. */
+  public Fit fit() {
+    if (last == null) {
+      return end instanceof KeyRecord.Work work ? work.fit() : Fit.of(billed());
+    }
+    Fit before = last.link().fitBefore();
+    Fit naming = last.fit().namesLimit() ? last.fit() : before;
+    return new Fit(before.charged().plus(last.charged()), naming.passedLimit());
+  }
+
+  /** When work was last billed after the hold's end, if any was. */
+  public @Nullable Long addedAtMs() {
+    return last == null || last.asked().isZero() ? null : last.decidedAtMs();
+  }
+
+  public Link nextLink() {
+    return new Link(
+        end.decidedAtMs(), last == null ? 1 : last.link().number() + 1, billed(), fit());
+  }
+
+  private @Nullable Cost reportedSize() {
+    return end instanceof KeyRecord.Committed committed ? committed.reportedSize() : null;
+  }
+}

@@ -1,0 +1,180 @@
+package io.tallyhall.ledger;
+
+import static io.tallyhall.ledger.Effects.NO_OVERAGES;
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.HoldState;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Proof;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.Period;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a command about an open hold does, if this holder decides it alone. */
+final class HoldRules {
+  private final Ledger ledger;
+  private final Accounts accounts;
+  private final Holds holds;
+  private final Effects effects;
+
+  HoldRules(Ledger ledger, Effects effects) {
+    this.ledger = ledger;
+    this.effects = effects;
+    accounts = ledger.accounts();
+    holds = ledger.holds();
+  }
+
+  Outcome apply(CommandRow row, long timeMs) {
+    HoldTerms hold = holds.terms(row.position);
+    if (hold == null) {
+      return Outcome.Plain.HOLD_GONE;
+    } else if (row.isCommit() && row.keptOpen) {
+      return commitInTime(hold, row, timeMs);
+    } else if (holds.hasWaitingCommit(row.position)) {
+      return Outcome.Plain.CLAIMED;
+    } else if (hold.expiresAtMs() <= timeMs) {
+      return expire(hold, timeMs);
+    } else if (row.isCommit()) {
+      return commit(hold, row.cost(), row.commitForm(), row.proof, timeMs);
+    }
+    return switch (row.tag) {
+      case RELEASE -> giveBack(hold, HoldState.RELEASED, timeMs);
+      case EXTEND -> become(whole(hold).lastingUntil(timeMs + row.ttlMs));
+      case REPORT -> become(whole(hold).reporting(row.cost()).lastingUntil(timeMs + row.ttlMs));
+      case GROW -> grow(hold, row.cost(), row.proof);
+      case REVIEW -> whole(hold);
+      default -> throw new AssertionError(row.tag);
+    };
+  }
+
+  private Outcome commitInTime(HoldTerms hold, CommandRow commit, long timeMs) {
+    Outcome outcome = commit(hold, commit.cost(), commit.commitForm(), commit.proof, timeMs);
+    if (outcome == Outcome.Plain.SHORT && ledger.allowsForOutages()) {
+      if (hold.isReportedBy(commit.commitForm())) {
+        become(whole(hold).reporting(commit.cost()));
+      }
+      keepCommit(hold, commit.cost(), timeMs);
+    }
+    return outcome;
+  }
+
+  /**
+   * Stored totals are a commit that comes with the expiry. Other expired holds may still count, so
+   * one that is short is left for the leader to go on with.
+   */
+  private Outcome expire(HoldTerms hold, long timeMs) {
+    if (hold.progress() == null) {
+      return giveBack(hold, HoldState.EXPIRED, timeMs);
+    }
+    Cost totals = hold.progress().totals();
+    Outcome outcome = commit(hold, totals, Command.Commit.Form.PLAIN, Proof.WITHHELD, timeMs);
+    if (outcome == Outcome.Plain.SHORT) {
+      keepCommit(hold, totals, timeMs);
+      return Outcome.Plain.CLAIMED;
+    }
+    // The command that found it expired was not done as asked.
+    return outcome == Outcome.Plain.AS_ASKED
+        ? hold.committed(totals, Command.Commit.Form.PLAIN)
+        : outcome;
+  }
+
+  private void keepCommit(HoldTerms hold, Cost asked, long timeMs) {
+    long sinceMs = Math.min(timeMs, hold.expiresAtMs());
+    holds.waitingCommits().keep(new WaitingCommits.Kept(hold.position(), asked, sinceMs));
+  }
+
+  private Outcome commit(
+      HoldTerms hold, Cost asked, Command.Commit.Form form, Proof proof, long timeMs) {
+    Account account = withPeriodsOf(hold);
+    Cost work = hold.totalsWith(asked);
+    if (ClaimCommands.freesGathered(account, hold, work)) {
+      return Outcome.Plain.SHORT;
+    } else if (!hold.cost().covers(work)) {
+      return commitExcess(account, hold, hold.committed(asked, form), form, proof);
+    }
+    countEnd(account, hold, work, NO_OVERAGES);
+    if (!hold.isReportedBy(form)) {
+      effects.becomeCommitted(hold, work);
+      return Outcome.Plain.AS_ASKED;
+    }
+    KeyRecord record = effects.become(hold.position(), hold.committed(asked, form), timeMs);
+    return work.equals(asked) ? Outcome.Plain.AS_ASKED : record;
+  }
+
+  private Outcome commitExcess(
+      Account account,
+      HoldTerms hold,
+      KeyRecord.Committed wanted,
+      Command.Commit.Form form,
+      Proof proof) {
+    Proof usable = ledger.forExcess(account, proof);
+    Cost work = wanted.asked();
+    if (form == Command.Commit.Form.VERSION_1) {
+      work = Excess.of(account, hold, work, usable).fit().charged();
+    }
+    Excess excess = Excess.of(account, hold, work, usable);
+    if (!excess.isFree()) {
+      return Outcome.Plain.SHORT;
+    }
+    countEnd(account, hold, work, excess.overages());
+    return effects.become(hold.position(), wanted.with(excess.fit()), ledger.timeMs());
+  }
+
+  private Outcome giveBack(HoldTerms hold, HoldState state, long timeMs) {
+    Account account = withPeriodsOf(hold);
+    if (ClaimCommands.freesGathered(account, hold, null)) {
+      return Outcome.Plain.SHORT;
+    }
+    countEnd(account, hold, null, NO_OVERAGES);
+    KeyRecord record = effects.become(hold.position(), hold.unused(state), timeMs);
+    return state == HoldState.RELEASED ? Outcome.Plain.AS_ASKED : record;
+  }
+
+  /** All or none, on the limits and in the periods that admitted it. */
+  private Outcome grow(HoldTerms hold, Cost size, Proof proof) {
+    Account account = withPeriodsOf(hold);
+    Cost more = size.beyond(hold.cost());
+    int[] limits = hold.limits();
+    long timeMs = hold.decidedAtMs();
+    if (!Headroom.isFree(account, limits, more, timeMs)) {
+      return Headroom.denyingLimit(account, limits, more, timeMs, proof, ledger.blame())
+              == Headroom.NONE
+          ? Outcome.Plain.SHORT
+          : Outcome.Plain.NOT_GROWN;
+    }
+    effects.countAlone(account, Effects.Kind.GROW, limits, timeMs, null, more, NO_OVERAGES);
+    return become(whole(hold).grownTo(size));
+  }
+
+  /** A hold is settled in the period that admitted it. */
+  private void countEnd(Account account, HoldTerms hold, @Nullable Cost work, long[] overages) {
+    effects.countAlone(
+        account,
+        Effects.Kind.END_HOLD,
+        hold.limits(),
+        hold.decidedAtMs(),
+        hold.cost(),
+        work,
+        overages);
+  }
+
+  private Account withPeriodsOf(HoldTerms hold) {
+    Account account = accounts.edit(accounts.get(hold.position(), hold.rank()));
+    if (!account.hasPeriods(hold.limits(), hold.decidedAtMs())) {
+      List<Period> periods = whole(hold).periods();
+      for (int i = 0; i < periods.size(); i++) {
+        account.open(hold.limits()[i], periods.get(i), hold.decidedAtMs(), ledger.timeMs());
+      }
+    }
+    return account;
+  }
+
+  private Hold whole(HoldTerms hold) {
+    return requireNonNull(holds.get(hold.position()));
+  }
+
+  private Hold become(Hold hold) {
+    return effects.become(hold.position(), hold, ledger.timeMs());
+  }
+}

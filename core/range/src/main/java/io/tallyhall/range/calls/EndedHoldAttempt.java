@@ -1,0 +1,136 @@
+package io.tallyhall.range.calls;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Status;
+import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.EndedHold;
+import io.tallyhall.ledger.KeyRecord;
+import io.tallyhall.ledger.KeyState;
+import io.tallyhall.ledger.LostKeys;
+import io.tallyhall.ledger.Outcome;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.range.leader.RangeAttempt;
+import io.tallyhall.range.leader.RangeRefusals;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A commit, report or look-up on a hold that has expired or was committed. A report bills what
+ * exceeds the key's work so far. An answer that bills nothing takes a place in the log all the
+ * same, since a later leader may have billed more.
+ */
+final class EndedHoldAttempt extends KeyAttempt {
+  private static final Answer ADDITIONS_LOST =
+      new Answer.Refused(
+          Status.TOO_OLD, "a restore lost keys here, so this work may have been billed");
+
+  private final long endedAtMs;
+  private EndedHold ended;
+
+  /** Null unless it waits only for its place in the log. */
+  private @Nullable Answer unchanged;
+
+  EndedHoldAttempt(KeyCalls calls, RangeAttempt attempt, KeyRecord.HoldEnd end, long endedAtMs) {
+    super(calls, attempt);
+    this.endedAtMs = endedAtMs;
+    ended = new EndedHold(end, null);
+  }
+
+  void begin() {
+    new AdditionSearch(term.node().records(), attempt.position(), ended.end(), this::searched)
+        .goOn();
+  }
+
+  private void searched(@Nullable EndedHold found) {
+    if (found == null) {
+      unavailable();
+      return;
+    }
+    ended = found;
+    if (reports() && attempt.knownRecord() != null) {
+      // It passed the time gate as a mere replay.
+      term.pipeline().afterTimeIsCurrent(this::decide);
+    } else {
+      decide();
+    }
+  }
+
+  private boolean reports() {
+    return request.op() == Op.REPORT || (request.op() == Op.COMMIT && ended.hasReport());
+  }
+
+  private void decide() {
+    if (!stillOwned()) {
+      return;
+    }
+    Cost totals = reports() ? KeyCalls.askedOf(request, ended.size(), limitSet()) : null;
+    if (totals != null && !(ended.hasReport() && ended.billed().covers(totals))) {
+      add(totals.beyond(ended.billed()).withoutZeros());
+      return;
+    }
+    Answer answer = Replies.toEnded(request, ended, limitSet(), true);
+    if (!reports() && answer instanceof Answer.Committed) {
+      // The replay of a plain commit, which any leader may give.
+      reply(answer);
+    } else {
+      replyInTurn(answer);
+    }
+  }
+
+  private void add(Cost excess) {
+    String uncapped =
+        excess.isZero() ? null : limitSet().uncappedMeter(limitSet().amountsOf(excess));
+    if (LostKeys.throughMsAt(term.ledger().restoreState().lostKeys(), attempt.position())
+        >= endedAtMs) {
+      replyInTurn(ADDITIONS_LOST);
+    } else if (uncapped != null) {
+      replyInTurn(Replies.noLimit(uncapped));
+    } else if (!term.pipeline().knowsTime()) {
+      refuse(RangeRefusals.NO_TIME);
+    } else {
+      calls.refreshFacts();
+      bill(excess, calls.factsOf(attempt.position(), request));
+    }
+  }
+
+  private void bill(Cost excess, WorkspaceFacts known) {
+    Account account = requireNonNull(known.account);
+    var work =
+        new Command.RecordWork(
+            attempt.position(), account.rank(), excess, known.proof, ended.nextLink());
+    String refusal = KeyCalls.refusalToSpend(known, account, excess);
+    if (refusal != null) {
+      refuse(refusal);
+    } else if (work.onlyNotesAReport()) {
+      propose(work);
+    } else {
+      spend(account, work);
+    }
+  }
+
+  private void replyInTurn(Answer answer) {
+    unchanged = answer;
+    propose(null);
+  }
+
+  @Override
+  void reached(KeyState state) {
+    KeyRecord.Addition added = (KeyRecord.Addition) state;
+    EndedHold now = new EndedHold(ended.end(), added);
+    reply(Replies.toEnded(request, now, limitSet(), added.asked().isZero()));
+  }
+
+  @Override
+  public void applied(Outcome outcome) {
+    if (outcome == Outcome.Plain.NO_LIMIT) {
+      startOver();
+    } else if (unchanged == null) {
+      super.applied(outcome);
+    } else if (stillOwned()) {
+      reply(unchanged);
+    }
+  }
+}

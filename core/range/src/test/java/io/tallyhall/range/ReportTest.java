@@ -1,0 +1,200 @@
+package io.tallyhall.range;
+
+import static io.tallyhall.range.Rig.SHOP;
+import static io.tallyhall.range.Rig.tokens;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.HoldState;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Request.Decide;
+import io.tallyhall.api.Status;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReportTest {
+  private Rig rig;
+  private String key;
+
+  private void reserve(long limit, int ways, long amount, long ttlMs) {
+    rig = Rig.withLimit(limit, ways, 6);
+    key = rig.keyIn(ways - 1);
+    assertThat(rig.reserve(key, amount, ttlMs).status()).isEqualTo(Status.ALLOWED);
+  }
+
+  private Decide report(long total) {
+    return Decide.report(SHOP, key, tokens(total), 1_000);
+  }
+
+  private Answer.Found lookUp() {
+    return (Answer.Found) rig.ask(Decide.lookup(SHOP, key));
+  }
+
+  private void assertUsage(long used, long held, long overage) {
+    LimitUsage usage = rig.usage();
+    assertThat(List.of(usage.used(), usage.held(), usage.overage()))
+        .isEqualTo(List.of(used, held, overage));
+    rig.assertSound();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void anExpiryCommitsTheHighestTotalsUnderANewLeader(int ways) {
+    reserve(1_000, ways, 100, 1_000);
+    rig.ask(report(60));
+    assertThat(((Answer.Reported) rig.ask(report(20))).amounts()).isEqualTo(tokens(60));
+    assertUsage(0, 100, 0);
+
+    rig.ranges.getLast().changeLeader(true);
+    rig.pass(1_500);
+    assertUsage(60, 0, 0);
+    assertThat(lookUp().hold().state()).isEqualTo(HoldState.COMMITTED);
+    assertThat(lookUp().billed()).isEqualTo(tokens(60));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void anExpiryBillsTotalsBeyondTheLimitAsOverage(int ways) {
+    reserve(150, ways, 100, 1_000);
+    rig.ask(report(400));
+    rig.pass(2_500);
+    assertUsage(150, 0, 250);
+    assertThat(lookUp().shortfall()).isEqualTo(tokens(250));
+  }
+
+  @Test
+  void anExpiryWaitsForASilentHome() {
+    reserve(100, 4, 100, 1_000);
+    rig.ask(report(130));
+    rig.ranges.getFirst().frozen = true;
+    rig.pass(3_000);
+    rig.ranges.getLast().changeLeader(true);
+    rig.pass(1_000);
+    rig.ranges.getFirst().frozen = false;
+    rig.pass(2_000);
+    assertUsage(100, 0, 30);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void eachLateReportBillsOnlyItsExcess(int ways) {
+    reserve(1_000, ways, 10, 100);
+    rig.pass(500);
+    assertThat(rig.ask(Decide.commit(SHOP, key, tokens(5))).status()).isEqualTo(Status.EXPIRED);
+    for (int total = 1; total <= 40; total++) {
+      rig.ask(report(total));
+      assertThat(((Answer.Reported) rig.ask(report(total / 2))).amounts()).isEqualTo(tokens(total));
+    }
+    assertUsage(40, 0, 0);
+    assertThat(rig.ask(Decide.commit(SHOP, key, tokens(45))))
+        .isEqualTo(new Answer.Committed(tokens(45), Amounts.NONE, false, rig.millis()));
+    assertUsage(45, 0, 0);
+    assertThat(lookUp().billed()).isEqualTo(tokens(45));
+  }
+
+  @Test
+  void copiesOfALateReportWaitForItsDiskReads() {
+    reserve(1_000, 1, 10, 100);
+    rig.ask(report(7).asFinal());
+    rig.slowDisk = true;
+    List<Answer> first = rig.send(report(9));
+    List<Answer> second = rig.send(report(9));
+    while (!rig.diskReads.isEmpty()) {
+      rig.diskReads.removeFirst().run();
+      rig.settle();
+    }
+    assertThat(first).hasSize(1).isEqualTo(second);
+    assertUsage(9, 0, 0);
+  }
+
+  @Test
+  void aDeposedLeaderDoesNotSayWhatIsBilled() {
+    reserve(1_000, 1, 10, 100);
+    rig.ask(report(7).asFinal());
+    rig.ranges.getFirst().frozen = true;
+    List<Answer> found = rig.send(Decide.lookup(SHOP, key));
+    rig.settle();
+    assertThat(found).isEmpty();
+  }
+
+  @Test
+  void aKeyThatIsUsedAgainDoesNotInheritLateWork() {
+    reserve(1_000, 1, 10, 100);
+    rig.pass(500);
+    rig.ask(report(7));
+    rig.forget(key);
+    rig.reserve(key, 10, 100);
+    rig.pass(500);
+    rig.ask(report(3));
+    assertUsage(10, 0, 0);
+  }
+
+  @Test
+  void aReleaseBillsNothingAndRefusesLaterReports() {
+    reserve(1_000, 1, 100, 1_000);
+    rig.ask(report(60));
+    rig.ask(Decide.release(SHOP, key));
+    assertThat(((Answer.Conflict) rig.ask(report(70))).hold()).isEqualTo(HoldState.RELEASED);
+    assertUsage(0, 0, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aHoldGrowsToTheLastOfABudget(int ways) {
+    reserve(1_000, ways, 100, 60_000);
+    assertThat(grow(1_001)).isFalse();
+    assertUsage(0, 100, 0);
+    assertThat(grow(1_000)).isTrue();
+    assertThat(grow(500)).isTrue();
+    assertUsage(0, 1_000, 0);
+    assertThat(rig.reserve(key, 100, 60_000).status()).isEqualTo(Status.ALLOWED);
+
+    rig.ask(Decide.commit(SHOP, key, Amounts.NONE));
+    assertUsage(1_000, 0, 0);
+  }
+
+  @Test
+  void aReportIsNotRefusedOnceItsTotalsAreStored() {
+    reserve(1_000, 4, 100, 60_000);
+    grow(1_001);
+    rig.ranges.getFirst().frozen = true;
+    Answer answer = rig.ask(report(30).growingTo(tokens(900)));
+    assertThat(answer.status()).isIn(Status.REPORTED, Status.UNKNOWN);
+  }
+
+  private Boolean grow(long size) {
+    return ((Answer.Reported) rig.ask(report(1).growingTo(tokens(size)))).grown();
+  }
+
+  @Test
+  void lateWorkOnADeletedLimitNamesItsMeterAndSparesTheOthers() {
+    rig = Rig.withLimit(1_000, 1, 6);
+    rig.put("images", 10);
+    rig.ask(Decide.reserve(SHOP, "k", both(1, 1), 100));
+    rig.pass(500);
+    rig.ask(new Request.DeleteLimit(SHOP, "images", null, 0));
+    assertThat(((Answer.Refused) rig.ask(Decide.finalReport(SHOP, "k", both(2, 9)))).meter())
+        .isEqualTo("images");
+    assertThat(((Answer.Committed) rig.ask(Decide.finalReport(SHOP, "k", both(0, 9)))).billed())
+        .isEqualTo(both(0, 9));
+  }
+
+  private static Amounts both(long images, long tokens) {
+    return Amounts.of(Map.of("images", images, "tokens", tokens));
+  }
+
+  @Test
+  void aReportWaitsForTheUpgrade() {
+    rig = Rig.withLimit(1_000, 1, 5);
+    key = "k";
+    rig.reserve(key, 10, 1_000);
+    assertThat(((Answer.Retry) rig.ask(report(1))).message()).contains("busy", "0.6.0");
+    rig.clusterFormat = 6;
+    assertThat(rig.ask(report(1)).status()).isEqualTo(Status.REPORTED);
+  }
+}
