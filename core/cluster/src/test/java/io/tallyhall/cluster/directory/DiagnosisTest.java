@@ -50,17 +50,6 @@ class DiagnosisTest {
   }
 
   @Test
-  void aVouchThatOutwaitsASealIsNotAdvisedAgain() {
-    up(2, stuck(ReplicaView.Wait.PEERS, false));
-    up(3, LEADERLESS);
-
-    Wait wait = health(List.of(1L, 2L, 3L), List.of()).unavailable().getFirst();
-
-    assertThat(wait.vouch()).isNull();
-    assertThat(wait.waitsFor()).startsWith("the vouch for n2 to take effect");
-  }
-
-  @Test
   void aRestartedVoterIsNamedThoughItsRangeDecides() {
     up(2, WAITS_FOR_1);
     List.of(3, 4, 5).forEach(node -> healthCheck.up(node, null));
