@@ -15,7 +15,7 @@ A turn after one refusal: each late copy from a paused node would then stop that
 **Cost.** A far change takes three attempts. If its caller gives up just then, that limit's changes are `busy` for up to 13 s, and for 2.2 s at 400 ms. Up to 4,000 tickets and 1,024 limits are noted on a node.
 The directory's changes have no turns, since nobody changes one token several times a second.
 
-**Measured.** At 400 ms, beside changes every 10 ms from 210 to 300 ms away, it made 0 of 37 tries; from 190 ms, 12. `expectedToFailAFarCallerGetsATurnBesideOnesThatAreOverHalfAsFar` shows it.
+**Measured.** At 400 ms, beside changes every 10 ms from 210 to 300 ms away, it made 0 of 37 tries; from 190 ms, 12. `aFarCallerGetsATurnBesideOnesThatAreOverHalfAsFar` shows it.
 
 **Tests.** In `LateChangeTest`: `aFarCallerGetsATurnBesideANearOneThatKeepsChanging`, `aTurnThatIsNotTakenEndsAndLetsNoOvertakenChangeIn` and `changesThatWereHeldUpTogetherKeepNoTurn`.
 

@@ -33,7 +33,7 @@ On real processes at 3 s, the first read over HTTP took 12 s and the next 6. Whe
 
 **What is left.** A forwarder loses one call, or nearly two under a far leader. It would need word from the leader that it is at work, which the protocol lacks, and [waiting on pings](far-voter-starves-reserves.md) would let a stalled disk hold every caller.
 A leader that has offered an entry when its near follower dies still steps down: no witness can vouch for that stamp later, and only a new term may drop it.
-At 3 s the first read then took 38 s through a forwarder, and 81 s in four ranges. `SlowLinksTest.expectedToFailARangeThatIsBusyWhenItsNearVoterDiesLosesNoMoreTime` shows it.
+At 3 s the first read then took 38 s through a forwarder, and 81 s in four ranges. `SlowLinksTest.aRangeThatIsBusyWhenItsNearVoterDiesLosesNoMoreTime` shows it.
 Keeping the term would need a rule for storing a stamp that nobody has witnessed, or for taking back an entry that a follower may hold. Either bears on safety, so neither was tried.
 
 **Cost.** At round trips of 0.55 to 1 s, where an offer may still have passed, a call now takes two round trips. A forwarder that remembers a late answer refuses later.

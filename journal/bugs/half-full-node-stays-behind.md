@@ -10,4 +10,4 @@ Then it stays behind until its keys expire. The others decide, and `status` says
 **Failed attempt.** Admitting a snapshot that would fit by itself. The node still ended full and behind, since it keeps both copies.
 Its own cannot go first: files mix all ranges. Marks that outlive a restart need a new format.
 
-**Tests.** `FullNodeTest.expectedToFailANodeOverHalfFullStaysBehindIfItsPeersHaveRestarted`, and `aNodeOverHalfFullIsSentOnlyTheRecordsThatItMissed` without the restarts.
+**Tests.** `FullNodeTest.aNodeOverHalfFullCatchesUpThoughItsPeersHaveRestarted`, and `aNodeOverHalfFullIsSentOnlyTheRecordsThatItMissed` without the restarts.

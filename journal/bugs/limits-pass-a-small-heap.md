@@ -11,4 +11,4 @@ A process that runs out of heap exits, and needs a larger one.
 
 **Not taken.** The directory could tell every node the least room in the cluster. One full node would then stop new limits in every split workspace.
 
-**Test.** `SplitWorkspaceMemoryTest.expectedToFailLimitsPassTheBudgetOfASmallNodeThatHomeDoesNotHear`.
+**Test.** `SplitWorkspaceMemoryTest.limitsStayWithinTheBudgetOfASmallNodeThatHomeDoesNotHear`.

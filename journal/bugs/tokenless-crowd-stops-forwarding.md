@@ -14,4 +14,4 @@ The cost is that such a caller may be closed before it hears `busy`, and that th
 **Still open.** Connections that never greet keep their places. Closing the older half, greeted or not, also let 100 of 100 in. It was dropped because
 a fast crowd would then close a far node's connection during every handshake, where now it only has to try again.
 
-**Tests.** `ConnectionLimitTest.aNodeStaysBeyondTheLimitAndFreesItsPlaceAmongTheRefused`, `refusedCallersThatHaveGreetedGiveWayOnceThePlacesRunOut` and `expectedToFailACrowdThatNeverGreetsKeepsANodeOut`.
+**Tests.** `ConnectionLimitTest.aNodeStaysBeyondTheLimitAndFreesItsPlaceAmongTheRefused`, `refusedCallersThatHaveGreetedGiveWayOnceThePlacesRunOut` and `aCrowdThatNeverGreetsLeavesANodeAWayIn`.

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * In whatever order a workspace gets its limits, ranges, holds and grants, it stops at its share.
@@ -131,9 +132,11 @@ class SplitWorkspaceMemoryTest {
     assertThat(ask(put(BIG, 99, PeriodKind.MONTH))).isEqualTo(Status.OK);
   }
 
-  /** A known issue: once those limits are refused, this fails, and should demand that. */
   @Test
-  void expectedToFailLimitsPassTheBudgetOfASmallNodeThatHomeDoesNotHear() throws IOException {
+  @ExpectedToFail(
+      value = "home knows only the budgets of its peers",
+      withExceptions = AssertionError.class)
+  void limitsStayWithinTheBudgetOfASmallNodeThatHomeDoesNotHear() throws IOException {
     cluster = MemoryCluster.found(List.of("a", "b", "c", "d", "e", "f", "g", "h", "i"), 1);
     cluster.names.forEach(name -> cluster.node(name).limitState(16 * BUDGET));
     take(1, 1, n -> put(BIG, n, PeriodKind.MONTH));
@@ -152,7 +155,7 @@ class SplitWorkspaceMemoryTest {
     take(60, 1, n -> put(BIG, n + 1, PeriodKind.MINUTE));
     cluster.run(2_000);
 
-    assertThat(small.stats().state().usedBytes()).isGreaterThan(BUDGET * 3 / 2);
+    assertThat(small.stats().state().usedBytes()).isLessThanOrEqualTo(BUDGET);
   }
 
   private void assertStoppedAtItsShare() {

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Copies of a limit change that arrive after more changes than an account remembers. */
 class LateChangeTest {
@@ -218,9 +219,11 @@ class LateChangeTest {
     assertThat(nearChange()).isEqualTo(Status.OK);
   }
 
-  /** A known issue: once such a caller gets its turn, this fails, and should demand that. */
   @Test
-  void expectedToFailAFarCallerGetsATurnBesideOnesThatAreOverHalfAsFar() {
+  @ExpectedToFail(
+      value = "a turn is kept only against callers at under half the distance",
+      withExceptions = AssertionError.class)
+  void aFarCallerGetsATurnBesideOnesThatAreOverHalfAsFar() {
     int farMs = 400;
     int nearMs = 250;
     Deque<Request> nearUnderWay = new ArrayDeque<>();
@@ -239,7 +242,7 @@ class LateChangeTest {
       }
     }
 
-    assertThat(farAnswers).hasSize(10).containsOnly(Status.BUSY);
+    assertThat(farAnswers).hasSize(10).contains(Status.OK);
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConnectionLimitTest {
   private static final long HEAP_BYTES = 40 << 20;
@@ -54,13 +55,15 @@ class ConnectionLimitTest {
     assertThat(ConnectionLimit.admitANode(farNode)).isTrue();
   }
 
-  /** A known issue: once a node gets in all the same, this fails, and should demand that. */
   @Test
-  void expectedToFailACrowdThatNeverGreetsKeepsANodeOut() throws IOException {
+  @ExpectedToFail(
+      value = "silent connections keep all the places",
+      withExceptions = AssertionError.class)
+  void aCrowdThatNeverGreetsLeavesANodeAWayIn() throws IOException {
     ConnectionLimit port = files(65_536).newPort(2, null);
     fill(port);
 
-    assertThat(port.enter(new EmbeddedChannel())).isFalse();
+    assertThat(port.enter(new EmbeddedChannel())).isTrue();
   }
 
   @Test

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clusters in which key records use up some nodes' disk or index memory. */
 class FullNodeTest {
@@ -125,9 +126,29 @@ class FullNodeTest {
     assertThat(status().state()).isEqualTo("healthy");
   }
 
-  /** A known issue: once that node catches up by itself, this fails, and should demand that. */
   @Test
-  void expectedToFailANodeOverHalfFullStaysBehindIfItsPeersHaveRestarted() {
+  @ExpectedToFail(
+      value = "it has no room for a second copy of its records",
+      withExceptions = AssertionError.class)
+  void aNodeOverHalfFullCatchesUpThoughItsPeersHaveRestarted() {
+    returnTwoThirdsFullToRestartedPeers();
+
+    assertThat(status().underReplicated()).isZero();
+  }
+
+  @Test
+  void itIsNamedStopsNoChargeAndHasCaughtUpOnceItsKeysExpire() {
+    Machine small = returnTwoThirdsFullToRestartedPeers();
+
+    assertThat(status().full())
+        .containsExactly(new AdminReply.FullNode(small.name(), "index_memory"));
+    assertThat(charge(100)).isEqualTo(100);
+    cluster.skipTime(30 * 3_600 * SECOND);
+    world.runFor(30 * SECOND);
+    assertThat(status().state()).isEqualTo("healthy");
+  }
+
+  private Machine returnTwoThirdsFullToRestartedPeers() {
     Machine small = leaveBehindTwoThirdsFull();
     for (Machine peer : cluster.machines().subList(0, 2)) {
       peer.stopCleanly(peer::start);
@@ -135,14 +156,7 @@ class FullNodeTest {
     }
     small.start();
     world.runFor(30 * SECOND);
-
-    assertThat(status().underReplicated()).isPositive();
-    assertThat(status().full())
-        .containsExactly(new AdminReply.FullNode(small.name(), "index_memory"));
-    assertThat(charge(100)).isEqualTo(100);
-    cluster.skipTime(30 * 3_600 * SECOND);
-    world.runFor(30 * SECOND);
-    assertThat(status().state()).isEqualTo("healthy");
+    return small;
   }
 
   @ParameterizedTest

@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of three nodes is dead and another far away. The caller is as patient as a forwarder. */
 class SlowLinksTest extends ShopOnThreeNodes {
@@ -77,9 +78,18 @@ class SlowLinksTest extends ShopOnThreeNodes {
     expect(new Request.ReadUsage(SHOP, null), Status.OK);
   }
 
-  /** A known issue: once no election comes first, this fails, and should demand that. */
   @Test
-  void expectedToFailARangeThatIsBusyWhenItsNearVoterDiesLosesNoMoreTime() {
+  @ExpectedToFail(value = "an election comes first", withExceptions = AssertionError.class)
+  void aRangeThatIsBusyWhenItsNearVoterDiesLosesNoMoreTime() {
+    assertThat(firstAnswerAfterTheNearVoterDies()).isLessThanOrEqualTo(13 * SECOND);
+  }
+
+  @Test
+  void itAnswersWithinEightySecondsAllTheSame() {
+    assertThat(firstAnswerAfterTheNearVoterDies()).isLessThan(80 * SECOND);
+  }
+
+  private long firstAnswerAfterTheNearVoterDies() {
     start(1);
     abandonHolds(0);
     cluster.network().delay(cluster.machines().get(1), 0, 3 * SECOND);
@@ -89,8 +99,7 @@ class SlowLinksTest extends ShopOnThreeNodes {
     patienceNanos = 120 * SECOND;
 
     expect(new Request.ReadUsage(SHOP, null), Status.OK);
-
-    assertThat(world.elapsed() - diedAt).isGreaterThan(13 * SECOND);
+    return world.elapsed() - diedAt;
   }
 
   private void abandonHolds(int number) {

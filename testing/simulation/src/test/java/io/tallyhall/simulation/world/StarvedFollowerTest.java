@@ -8,15 +8,35 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Status;
 import io.tallyhall.replication.Groups;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A busy range needs a follower that runs only every 2 s, and is quick while it does. */
 class StarvedFollowerTest extends ShopOnThreeNodes {
-  /** A known issue: each new leader finds the follower quick, and loses its term by offering. */
+  private static final String CAUSE =
+      "each new leader finds the follower quick, and loses its term by offering";
+
+  @Test
+  @ExpectedToFail(value = CAUSE, withExceptions = AssertionError.class)
+  void theRangeGoesOnAfterOneElection() {
+    assertThat(allowedInAMinute(3)).as("of 1,200 charges").isGreaterThan(1_100);
+  }
+
+  @Test
+  @ExpectedToFail(value = CAUSE, withExceptions = AssertionError.class)
+  void soDoesOneAmongFiveNodes() {
+    assertThat(allowedInAMinute(5)).as("of 1,200 charges").isGreaterThan(1_100);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
-  void expectedToFailTheRangeGoesOnAfterOneElection(int nodes) {
+  void itDecidesSomeChargesAllTheSame(int nodes) {
+    assertThat(allowedInAMinute(nodes)).as("of 1,200 charges").isGreaterThan(50);
+  }
+
+  private int allowedInAMinute(int nodes) {
     startAmong(nodes, 1);
     expect(put(1_000_000_000), Status.OK);
     keepCharging(0);
@@ -28,8 +48,7 @@ class StarvedFollowerTest extends ShopOnThreeNodes {
     world.runFor(10 * SECOND);
     leadsMs.clear();
     world.runFor(60 * SECOND);
-
-    assertThat(leadsMs.size()).as("of 1,200 charges").isLessThan(1_100);
+    return leadsMs.size();
   }
 
   private boolean follows(Machine machine) {
