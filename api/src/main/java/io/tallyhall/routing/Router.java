@@ -258,7 +258,7 @@ public final class Router {
     }
     Route route = routes.get(attempt.position);
     Route hint = refusal.route();
-    if (shouldRelay(attempt, hint)) {
+    if (shouldRelay(attempt, from, hint)) {
       attempt.relay = from;
       List<Attempt> joined = attempt.takeJoined();
       offer(from, attempt, remainingMs(attempt));
@@ -295,9 +295,10 @@ public final class Router {
   }
 
   /** A node that still names a leader which this router has long lost can probably reach it. */
-  private boolean shouldRelay(Attempt attempt, @Nullable Route hint) {
+  private boolean shouldRelay(Attempt attempt, Destination from, @Nullable Route hint) {
     return attempt.mayBeRelayed
         && attempt.relay == null
+        && transport.relays(from.address)
         && hint != null
         && hint.leader() != null
         && nodes.isCutOff(hint.leader())

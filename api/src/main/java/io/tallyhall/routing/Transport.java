@@ -16,4 +16,9 @@ public interface Transport {
    * @param position the request's, to save a link inside the process from hashing again
    */
   void send(String address, long id, long timeoutMs, Request request, Position position);
+
+  /** Whether that address serves a {@link Request.Relay}, as a binary port does and a node not. */
+  default boolean relays(String address) {
+    return false;
+  }
 }

@@ -45,6 +45,14 @@ class RelayTest {
   }
 
   @Test
+  void notThroughANodeThatIsReachedWithoutABinaryPort() {
+    stage.relays = false;
+    stage.pass(1_000);
+    stage.attempt("k", 2_000);
+    assertThat(turnAway()).noneMatch(Request.Relay.class::isInstance);
+  }
+
+  @Test
   void aRelayAsksForNoFurtherRelay() {
     stage.pass(1_000);
     stage.router.relay(charge("k"), 2_000, stage.answers::add);

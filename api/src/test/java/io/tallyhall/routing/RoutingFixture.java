@@ -42,6 +42,8 @@ final class RoutingFixture implements Transport, Scheduler {
   /** If not, requests for tickets are {@link #sent} like any other. */
   boolean givesTickets = true;
 
+  boolean relays = true;
+
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::order));
   private long nanos;
@@ -131,6 +133,11 @@ final class RoutingFixture implements Transport, Scheduler {
     } else {
       questions.add(message);
     }
+  }
+
+  @Override
+  public boolean relays(String address) {
+    return relays;
   }
 
   @Override

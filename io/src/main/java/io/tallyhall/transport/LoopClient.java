@@ -9,6 +9,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.routing.Resender;
 import io.tallyhall.routing.Router;
+import io.tallyhall.routing.Transport;
 import io.tallyhall.transport.socket.DirectSocket;
 import io.tallyhall.wire.ClusterName;
 import java.util.HashMap;
@@ -52,7 +53,7 @@ public final class LoopClient implements AutoCloseable {
     RandomGenerator random = new SplittableRandom();
     // A call that is resent may still have an earlier attempt in flight.
     int maxAttempts = (int) Math.min(Integer.MAX_VALUE, 2L * settings.maxCalls());
-    this.router = new Router(this::send, scheduler, random, settings.seeds(), maxAttempts);
+    this.router = new Router(new Links(), scheduler, random, settings.seeds(), maxAttempts);
     this.resender = new Resender(router, scheduler, random, settings.maxCalls());
   }
 
@@ -78,6 +79,19 @@ public final class LoopClient implements AutoCloseable {
   public void close() {
     closed = true;
     List.copyOf(connections.values()).forEach(Connection::close);
+  }
+
+  private final class Links implements Transport {
+    @Override
+    public void send(String address, long id, long timeoutMs, Request request, Position position) {
+      LoopClient.this.send(address, id, timeoutMs, request, position);
+    }
+
+    /** A local node reaches no leader that this client cannot. */
+    @Override
+    public boolean relays(String address) {
+      return !localNodes.containsKey(address);
+    }
   }
 
   private void send(String address, long id, long timeoutMs, Request request, Position position) {
