@@ -39,7 +39,7 @@ def check_voided_key_is_no_repeat(chat: str, cluster: Cluster, workspace: str) -
 
 
 def check_expired_key_is_no_repeat(chat: str, cluster: Cluster, workspace: str) -> None:
-    """For both examples, unless a stream under that key has been recorded."""
+    """For both examples, unless a stream under that key has been billed."""
     call = {"workspace": workspace, "amounts": {"tokens": 10}}
     cluster.post("/v1/reserve", **call, key="chat:k", ttl_ms=1)
     eventually(lambda: cluster.figures(workspace) == (0, 0))
@@ -51,7 +51,7 @@ def check_expired_key_is_no_repeat(chat: str, cluster: Cluster, workspace: str) 
         ).status_code
 
     assert ask() == 503
-    cluster.post("/v1/record", **call, key=f"record:{hashlib.sha256(b'chat:k').hexdigest()}")
+    cluster.post("/v1/report", **call, key="chat:k", final=True)
     assert ask() == 409
 
 

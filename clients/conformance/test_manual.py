@@ -5,10 +5,11 @@ import re
 import subprocess
 import sys
 from datetime import UTC, datetime, timedelta
+from hashlib import sha256
 from pathlib import Path
 
 import pytest
-from cluster import ROOT, Cluster
+from cluster import ROOT, Cluster, eventually
 from conftest import INSTALLED
 
 BLOCKS: list[tuple[str, str]] = re.findall(
@@ -51,7 +52,7 @@ def start(language: str, text: str, cluster: Cluster, workspace: str) -> subproc
 
 
 def test_every_program_is_run_below() -> None:
-    assert len(BLOCKS) == 7
+    assert len(BLOCKS) == 6
 
 
 @pytest.mark.parametrize("language", RUNNERS)
@@ -80,69 +81,35 @@ def test_stopping(language: str, recipe: str, cluster: Cluster, workspace: str) 
     assert used - len(printed) in (0, 1)
 
 
-@pytest.mark.parametrize("ending", ["open", "commit", "release"])
-def test_making_a_bill_again(ending: str, cluster: Cluster, workspace: str) -> None:
-    amounts = {"tokens": 4, "requests": 0}
-    cluster.post("/v1/reserve", workspace=workspace, key="k", amounts=amounts)
-    if ending != "open":
-        cluster.post(f"/v1/{ending}", workspace=workspace, key="k")
+@pytest.mark.parametrize("ending", ["open", "expired", "committed"])
+def test_a_bill_can_be_made_twice(ending: str, cluster: Cluster, workspace: str) -> None:
+    """As the manual says, and with a meter that had no work and has lost its limit."""
+    call = {"workspace": workspace, "key": "k"}
+    amounts, ttl_ms = {"tokens": 4, "requests": 0}, 1 if ending == "expired" else 60_000
+    cluster.post("/v1/reserve", **call, amounts=amounts, ttl_ms=ttl_ms)
+    if ending == "committed":
+        cluster.post("/v1/report", **call, amounts=amounts | {"tokens": 3}, final=True)
+    eventually(lambda: ending == "open" or cluster.figures(workspace)[1] == 0)
     cluster.http.delete(f"/v1/workspaces/{workspace}/limits/requests").raise_for_status()
-    twice = f"""
-for _ in range(2):
-    make_again(Client("http://127.0.0.1:7400"), Bill("commit", "quillbyte", "k", {amounts}))
-"""
-    with start("python", block("python", "def make_again") + twice, cluster, workspace) as program:
-        program.communicate()
-    assert (program.returncode, cluster.figures(workspace)) == (0, (4, 0))
+    for _ in range(2):
+        answer = cluster.post("/v1/report", **call, amounts=amounts, final=True)
+        assert (answer["status"], cluster.figures(workspace)) == ("committed", (4, 0))
 
 
-@pytest.mark.parametrize(
-    ("call", "hold", "days_ago", "used"),
-    [
-        ("record", "missing", 0, 4),
-        ("commit", "missing", 0, 4),
-        ("commit", "missing", None, 0),
-        ("record", "missing", 400, 0),
-        ("commit", "missing", 400, 0),
-        ("commit", "released", 400, 0),
-        ("commit", "voided", 0, 4),
-        ("commit", "voided", None, 0),
-        ("commit", "voided", 400, 0),
-    ],
-)
-def test_a_bill_whose_key_may_be_lost_is_not_made_again(
-    call: str, hold: str, days_ago: int | None, used: int, cluster: Cluster, workspace: str
+@pytest.mark.parametrize("hold", ["missing", "released", "voided"])
+@pytest.mark.parametrize(("days_ago", "used"), [(0, 4), (400, 0)])
+def test_a_bill_whose_key_may_be_lost_is_not_recorded(
+    hold: str, days_ago: int, used: int, cluster: Cluster, workspace: str
 ) -> None:
     """A bill from before a restore meets the same rule as one from before the retention."""
+    bill = {"workspace": workspace, "amounts": {"tokens": 4}}
     if hold == "released":
-        cluster.post("/v1/reserve", workspace=workspace, key="k", amounts={"tokens": 4})
+        cluster.post("/v1/reserve", **bill, key="k")
     if hold != "missing":
         cluster.post("/v1/release", workspace=workspace, key="k")
-    sent = None if days_ago is None else (datetime.now(UTC) - timedelta(days_ago)).isoformat()
-    again = f"""
-bill = Bill("{call}", "quillbyte", "k", {{"tokens": 4}}, {sent!r})
-make_again(Client("http://127.0.0.1:7400"), bill)
-"""
-    with start("python", block("python", "def make_again") + again, cluster, workspace) as program:
-        program.communicate()
-    assert (program.returncode, cluster.figures(workspace)) == (0, (used, 0))
-
-
-@pytest.mark.parametrize("requests", [0, 1])
-def test_a_bill_keeps_its_key_while_some_of_its_work_has_no_limit(
-    requests: int, cluster: Cluster, workspace: str
-) -> None:
-    again = f"""
-bill = Bill("record", "quillbyte", "k", {{"requests": {requests}, "images": 5}})
-print(make_again(Client("http://127.0.0.1:7400"), bill).status)
-"""
-
-    def make_again() -> str:
-        with start("python", block("python", "def make_again") + again, cluster, workspace) as it:
-            return it.communicate()[0].strip()
-
-    assert make_again() == "no_limit"
-    cluster.put(workspace, "images", 100, "lifetime", "images")
-    assert make_again() == "committed"
-    usage = cluster.usage(workspace)
-    assert (usage["requests"]["used"], usage["images"]["used"]) == (requests, 5)
+    bill["first_sent_at"] = (datetime.now(UTC) - timedelta(days_ago)).isoformat()
+    for _ in range(2):
+        refusal = cluster.post("/v1/report", **bill, key="k", final=True)
+        if refusal["status"] in ("conflict", "not_found"):
+            cluster.post("/v1/record", **bill, key=f"record:{sha256(b'k').hexdigest()}")
+    assert cluster.figures(workspace) == (used, 0)

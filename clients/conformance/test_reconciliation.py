@@ -3,7 +3,6 @@
 `RECONCILE_ROUNDS` repeats the faults, and `pytest -s` shows the figures.
 """
 
-import hashlib
 import os
 import random
 import signal
@@ -166,9 +165,9 @@ def reconcile(
         unread = logged[reply.workspace, key] - reply.tokens
         # A kill can fall between a token and its line in the log.
         assert unread == 0 if reply.ending == "whole" else unread >= -1, reply
-        record_key = "record:" + hashlib.sha256(key.encode()).hexdigest()
-        found = cluster.post("/v1/lookup", workspace=reply.workspace, key=record_key)
-        totals.update(recorded=int(found["status"] == "found"), received=reply.tokens)
+        found = cluster.post("/v1/lookup", workspace=reply.workspace, key=key)
+        assert found.get("billed", {}).get("tokens", 0) == logged[reply.workspace, key], reply
+        totals.update(expired=int(found["hold"] == "expired"), received=reply.tokens)
     totals.update(reply.ending for reply in callers.replies)
     return totals
 
@@ -184,5 +183,5 @@ def test_used_and_overage_are_what_the_gateway_delivered(cluster: Cluster, tmp_p
         delivered = gateway.delivered().total()
     print(f"delivered {delivered}: {dict(sorted(totals.items()))}")
     assert totals["tokens.used"] == totals["tpm.used"] + totals["tpm.overage"] == delivered
-    for seen in ("whole", "cancelled", "broken", "409", "429", "recorded", "tpm.overage"):
+    for seen in ("whole", "cancelled", "broken", "409", "429", "expired", "tpm.overage"):
         assert totals[seen] > 0, f"the run had no {seen}"

@@ -74,6 +74,17 @@ def test_holds_by_hand(client: Driver, cluster: Cluster, workspace: str) -> None
     assert cluster.figures(workspace) == (100, 0)
 
 
+def test_reports_by_hand(client: Driver, cluster: Cluster, workspace: str) -> None:
+    client("reserve", workspace, amounts=TEN, key="k", ttl_ms=60_000)
+    for total in (4, 2):
+        answer = client("report", workspace, key="k", amounts={"tokens": total}, ttl_ms=60_000)
+        assert (answer["status"], answer["amounts"]) == ("reported", {"tokens": 4})
+    assert cluster.figures(workspace) == (0, 10)
+    for total in (6, 6, 9):
+        answer = client("report", workspace, key="k", amounts={"tokens": total}, final=True)
+        assert (answer["status"], cluster.figures(workspace)) == ("committed", (total, 0))
+
+
 def test_a_hold_has_one_owner(client: Driver, workspace: str) -> None:
     hold = {"amounts": TEN, "key": "k", "ttl_ms": 60_000}
     answers = [client("reserve", workspace, **hold, owner=owner) for owner in "aba"]

@@ -121,7 +121,7 @@ def test_a_scope_extends_itself(
     ("steps", "ending", "used"),
     [(["wait"], "returned", 10), (["use", "wait", "use", "fail"], "failed", 2)],
 )
-def test_work_that_outlasts_its_hold_is_recorded(
+def test_work_that_outlasts_its_hold_is_billed(
     client: Driver,
     cluster: Cluster,
     workspace: str,
@@ -133,13 +133,13 @@ def test_work_that_outlasts_its_hold_is_recorded(
     gate.start(client, workspace, steps, ttl_ms=1_000)
     client.signal(signal.SIGSTOP)
     try:
-        eventually(lambda: cluster.figures(workspace) == (0, 0))
+        eventually(lambda: cluster.figures(workspace)[1] == 0)
     finally:
         client.signal(signal.SIGCONT)
         gate.open()
     assert client.receive()["status"] == ending
-    found = cluster.post("/v1/lookup", workspace=workspace, key=RECORD_KEY)
-    assert found["committed"] == {"tokens": used}
+    found = cluster.post("/v1/lookup", workspace=workspace, key="clé")
+    assert found["billed"] == {"tokens": used}
     assert cluster.figures(workspace) == (used, 0)
 
 
@@ -222,9 +222,9 @@ def test_late_work_is_recorded_on_the_meters_that_still_have_a_limit(
 @pytest.mark.parametrize(
     ("steps", "calls"),
     [
-        (["use", "wait"], [("commit", 1, {})]),
+        (["use", "wait"], [("report", 1, {})]),
         (["wait"], [("release", 10, None), ("record", 10, {"tokens": 7})]),
-        (["use", "close", "wait", "use", "use"], [("commit", 1, {}), ("record", 2, {})]),
+        (["use", "close", "wait", "use", "use"], [("report", 1, {}), ("report", 3, {})]),
     ],
     ids=["committed", "lapsed", "went on"],
 )
@@ -243,9 +243,29 @@ def test_a_scope_logs_each_call_as_the_cluster_has_it(
     lines = [json.loads(line) for line in answer["log"]]
     assert [(it["op"], it["amounts"]["tokens"], it.get("shortfall")) for it in lines] == calls
     for line in [*lines, lines[-1] | {"decided_at": answer["decided_at"]}]:
-        found = cluster.post("/v1/lookup", workspace=line["workspace"], key=line["key"])
+        call = {name: line[name] for name in ("workspace", "key")}
+        # Only a repeat of the report tells when late work was billed.
+        if line["op"] == "report" and line["amounts"] != lines[0]["amounts"]:
+            found = cluster.post("/v1/report", **call, amounts=line["amounts"], final=True)
+        else:
+            found = cluster.post("/v1/lookup", **call)
         times = {datetime.fromisoformat(each["decided_at"]) for each in (line, found)}
         assert len(times) == 1
+
+
+def test_work_after_an_expiry_is_billed_on_the_meters_that_still_have_a_limit(
+    client: Driver, cluster: Cluster, workspace: str, gate: Gate
+) -> None:
+    steps, amounts = ["wait", "use", "request"], TEN | {"requests": 1}
+    gate.start(client, workspace, steps, amounts=amounts, ttl_ms=1_000)
+    client.signal(signal.SIGSTOP)
+    try:
+        eventually(lambda: cluster.figures(workspace) == (0, 0))
+        cluster.http.delete(f"/v1/workspaces/{workspace}/limits/requests").raise_for_status()
+    finally:
+        client.signal(signal.SIGCONT)
+        gate.open()
+    assert (client.receive()["status"], cluster.figures(workspace)) == ("returned", (1, 0))
 
 
 def test_a_scope_cannot_take_a_record_key(client: Driver, workspace: str) -> None:
@@ -280,7 +300,9 @@ def test_an_admin_change_with_an_overtaken_ticket_changes_nothing(cluster: Clust
         return [token["name"] for token in cluster.http.get("/v1/admin/tokens").json()["tokens"]]
 
     ticket = revoke("none")["ticket"]
-    made = cluster.http.post("/v1/admin/tokens", json={"name": "rotated", "scopes": ["read"]})
+    token = {"name": "rotated", "scopes": ["read"]}
+    headers = {"Tallyhall-Ticket": cluster.post("/v1/admin/tokens", **token)["ticket"]}
+    made = cluster.http.post("/v1/admin/tokens", json=token, headers=headers)
     assert made.json()["status"] == "ok"
     assert revoke(ticket)["status"] == "busy"
     assert "rotated" in names()

@@ -9,7 +9,7 @@ from typing import Annotated
 
 from fastapi import Depends, FastAPI, Header, Query, Request
 from fastapi.responses import JSONResponse, StreamingResponse
-from tallyhall import AsyncClient, AsyncReservation, Refused, record_key
+from tallyhall import AsyncClient, AsyncReservation, Refused
 
 # Short, so that a worker that dies frees its holds soon. The client keeps extending them.
 HOLD_SECONDS = 3
@@ -38,9 +38,9 @@ app = FastAPI(lifespan=lifespan)
 async def refuse(request: Request, refusal: Refused) -> JSONResponse:
     status = refusal.answer.status
     if refusal.answer.hold == "expired":
-        # An outage can expire a first request's hold too. Then no stream was recorded.
-        workspace, key = request.query_params["workspace"], record_key(str(refusal.answer.key))
-        status = "conflict" if await tallyhall.lookup(workspace, key) else "expired"
+        # An outage can expire a first request's hold too. Then nothing was billed.
+        found = await tallyhall.lookup(request.query_params["workspace"], str(refusal.answer.key))
+        status = "conflict" if any(found.billed.values()) else "expired"
     is_repeat = status in KEY_IS_USED and "idempotency-key" in request.headers
     return JSONResponse({"status": status}, 409 if is_repeat else CODES.get(status, 503))
 

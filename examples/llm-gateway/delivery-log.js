@@ -7,8 +7,8 @@ const PIECE_BYTES = 1 << 20;
 const PASSING = new Set(["moving", "busy", "unknown", "unauthorized"]);
 
 /**
- * The gateway's own account of what it delivered, as lines of JSON. A gateway that is killed cannot
- * settle its streams, so the next one to open the file does. Only one may have it open.
+ * The gateway's own account of what it delivered, as lines of JSON. A gateway that is killed has not
+ * reported its last second, so the next one to open the file does. Only one may have it open.
  */
 export class DeliveryLog {
   #file;
@@ -58,11 +58,16 @@ export class DeliveryLog {
     await Promise.all(
       streams.map(async ({ workspace, key, tokens, at }) => {
         const firstSentAt = at && new Date(at);
-        let answer = await tallyhall.commit(workspace, key, { tokens }, { firstSentAt });
+        let answer = await tallyhall.report(
+          workspace,
+          key,
+          { tokens },
+          { final: true, firstSentAt },
+        );
         const { status, hold } = answer;
         const isMissing = status === "not_found" || (status === "conflict" && !hold);
-        // Without a time, as in a log of 0.4.0, a missing hold may have been billed and forgotten.
-        if (status === "expired" || hold === "released" || (isMissing && firstSentAt)) {
+        // Without a time, a missing hold may have been billed and forgotten.
+        if (hold === "released" || (isMissing && firstSentAt)) {
           const options = { key: await recordKey(key), firstSentAt };
           answer = await tallyhall.record(workspace, { tokens }, options);
         }

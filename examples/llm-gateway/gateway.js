@@ -1,5 +1,5 @@
 import { createServer } from "node:http";
-import { RefusedError, recordKey } from "tallyhall";
+import { RefusedError } from "tallyhall";
 
 /** Short, so that a gateway that dies frees its holds soon. The client keeps extending them. */
 const HOLD_MS = 3_000;
@@ -16,7 +16,7 @@ const KEY_IS_USED = ["allowed", "conflict", "mismatch"];
 
 /**
  * Serves `GET /chat?workspace=&prompt=&max_tokens=`, and bills for exactly what it delivered.
- * `log` is a `DeliveryLog`, without which a crash leaves the open streams unbilled.
+ * `log` is a `DeliveryLog`, without which a crash loses each open stream's last second.
  */
 export function createGateway(tallyhall, modelUrl, log) {
   return createServer(async (request, response) => {
@@ -114,9 +114,9 @@ async function refusalOf(tallyhall, workspace, error) {
   if (answer.hold !== "expired") {
     return answer.status;
   }
-  // An outage can expire a first request's hold too. Then no stream was recorded.
-  const record = await tallyhall.lookup(workspace, await recordKey(answer.key));
-  return record.status === "found" ? "conflict" : "expired";
+  // An outage can expire a first request's hold too. Then nothing was billed.
+  const { billed } = await tallyhall.lookup(workspace, answer.key);
+  return billed?.tokens > 0 ? "conflict" : "expired";
 }
 
 function fail(response, status, givenKey) {

@@ -1,5 +1,5 @@
 // Makes the scenarios' calls through the TypeScript client.
-import { existsSync, mkdirSync } from "node:fs";
+import { appendFileSync, existsSync, mkdirSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client, RefusedError } from "tallyhall";
@@ -33,6 +33,13 @@ async function scope(client, fields) {
         },
         extend: () => hold.extend(90_000),
         wait: () => wait(fields.gate),
+        stream: async () => {
+          for (;;) {
+            actions.use();
+            appendFileSync(`${fields.gate}/work`, ".");
+            await sleep(10);
+          }
+        },
         close: () => client.close(),
         twin: async () =>
           Object.assign(result, { twin: await scope(client, { ...fields, steps: [] }) }),
@@ -86,6 +93,7 @@ for await (const line of createInterface({ input: process.stdin })) {
     charge: () => client.charge(workspace, amounts, options),
     reserve: () => client.reserve(workspace, amounts, { ...options, ttlMs, owner }),
     commit: () => client.commit(workspace, key, amounts),
+    report: () => client.report(workspace, key, amounts, { final: fields.final, ttlMs }),
     record: () => client.record(workspace, amounts, { key }),
     release: () => client.release(workspace, key),
     extend: () => client.extend(workspace, key, ttlMs),

@@ -37,6 +37,19 @@ def wait_at(gate: Path) -> bool:
     return not (gate / "open").exists()
 
 
+async def work_for_ever(hold: Any, marks: Path, *, rests: bool) -> None:
+    """A token every 10 ms, each with a byte in the file."""
+    file = os.open(marks, os.O_WRONLY | os.O_CREAT)
+    while True:
+        hold.use("tokens", 1)
+        os.write(file, b".")
+        until = time.monotonic() + 0.01
+        if rests:
+            await asyncio.sleep(0.01)
+        while time.monotonic() < until:
+            pass
+
+
 def cancel_after(seconds: float) -> None:
     """As a cancelled task for the async client, and as Ctrl-C for the blocking one."""
     task = asyncio.current_task()
@@ -90,6 +103,8 @@ async def scope(
                     case "wait":
                         while wait_at(Path(gate)):  # noqa: ASYNC110
                             await asyncio.sleep(0.01)
+                    case "stream" | "spin":
+                        await work_for_ever(hold, Path(gate) / "work", rests=step == "stream")
                     case "close":
                         await finish(client.aclose() if IS_ASYNC else client.close())
                     case "twin":

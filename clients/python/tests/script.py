@@ -1,6 +1,8 @@
 """A transport that answers as a test says."""
 
 import json
+import time
+from collections.abc import Callable
 from typing import Any
 
 import httpx
@@ -14,6 +16,9 @@ AT = "2027-01-01T00:00:00Z"
 ONE = {"tokens": 1}
 ALLOWED = {"status": "allowed", "decided_at": AT, "hold": "open", "expires_at": AT}
 COMMITTED = {"status": "committed", "amounts": ONE}
+REPORTED = {"status": "reported", "amounts": ONE, "hold": "open", "expires_at": AT}
+EXTENDED = {"status": "extended", "expires_at": AT}
+GONE = {"status": "conflict", "message": "no", "hold": "released"}
 RELEASED = {"status": "released"}
 BUSY = {"status": "busy", "message": "busy", "retry_after_ms": 1}
 UNKNOWN = BUSY | {"status": "unknown"}
@@ -23,6 +28,20 @@ URLS = ["http://a.invalid", "http://b.invalid"]
 
 def refusal(status: str) -> dict[str, str]:
     return {"status": status, "message": "no"}
+
+
+def agree(body: dict[str, Any]) -> dict[str, Any]:
+    """To any call of a scope after its reserve."""
+    if "amounts" not in body:
+        return EXTENDED if "ttl_ms" in body else RELEASED
+    return (REPORTED if "ttl_ms" in body else COMMITTED) | {"amounts": body["amounts"]}
+
+
+def until(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + 30
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
 
 
 def echo_of(call: dict[str, Any]) -> dict[str, Any]:
@@ -66,6 +85,11 @@ class Script(httpx.MockTransport):
 
     def bodies(self) -> list[Any]:
         return [json.loads(request.content) for request in self.requests]
+
+    def reports(self, *, final: bool) -> list[int]:
+        """The totals of `tokens`."""
+        sent = [json.loads(it.content) for it in self.requests if it.url.path == "/v1/report"]
+        return [body["amounts"]["tokens"] for body in sent if body.get("final", False) == final]
 
     def calls(self) -> list[str]:
         return [request.url.path.removeprefix("/v1/") for request in self.requests]

@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import re
 import socket
 import subprocess
 import sys
@@ -14,11 +13,12 @@ from typing import Any
 
 import httpx
 import pytest
-from script import ALLOWED, COMMITTED, ONE, RELEASED, echo_of, start_of_logged
-from tallyhall import Answer, AsyncClient, Bill, Client, record_key
+from script import ALLOWED, ONE, agree, echo_of, start_of_logged, until
+from tallyhall import Answer, AsyncClient, Bill, Client, _scope
 from tallyhall._batching import batch
 
-SETTLED: dict[str, Any] = {"commit": COMMITTED, "record": COMMITTED, "release": RELEASED}
+# A crowded machine must add no running report.
+IMPORT = "import tallyhall; tallyhall._scope.FIRST_REPORT_SECONDS = 600"
 
 
 class Node(ThreadingHTTPServer):
@@ -33,7 +33,7 @@ class Node(ThreadingHTTPServer):
         self.requests: list[tuple[str, str | None]] = []
 
     def run(self, program: str) -> None:
-        start = f"import asyncio, httpx, os, sys, threading, tallyhall; url = {self.url!r}\n"
+        start = f"import asyncio, httpx, os, sys, threading; {IMPORT}; url = {self.url!r}\n"
         subprocess.run([sys.executable, "-c", start + program], check=True, timeout=60)
 
 
@@ -49,7 +49,9 @@ class Handler(BaseHTTPRequestHandler):
         ]
         self.server.requests.append((self.path, self.headers["authorization"]))
         answers = [
-            SETTLED.get(call["op"], ALLOWED) | echo_of(call) | {"index": index}
+            (ALLOWED if call["op"] in ("charge", "reserve") else agree(call))
+            | echo_of(call)
+            | {"index": index}
             for index, call in enumerate(calls)
         ]
         body = "".join(json.dumps(answer) + "\n" for answer in answers).encode()
@@ -98,7 +100,7 @@ with tallyhall.Client(url).reservation("w", {ONE}):
         sys.exit()
     assert os.wait()[1] == 0
 """)
-    assert [path for path, _, _ in node.calls] == ["/v1/reserve", "/v1/commit"]
+    assert [path for path, _, _ in node.calls] == ["/v1/reserve", "/v1/report"]
 
 
 def test_a_process_that_exits_settles_the_holds_of_its_daemon_threads(node: Node) -> None:
@@ -112,7 +114,7 @@ def work():
 threading.Thread(target=work, daemon=True).start()
 started.wait()
 """)
-    assert [path for path, _, _ in node.calls] == ["/v1/reserve", "/v1/commit"]
+    assert [path for path, _, _ in node.calls] == ["/v1/reserve", "/v1/report"]
 
 
 def test_an_exit_from_inside_a_task_bills_every_stream(node: Node) -> None:
@@ -129,7 +131,7 @@ async def main():
     await asyncio.gather(*map(stream, "abcde"))
 asyncio.run(main())
 """)
-    assert {name for path, name, _ in node.calls if path == "/v1/commit"} == set("abcde")
+    assert {name for path, name, _ in node.calls if path == "/v1/report"} == set("abcde")
 
 
 def test_a_forked_worker_settles_once_its_threads_have_ended(node: Node) -> None:
@@ -149,14 +151,14 @@ worker = multiprocessing.get_context("fork").Process(target=work)
 worker.start()
 worker.join()
 """)
-    assert {name for path, name, _ in node.calls if path == "/v1/commit"} == {"first", "later"}
+    assert {name for path, name, _ in node.calls if path == "/v1/report"} == {"first", "later"}
 
 
 def test_a_later_exit_hook_does_not_wait_out_an_outage_for_each_use(node: Node) -> None:
     program = f"""
 import atexit, httpx
 atexit.register(lambda: [hold.use("tokens", 1) for _ in range(5)])
-import tallyhall
+{IMPORT}
 class Transport(httpx.HTTPTransport):
     def handle_request(self, request):
         print(request.url.path)
@@ -168,16 +170,16 @@ hold = (scope := client.stream_reservation("w", {ONE})).__enter__()
 """
     command = [sys.executable, "-c", program]
     run = subprocess.run(command, check=True, timeout=60, capture_output=True, text=True)
-    assert set(run.stdout.split()) == {"/v1/reserve", "/v1/commit"}
-    assert run.stderr.count(f"amounts={ONE}") == 5
+    assert set(run.stdout.split()) == {"/v1/reserve", "/v1/report"}
+    assert [f"{{'tokens': {n}}}" in run.stderr for n in range(1, 6)] == [True] * 5
 
 
-def test_an_exit_wakes_all_its_clients_before_it_waits_for_one(node: Node) -> None:
+def test_an_exit_bills_all_its_clients_side_by_side(node: Node) -> None:
     node.run(f"""
 all_commit = threading.Barrier(3)
 class Transport(httpx.HTTPTransport):
     def handle_request(self, request):
-        if request.url.path == "/v1/commit":
+        if request.url.path == "/v1/report":
             all_commit.wait()
         return super().handle_request(request)
 clients = [tallyhall.Client(url, transport=Transport(), timeout=600) for _ in range(3)]
@@ -185,14 +187,14 @@ scopes = [client.stream_reservation("w", {ONE}, ttl=600) for client in clients]
 for scope in scopes:
     scope.__enter__().use("tokens", 1)
 """)
-    assert [path for path, _, _ in node.calls].count("/v1/commit") == 3
+    assert [path for path, _, _ in node.calls].count("/v1/report") == 3
 
 
-def test_an_exit_in_an_outage_waits_for_two_clients_and_logs_the_others(node: Node) -> None:
+def test_an_exit_in_an_outage_tries_and_logs_every_clients_bill(node: Node) -> None:
     program = f"""
-import asyncio, httpx, tallyhall
+import asyncio, httpx; {IMPORT}
 def refuse(transport, request):
-    print(request.headers["authorization"].split()[-1])
+    print(request.headers["authorization"].split()[-1] + "\\n", end="")
     raise httpx.ConnectError("down")
 httpx.HTTPTransport.handle_request = refuse
 clients = [tallyhall.AsyncClient({node.url!r}, token=f"t{{n}}", timeout=3) for n in range(4)]
@@ -203,7 +205,7 @@ for scope in scopes:
 """
     command = [sys.executable, "-c", program]
     run = subprocess.run(command, check=True, timeout=60, capture_output=True, text=True)
-    assert len(set(run.stdout.split())) == 2
+    assert len(set(run.stdout.split())) == 4
     assert run.stderr.count(f"amounts={ONE}") == 4
 
 
@@ -211,23 +213,23 @@ def test_what_a_later_exit_hook_counts_is_billed(node: Node) -> None:
     program = f"""
 import atexit
 atexit.register(lambda: hold.use("tokens", 1))
-import tallyhall
+{IMPORT}
 hold = (scope := tallyhall.Client({node.url!r}).stream_reservation("w", {ONE})).__enter__()
 """
     subprocess.run([sys.executable, "-c", program], check=True, timeout=60)
-    assert [path for path, _, _ in node.calls] == ["/v1/reserve", "/v1/commit", "/v1/record"]
+    assert [path for path, _, _ in node.calls] == ["/v1/reserve", "/v1/report", "/v1/report"]
 
 
 def test_a_daemon_threads_scope_that_succeeds_after_the_last_bills_is_logged(node: Node) -> None:
-    """The process ends while the record is on its way."""
+    """The process ends while the report is on its way."""
     program = f"""
 import atexit, httpx, threading
 started, may_end, recording = threading.Event(), threading.Event(), threading.Event()
 atexit.register(lambda: (may_end.set(), recording.wait()))
-import tallyhall
+{IMPORT}
 class Transport(httpx.HTTPTransport):
     def handle_request(self, request):
-        if request.url.path == "/v1/record":
+        if may_end.is_set():
             recording.set()
             threading.Event().wait()
         return super().handle_request(request)
@@ -240,14 +242,14 @@ started.wait()
 """
     command = [sys.executable, "-c", program]
     log = subprocess.run(command, check=True, timeout=60, capture_output=True, text=True).stderr
-    assert start_of_logged(Bill("record", "w", record_key("k"), ONE)) in log
+    assert start_of_logged(Bill("report", "w", "k", ONE)) in log
 
 
-def test_a_daemon_threads_use_after_the_last_bills_is_logged_as_a_new_record(node: Node) -> None:
+def test_a_daemon_threads_use_after_the_last_bills_is_logged(node: Node) -> None:
     program = f"""
 import atexit, threading
 atexit.register(lambda: (may_use.set(), thread.join(), print(*hold.log_lines)))
-import tallyhall
+{IMPORT}
 scope = tallyhall.Client({node.url!r}).stream_reservation("w", {ONE}, key="k")
 hold, may_use = scope.__enter__(), threading.Event()
 thread = threading.Thread(target=lambda: (may_use.wait(), hold.use("tokens", 1)), daemon=True)
@@ -255,9 +257,8 @@ thread.start()
 """
     command = [sys.executable, "-c", program]
     run = subprocess.run(command, check=True, timeout=60, capture_output=True, text=True)
-    (key,) = re.findall(r"call='record', workspace='w', key='([^']+)'", run.stderr)
-    assert key != "k"
-    assert key in run.stdout
+    assert start_of_logged(Bill("report", "w", "k", ONE)) in run.stderr
+    assert '"amounts": {"tokens": 1}' in run.stdout
 
 
 def test_a_green_thread_leaves_the_processs_signals_alone(node: Node) -> None:
@@ -286,20 +287,90 @@ assert not signal.pthread_sigmask(signal.SIG_BLOCK, ())
 """)
 
 
-def test_expected_to_fail_a_scope_on_another_thread_cannot_take_sigterm(node: Node) -> None:
-    """A known issue: once the caller's thread starts none, this fails, and should demand that."""
-    node.run(f"""
-starters, start = [], threading.Thread.start
-threading.Thread.start = lambda new: starters.append(threading.current_thread()) or start(new)
-client = tallyhall.Client(url)
-def work():
+@pytest.mark.parametrize(
+    "is_idle",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="an idle client must start its threads"
+            ),
+        ),
+    ],
+)
+def test_a_scope_on_another_thread_leaves_sigterm_to_the_main_one(
+    node: Node, is_idle: bool
+) -> None:
+    """Linux can give a process's signal to a thread that starts another, so this test does.
+
+    The handler then waits until the main thread wakes by itself.
+    """
+    program = f"""
+import os, signal, sys, threading, time; {IMPORT}
+tallyhall._http.blocking_sender._IDLE_THREAD_SECONDS = 600
+signal.signal(signal.SIGTERM, lambda *_: print(has_woken_by_itself.is_set()) or sys.exit())
+client, has_woken_by_itself = tallyhall.Client({node.url!r}), threading.Event()
+if {not is_idle}:
     with client.reservation("w", {ONE}):
         pass
-caller = threading.Thread(target=work)
+start, takers = threading.Thread.start, []
+def start_and_take_signal(thread):
+    if threading.current_thread() is caller and not takers:
+        takers.append(signal.pthread_kill(caller.ident, signal.SIGTERM))
+    start(thread)
+def work():
+    while sys._current_frames()[threading.main_thread().ident].f_code.co_name != "sleep":
+        time.sleep(0.01)
+    time.sleep(0.2)
+    threading.Thread.start = start_and_take_signal
+    with client.stream_reservation("w", {ONE}) as hold:
+        hold.use("tokens", 1)
+        if not takers:
+            os.kill(os.getpid(), signal.SIGTERM)
+        time.sleep(5)
+        has_woken_by_itself.set()
+        asleep.release()
+        threading.Event().wait()
+def sleep():
+    asleep.acquire()
+asleep, caller = threading.Lock(), threading.Thread(target=work, daemon=True)
+asleep.acquire()
 caller.start()
-caller.join()
-assert caller in starters
-""")
+sleep()
+"""
+    command = [sys.executable, "-c", program]
+    run = subprocess.run(command, check=True, timeout=60, capture_output=True, text=True)
+    assert (run.stdout.split(), node.calls[-1][0]) == (["False"], "/v1/report")
+
+
+@pytest.mark.parametrize("turns", range(20))
+def test_a_loop_that_ends_at_any_moment_leaves_no_hold(node: Node, turns: int) -> None:
+    async def stream() -> None:
+        async with AsyncClient(node.url).reservation("w", ONE, key="left"):
+            await asyncio.Event().wait()
+
+    async def leave() -> object:
+        task = asyncio.create_task(stream())
+        for _ in range(turns):
+            await asyncio.sleep(0)
+        return task
+
+    asyncio.run(leave())
+    until(lambda: all(scope.key != "left" for scope in _scope.unsettled.copy()))
+    assert not node.calls or "/v1/release" in [path for path, _, _ in node.calls]
+
+
+def test_work_is_reported_while_its_event_loop_is_blocked(
+    node: Node, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def work() -> None:
+        async with AsyncClient(node.url).stream_reservation("w", ONE) as hold:
+            hold.use("tokens", 1)
+            until(lambda: node.calls[-1][0] == "/v1/report")
+
+    monkeypatch.setattr(_scope, "FIRST_REPORT_SECONDS", 0.01)
+    asyncio.run(work())
 
 
 def test_a_signal_at_any_step_of_a_call_leaves_the_client_working(node: Node) -> None:
@@ -336,7 +407,7 @@ def refuse(thread):
 threading.Thread.start = refuse
 client.close()
 """)
-    assert [path for path, _, _ in node.calls].count("/v1/commit") == 20
+    assert [path for path, _, _ in node.calls].count("/v1/report") == 20
 
 
 def test_the_async_client_keeps_a_urls_path_and_password_and_obeys_a_proxy(

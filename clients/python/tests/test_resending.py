@@ -8,7 +8,7 @@ from typing import Any
 import httpx
 import pytest
 from script import ALLOWED, BUSY, LOST, ONE, UNKNOWN, URLS, Script, refusal
-from tallyhall import Answer
+from tallyhall import Answer, Client
 from tallyhall._batching.batcher import Batcher
 from tallyhall._batching.entry import Attempt
 from tallyhall._call import Call
@@ -196,3 +196,25 @@ def test_a_dotted_workspace_goes_in_the_query() -> None:
     script = Script({"status": "ok", "usage": []})
     assert script.client().usage("../..")
     assert script.requests[0].url.raw_path == b"/v1/workspaces/-/usage?workspace=..%2F.."
+
+
+def test_a_ticket_is_no_success_and_is_used_at_once() -> None:
+    ticket = {"status": "ticket", "ticket": "7", "message": "resend"}
+    script = Script(ticket, refusal("conflict"))
+    assert script.client().delete_limit("w", "tokens").status == "conflict"
+    sent = [(it.headers["tallyhall-ticket"], it.headers["prefer"]) for it in script.requests]
+    assert sent == [("none", "ticket-ok"), ("7", "ticket-ok")]
+    assert Script(ticket).client(timeout=0.2).delete_limit("w", "t").status in ("busy", "unknown")
+
+
+def test_the_highest_epoch_goes_with_every_request() -> None:
+    epochs, sent = iter(["0", "3", "2", "x", ""]), []
+
+    def answer(request: httpx.Request) -> httpx.Response:
+        sent.append(request.headers.get("tallyhall-epoch"))
+        headers = {"Tallyhall-Epoch": next(epochs)}
+        return httpx.Response(200, json={"status": "ok", "usage": []}, headers=headers)
+
+    client = Client("http://a.invalid", transport=httpx.MockTransport(answer))
+    assert all(client.usage("w") for _ in range(5))
+    assert sent == [None, None, "3", "3", "3"]

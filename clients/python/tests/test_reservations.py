@@ -5,14 +5,25 @@ import json
 import threading
 from collections.abc import AsyncIterator
 from contextlib import suppress
-from datetime import datetime
+from datetime import UTC, datetime, timedelta
 from typing import Any
 
 import pytest
-from script import ALLOWED, AT, BUSY, COMMITTED, LOST, RELEASED, Script
-from tallyhall import Answer, Refused, Status, Unbilled, record_key
-from tallyhall._calls import CallBuilder
-from tallyhall._tally import Tally
+from script import (
+    ALLOWED,
+    AT,
+    BUSY,
+    COMMITTED,
+    GONE,
+    LOST,
+    RELEASED,
+    REPORTED,
+    Script,
+    agree,
+    refusal,
+    until,
+)
+from tallyhall import Refused, Unbilled, _scope, record_key
 
 NINE = {"tokens": 9}
 
@@ -36,29 +47,8 @@ def test_a_cancelled_task_still_commits_what_it_used() -> None:
 
     with pytest.raises(TimeoutError):
         asyncio.run(stream())
-    assert script.calls() == ["reserve", "commit"]
+    assert script.calls() == ["reserve", "report"]
     assert script.bodies()[1]["amounts"] == {"tokens": 4}
-
-
-@pytest.mark.parametrize("turns", range(40))
-def test_a_loop_that_ends_at_any_moment_leaves_no_hold(turns: int) -> None:
-    def node(body: Any) -> object:
-        return ALLOWED if "amounts" in body else RELEASED
-
-    script = Script(LOST, node) if turns % 2 else Script(node)
-
-    async def stream() -> None:
-        async with script.async_client().reservation("w", NINE):
-            await asyncio.Event().wait()
-
-    async def leave() -> object:
-        task = asyncio.create_task(stream())
-        for _ in range(turns // 2):
-            await asyncio.sleep(0)
-        return task
-
-    asyncio.run(leave())
-    assert script.calls()[-1:] == (["release"] if script.requests else [])
 
 
 def test_a_stream_that_is_left_unfinished_is_settled_when_its_loop_ends() -> None:
@@ -74,17 +64,15 @@ def test_a_stream_that_is_left_unfinished_is_settled_when_its_loop_ends() -> Non
         return tokens
 
     asyncio.run(leave())
-    assert script.calls() == ["reserve", "commit"]
+    assert script.calls() == ["reserve", "report"]
 
 
 def test_a_settlement_that_times_out_is_resent_until_it_is_billed() -> None:
     healed, billed = threading.Event(), threading.Event()
 
-    def node(body: Any) -> object:
+    def node(_: Any) -> object:
         if not healed.is_set():
             return BUSY
-        if body["key"] == "k":
-            return {"status": "expired"}
         billed.set()
         return COMMITTED
 
@@ -96,8 +84,8 @@ def test_a_settlement_that_times_out_is_resent_until_it_is_billed() -> None:
         healed.set()
         assert billed.wait(30)
     assert hold.settlement
-    assert script.calls()[-1] == "record"
-    assert script.bodies()[-1].items() >= {"key": record_key("k"), "amounts": {"tokens": 4}}.items()
+    assert set(script.reports(final=True)) == {4}
+    assert len({body["first_sent_at"] for body in script.bodies()[1:]}) == 1
 
 
 @pytest.mark.parametrize("is_ours", [True, False])
@@ -130,26 +118,7 @@ def test_a_total_that_could_not_be_committed_is_refused_as_it_is_used() -> None:
     assert script.bodies()[1]["amounts"] == {"tokens": 2**53 - 1}
 
 
-@pytest.mark.parametrize("status", ["committed", "expired"])
-def test_waiting_work_is_logged_as_it_will_be_recorded(status: Status) -> None:
-    tally = Tally(CallBuilder().reserve("w", NINE, key="k"), releases_unused=True)
-    tally.used = {"tokens": 3}
-    commit = tally.next_call()
-    assert commit
-    tally.used, tally.succeeded = {"tokens": 7}, True
-    lines = [json.loads(line) for line in tally.log_lines()]
-    tally.conclude(commit, Answer(status))
-    records = {}
-    while call := tally.next_call():
-        records[call.key] = call.body["amounts"]
-        tally.conclude(call, Answer("committed"))
-    assert [(it["op"], it["amounts"]["tokens"]) for it in lines] == [("commit", 3), ("record", 4)]
-    assert records[lines[1]["key"]] == {"tokens": 4}
-    assert [it["answered"] for it in lines] == [False, False]
-    assert not any("answered" in line for line in tally.log_lines())
-
-
-def test_a_resent_commit_that_is_not_found_does_not_become_a_record() -> None:
+def test_a_resent_report_that_is_not_found_does_not_become_a_record() -> None:
     emptied, refused = threading.Event(), threading.Event()
 
     def node(_: Any) -> object:
@@ -174,14 +143,100 @@ def test_work_is_recorded_if_a_restored_cluster_lacks_its_hold() -> None:
     assert script.bodies()[-1]["key"] == record_key("k")
 
 
-def test_later_work_does_not_take_the_record_key_of_a_commit_logged_unanswered() -> None:
-    tally = Tally(CallBuilder().reserve("w", NINE, key="k"), releases_unused=True)
-    tally.used = {"tokens": 3}
-    commit = tally.next_call()
-    assert commit
-    tally.log_lines()
-    tally.conclude(commit, Answer("committed"))
-    tally.used = {"tokens": 6}
-    rest = tally.next_call()
-    assert rest
-    assert rest.key != record_key("k")
+@pytest.fixture
+def reporting(monkeypatch: pytest.MonkeyPatch) -> Script:
+    monkeypatch.setattr(_scope, "FIRST_REPORT_SECONDS", 0.01)
+    monkeypatch.setattr(_scope, "REPORT_SECONDS", 0.01)
+    return Script(ALLOWED, agree)
+
+
+def lines_of(hold: Any) -> list[tuple[Any, ...]]:
+    lines = [json.loads(line) for line in hold.log_lines]
+    return [
+        (it["op"], it["amounts"]["tokens"], it["decided_at"][:4], it.get("answered", True))
+        for it in lines
+    ]
+
+
+def test_totals_are_reported_once_each_time_they_change(reporting: Script) -> None:
+    with reporting.client().stream_reservation("w", NINE | {"images": 1}, ttl=600) as hold:
+        hold.use("tokens", 2)
+        until(lambda: reporting.reports(final=False) == [2])
+        hold.use("tokens", 3)
+        until(lambda: reporting.reports(final=False) == [2, 5])
+    assert reporting.calls() == ["reserve", "report", "report", "report"]
+    _, running, _, final = reporting.bodies()
+    assert (running["amounts"], running["ttl_ms"]) == ({"tokens": 2, "images": 0}, 600_000)
+    assert (final["amounts"], final["final"]) == ({"tokens": 5, "images": 0}, True)
+
+
+def test_a_report_that_had_no_answer_is_sent_again(reporting: Script) -> None:
+    reporting.outcomes = (ALLOWED, BUSY)
+    with reporting.client(timeout=0.3).stream_reservation("w", NINE) as hold:
+        hold.use("tokens", 2)
+        until(lambda: len({body["first_sent_at"] for body in reporting.bodies()[1:]}) > 1)
+        reporting.outcomes = (agree,)
+
+
+@pytest.mark.parametrize(("used", "billed"), [(4, 10), (None, 9)])
+def test_a_resumed_hold_counts_on_from_what_was_reported(used: int | None, billed: int) -> None:
+    script = Script(ALLOWED | {"replayed": True}, REPORTED | {"amounts": {"tokens": 6}}, agree)
+    with script.client().reservation("w", NINE, key="k", owner="job") as hold:
+        if used:
+            hold.use("tokens", used)
+    assert (script.reports(final=False), script.reports(final=True)) == ([0], [billed])
+
+
+def test_a_resumed_hold_that_fails_keeps_what_was_reported() -> None:
+    script = Script(ALLOWED | {"replayed": True}, REPORTED | {"amounts": {"tokens": 6}}, agree)
+    with pytest.raises(KeyError), script.client().reservation("w", NINE, key="k", owner="job"):
+        raise KeyError
+    assert script.reports(final=True) == [6]
+
+
+def test_work_after_a_record_is_recorded_by_itself() -> None:
+    script = Script(ALLOWED, GONE, agree)
+    client = script.client()
+    with client.reservation("w", NINE, key="k") as hold:
+        hold.use("tokens", 3)
+        client.close()
+        hold.use("tokens", 4)
+    assert script.calls() == ["reserve", "report", "record", "record"]
+    first, second = script.bodies()[2:]
+    assert (first["key"], first["amounts"]) == (record_key("k"), {"tokens": 3})
+    assert (second["key"] in ("k", first["key"]), second["amounts"]) == (False, {"tokens": 4})
+    assert [line[:2] for line in lines_of(hold)] == [("release", 9), ("record", 3), ("record", 4)]
+
+
+def test_the_log_has_a_line_for_each_time_of_billing() -> None:
+    script = Script(ALLOWED, COMMITTED, COMMITTED | {"decided_at": "2031-01-01T00:00:00Z"})
+    client = script.client()
+    with client.reservation("w", NINE, key="k") as hold:
+        hold.use("tokens", 3)
+        client.close()
+        hold.use("tokens", 4)
+        assert lines_of(hold) == [("report", 3, "2027", True), ("report", 7, "2027", False)]
+    assert lines_of(hold) == [("report", 3, "2027", True), ("report", 7, "2031", True)]
+    assert hold.decided_at == datetime(2031, 1, 1, tzinfo=UTC)
+
+
+@pytest.mark.parametrize(("answer", "lines"), [(BUSY, 1), (refusal("forbidden"), 0)])
+def test_only_a_bill_that_may_have_been_made_has_a_line(answer: object, lines: int) -> None:
+    client = Script(ALLOWED, answer).client(timeout=0.1)
+    with pytest.raises(Refused), client.reservation("w", NINE) as hold:
+        hold.use("tokens", 4)
+    with suppress(Unbilled):
+        client.close()
+    assert lines_of(hold) == [("report", 4, "2027", False)] * lines
+
+
+@pytest.mark.parametrize(("hours", "is_dated_back"), [(0.5, False), (30, True)])
+def test_a_bill_is_as_old_as_a_hold_that_expired_long_ago(
+    hours: float, is_dated_back: bool
+) -> None:
+    """Or a cluster that has billed the key and forgotten it would have the work recorded again."""
+    expired = (datetime.now(UTC) - timedelta(hours=hours)).isoformat()
+    script = Script(ALLOWED | {"expires_at": expired}, agree)
+    with script.client().reservation("w", NINE) as hold:
+        hold.use("tokens", 4)
+    assert (script.bodies()[1]["first_sent_at"] == expired) == is_dated_back

@@ -2,13 +2,11 @@
 
 import asyncio
 import threading
-import time
-from collections.abc import AsyncIterator, Callable, Generator
-from typing import Any
+from collections.abc import AsyncIterator, Generator
 
 import pytest
-from script import ALLOWED, AT, COMMITTED, Script
-from tallyhall import _blocking, _hold_keeper, record_key
+from script import ALLOWED, COMMITTED, Script, agree, until
+from tallyhall import _scope
 
 NINE = {"tokens": 9}
 TTL = 0.3
@@ -16,25 +14,17 @@ TTL = 0.3
 
 @pytest.fixture
 def script(monkeypatch: pytest.MonkeyPatch) -> Script:
-    monkeypatch.setattr(_hold_keeper, "MIN_IDLE_SECONDS", 0)
-    extended = {"status": "extended", "expires_at": AT}
-    return Script(ALLOWED, lambda body: extended if "ttl_ms" in body else COMMITTED)
+    monkeypatch.setattr(_scope, "MIN_IDLE_SECONDS", 0)
+    monkeypatch.setattr(_scope, "FIRST_REPORT_SECONDS", 0.1)
+    return Script(ALLOWED, agree)
 
 
-def bills(script: Script) -> list[tuple[str, Any]]:
-    bodies = script.bodies()
-    return [(each["key"], each["amounts"]["tokens"]) for each in bodies if "ttl_ms" not in each]
+def bills(script: Script) -> list[int]:
+    return script.reports(final=True)
 
 
-def until(condition: Callable[[], object]) -> None:
-    deadline = time.monotonic() + 30
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.01)
-
-
-# Settled when dropped, again when dropped a second time, and the rest at the end.
-BILLS = [("k", 1), (record_key("k"), 2), (record_key(record_key("k")), 3)]
+# Settled when dropped, again when dropped a second time, and once more at the end.
+BILLS = [1, 3, 6]
 
 
 @pytest.mark.parametrize("scope", ["reservation", "stream_reservation"])
@@ -42,7 +32,7 @@ def test_an_abandoned_stream_is_billed_and_so_is_what_follows(script: Script, sc
     client = script.client()
 
     def reply() -> Generator[None, None, None]:
-        with getattr(client, scope)("w", NINE, key="k", ttl=TTL) as hold:
+        with getattr(client, scope)("w", NINE, key="dropped", ttl=TTL) as hold:
             for amount in (1, 2):
                 hold.use("tokens", amount)
                 yield
@@ -51,7 +41,7 @@ def test_an_abandoned_stream_is_billed_and_so_is_what_follows(script: Script, sc
     stream = reply()
     for count in (1, 2):
         next(stream)
-        until(lambda: all(each.home is not client for each in _blocking._kept.copy().values()))
+        until(lambda: all(each.key != "dropped" for each in _scope.unsettled.copy()))
         assert bills(script) == BILLS[:count]
     assert list(stream) == []
     assert bills(script) == BILLS
@@ -86,10 +76,10 @@ def test_silence_keeps_the_hold_if_it_was_announced_or_nothing_was_counted(
             hold.use("tokens", 9)
         until(lambda: script.calls().count("extend") > 6)
         assert bills(script) == []
-    assert bills(script) == [("k", 9)]
+    assert bills(script) == [9]
 
 
-def test_a_generator_can_be_collected_on_a_thread_that_its_keeper_needs() -> None:
+def test_a_generator_can_be_collected_on_a_thread_that_its_bill_needs() -> None:
     script = Script(ALLOWED, COMMITTED)
     client = script.client()
 
@@ -104,7 +94,7 @@ def test_a_generator_can_be_collected_on_a_thread_that_its_keeper_needs() -> Non
 
     next(stream := reply())
     collected = threading.Event()
-    client._sender()._post(collect)
+    client._blocking_sender()._post(collect)
     assert collected.wait(30)
     client.close()
-    assert bills(script) == [("k", 1)]
+    assert bills(script) == [1]

@@ -6,23 +6,16 @@ import time
 from dataclasses import asdict
 
 import pytest
-from script import ALLOWED, BUSY, COMMITTED, LOST, Script, refusal, start_of_logged
+from script import ALLOWED, BUSY, COMMITTED, GONE, LOST, Script, refusal, start_of_logged
 from tallyhall import Bill, Refused, Unbilled, record_key
 
 NINE = {"tokens": 9}
-COMMIT = Bill("commit", "w", "k", {"tokens": 4})
+REPORT = Bill("report", "w", "k", {"tokens": 4})
 
 
-@pytest.mark.parametrize(
-    ("outcomes", "bill"),
-    [
-        ([BUSY], COMMIT),
-        ([LOST], COMMIT),
-        ([{"status": "expired"}, BUSY], Bill("record", "w", record_key("k"), {"tokens": 4})),
-    ],
-)
+@pytest.mark.parametrize("outcomes", [[BUSY], [LOST], [GONE, BUSY]])
 def test_closing_raises_and_logs_what_it_gave_up(
-    outcomes: list[object], bill: Bill, caplog: pytest.LogCaptureFixture
+    outcomes: list[object], caplog: pytest.LogCaptureFixture
 ) -> None:
     script = Script(ALLOWED, *outcomes)
     client = script.client(timeout=0.1)
@@ -30,11 +23,14 @@ def test_closing_raises_and_logs_what_it_gave_up(
         hold.use("tokens", 4)
     with pytest.raises(Unbilled) as raised:
         client.close()
-    assert raised.value.bills == [bill]
+    assert raised.value.bills == [REPORT]
     [dated] = raised.value.bills
-    assert dated.first_sent_at == script.bodies()[script.calls().index(bill.call)]["first_sent_at"]
+    assert dated.first_sent_at == script.bodies()[1]["first_sent_at"]
     assert Bill(**json.loads(json.dumps(asdict(dated)))).first_sent_at == dated.first_sent_at
-    assert caplog.text.count(repr(dated)) == 1
+    assert [it.levelname for it in caplog.records if repr(dated) in it.message] == [
+        "WARNING",
+        "ERROR",
+    ]
     client.close()
 
 
@@ -50,17 +46,17 @@ def test_the_async_client_tells_even_if_its_loop_just_ends(
         if closes:
             with pytest.raises(Unbilled) as raised:
                 await client.aclose()
-            assert raised.value.bills == [COMMIT]
+            assert raised.value.bills == [REPORT]
 
     asyncio.run(work())
-    assert caplog.text.count(start_of_logged(COMMIT)) == 1
+    assert caplog.text.count(start_of_logged(REPORT)) == 1 + closes
 
 
 def test_closing_does_not_replace_the_exception_that_ended_the_block() -> None:
     client = Script(ALLOWED, BUSY).client(timeout=0.1)
     with pytest.raises(Refused) as raised, client, client.reservation("w", NINE, key="k") as hold:
         hold.use("tokens", 4)
-    assert start_of_logged(COMMIT) in raised.value.__notes__[0]
+    assert start_of_logged(REPORT) in raised.value.__notes__[0]
 
 
 def test_a_lost_release_is_no_bill(caplog: pytest.LogCaptureFixture) -> None:
@@ -74,37 +70,50 @@ def test_a_refused_bill_is_logged(caplog: pytest.LogCaptureFixture) -> None:
     client = Script(ALLOWED, refusal("unauthorized")).client()
     with pytest.raises(Refused), client.reservation("w", NINE, key="k") as hold:
         hold.use("tokens", 4)
-    assert start_of_logged(COMMIT) in caplog.text
+    assert start_of_logged(REPORT) in caplog.text
 
 
-def test_work_after_a_lost_commit_is_recorded_under_a_key_that_the_commit_cannot_need() -> None:
-    script = Script(ALLOWED, lambda body: BUSY if body["key"] == "k" else COMMITTED)
+def test_work_after_a_lost_report_is_billed_with_it() -> None:
+    script = Script(ALLOWED, lambda body: BUSY if body["amounts"]["tokens"] == 4 else COMMITTED)
     client = script.client(timeout=0.1)
-
-    def work() -> None:
-        with client.reservation("w", NINE, key="k") as hold:
-            hold.use("tokens", 4)
-            with pytest.raises(Unbilled):
-                client.close()
-            hold.use("tokens", 2)
-
-    with pytest.raises(Refused):
-        work()
-    last = script.bodies()[-1]
-    assert (last["key"], last["amounts"]) == (record_key(record_key("k")), {"tokens": 2})
+    with client.reservation("w", NINE, key="k") as hold:
+        hold.use("tokens", 4)
+        with pytest.raises(Unbilled):
+            client.close()
+        hold.use("tokens", 2)
+    assert script.reports(final=True)[-1] == 6
 
 
-def test_work_on_a_meter_that_lost_its_limit_is_logged(caplog: pytest.LogCaptureFixture) -> None:
-    no_limit = {"status": "no_limit", "message": "the workspace has no limit on the meter images"}
-    script = Script(ALLOWED, {"status": "expired"}, no_limit, COMMITTED)
-    with script.client().reservation("w", NINE | {"images": 2}, key="k"):
+NO_LIMIT = refusal("no_limit") | {"meter": "images"}
+BOTH = NINE | {"images": 2}
+
+
+def test_a_report_leaves_out_a_meter_that_lost_its_limit(caplog: pytest.LogCaptureFixture) -> None:
+    script = Script(ALLOWED, NO_LIMIT, COMMITTED)
+    with script.client().reservation("w", BOTH, key="k"):
+        pass
+    assert script.bodies()[-1]["amounts"] == NINE | {"images": 0}
+    assert start_of_logged(Bill("report", "w", "k", BOTH)) in caplog.text
+
+
+def test_a_record_leaves_out_a_meter_that_lost_its_limit(caplog: pytest.LogCaptureFixture) -> None:
+    script = Script(ALLOWED, GONE, NO_LIMIT, COMMITTED)
+    with script.client().reservation("w", BOTH, key="k"):
         pass
     last = script.bodies()[-1]
     assert (last["key"], last["amounts"]) == (record_key("k"), NINE)
-    assert (
-        start_of_logged(Bill("record", "w", record_key(record_key("k")), {"images": 2}))
-        in caplog.text
-    )
+    [bill] = [record.args[0] for record in caplog.records if isinstance(record.args, tuple)]
+    assert isinstance(bill, Bill)
+    assert (bill.call, bill.amounts) == ("record", {"images": 2})
+    assert bill.key not in ("k", last["key"])
+
+
+def test_an_empty_cluster_leaves_the_report_as_the_bill(caplog: pytest.LogCaptureFixture) -> None:
+    """A record would bill again what the backup's hold had been told."""
+    script = Script(ALLOWED, refusal("not_found"), refusal("no_limit") | {"meter": "tokens"})
+    with pytest.raises(Refused), script.client().reservation("w", NINE, key="k") as hold:
+        hold.use("tokens", 4)
+    assert start_of_logged(REPORT) in caplog.text
 
 
 def test_a_change_is_resent_under_the_key_of_its_answer() -> None:
@@ -116,11 +125,11 @@ def test_a_change_is_resent_under_the_key_of_its_answer() -> None:
 
 
 @pytest.mark.parametrize(("code", "message"), [(400, "the body ended early"), (408, "too slow")])
-def test_a_commit_that_arrived_in_part_is_resent(code: int, message: str) -> None:
+def test_a_report_that_arrived_in_part_is_resent(code: int, message: str) -> None:
     script = Script(ALLOWED, (code, {"status": "invalid", "message": message}), COMMITTED)
     with script.client().reservation("w", NINE):
         pass
-    assert script.calls() == ["reserve", "commit", "commit"]
+    assert script.calls() == ["reserve", "report", "report"]
 
 
 def test_work_does_not_start_on_a_hold_that_expired_on_the_way() -> None:
@@ -133,7 +142,7 @@ def test_work_does_not_start_on_a_hold_that_expired_on_the_way() -> None:
         pytest.fail("the work ran")
 
 
-def test_the_record_for_a_voided_key_is_as_old_as_its_commit() -> None:
+def test_the_record_for_a_voided_key_is_as_old_as_its_report() -> None:
     script = Script(ALLOWED, LOST, refusal("conflict"), COMMITTED)
     with script.client().reservation("w", NINE, key="k"):
         pass

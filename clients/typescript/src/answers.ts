@@ -53,6 +53,8 @@ export interface Rejected {
     | "forbidden";
   message: string;
   hold?: HoldState;
+  /** The meter that has `no_limit`. */
+  meter?: string;
 }
 
 export interface Allowed {
@@ -71,10 +73,24 @@ export interface Denied {
 
 export interface Committed {
   status: "committed";
-  /** Only for a record. */
+  /** Only for a record, or for work that was reported after its hold had ended. */
   decided_at?: string;
   amounts: Amounts;
   shortfall?: Amounts;
+  /** All of the key's work that has been billed, with any shortfall. */
+  billed?: Amounts;
+}
+
+export interface Reported {
+  status: "reported";
+  /** The highest totals so far. */
+  amounts: Amounts;
+  hold: HoldState;
+  expires_at: string;
+  /** Only if work was billed after the hold had ended. */
+  decided_at?: string;
+  /** Only if the report asked for a larger `hold`. */
+  grown?: boolean;
 }
 
 export interface Found {
@@ -85,6 +101,7 @@ export interface Found {
   hold?: HoldState;
   expires_at?: string;
   committed?: Amounts;
+  billed?: Amounts;
   shortfall?: Amounts;
   /** The limit that denied it, or in a lookup one that its work passed. */
   limit?: string;
@@ -99,6 +116,7 @@ export type Keyed<Outcome> = Answer<Outcome> & { key: string; replayed?: true; u
 /** Go ahead only if `allowed` is true. */
 export type Decision = Keyed<Allowed | Denied | { status: "voided" }> & { allowed: boolean };
 export type Settlement = Keyed<Committed | { status: "released" | "expired" }>;
+export type Report = Keyed<Reported | Committed>;
 export type Recording = Keyed<Committed | { status: "voided" }>;
 export type Extension = Keyed<{ status: "extended"; expires_at: string } | { status: "expired" }>;
 export type Grant = Keyed<{ status: "granted"; amount: number; period_start: string }>;

@@ -10,6 +10,7 @@ import type {
   Keyed,
   Limit,
   Recording,
+  Report,
   Settlement,
   Usage,
 } from "./answers.js";
@@ -19,6 +20,7 @@ import type {
   DecisionOptions,
   LimitOptions,
   RecordOptions,
+  ReportOptions,
   ReserveOptions,
   UsageOptions,
 } from "./options.js";
@@ -42,6 +44,7 @@ const OPTIONS: Record<Decide, Argument[]> = {
   reserve: ["key", "finishOnly", "ttlMs", "owner", ...COMMON],
   record: ["key", ...COMMON],
   commit: COMMON,
+  report: ["ttlMs", "final", "hold", ...COMMON],
   release: COMMON,
   extend: COMMON,
   check: COMMON,
@@ -85,6 +88,16 @@ export class Calls {
     options?: CommitOptions,
   ): Promise<Settlement> {
     return this.#decide("commit", { workspace, key, amounts }, options);
+  }
+
+  /** Gives a hold's total work so far, on every reserved meter. The highest totals are billed. */
+  report(
+    workspace: string,
+    key: string,
+    amounts: Amounts,
+    options?: ReportOptions,
+  ): Promise<Report> {
+    return this.#decide("report", { workspace, key, amounts }, options);
   }
 
   /** Bills work that is already done, once for the key. What does not fit is `overage`. */

@@ -1,21 +1,19 @@
 import type { Amounts } from "./answers.js";
 import { Calls } from "./calls.js";
-import { HoldKeeper } from "./hold-keeper.js";
 import type { ClientOptions, ScopeOptions } from "./options.js";
 import { flatten } from "./request.js";
 import { Resender } from "./resender.js";
-import { RefusedError, Reservation } from "./reservation.js";
+import { RefusedError, type Reservation } from "./reservation.js";
+import { Scope } from "./scope.js";
 import { RECORD_PREFIX } from "./tally.js";
-import { UnbilledError } from "./unbilled.js";
+import { UnbilledError, unsettled } from "./unbilled.js";
 
-/** Above this many unsettled holds, a reserve that ended `unknown` is left to expire. */
-const MAX_KEEPERS_FOR_FOLLOW_UP = 1_000;
+const GRACE_MS = 2_000;
 
 /** A client of one cluster. Every call resolves to an answer, whatever the network does. */
 export class Client extends Calls {
   /** Used by reservations, which must still settle after `close`. */
-  readonly #keeperCalls: (withinMs: number) => Calls;
-  readonly #keepers = new Set<HoldKeeper>();
+  readonly #scopeCalls: (withinMs?: number) => Calls;
   #closed = false;
 
   /** @param urls one or more nodes */
@@ -25,7 +23,7 @@ export class Client extends Calls {
       this.#checkNotClosed();
       return resender.send(call);
     });
-    this.#keeperCalls = (withinMs) => new Calls((call) => resender.send(call, withinMs));
+    this.#scopeCalls = (withinMs) => new Calls((call) => resender.send(call, withinMs));
   }
 
   /**
@@ -51,17 +49,7 @@ export class Client extends Calls {
       const message = `a scope's key cannot begin with ${RECORD_PREFIX}`;
       throw new RefusedError("nothing was reserved", { status: "invalid", message, key });
     }
-    // A caller that gave an owner may resume the hold later, so it must not be released.
-    const followsUp = rest.owner === undefined && this.#keepers.size < MAX_KEEPERS_FOR_FOLLOW_UP;
-    const keeper = new HoldKeeper(
-      this.#keeperCalls,
-      this.#keepers,
-      workspace,
-      amounts,
-      rest,
-      followsUp,
-    );
-    return Reservation.run(keeper, signal, work);
+    return new Scope(this.#scopeCalls, workspace, amounts, rest).run(amounts, work, signal);
   }
 
   /** A `withReservation` that counts from zero: it bills only what `use` adds up. */
@@ -85,13 +73,23 @@ export class Client extends Calls {
 
   /**
    * Takes no more calls, and settles the open reservations. Await it before the process exits.
-   * Throws `UnbilledError` if it had to give up on a commit or record.
+   * Throws `UnbilledError` if it had to give up on a bill.
    */
   async close(): Promise<void> {
     this.#closed = true;
-    const keepers = [...this.#keepers];
-    await Promise.all(keepers.map((keeper) => keeper.close()));
-    const bills = keepers.flatMap((keeper) => keeper.unbilled.splice(0));
+    const scopes = [...unsettled].filter((scope) => scope.calls === this.#scopeCalls);
+    const isSettling = (scope: Scope) => unsettled.has(scope) && scope.delayed.size === 0;
+    for (const scope of scopes) {
+      scope.unbilled = [];
+    }
+    for (
+      const end = performance.now() + GRACE_MS;
+      performance.now() < end && scopes.some(isSettling);
+    ) {
+      await new Promise((resolve) => setTimeout(resolve, 5));
+    }
+    await Promise.all(scopes.map((scope) => scope.settle(true)));
+    const bills = scopes.flatMap((scope) => scope.unbilled);
     if (bills.length > 0) {
       throw new UnbilledError(bills);
     }

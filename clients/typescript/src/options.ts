@@ -1,4 +1,4 @@
-import type { Period } from "./answers.js";
+import type { Amounts, Period } from "./answers.js";
 
 export interface ClientOptions {
   /** A bearer token. */
@@ -23,6 +23,15 @@ export interface DecisionOptions {
 export interface CommitOptions extends DecisionOptions {
   /** When the call was first sent, if not now. */
   firstSentAt?: Date;
+}
+
+export interface ReportOptions extends CommitOptions {
+  /** Keeps an open hold for this long; 60,000 unless given. */
+  ttlMs?: number;
+  /** Commits the totals. */
+  final?: boolean;
+  /** Grows an open hold to these amounts, all or none. */
+  hold?: Amounts;
 }
 
 export interface RecordOptions extends CommitOptions {

@@ -31,6 +31,7 @@ const SHAPES = {
   committed: [[200], ["amounts"]],
   released: [[200], []],
   extended: [[200], ["expires_at"]],
+  reported: [[200], ["amounts"]],
   found: [[200], ["decision"]],
   granted: [[200], ["amount"]],
   denied: [[429], ["decided_at", "limit"]],
@@ -75,6 +76,7 @@ const STATUSES_BY_OP: Record<Op, Status[]> = {
   reserve: ["allowed", "denied", "voided", "conflict"],
   check: ["allowed", "denied"],
   commit: ["committed", "expired", "conflict", "not_found"],
+  report: ["reported", "committed", "conflict", "not_found"],
   record: ["committed", "voided"],
   release: ["released", "conflict"],
   extend: ["extended", "expired", "conflict", "not_found"],
@@ -94,6 +96,10 @@ export function readBody(
   call: Call,
   text: string,
 ): AnyAnswer {
+  if (call.changeKey !== undefined && body.status === "ticket") {
+    // It changed nothing, and asks for another attempt.
+    return readBody({ retry_after_ms: 0, ...body, status: "busy" }, code, url, call, text);
+  }
   if (isAnswer(body, code, call) && !echoes(body, call)) {
     return undecided("unknown", `${url} gave the answer to another request`);
   }
@@ -119,6 +125,10 @@ export function readFailure(error: unknown, url: string): AnyAnswer {
 
 export function isUndecided(answer: AnyAnswer): answer is Undecided {
   return answer.status === "moving" || answer.status === "busy" || answer.status === "unknown";
+}
+
+export function isBilled(answer?: AnyAnswer): boolean {
+  return ["reported", "committed", "released"].includes(`${answer?.status}`);
 }
 
 export function undecided(status: Undecided["status"], message: string): Undecided {

@@ -4,7 +4,7 @@
  */
 
 export type Decide =
-  "charge" | "reserve" | "commit" | "record" | "release" | "extend" | "check" | "lookup";
+  "charge" | "reserve" | "commit" | "report" | "record" | "release" | "extend" | "check" | "lookup";
 export type Op = Decide | "grant" | "usage" | "limits" | "putLimit" | "deleteLimit";
 export type Fields = Record<string, unknown>;
 
@@ -19,7 +19,7 @@ export interface Call {
   changeKey?: string;
 }
 
-const SETTLEMENTS: Op[] = ["commit", "release", "extend", "record"];
+const SETTLEMENTS: Op[] = ["commit", "release", "extend", "record", "report"];
 /** A repeat of one of these is a replay. `clients/conformance/joins.csv` has the rules. */
 const JOINABLE: Op[] = ["charge", "reserve", "commit", "record"];
 
@@ -39,6 +39,7 @@ const TYPES = {
   ttlMs: "number",
   ifVersion: "number",
   finishOnly: "boolean",
+  final: "boolean",
   includeUsage: "boolean",
   includeDeleted: "boolean",
   replace: "boolean",
@@ -46,6 +47,7 @@ const TYPES = {
   anchor: "Date",
   firstSentAt: "Date",
   amounts: "object",
+  hold: "object",
 } as const;
 
 export type Argument = keyof typeof TYPES;

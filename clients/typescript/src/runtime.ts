@@ -20,3 +20,18 @@ export function sendsOnce(given: typeof fetch): boolean {
 export function userAgent(): string | undefined {
   return (globalThis as { navigator?: { userAgent?: string } }).navigator?.userAgent;
 }
+
+/** It does not keep Node.js running. Other runtimes have no `unref`. */
+export function unrefTimer(run: () => unknown, ms: number): ReturnType<typeof setTimeout> {
+  const timer = setTimeout(run, Math.max(Math.ceil(ms), 0));
+  timer.unref?.();
+  return timer;
+}
+
+export function unlessAborted<T>(promise: Promise<T>, signal?: AbortSignal): Promise<T> {
+  return new Promise((resolve, reject) => {
+    const abort = () => reject(signal?.reason);
+    signal?.addEventListener("abort", abort);
+    promise.then(resolve, reject).finally(() => signal?.removeEventListener("abort", abort));
+  });
+}

@@ -1,54 +1,45 @@
-import type { Amounts, Recording, Settlement } from "./answers.js";
-import { isUndecided } from "./replies.js";
-import type { Bill } from "./unbilled.js";
+import { isBilled, isUndecided } from "./replies.js";
+import type { Settled } from "./reservation.js";
+import { type Bill, sumOf } from "./unbilled.js";
 
-interface Line {
-  workspace: string;
-  key: string;
-  op: Bill["call"] | "release";
-  amounts: Amounts;
-  decided_at: Date;
-  shortfall?: Amounts;
-}
+const MAX_LINES = 1_000;
 
-/** A scope's calls, as the lines that `tallyhall restore --work` reads. */
+type Line = Omit<Bill, "call"> & { op: string; decided_at: Date; shortfall?: object };
+
+/** A scope's bills as `tallyhall restore --work` reads them: a line for each key and time. */
 export class ScopeLog {
   admittedAt = new Date(0);
-  readonly #lines = new Map<string, Line>();
+  readonly lines = new Map<string, Line & { answered?: false }>();
 
-  constructor(readonly reserved: Amounts) {}
-
-  get decidedAt(): Date {
-    return [...this.#lines.values()].at(-1)?.decided_at ?? this.admittedAt;
+  /** The hold is gone, and its reports billed nothing. */
+  released(hold: Bill): void {
+    this.lines.clear();
+    this.lines.set("release", { ...this.#line(hold), op: "release" });
   }
 
-  sent({ call: op, workspace, key, amounts }: Bill): void {
-    const decided_at = op === "record" ? new Date() : this.admittedAt;
-    this.#lines.set(key, { workspace, key, op, amounts, decided_at });
-    if (Object.keys(amounts).length === 0) {
-      this.billedNothing(key);
+  unanswered(bill: Bill): void {
+    const at = bill.call === "record" ? Date.now() : undefined;
+    this.lines.set(`unanswered ${bill.key}`, { ...this.#line(bill, at), answered: false });
+  }
+
+  /** Answers may come in any order. A refusal leaves no line. */
+  answered(bill: Bill, answer: Settled): void {
+    const covers = (place: string) => sumOf(bill) >= sumOf(this.lines.get(place) ?? bill);
+    if (!isUndecided(answer) && covers(`unanswered ${bill.key}`)) {
+      this.lines.delete(`unanswered ${bill.key}`);
+    }
+    if (isBilled(answer) && "amounts" in answer && covers(`${answer.decided_at} ${bill.key}`)) {
+      if (this.lines.size >= MAX_LINES) {
+        this.lines.delete([...this.lines.keys()].at(-1) as string);
+      }
+      const place = `${answer.decided_at} ${bill.key}`;
+      const ending = answer.status === "committed" && { shortfall: answer.shortfall ?? {} };
+      const line = this.#line(bill, answer.decided_at);
+      this.lines.set(place, { ...this.lines.get(place), ...line, ...ending });
     }
   }
 
-  /** The hold was released, or had ended before its commit. */
-  billedNothing(key: string): void {
-    Object.assign(this.#lines.get(key) as Line, { op: "release", amounts: this.reserved });
-  }
-
-  /** Work whose call is undecided keeps its line, since it may have been billed. */
-  answered(key: string, answer: Settlement | Recording): void {
-    if (answer.status === "committed") {
-      const line = this.#lines.get(key) as Line;
-      line.decided_at = new Date(answer.decided_at ?? line.decided_at);
-      line.shortfall = answer.shortfall ?? {};
-    } else if (answer.status !== "released" && !isUndecided(answer)) {
-      this.#lines.delete(key);
-    }
-  }
-
-  lines(): string[] {
-    return [...this.#lines.values()].map((line) =>
-      JSON.stringify(line.op === "release" || line.shortfall ? line : { ...line, answered: false }),
-    );
+  #line({ call: op, workspace, key, amounts }: Bill, at?: string | number): Line {
+    return { workspace, key, op, amounts, decided_at: new Date(at ?? this.admittedAt) };
   }
 }

@@ -1,177 +1,108 @@
-import type { Amounts, Recording, Settlement } from "./answers.js";
-import { ScopeLog } from "./scope-log.js";
-import { type DatedBill, hasWork } from "./unbilled.js";
+import type { Amounts } from "./answers.js";
+import { type Bill, type DatedBill, sumOf } from "./unbilled.js";
 
 export const RECORD_PREFIX = "record:";
 
-export type Settled = Settlement | Recording;
-
-/** The key under which work is recorded once the hold of `key` has ended. */
+/** The key under which work is recorded if the hold of `key` was released or is missing. */
 export async function recordKey(key: string): Promise<string> {
   const hash = new Uint8Array(await crypto.subtle.digest("SHA-256", new TextEncoder().encode(key)));
   return RECORD_PREFIX + Array.from(hash, (byte) => byte.toString(16).padStart(2, "0")).join("");
 }
 
-export function isBilled(answer: Settled | undefined): boolean {
-  return answer?.status === "committed" || answer?.status === "released";
-}
-
-/** What a scope's work has used, and the bills for it, one at a time. */
+/** What a scope's work has used. Its bill is a final report, or records once the hold is gone. */
 export class Tally {
+  /** Empty unless the work counts. */
   readonly used = new Map<string, number>();
-  readonly log: ScopeLog;
-  key = "";
-  hasBegun = false;
+  /** What a resumed hold's last user had reported. */
+  earlier = new Map<string, number>();
   /** Undefined until the work ends. */
   succeeded?: boolean;
-  /** The bill to send, less any meter that has lost its limit. Empty amounts are a release. */
-  underWay?: DatedBill;
-  readonly #workspace: string;
-  #whole?: DatedBill;
-  #billed?: Amounts;
-  /** The next record keys, each derived from the key before it. An exit cannot wait for a hash. */
-  readonly #spareKeys: string[] = [];
-  #lastKey?: string;
-  #restKey?: string;
+  expiresAt = new Date(0);
+  /** Set once the hold is found gone. */
+  recordKey?: string;
+  /** The totals that have been billed or given up on, or that `#records` will bill. */
+  #covered?: Amounts;
+  #records: DatedBill[] = [];
+  #firstSentAt?: string;
 
   constructor(
-    workspace: string,
+    readonly workspace: string,
+    readonly key: string,
     readonly reserved: Amounts,
-  ) {
-    this.#workspace = workspace;
-    this.log = new ScopeLog(reserved);
+  ) {}
+
+  totals(): Amounts {
+    const isWhole = this.succeeded && this.used.size === 0;
+    return mapAmounts(this.reserved, (held, meter) => {
+      const earlier = this.earlier.get(meter) ?? 0;
+      return isWhole ? Math.max(held, earlier) : earlier + (this.used.get(meter) ?? 0);
+    });
   }
 
-  /** Later work gets its key now, beyond any that a call under way may take. */
-  logLines(): string[] {
-    if (this.#billed && (this.hasRest() || this.succeeded === undefined)) {
-      this.#restKey ??= this.#spareKeys.pop();
+  releases(): boolean {
+    const hasWork =
+      this.used.size > 0 || this.recordKey || [...this.earlier.values()].some(Boolean);
+    return this.succeeded === false && !hasWork;
+  }
+
+  due(): DatedBill[] {
+    const [totals, covered] = [this.totals(), this.#covered];
+    if (exceeds(totals, covered)) {
+      if (!this.recordKey) {
+        return [this.#bill("report", this.key, totals)];
+      }
+      const rest = mapAmounts(totals, (total, meter) => total - (covered?.[meter] ?? 0));
+      this.#records = [...this.#records, this.#bill("record", crypto.randomUUID(), rest)];
+      this.#covered = totals;
     }
-    if (this.#billed && this.hasRest()) {
-      this.log.sent(this.#billForRest(this.#restKey));
+    return this.#records;
+  }
+
+  isDue(bill: DatedBill): boolean {
+    return this.recordKey ? this.#records.includes(bill) : exceeds(bill.amounts, this.#covered);
+  }
+
+  turnToRecords({ amounts }: DatedBill, key: string): void {
+    this.#records = [this.#bill("record", key, amounts)];
+    [this.recordKey, this.#covered] = [key, amounts];
+  }
+
+  /** Gives the bill for whatever was not billed. */
+  conclude(bill: DatedBill, billed?: Amounts): DatedBill | undefined {
+    this.#records = this.#records.filter((each) => each !== bill);
+    this.#covered = this.recordKey ? this.#covered : bill.amounts;
+    const rest = Object.entries(bill.amounts).filter(([meter, n]) => n && n !== billed?.[meter]);
+    if (rest.length > 0 && billed && this.recordKey) {
+      return { ...bill, key: crypto.randomUUID(), amounts: Object.fromEntries(rest) };
     }
-    return this.log.lines();
+    return rest.length > 0 ? this.forCaller(bill) : undefined;
   }
 
-  hasRest(): boolean {
-    return hasWork(this.#rest());
+  /** A hold that seemed missing may come back with a restore, so it must be asked first. */
+  forCaller(bill: DatedBill): DatedBill {
+    return bill.key === this.recordKey ? { ...bill, call: "report", key: this.key } : bill;
   }
 
-  /** Must come before `begin`. Work that has ended, and needs only its commit, takes no hash. */
-  async prepare(): Promise<void> {
-    if (this.succeeded === undefined || this.#billed) {
-      await this.#stockKeys();
-    }
-  }
-
-  /** Puts all that is due into a bill. */
-  begin(): void {
-    this.#whole = this.#send(this.#billForRest(this.#billed && (this.#restKey ?? this.#takeKey())));
-    this.#restKey = undefined;
-    this.#billed = this.#due();
-  }
-
-  /** Takes a bill's last answer, after which another may be under way. Gives what is lost. */
-  async conclude(answer: Settled): Promise<DatedBill | undefined> {
-    const [sent, whole] = [this.underWay as DatedBill, this.#whole as DatedBill];
-    if (!isBilled(answer)) {
-      await this.#stockKeys();
-    }
-    if (sent.call === "commit" && findsHoldGone(answer)) {
-      this.log.billedNothing(sent.key);
-      const record = this.#newBill("record", this.#takeKey(), sent.amounts);
-      // A restore may have lost the key of an earlier try, and kept its usage.
-      const { firstSentAt } = findsHoldMissing(answer) ? sent : record;
-      this.#whole = this.#send({ ...record, firstSentAt });
-      return undefined;
-    }
-    const capped = withoutUncappedMeter(sent.amounts, answer);
-    if (sent.call === "record" && hasWork(capped)) {
-      // Under the same key, so that at most one of the two is ever billed.
-      this.#send({ ...sent, amounts: capped });
-      return undefined;
-    }
-    this.underWay = this.#whole = undefined;
-    this.log.answered(sent.key, answer);
-    if (isBilled(answer)) {
-      const amounts = only(whole.amounts, (meter) => !Object.hasOwn(sent.amounts, meter));
-      return hasWork(amounts) ? this.#newBill("record", this.#takeKey(), amounts) : undefined;
-    }
-    if (sent.call === "commit") {
-      // Whoever makes this commit later may need its record key.
-      this.#takeKey();
-    }
-    return hasWork(whole.amounts) ? whole : undefined;
-  }
-
-  /** The bills for all that is counted and not known to be billed. */
-  owed(): DatedBill[] {
-    const spareKey = this.#restKey ?? this.#spareKeys[this.#whole?.call === "commit" ? 1 : 0];
-    const next = this.#billForRest(this.#billed && spareKey);
-    return [this.#whole ?? [], next].flat().filter(({ amounts }) => hasWork(amounts));
-  }
-
-  #send(bill: DatedBill): DatedBill {
-    this.underWay = bill;
-    this.log.sent(bill);
-    return bill;
-  }
-
-  /** Without a record key, it is the hold's commit. */
-  #billForRest(key: string | undefined): DatedBill {
-    return this.#newBill(key === undefined ? "commit" : "record", key ?? this.key, this.#rest());
-  }
-
-  #newBill(call: DatedBill["call"], key: string, amounts: Amounts): DatedBill {
-    const firstSentAt = new Date().toISOString();
-    return { call, workspace: this.#workspace, key, amounts, firstSentAt };
-  }
-
-  /** Enough for a bill, the record that may replace or follow it, and the work after that. */
-  async #stockKeys(): Promise<void> {
-    while (this.#spareKeys.length < 3) {
-      this.#lastKey = await recordKey(this.#lastKey ?? this.key);
-      this.#spareKeys.push(this.#lastKey);
-    }
-  }
-
-  #takeKey(): string {
-    return this.#spareKeys.shift() as string;
-  }
-
-  #due(): Amounts {
-    if (this.used.size === 0) {
-      return this.succeeded ? this.reserved : {};
-    }
-    return Object.fromEntries(
-      Object.keys(this.reserved).map((meter) => [meter, this.used.get(meter) ?? 0]),
-    );
-  }
-
-  /** What is due beyond the bills made so far. */
-  #rest(): Amounts {
-    const billed = new Map(Object.entries(this.#billed ?? {}));
-    const due = Object.entries(this.#due());
-    return Object.fromEntries(due.map(([meter, all]) => [meter, all - (billed.get(meter) ?? 0)]));
+  #bill(call: DatedBill["call"], key: string, amounts: Amounts): DatedBill {
+    // After a long suspension, the key may have been billed at its expiry and forgotten.
+    const isStale = this.used.size > 0 && Date.now() - +this.expiresAt > 3_600_000;
+    this.#firstSentAt ??= (isStale ? this.expiresAt : new Date()).toISOString();
+    return { call, workspace: this.workspace, key, amounts, firstSentAt: this.#firstSentAt };
   }
 }
 
-/** A restored cluster may lack the hold, and may since have voided or denied its key. */
-export function findsHoldMissing(answer: Settled): boolean {
-  return answer.status === "not_found" || (answer.status === "conflict" && !answer.hold);
+/** After `no_limit`, if other meters have work. A report must still name them all. */
+export function withoutMeter<B extends Bill>(bill: B, uncapped?: string): B | undefined {
+  const others = Object.entries(bill.amounts).filter(([meter]) => meter !== uncapped);
+  const zeros = bill.call === "report" && mapAmounts(bill.amounts, () => 0);
+  const capped = { ...bill, amounts: { ...zeros, ...Object.fromEntries(others) } };
+  return sumOf(capped) > 0 && JSON.stringify(capped) !== JSON.stringify(bill) ? capped : undefined;
 }
 
-function findsHoldGone(answer: Settled): boolean {
-  const isReleased = answer.status === "conflict" && answer.hold === "released";
-  return isReleased || answer.status === "expired" || findsHoldMissing(answer);
+export function exceeds(totals: Amounts, known?: Amounts): boolean {
+  return Object.entries(totals).some(([meter, total]) => total > (known?.[meter] ?? -1));
 }
 
-/** The message of `no_limit` ends with the meter's name. Empty after any other answer. */
-function withoutUncappedMeter(amounts: Amounts, answer: Settled): Amounts {
-  const uncapped = answer.status === "no_limit" ? `${answer.message.split(" ").at(-1)}` : "";
-  return Object.hasOwn(amounts, uncapped) ? only(amounts, (meter) => meter !== uncapped) : {};
-}
-
-function only(amounts: Amounts, keeps: (meter: string) => boolean): Amounts {
-  return Object.fromEntries(Object.entries(amounts).filter(([meter]) => keeps(meter)));
+function mapAmounts(amounts: Amounts, change: (amount: number, meter: string) => number): Amounts {
+  return Object.fromEntries(Object.entries(amounts).map(([meter, n]) => [meter, change(n, meter)]));
 }

@@ -1,21 +1,24 @@
 /** Tells of work that could not be billed. */
 import type { Amounts } from "./answers.js";
+import type { Scope } from "./scope.js";
 
 const EXIT_WAIT_MS = 10_000;
 const PAUSE_MS = 5;
+/** Bundlers for browsers and edge runtimes replace or refuse a bare `process`. */
+const node = globalThis.process;
 
 /** The lines that were logged since standard error last kept up. */
 const queuedLines: string[] = [];
 
-/** The commit or record that a scope's work needs. Making it twice bills once. */
+/** The final report or record that a scope's work needs. Making it twice bills once. */
 export interface Bill {
-  call: "commit" | "record";
+  call: "report" | "record";
   workspace: string;
   key: string;
   amounts: Amounts;
   /**
    * In RFC 3339. No call billed this work before then. Pass it on, or a cluster that has lost the
-   * key would take the bill for new. Only a bill that an earlier release stored lacks it.
+   * key would take the bill for new.
    */
   firstSentAt?: string;
 }
@@ -31,13 +34,13 @@ export class UnbilledError extends Error {
   }
 }
 
-export function hasWork(amounts: Amounts): boolean {
-  return Object.values(amounts).some((amount) => amount > 0);
+export function sumOf({ amounts }: { amounts: Amounts }): number {
+  return Object.values(amounts).reduce((sum, amount) => sum + amount, 0);
 }
 
-export function logUnbilled(work: DatedBill, cause: unknown): void {
+export function logUnbilled(what: "resending" | "gave up on", work: Bill, cause: unknown): void {
   const details = `${JSON.stringify(work)}, after ${JSON.stringify(cause)}`;
-  const line = `tallyhall: gave up on work that may be unbilled: ${details}`;
+  const line = `tallyhall: ${what} work that may be unbilled: ${details}`;
   console.error(line);
   if (isLogBehind()) {
     queuedLines.push(line);
@@ -48,16 +51,16 @@ export function logUnbilled(work: DatedBill, cause: unknown): void {
 
 /** Node.js queues what a full pipe does not take, and an exit drops that queue. */
 function isLogBehind(): boolean {
-  return globalThis.process?.stderr?.writableLength > 0;
+  return node?.stderr?.writableLength > 0;
 }
 
 /** A line that did get out is repeated, which is safe. A reader that has stopped is left behind. */
 function writeQueuedLines(): void {
-  const { writeSync } = process.getBuiltinModule("node:fs");
+  const { writeSync } = node.getBuiltinModule("node:fs");
   let rest = Buffer.from(`\n${queuedLines.join("\n")}\n`);
   for (let pauses = 0; rest.length > 0 && pauses < EXIT_WAIT_MS / PAUSE_MS; ) {
     try {
-      rest = rest.subarray(writeSync(process.stderr.fd, rest));
+      rest = rest.subarray(writeSync(node.stderr.fd, rest));
     } catch (error) {
       if ((error as NodeJS.ErrnoException).code !== "EAGAIN") {
         return;
@@ -68,13 +71,19 @@ function writeQueuedLines(): void {
   }
 }
 
-/** Called if the process exits. Nothing can be sent by then. */
-export const exitReports = new Set<() => void>();
+/** Abandoned work that has been billed is not here. */
+export const unsettled = new Set<Scope>();
 
-if (globalThis.process?.versions?.node) {
-  process.once("exit", () => {
-    for (const report of exitReports) {
-      report();
+if (node?.versions?.node) {
+  // Node.js has nothing left to run, so this work will never end.
+  node.on("beforeExit", () => {
+    for (const scope of [...unsettled].filter(({ delayed }) => delayed.size === 0)) {
+      void scope.settle(true);
+    }
+  });
+  node.once("exit", () => {
+    for (const scope of unsettled) {
+      scope.giveUp("the process exited before this work was billed");
     }
     if (isLogBehind() && queuedLines.length > 0) {
       writeQueuedLines();

@@ -1,7 +1,16 @@
 // Histories that a real cluster cannot be made to produce on demand.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { ALLOWED, BUSY, LOST, ONE, refusal, scripted, withCode } from "./script.js";
+import {
+  ALLOWED,
+  BUSY,
+  clientWithNodesFetch,
+  LOST,
+  ONE,
+  refusal,
+  scripted,
+  withCode,
+} from "./script.js";
 
 const REFUSED = new TypeError("fetch failed", { cause: { code: "ECONNREFUSED" } });
 const REFUSALS = ["no_limit", "too_old", "mismatch", "invalid", "unauthorized", "forbidden"];
@@ -183,4 +192,28 @@ test("only a call turned away unread may lack its echo", async () => {
     const { client } = scripted(300, () => Response.json(body, { status: code }));
     assert.equal((await client.charge("w", ONE)).status, status);
   }
+});
+
+test("a ticket is no success, and is used at once", async () => {
+  const ticket = { status: "ticket", ticket: "7", message: "resend" };
+  const { sent, client } = scripted(60_000, ticket, refusal("conflict"));
+  assert.equal((await client.deleteLimit("w", "tokens")).status, "conflict");
+  assert.deepEqual(
+    sent.map((request) => request.ticket),
+    ["none", "7"],
+  );
+  assert.equal((await scripted(200, ticket).client.deleteLimit("w", "tokens")).status, "busy");
+});
+
+test("the highest epoch goes with every request", async () => {
+  const [epochs, sent] = [["0", "3", "2", "x", ""], []];
+  const client = clientWithNodesFetch("http://a.invalid", 60_000, async (_, { headers }) => {
+    sent.push(headers.get("tallyhall-epoch"));
+    const epoch = { "tallyhall-epoch": epochs.shift() };
+    return Response.json({ status: "ok", usage: [] }, { headers: epoch });
+  });
+  while (epochs.length > 0) {
+    await client.usage("w");
+  }
+  assert.deepEqual(sent, [null, null, "3", "3", "3"]);
 });

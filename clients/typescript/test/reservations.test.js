@@ -4,11 +4,28 @@ import { spawnSync } from "node:child_process";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { recordKey, UnbilledError } from "tallyhall";
-import { ALLOWED, BUSY, COMMITTED, LOST, refusal, scripted } from "./script.js";
+import {
+  ALLOWED,
+  agree,
+  BUSY,
+  COMMITTED,
+  GONE,
+  LOST,
+  REPORTED,
+  refusal,
+  scripted,
+} from "./script.js";
 
 const NINE = { tokens: 9 };
 const isUnknown = (error) => error.answer.status === "unknown";
 const useFour = (hold) => hold.use("tokens", 4);
+
+const linesOf = (hold) =>
+  hold.logLines
+    .map((line) => JSON.parse(line))
+    .map(
+      (it) => `${it.op} ${it.amounts.tokens} ${it.decided_at.slice(0, 4)} ${it.answered ?? true}`,
+    );
 
 async function until(condition) {
   for (let tries = 0; !condition(); tries++) {
@@ -25,14 +42,18 @@ test("a scope shows when its hold was admitted", async () => {
 
 test("a settlement that times out is resent until it is billed", async () => {
   let healed = false;
-  const answer = ({ key }) => (key === "k" ? { status: "expired" } : COMMITTED);
-  const { sent, client } = scripted(100, ALLOWED, (body) => (healed ? answer(body) : BUSY));
-  const scope = client.withReservation("w", NINE, { key: "k" }, (hold) => hold.use("tokens", 4));
-  await assert.rejects(scope, isUnknown);
+  const { client, reports } = scripted(100, ALLOWED, () => (healed ? COMMITTED : BUSY));
+  let hold;
+  const work = (open) => {
+    hold = open;
+    useFour(hold);
+  };
+  await assert.rejects(client.withReservation("w", NINE, { key: "k" }, work), isUnknown);
+  assert.deepEqual(linesOf(hold), ["report 4 2027 false"]);
   healed = true;
-  await until(() => sent.at(-1).op === "record");
-  const { key, amounts } = sent.at(-1).body;
-  assert.deepEqual([key, amounts], [await recordKey("k"), { tokens: 4 }]);
+  await until(() => hold.settlement.status === "committed");
+  assert.deepEqual([...new Set(reports(true))], [4]);
+  assert.deepEqual(linesOf(hold), ["report 4 2027 true"]);
 });
 
 test("a reserve left in doubt is released only if the hold is ours", async () => {
@@ -63,19 +84,18 @@ test("a total that could not be committed is refused as it is used", async () =>
 
 test("closing throws and logs what it gave up", async (t) => {
   const log = t.mock.method(console, "error", () => {}).mock;
-  for (const [outcomes, call, key] of [
-    [[BUSY], "commit", "k"],
-    [[LOST], "commit", "k"],
-    [[{ status: "expired" }, BUSY], "record", await recordKey("k")],
-  ]) {
+  for (const outcomes of [[BUSY], [LOST], [GONE, BUSY]]) {
     log.resetCalls();
     const { client, sent } = scripted(100, ALLOWED, ...outcomes);
     await assert.rejects(client.withReservation("w", NINE, { key: "k" }, useFour), isUnknown);
-    const firstSentAt = sent.find(({ op }) => op === call).body.first_sent_at;
-    const bill = { call, workspace: "w", key, amounts: { tokens: 4 }, firstSentAt };
+    const firstSentAt = sent[1].body.first_sent_at;
+    const bill = { call: "report", workspace: "w", key: "k", amounts: { tokens: 4 }, firstSentAt };
     await assert.rejects(client.close(), new UnbilledError([bill]));
-    assert.equal(log.callCount(), 1);
-    assert.ok(log.calls[0].arguments[0].includes(JSON.stringify(bill)));
+    const said = log.calls.map(({ arguments: [line] }) => line.split(JSON.stringify(bill))[0]);
+    assert.deepEqual(said, [
+      "tallyhall: resending work that may be unbilled: ",
+      "tallyhall: gave up on work that may be unbilled: ",
+    ]);
     await client.close();
   }
 });
@@ -89,32 +109,29 @@ test("a process that exits without closing names its unbilled work", () => {
     scope("open", (hold) => new Promise(() => hold.use("tokens", 2)));`;
   const options = { cwd: new URL(".", import.meta.url), encoding: "utf8" };
   const { stderr } = spawnSync(process.execPath, ["--input-type=module", "-e", program], options);
-  assert.match(stderr, /"key":"ended","amounts":{"tokens":4}/);
-  assert.match(stderr, /"key":"open","amounts":{"tokens":2}/);
+  assert.match(stderr, /gave up.*"key":"ended","amounts":{"tokens":4}/);
+  assert.match(stderr, /gave up.*"key":"open","amounts":{"tokens":2}/);
 });
 
-test("work after a lost commit is recorded under a key that the commit cannot need", async (t) => {
+test("work after a lost report is billed with it", async (t) => {
   t.mock.method(console, "error", () => {});
-  const { sent, client } = scripted(100, ALLOWED, ({ key }) => (key === "k" ? BUSY : COMMITTED));
-  const scope = client.withReservation("w", NINE, { key: "k" }, async (hold) => {
+  const answer = ({ amounts }) => (amounts.tokens === 4 ? BUSY : COMMITTED);
+  const { client, reports } = scripted(100, ALLOWED, answer);
+  await client.withReservation("w", NINE, { key: "k" }, async (hold) => {
     useFour(hold);
     await assert.rejects(client.close(), UnbilledError);
     hold.use("tokens", 2);
   });
-  await assert.rejects(scope, isUnknown);
-  const { key, amounts } = sent.at(-1).body;
-  assert.deepEqual([key, amounts], [await recordKey(await recordKey("k")), { tokens: 2 }]);
+  assert.equal(reports(true).at(-1), 6);
 });
 
 /** A client that agrees to everything, with a clock that the test can move on. */
 function withClock(t) {
-  const extended = { status: "extended", expires_at: ALLOWED.expires_at };
-  const { sent, client } = scripted(1e9, ALLOWED, (body) => (body.ttl_ms ? extended : COMMITTED));
+  const { sent, client, reports } = scripted(1e9, ALLOWED, agree);
   const now = performance.now.bind(performance);
   let aheadMs = 0;
   t.mock.method(performance, "now", () => now() + aheadMs);
-  const bills = () =>
-    sent.filter(({ body }) => !body.ttl_ms).map(({ body }) => [body.key, body.amounts.tokens]);
+  const bills = () => reports(true);
   const pass = (ms) => {
     aheadMs += ms;
   };
@@ -132,12 +149,7 @@ for (const scope of ["withReservation", "withStreamReservation"]) {
       }
       hold.use("tokens", 3);
     });
-    const second = await recordKey("k");
-    assert.deepEqual(bills(), [
-      ["k", 1],
-      [second, 2],
-      [await recordKey(second), 3],
-    ]);
+    assert.deepEqual(bills(), [1, 3, 6]);
   });
 }
 
@@ -155,7 +167,7 @@ test("silence keeps the hold if it was announced, or nothing was counted", async
     useFour(hold);
     await staysOpen();
   });
-  assert.deepEqual(bills(), [["k", 4]]);
+  assert.deepEqual(bills(), [4]);
 });
 
 test("a closed client takes no more calls", async () => {
@@ -165,29 +177,83 @@ test("a closed client takes no more calls", async () => {
   await assert.rejects(client.withReservation("w", NINE, {}, assert.fail), /closed/);
 });
 
-test("waiting work is logged as it will be recorded", async () => {
-  for (const outcome of [COMMITTED, { status: "expired" }]) {
-    let lines;
-    let hold;
-    const answer = ({ key }) => {
-      if (key === "k") {
-        hold.use("tokens", 4);
-        lines = hold.logLines.map((line) => JSON.parse(line));
-      }
-      return key === "k" ? outcome : COMMITTED;
-    };
-    const { sent, client } = scripted(60_000, ALLOWED, answer);
-    await client.withReservation("w", NINE, { key: "k" }, (open) => {
-      hold = open;
+test("totals are reported once each time they change", async () => {
+  const { sent, client, reports } = scripted(60_000, ALLOWED, agree);
+  await client.withStreamReservation(
+    "w",
+    { ...NINE, images: 1 },
+    { ttlMs: 600_000 },
+    async (hold) => {
+      hold.use("tokens", 2);
+      await until(() => reports(false).length === 1);
       hold.use("tokens", 3);
-      return client.close();
-    });
-    const logged = lines.map(({ op, amounts }) => `${op} ${amounts.tokens}`);
-    assert.deepEqual(logged, ["commit 3", "record 4"]);
-    assert.ok(lines.every(({ answered }) => answered === false));
-    assert.ok(hold.logLines.every((line) => !line.includes("answered")));
-    assert.deepEqual(sent.find(({ body }) => body.key === lines[1].key).body.amounts, {
-      tokens: 4,
-    });
+      await until(() => reports(false).length === 2);
+    },
+  );
+  assert.deepEqual(
+    sent.slice(1).map(({ op, body }) => [op, body.amounts, body.ttl_ms, body.final]),
+    [
+      ["report", { tokens: 2, images: 0 }, 600_000, undefined],
+      ["report", { tokens: 5, images: 0 }, 600_000, undefined],
+      ["report", { tokens: 5, images: 0 }, undefined, true],
+    ],
+  );
+});
+
+for (const [name, work, billed] of [
+  ["counts on from what was reported", useFour, 10],
+  ["that does not count costs the whole hold", () => {}, 9],
+  ["that fails keeps what was reported", assert.fail, 6],
+]) {
+  test(`a resumed hold ${name}`, async () => {
+    const earlier = { ...REPORTED, amounts: { tokens: 6 } };
+    const { client, reports } = scripted(60_000, { ...ALLOWED, replayed: true }, earlier, agree);
+    await client.withReservation("w", NINE, { key: "k", owner: "job" }, work).catch(() => {});
+    assert.deepEqual([reports(false), reports(true)], [[0], [billed]]);
+  });
+}
+
+async function goOnAfterClosing(client, check = () => {}) {
+  return client.withReservation("w", NINE, { key: "k" }, async (hold) => {
+    hold.use("tokens", 3);
+    await client.close();
+    useFour(hold);
+    check(hold);
+    return hold;
+  });
+}
+
+test("work after a record is recorded by itself", async () => {
+  const { sent, client } = scripted(60_000, ALLOWED, (body) =>
+    body.key === "k" ? GONE : agree(body),
+  );
+  const hold = await goOnAfterClosing(client);
+  const [first, second] = sent.filter(({ op }) => op === "record").map(({ body }) => body);
+  assert.deepEqual([first.key, first.amounts], [await recordKey("k"), { tokens: 3 }]);
+  assert.deepEqual([["k", first.key].includes(second.key), second.amounts], [false, { tokens: 4 }]);
+  assert.deepEqual(
+    linesOf(hold).map((line) => line.split(" ", 2).join(" ")),
+    ["release 9", "record 3", "record 4"],
+  );
+});
+
+test("the log has a line for each time of billing", async () => {
+  const late = { ...COMMITTED, decided_at: "2031-01-01T00:00:00Z" };
+  const { client } = scripted(60_000, ALLOWED, (body) =>
+    body.amounts.tokens > 3 ? late : agree(body),
+  );
+  const hold = await goOnAfterClosing(client, (open) =>
+    assert.deepEqual(linesOf(open), ["report 3 2027 true", "report 7 2027 false"]),
+  );
+  assert.deepEqual(linesOf(hold), ["report 3 2027 true", "report 7 2031 true"]);
+  assert.deepEqual(hold.decidedAt, new Date(late.decided_at));
+});
+
+test("a bill is as old as a hold that expired long ago, whose key may be forgotten", async () => {
+  for (const hours of [0.5, 30]) {
+    const expires_at = new Date(Date.now() - hours * 3_600_000).toISOString();
+    const { sent, client } = scripted(60_000, { ...ALLOWED, expires_at }, agree);
+    await client.withReservation("w", NINE, {}, useFour);
+    assert.equal(sent[1].body.first_sent_at === expires_at, hours === 30);
   }
 });

@@ -4,7 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { recordKey } from "tallyhall";
 import { ALLOWED, COMMITTED, LOST, ONE, refusal, scripted } from "./script.js";
 
-test("the record for a voided key is as old as its commit", async () => {
+test("the record for a voided key is as old as its report", async () => {
   const { client, sent } = scripted(60_000, ALLOWED, LOST, refusal("conflict"), COMMITTED);
   await client.withReservation("w", ONE, { key: "k" }, () => {});
   const [, commit, , record] = sent.map(({ body }) => body);

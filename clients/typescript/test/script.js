@@ -4,10 +4,19 @@ const AT = "2027-01-01T00:00:00Z";
 export const ONE = { tokens: 1 };
 export const ALLOWED = { status: "allowed", decided_at: AT, hold: "open", expires_at: AT };
 export const COMMITTED = { status: "committed", amounts: ONE };
+export const REPORTED = { status: "reported", amounts: ONE, hold: "open", expires_at: AT };
+export const GONE = { status: "conflict", message: "no", hold: "released" };
 export const BUSY = { status: "busy", message: "busy", retry_after_ms: 1 };
 export const LOST = new TypeError("fetch failed", { cause: { code: "ECONNRESET" } });
 
 export const refusal = (status) => ({ status, message: "no" });
+/** To any call of a scope after its reserve. */
+export const agree = ({ amounts, ttl_ms }) => {
+  if (amounts === undefined) {
+    return ttl_ms ? { status: "extended", expires_at: AT } : { status: "released" };
+  }
+  return { ...(ttl_ms ? REPORTED : COMMITTED), amounts };
+};
 export const withCode = (status, body) => (call) =>
   Response.json(echoing(call?.key ? { workspace: "w", ...call } : {}, body), { status });
 
@@ -38,6 +47,11 @@ export function scripted(timeoutMs, ...outcomes) {
   };
   return {
     sent,
+    /** The totals of `tokens` in the final reports, or in the running ones. */
+    reports: (isFinal) =>
+      sent
+        .filter(({ op, body }) => op === "report" && Boolean(body.final) === isFinal)
+        .map(({ body }) => body.amounts.tokens),
     client: clientWithNodesFetch(["http://a.invalid", "http://b.invalid"], timeoutMs, fetch),
   };
 }

@@ -3,23 +3,57 @@ import { spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
-import { recordKey } from "tallyhall";
-import { ALLOWED, COMMITTED, ONE, scripted, startOfLogged, withCode } from "./script.js";
+import { Client, recordKey } from "tallyhall";
+import {
+  ALLOWED,
+  COMMITTED,
+  GONE,
+  ONE,
+  refusal,
+  scripted,
+  startOfLogged,
+  withCode,
+} from "./script.js";
 
-test("work on a meter that lost its limit is logged", async (t) => {
-  const logged = t.mock.method(console, "error", () => {});
-  const noLimit = { status: "no_limit", message: "the workspace has no limit on the meter images" };
-  const { client, sent } = scripted(60_000, ALLOWED, { status: "expired" }, noLimit, COMMITTED);
-  await client.withReservation("w", { tokens: 9, images: 2 }, { key: "k" }, () => {});
+const NO_LIMIT = { ...refusal("no_limit"), meter: "images" };
+const BOTH = { tokens: 9, images: 2 };
+
+test("a report leaves out a meter that lost its limit", async (t) => {
+  const log = t.mock.method(console, "error", () => {}).mock;
+  const { client, sent } = scripted(60_000, ALLOWED, NO_LIMIT, COMMITTED);
+  await client.withReservation("w", BOTH, { key: "k" }, () => {});
+  assert.deepEqual(sent.at(-1).body.amounts, { tokens: 9, images: 0 });
+  const bill = { call: "report", workspace: "w", key: "k", amounts: BOTH };
+  assert.ok(log.calls[0].arguments[0].includes(startOfLogged(bill)));
+});
+
+test("a record leaves out a meter that lost its limit", async (t) => {
+  const log = t.mock.method(console, "error", () => {}).mock;
+  const { client, sent } = scripted(60_000, ALLOWED, GONE, NO_LIMIT, COMMITTED);
+  await client.withReservation("w", BOTH, { key: "k" }, () => {});
   const { key, amounts } = sent.at(-1).body;
   assert.deepEqual([key, amounts], [await recordKey("k"), { tokens: 9 }]);
-  const bill = {
-    call: "record",
-    workspace: "w",
-    key: await recordKey(key),
-    amounts: { images: 2 },
+  const rest = /"call":"record","workspace":"w","key":"[-\da-f]{36}","amounts":{"images":2}/;
+  assert.match(log.calls[0].arguments[0], rest);
+});
+
+test("an empty cluster leaves the report as the bill, since a backup may have its hold", async (t) => {
+  const log = t.mock.method(console, "error", () => {}).mock;
+  const { client } = scripted(60_000, ALLOWED, refusal("not_found"), NO_LIMIT);
+  await assert.rejects(client.withReservation("w", { images: 2 }, { key: "k" }, () => {}));
+  const bill = { call: "report", workspace: "w", key: "k", amounts: { images: 2 } };
+  assert.ok(log.calls[0].arguments[0].includes(startOfLogged(bill)));
+});
+
+test("a scope understands the refusals of a fetch that may resend", async () => {
+  const replies = [ALLOWED, refusal("not_found"), COMMITTED];
+  const fetch = async (_, { body }) => {
+    const { workspace, key } = JSON.parse(body);
+    return Response.json({ workspace, key, ...replies.shift() });
   };
-  assert.ok(logged.mock.calls[0].arguments[0].includes(startOfLogged(bill)));
+  const client = new Client("http://a.invalid", { fetch });
+  const hold = await client.withReservation("w", ONE, { key: "k" }, (open) => open);
+  assert.equal(hold.settlement.key, await recordKey("k"));
 });
 
 test("work is recorded if a restored cluster lacks its hold", async () => {
@@ -29,23 +63,25 @@ test("work is recorded if a restored cluster lacks its hold", async () => {
   assert.equal(sent.at(-1).body.key, await recordKey("k"));
 });
 
-test("a resent commit that is not found does not become a record", async (t) => {
-  const logged = new Promise((resolve) => t.mock.method(console, "error", resolve));
+test("a resent report that is not found does not become a record", async (t) => {
+  const logged = new Promise((resolve) =>
+    t.mock.method(console, "error", (line) => line.includes("gave up") && resolve(line)),
+  );
   let answer = { status: "busy", message: "down" };
   const { client, sent } = scripted(100, ALLOWED, () => answer);
   await assert.rejects(client.withReservation("w", ONE, { key: "k" }, () => {}));
   answer = { status: "not_found", message: "no" };
   const keepAlive = setInterval(() => {}, 1_000);
-  assert.match(await logged, /"call":"commit"/);
+  assert.match(await logged, /gave up.*"call":"report"/);
   clearInterval(keepAlive);
   assert.ok(sent.every(({ op }) => op !== "record"));
 });
 
-test("a commit keeps its age in the background, so that a restore cannot make it new", async () => {
+test("a report keeps its age in the background, so that a restore cannot make it new", async () => {
   const { client, sent } = scripted(100, ALLOWED, { status: "busy", message: "down" });
   await assert.rejects(client.withReservation("w", ONE, {}, () => {}));
   await assert.rejects(client.close());
-  const ages = sent.filter(({ op }) => op === "commit").map(({ body }) => body.first_sent_at);
+  const ages = sent.filter(({ op }) => op === "report").map(({ body }) => body.first_sent_at);
   assert.equal(new Set(ages).size, 1);
   assert.ok(ages[0]);
 });
@@ -60,33 +96,41 @@ test("an exit names the work that was counted after closing", async () => {
       process.exit();
     });`;
   const { stderr } = spawnSync(process.execPath, ["--input-type=module", "-e", program]);
-  const bill = {
-    call: "record",
-    workspace: "w",
-    key: await recordKey("k"),
-    amounts: { tokens: 2 },
-  };
+  const bill = { call: "report", workspace: "w", key: "k", amounts: { tokens: 2 } };
   assert.ok(String(stderr).includes(startOfLogged(bill)), String(stderr));
 });
 
-// A known issue: once the work is logged this fails, and should demand that.
-test("expected to fail: an exit names the work of a worker thread", () => {
+test("the work of a worker thread is reported before the thread is ended", () => {
   const work = `
     import { parentPort } from "node:worker_threads";
-    import { ALLOWED, scripted } from "${new URL("script.js", import.meta.url)}";
-    const { client } = scripted(60_000, ALLOWED);
-    client.withStreamReservation("w", { tokens: 9 }, { key: "k" }, (hold) => {
-      hold.use("tokens", 2);
-      parentPort.postMessage("counted");
-      return new Promise((end) => setTimeout(end, 600_000));
-    });`;
+    import { ALLOWED, agree, scripted } from "${new URL("script.js", import.meta.url)}";
+    const { client } = scripted(60_000, ALLOWED, (body) => {
+      parentPort.postMessage(body.amounts?.tokens);
+      return agree(body);
+    });
+    client.withStreamReservation("w", { tokens: 99 }, { ttlMs: 600000 }, (hold) => {
+      hold.use("tokens", 42);
+      return new Promise((end) => setTimeout(end, 30_000));
+    }).finally(() => process.exit());
+    setTimeout(() => process.exit(), 20_000);`;
   const program = `
     import { Worker } from "node:worker_threads";
     const worker = new Worker(new URL("data:text/javascript,${encodeURIComponent(work)}"));
-    worker.on("message", () => process.exit(42));`;
+    worker.on("message", process.exit);`;
   const { status, stderr } = spawnSync(process.execPath, ["--input-type=module", "-e", program]);
   assert.equal(status, 42, String(stderr));
-  assert.doesNotMatch(String(stderr), /"key":"k"/);
+});
+
+test("a program that has nothing left to run bills its open scopes", () => {
+  const program = `
+    import { ALLOWED, agree, scripted } from "${new URL("script.js", import.meta.url)}";
+    const { client, reports } = scripted(60_000, ALLOWED, agree);
+    client.withStreamReservation("w", { tokens: 9 }, {}, (hold) => {
+      return new Promise(() => hold.use("tokens", 2));
+    });
+    process.on("exit", () => console.log(JSON.stringify(reports(true))));`;
+  const { stdout, stderr } = spawnSync(process.execPath, ["--input-type=module", "-e", program]);
+  assert.deepEqual([String(stdout), String(stderr)], ["[2]\n", ""]);
 });
 
 test("a program that ends in an outage exits, though its resends overlap", () => {
@@ -101,7 +145,7 @@ test("a program that ends in an outage exits, though its resends overlap", () =>
     timeout: 60_000,
   });
   assert.equal(status, 0);
-  assert.equal(new Set(String(stderr).match(/"key":"k\d"/g)).size, 8);
+  assert.equal(new Set(String(stderr).match(/gave up.*?"key":"k\d"/g)).size, 8);
 });
 
 test("an exit names all work even if the pipe of its log is full", async () => {
@@ -128,7 +172,7 @@ for (const [code, message] of [
   [400, "the body ended early"],
   [408, "too slow"],
 ]) {
-  test(`a commit is resent after "${message}"`, async () => {
+  test(`a report is resent after "${message}"`, async () => {
     const cut = withCode(code, { status: "invalid", message });
     const { client, sent } = scripted(60_000, ALLOWED, cut, COMMITTED);
     await client.withReservation("w", ONE, {}, () => {});

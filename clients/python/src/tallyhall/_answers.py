@@ -10,11 +10,11 @@ Period = Literal["minute", "hour", "day", "week", "month", "year", "lifetime"]
 Status = Literal[
     "ok", "allowed", "denied", "voided", "committed", "released", "extended", "expired",
     "conflict", "mismatch", "moving", "busy", "unknown", "no_limit", "not_found", "too_old",
-    "invalid", "unauthorized", "forbidden", "found", "granted",
+    "invalid", "unauthorized", "forbidden", "found", "granted", "reported",
 ]  # fmt: skip
 
 UNDECIDED = {"moving", "busy", "unknown"}
-_SUCCESSES = {"ok", "allowed", "committed", "released", "extended", "found", "granted"}
+_SUCCESSES = {"ok", "allowed", "committed", "released", "extended", "found", "granted", "reported"}
 _INSTANTS = {"decided_at", "expires_at", "resets_at", "period_start", "period_end", "anchor"}
 
 
@@ -58,7 +58,8 @@ class Answer:
 
     `key` is the request's, to resend or look up a call that ended `unknown`. `limit` names the
     limit that denied it, or in a lookup one that its work passed. `limits` holds the definitions
-    that a call about limits returned. `ticket` is for the client's own next attempt at a change.
+    that a call about limits returned. `billed` is all of a key's work that has been billed, and
+    `meter` the one that has `no_limit`. `ticket` is for the client's own next attempt at a change.
     """
 
     status: Status
@@ -74,6 +75,9 @@ class Answer:
     amounts: Amounts = field(default_factory=dict)
     committed: Amounts = field(default_factory=dict)
     shortfall: Amounts = field(default_factory=dict)
+    billed: Amounts = field(default_factory=dict)
+    grown: bool | None = None
+    meter: str | None = None
     amount: int | None = None
     period_start: datetime | None = None
     retry_after_ms: int = 0
@@ -106,13 +110,13 @@ class Refused(Exception):
 
 @dataclass(frozen=True)
 class Bill:
-    """The commit or record that a scope's work needs. Making it twice bills once.
+    """The final report or record that a scope's work needs. Making it twice bills once.
 
     `first_sent_at` is RFC 3339 text, so that a bill can be stored as JSON. No call billed this work
     before then. Pass it on, or a cluster that has lost the key would take the bill for new.
     """
 
-    call: Literal["commit", "record"]
+    call: Literal["report", "record"]
     workspace: str
     key: str
     amounts: Amounts
@@ -139,7 +143,7 @@ _DEFAULTS = vars(Answer("ok"))
 def parse_answer(body: dict[str, Any], key: str | None) -> Answer:
     if "version" in body:
         body = {"status": body["status"], "limits": [body]}
-    values = {**_DEFAULTS, "amounts": {}, "committed": {}, "shortfall": {}}
+    values = {**_DEFAULTS, "amounts": {}, "committed": {}, "shortfall": {}, "billed": {}}
     _read_fields(Answer, body, values)
     values["key"] = key
     for name, kind in (("usage", Usage), ("limits", Limit)):

@@ -4,34 +4,23 @@ import asyncio
 import os
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, suppress
-from dataclasses import dataclass, field
 from functools import partial
-from typing import Any, Self
+from typing import Self
 from urllib.request import getproxies
-from weakref import WeakSet
 
 import httpx
 
+from tallyhall import _exit
 from tallyhall._answers import Amounts, Answer
 from tallyhall._base import BaseClient, unbilled_noted_on
 from tallyhall._batching.batcher import Batcher
 from tallyhall._batching.entry import Attempt
 from tallyhall._call import Call
-from tallyhall._exit import bill_together
-from tallyhall._hold_keeper import HoldKeeper, KeeperSteps, Result, Wait, check_billed, unsettled
 from tallyhall._http.async_sender import AsyncSender, HttpxPool, Pool
-from tallyhall._http.blocking_sender import BlockingSender
 from tallyhall._http.direct_pool import DirectPool
+from tallyhall._resending import Outcome, Steps
 from tallyhall._reservations import AsyncReservation, Awaited
-
-
-@dataclass
-class _LoopState:
-    """Connections and tasks, which belong to one event loop in one process."""
-
-    sender: AsyncSender
-    kept: dict[asyncio.Task[None], HoldKeeper[asyncio.Event]] = field(default_factory=dict)
-    keepers: WeakSet[HoldKeeper[asyncio.Event]] = field(default_factory=WeakSet)
+from tallyhall._scope import Scope
 
 
 class AsyncClient(BaseClient[Awaited]):
@@ -52,7 +41,7 @@ class AsyncClient(BaseClient[Awaited]):
     ) -> None:
         super().__init__(urls, token, ca, timeout, has_transport=transport is not None)
         self._transport = transport
-        self._loops: dict[tuple[int, asyncio.AbstractEventLoop], _LoopState] = {}
+        self._loops: dict[tuple[int, asyncio.AbstractEventLoop], AsyncSender] = {}
 
     @asynccontextmanager
     async def reservation(
@@ -70,31 +59,23 @@ class AsyncClient(BaseClient[Awaited]):
         Of several blocks with one `key`, only one runs. To resume a hold, give its `owner`.
         """
         options = {"ttl": ttl, "key": key, "include_usage": include_usage}
-        keepers = len(self._loop_state().kept)
-        keeper = self._new_keeper(
-            workspace, amounts, asyncio.Event, owner=owner, keepers=keepers, **options
-        )
-        loop = asyncio.get_running_loop()
-
-        def resume() -> None:
-            # `use` may be called on any thread. If the loop has ended, the exit bills the rest.
-            with suppress(RuntimeError):
-                loop.call_soon_threadsafe(self._start, keeper, keeper.bill_rest())
-
-        hold = AsyncReservation(self, keeper, resume)
+        # Running reports bypass the event loop, which the work may block. A transport needs it.
+        sender = self._sender() if self._transport else self._blocking_sender()
+        scope = self._new_scope(sender.add, workspace, amounts, owner, **options)
+        scope.needs_loop = self._transport is not None
+        hold = AsyncReservation(self, scope)
         try:
-            self._start(keeper, keeper.steps())
-            await keeper.started.wait()
-            hold._check_open()
+            hold._check_open(await self._drive(scope.reserve(), is_bounded=True))
         except BaseException:
-            hold._end(succeeded=False)
+            scope.end(succeeded=False)
+            scope.hand_over()
             raise
         try:
             yield hold
         except BaseException as failure:
-            await self._end(hold, keeper, failure)
+            await self._end(hold, scope, failure)
             raise
-        await self._end(hold, keeper, None)
+        await self._end(hold, scope, None)
 
     @asynccontextmanager
     async def stream_reservation(
@@ -115,23 +96,15 @@ class AsyncClient(BaseClient[Awaited]):
             yield hold
 
     async def aclose(self) -> None:
-        """Takes no more calls, settles this loop's open reservations, and disconnects.
+        """Takes no more calls, settles the open reservations, and disconnects.
 
-        Then raises `Unbilled` if it had to give up on a commit or record.
+        Then raises `Unbilled` if it had to give up on a bill.
         """
-        self._closed = True
-        state = self._loop_state()
-        keepers = [keeper for keeper in state.keepers if keeper in unsettled]
-        for keeper in keepers:
-            keeper.close()
-            keeper.woken.set()
-        if state.kept:
-            await asyncio.wait(state.kept)
-        await asyncio.gather(
-            *(self._keep(keeper, keeper.bill_now()) for keeper in keepers if keeper in unsettled)
-        )
-        await state.sender.pool.aclose()
-        check_billed(keepers)
+        with self._closing() as scopes:
+            await self._drive(_exit.let_settle(scopes))
+            last_tries = [scope.settle(is_last_try=True) for scope in scopes]
+            await asyncio.gather(*(self._drive(steps, is_bounded=True) for steps in last_tries))
+            await self._sender().pool.aclose()
 
     async def __aenter__(self) -> Self:
         return self
@@ -140,88 +113,45 @@ class AsyncClient(BaseClient[Awaited]):
         with unbilled_noted_on(failure):
             await self.aclose()
 
-    def _let_work_end(self, keepers: list[HoldKeeper[Any]]) -> None:
-        """At an exit, their event loop has stopped or is about to."""
-
-    def _bill_now(self, keepers: list[HoldKeeper[Any]]) -> None:
-        """A `transport` needs an event loop, so with one the exit can only log."""
-        if self._transport is None:
-            new_client = partial(httpx.Client, **self._httpx_settings())
-            sender = BlockingSender(Batcher(self._nodes), new_client, shares_transport=False)
-            bill_together(keepers, sender)
-
-    async def _keep(self, keeper: HoldKeeper[asyncio.Event], steps: KeeperSteps[None]) -> None:
-        try:
-            await self._drive(steps, keeper)
-        except Exception as error:
-            keeper.error = error
-            keeper.give_up(repr(error))
-
-    def _start(self, keeper: HoldKeeper[asyncio.Event], steps: KeeperSteps[None]) -> None:
-        state = self._loop_state()
-        kept = state.kept
-        unsettled.add(keeper)
-        state.keepers.add(keeper)
-        task = asyncio.create_task(self._keep(keeper, steps), name="tallyhall-hold")
-        kept[task] = keeper
-        stopped = keeper.on_stop()
-        task.add_done_callback(kept.pop)
-        task.add_done_callback(lambda _: stopped())
-
     async def _end(
-        self,
-        hold: AsyncReservation,
-        keeper: HoldKeeper[asyncio.Event],
-        failure: BaseException | None,
+        self, hold: AsyncReservation, scope: Scope, failure: BaseException | None
     ) -> None:
-        if keeper.pid != os.getpid():
+        if scope.pid != os.getpid():
             return
-        hold._end(succeeded=failure is None)
         try:
-            await keeper.reported.wait()
+            scope.end(succeeded=failure is None)
+            _exit.after_end(scope)
+            await self._drive(scope.settle(), is_bounded=True)
         except asyncio.CancelledError:
-            # A second cancellation leaves the settlement to the keeper's task.
-            await keeper.reported.wait()
+            # A second cancellation leaves the settlement to the background.
+            await self._drive(scope.settle(), is_bounded=True)
             raise
+        finally:
+            scope.hand_over()
         hold._check_settled(failure)
 
     async def _run(self, call: Call) -> Answer:
         self._check_not_closed()
         return await self._drive(self._resender.steps(call))
 
-    async def _drive(
-        self, steps: KeeperSteps[Result], keeper: HoldKeeper[asyncio.Event] | None = None
-    ) -> Result:
+    async def _drive(self, steps: Steps[Outcome], *, is_bounded: bool = False) -> Outcome:
         answer = None
         while True:
             try:
                 step = steps.send(answer)
             except StopIteration as end:
-                result: Result = end.value
-                return result
-            try:
-                if isinstance(step, Attempt):
-                    sender = self._loop_state().sender
-                    sent = sender.send(step)
-                    may_overrun = keeper or isinstance(sender.pool, HttpxPool)
-                    answer = await (_in_time(step, sent) if may_overrun else sent)
-                elif isinstance(step, Wait):
-                    assert keeper
-                    with suppress(TimeoutError):
-                        async with asyncio.timeout(step.seconds):
-                            await keeper.woken.wait()
-                    keeper.woken.clear()
-                else:
-                    await asyncio.sleep(step)
-            except asyncio.CancelledError:
-                if keeper is None or (task := asyncio.current_task()) is None:
-                    raise
-                # `asyncio.run` cancels every task as it ends, and waits for them.
-                task.uncancel()
-                keeper.close()
-                answer = Answer("unknown", keeper.key, "the task was cancelled")
+                outcome: Outcome = end.value
+                return outcome
+            if isinstance(step, Attempt):
+                sender = self._sender()
+                sent = sender.send(step)
+                may_overrun = is_bounded or isinstance(sender.pool, HttpxPool)
+                answer = await (_in_time(step, sent) if may_overrun else sent)
+            else:
+                await asyncio.sleep(step)
 
-    def _loop_state(self) -> _LoopState:
+    def _sender(self) -> AsyncSender:
+        """Connections and tasks belong to one event loop in one process."""
         pid = os.getpid()
         place = (pid, asyncio.get_running_loop())
         if place not in self._loops:
@@ -230,7 +160,7 @@ class AsyncClient(BaseClient[Awaited]):
                     raise RuntimeError("a transport cannot be shared with a forked process")
                 if loop.is_closed():
                     self._loops.pop((other_pid, loop), None)
-            self._loops[place] = _LoopState(AsyncSender(Batcher(self._nodes), self._new_pool()))
+            self._loops[place] = AsyncSender(Batcher(self._nodes), self._new_pool())
         return self._loops[place]
 
     def _new_pool(self) -> Pool:

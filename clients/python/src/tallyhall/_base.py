@@ -3,21 +3,25 @@
 import os
 import ssl
 import uuid
-from abc import abstractmethod
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from functools import partial
 from typing import Any
 
 import httpx
 
 from tallyhall._answers import Amounts, Answer, Refused, Unbilled
+from tallyhall._batching.batcher import Batcher
 from tallyhall._batching.window import MAX_BATCHES
-from tallyhall._calls import CallBuilder, Calls, Result
-from tallyhall._exit import watch_exit
-from tallyhall._hold_keeper import MAX_KEEPERS_FOR_FOLLOW_UP, Event, HoldKeeper
+from tallyhall._calls import BUILD, Calls, Result
+from tallyhall._exit import own_scopes, watch_exit
+from tallyhall._http.blocking_sender import BlockingSender
 from tallyhall._nodes import Nodes
 from tallyhall._resending import Resender
+from tallyhall._runner import Send
+from tallyhall._scope import Scope
 from tallyhall._tally import RECORD_PREFIX
+from tallyhall._threads import runtime
 
 # Enough for every request that the windows allow.
 _POOL_LIMITS = httpx.Limits(max_keepalive_connections=2 * MAX_BATCHES, keepalive_expiry=30)
@@ -58,6 +62,8 @@ class BaseClient(Calls[Result]):
         self._contexts: dict[type, ssl.SSLContext] = {}
         # So that an unreadable `ca` is found at once.
         self._tls()
+        self._blocking_transport: httpx.BaseTransport | None = None
+        self._blocking_senders: dict[object, BlockingSender] = {}
         self._closed = False
 
     def _tls(self) -> ssl.SSLContext:
@@ -73,35 +79,43 @@ class BaseClient(Calls[Result]):
     def _httpx_settings(self) -> dict[str, Any]:
         return {"headers": self._headers, "verify": self._tls(), "limits": _POOL_LIMITS}
 
-    @abstractmethod
-    def _let_work_end(self, keepers: list[HoldKeeper[Any]]) -> None: ...
-
-    @abstractmethod
-    def _bill_now(self, keepers: list[HoldKeeper[Any]]) -> None: ...
+    def _blocking_sender(self) -> BlockingSender:
+        """One for each process: on a shared connection they would swap answers."""
+        place, senders = runtime(), self._blocking_senders
+        if place not in senders:
+            transport = self._blocking_transport
+            if transport and senders:
+                transport.close()
+            new_client = partial(httpx.Client, transport=transport, **self._httpx_settings())
+            batcher, is_shared = Batcher(self._nodes), transport is not None
+            senders = {place: BlockingSender(batcher, new_client, shares_transport=is_shared)}
+            self._blocking_senders = senders
+        return senders[place]
 
     def _check_not_closed(self) -> None:
         if self._closed:
             raise RuntimeError("the client is closed")
 
-    def _new_keeper(
-        self,
-        workspace: str,
-        amounts: Amounts,
-        new_event: Callable[[], Event],
-        *,
-        owner: str | None,
-        keepers: int,
-        **options: Any,
-    ) -> HoldKeeper[Event]:
+    def _new_scope(
+        self, send: Send, workspace: str, amounts: Amounts, owner: str | None, **options: Any
+    ) -> Scope:
         self._check_not_closed()
         watch_exit(os.getpid())
-        owner_given = owner is not None
-        owner = str(uuid.uuid4()) if owner is None else owner
-        reserve = CallBuilder().reserve(workspace, amounts, owner=owner, **options)
+        own = str(uuid.uuid4()) if owner is None else owner
+        reserve = BUILD.reserve(workspace, amounts, owner=own, **options)
         if str(reserve.key).startswith(RECORD_PREFIX):
             problem = f"a scope's key cannot begin with {RECORD_PREFIX}"
             raise Refused("nothing was reserved", Answer("invalid", reserve.key, problem))
-        follows_up = not owner_given and keepers < MAX_KEEPERS_FOR_FOLLOW_UP
-        return HoldKeeper(
-            self, self._resender, reserve, new_event, owner_given=owner_given, follows_up=follows_up
-        )
+        return Scope(self._resender, send, reserve, is_resumable=owner is not None)
+
+    @contextmanager
+    def _closing(self) -> Iterator[list[Scope]]:
+        """Gives the scopes to settle, and then raises what they gave up on."""
+        self._closed = True
+        scopes = own_scopes(self._resender)
+        for scope in scopes:
+            scope.unbilled = []
+        yield scopes
+        self._blocking_sender().close()
+        if bills := [bill for scope in scopes for bill in scope.unbilled]:
+            raise Unbilled(bills)

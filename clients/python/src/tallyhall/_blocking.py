@@ -1,41 +1,25 @@
 """The blocking client."""
 
-import contextvars
 import os
 import threading
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from functools import partial
-from typing import Any, Self
+from typing import Self
 
 import httpx
 
+from tallyhall import _exit
 from tallyhall._answers import Amounts, Answer
 from tallyhall._base import BaseClient, unbilled_noted_on
-from tallyhall._batching.batcher import Batcher
 from tallyhall._batching.entry import Attempt
 from tallyhall._call import Call
-from tallyhall._exit import bill_together, own_keepers
-from tallyhall._flag import Flag
-from tallyhall._hold_keeper import (
-    GRACE_SECONDS,
-    HoldKeeper,
-    KeeperSteps,
-    Result,
-    Wait,
-    check_billed,
-    unsettled,
-)
-from tallyhall._http.blocking_sender import BlockingSender
+from tallyhall._resending import Outcome, Steps
 from tallyhall._reservations import Reservation
-from tallyhall._threads import _leave_signals_to_main_thread, runtime
+from tallyhall._scope import Scope
 
-# The garbage collector closes a dropped generator on any thread, even one that the keeper needs.
+# The garbage collector closes a dropped generator on any thread, which must not wait long.
 _GENERATOR_EXIT_SECONDS = 1.0
-
-# The holds that are being kept, by the threads that keep them.
-_kept: dict[threading.Thread, HoldKeeper[Flag]] = {}
 
 
 class Client(BaseClient[Answer]):
@@ -55,8 +39,8 @@ class Client(BaseClient[Answer]):
         transport: httpx.BaseTransport | None = None,
     ) -> None:
         super().__init__(urls, token, ca, timeout, has_transport=transport is not None)
-        self._transport = transport
-        self._senders = {runtime(): self._new_sender()}
+        self._blocking_transport = transport
+        self._blocking_sender()
 
     @contextmanager
     def reservation(
@@ -74,23 +58,20 @@ class Client(BaseClient[Answer]):
         Of several blocks with one `key`, only one runs. To resume a hold, give its `owner`.
         """
         options = {"ttl": ttl, "key": key, "include_usage": include_usage}
-        keeper = self._new_keeper(
-            workspace, amounts, Flag, owner=owner, keepers=len(_kept), **options
-        )
-        hold = Reservation(self, keeper, partial(self._resume, keeper))
+        scope = self._new_scope(self._blocking_sender().add, workspace, amounts, owner, **options)
+        hold = Reservation(self, scope)
         try:
-            self._start(keeper, keeper.steps())
-            keeper.started.wait(self._patience())
-            hold._check_open()
+            hold._check_open(self._drive(scope.reserve()))
         except BaseException:
-            hold._end(succeeded=False)
+            scope.end(succeeded=False)
+            scope.hand_over()
             raise
         try:
             yield hold
         except BaseException as failure:
-            self._end(hold, keeper, failure)
+            self._end(hold, scope, failure)
             raise
-        self._end(hold, keeper, None)
+        self._end(hold, scope, None)
 
     @contextmanager
     def stream_reservation(
@@ -113,16 +94,13 @@ class Client(BaseClient[Answer]):
     def close(self) -> None:
         """Takes no more calls, settles the open reservations, and disconnects.
 
-        Then raises `Unbilled` if it had to give up on a commit or record.
+        Then raises `Unbilled` if it had to give up on a bill.
         """
-        self._closed = True
-        keepers = [keeper for keeper in own_keepers() if keeper.home is self]
-        for keeper in keepers:
-            keeper.close()
-        self._let_work_end(keepers)
-        self._bill_now(keepers)
-        self._sender().close()
-        check_billed(keepers)
+        with self._closing() as scopes:
+            try:
+                self._drive(_exit.let_settle(scopes))
+            finally:
+                _exit.make_last_bills(scopes)
 
     def __enter__(self) -> Self:
         return self
@@ -131,93 +109,35 @@ class Client(BaseClient[Answer]):
         with unbilled_noted_on(failure):
             self.close()
 
-    def _patience(self) -> float:
-        """The longest wait for a keeper: enough for an extension, a commit and a record in turn."""
-        return 2 * GRACE_SECONDS + 3 * self._resender.timeout
-
-    def _let_work_end(self, keepers: list[HoldKeeper[Any]]) -> None:
-        deadline, awaited = time.monotonic() + self._patience(), set(keepers)
-        for keeper in keepers:
-            keeper.woken.set()
-        for thread, keeper in _kept.copy().items():
-            if keeper in awaited and thread.is_alive():
-                thread.join(min(max(deadline - time.monotonic(), 0), threading.TIMEOUT_MAX))
-
-    def _bill_now(self, keepers: list[HoldKeeper[Any]]) -> None:
-        bill_together([keeper for keeper in keepers if keeper in unsettled], self._sender())
-
-    def _start(self, keeper: HoldKeeper[Flag], steps: KeeperSteps[None]) -> None:
-        def keep() -> None:
-            _leave_signals_to_main_thread()
-            try:
-                self._keep(keeper, steps)
-            finally:
-                del _kept[thread]
-
-        # A daemon, or the process could not begin to exit while a hold is open.
-        thread = threading.Thread(
-            target=contextvars.copy_context().run, args=[keep], name="tallyhall-hold", daemon=True
-        )
-        _kept[thread] = keeper
-        unsettled.add(keeper)
-        thread.start()
-
-    def _resume(self, keeper: HoldKeeper[Flag]) -> None:
-        # No thread can start while the interpreter exits.
-        (self._keep if keeper.is_closing else self._start)(keeper, keeper.bill_rest())
-
-    def _end(
-        self, hold: Reservation, keeper: HoldKeeper[Flag], failure: BaseException | None
-    ) -> None:
+    def _end(self, hold: Reservation, scope: Scope, failure: BaseException | None) -> None:
         # A process that was forked inside the block leaves the hold to its parent.
-        if keeper.pid == os.getpid():
-            hold._end(succeeded=failure is None)
-            keeper.reported.wait(
-                _GENERATOR_EXIT_SECONDS if isinstance(failure, GeneratorExit) else self._patience()
-            )
-            hold._check_settled(failure)
-
-    def _keep(self, keeper: HoldKeeper[Flag], steps: KeeperSteps[None]) -> None:
-        stopped = keeper.on_stop()
+        if scope.pid != os.getpid():
+            return
+        is_dropped = isinstance(failure, GeneratorExit)
         try:
-            self._drive(steps, keeper.woken)
-        except Exception as error:
-            keeper.error = error
-            keeper.give_up(repr(error))
+            scope.end(succeeded=failure is None)
+            _exit.after_end(scope)
+            if not is_dropped:
+                self._drive(scope.settle())
         finally:
-            stopped()
+            scope.hand_over()
+        if is_dropped and not threading.current_thread().name.startswith("tallyhall-"):
+            self._drive(_exit.let_settle([scope], _GENERATOR_EXIT_SECONDS))
+        hold._check_settled(failure)
 
     def _run(self, call: Call) -> Answer:
         self._check_not_closed()
         return self._drive(self._resender.steps(call))
 
-    def _drive(self, steps: KeeperSteps[Result], woken: Flag | None = None) -> Result:
+    def _drive(self, steps: Steps[Outcome]) -> Outcome:
         answer = None
         while True:
             try:
                 step = steps.send(answer)
             except StopIteration as end:
-                result: Result = end.value
-                return result
+                outcome: Outcome = end.value
+                return outcome
             if isinstance(step, Attempt):
-                [answer] = self._sender().send_all([step])
-            elif isinstance(step, Wait):
-                assert woken
-                woken.wait(step.seconds)
-                woken.clear()
+                answer = self._blocking_sender().send(step)
             else:
                 time.sleep(step)
-
-    def _sender(self) -> BlockingSender:
-        """One for each process: on a shared connection they would swap answers."""
-        place, senders = runtime(), self._senders
-        if place not in senders:
-            if self._transport:
-                self._transport.close()
-            self._senders = senders = {place: self._new_sender()}
-        return senders[place]
-
-    def _new_sender(self) -> BlockingSender:
-        new_client = partial(httpx.Client, transport=self._transport, **self._httpx_settings())
-        shares_transport = self._transport is not None
-        return BlockingSender(Batcher(self._nodes), new_client, shares_transport=shares_transport)

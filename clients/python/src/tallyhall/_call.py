@@ -5,7 +5,7 @@ import re
 from typing import Any
 from urllib.parse import quote, urlencode
 
-_SETTLEMENTS = {"commit", "release", "extend", "record"}
+_SETTLEMENTS = {"commit", "release", "extend", "record", "report"}
 # A repeat of one of these is a replay. `clients/conformance/joins.csv` has the rules of joining.
 _JOINABLE = {"charge", "reserve", "commit", "record"}
 _HEADER_KEY = re.compile(r"[!#-~]+")

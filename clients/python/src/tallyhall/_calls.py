@@ -73,6 +73,31 @@ class Calls(ABC, Generic[Result]):
         fields = {"key": key, "amounts": None if amounts is None else _copy_amounts(amounts)}
         return self._decide("commit", workspace, fields, include_usage, first_sent_at)
 
+    def report(
+        self,
+        workspace: str,
+        key: str,
+        amounts: Amounts,
+        *,
+        ttl: float | None = None,
+        final: bool = False,
+        hold: Amounts | None = None,
+        include_usage: bool = False,
+        first_sent_at: datetime | None = None,
+    ) -> Result:
+        """Gives a hold's total work so far, on every reserved meter. The highest totals are billed.
+
+        It keeps an open hold for `ttl` (60 s), and grows it to `hold`. A `final` one commits it.
+        """
+        fields = {
+            "key": key,
+            "amounts": _copy_amounts(amounts),
+            "ttl_ms": None if ttl is None else _milliseconds(ttl),
+            "final": None if final is False else final,
+            "hold": None if hold is None else _copy_amounts(hold),
+        }
+        return self._decide("report", workspace, fields, include_usage, first_sent_at)
+
     def record(
         self,
         workspace: str,
@@ -181,6 +206,9 @@ class CallBuilder(Calls[Call]):
 
     def _run(self, call: Call) -> Call:
         return call
+
+
+BUILD = CallBuilder()
 
 
 def _key_or_new(key: str | None) -> str:

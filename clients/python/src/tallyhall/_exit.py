@@ -1,4 +1,4 @@
-"""Bills what is still counted when a process ends, or logs it."""
+"""Bills what is still counted when a client closes or a process ends, or logs it."""
 
 import atexit
 import functools
@@ -6,109 +6,69 @@ import os
 import sys
 import threading
 import time
-from collections import defaultdict
-from contextlib import suppress
-from typing import Any
 
-from tallyhall._batching.entry import Attempt
-from tallyhall._flag import Flag
-from tallyhall._hold_keeper import LOG, HoldKeeper, Home, unsettled
-from tallyhall._http.blocking_sender import BlockingSender
+from tallyhall._resending import Resender, Steps
+from tallyhall._runner import Runner
+from tallyhall._scope import LOG, Scope, unsettled
 
-# Their last bills go in turn, since an exit may start no thread. Further clients only log.
-_MOST_UNANSWERED_CLIENTS = 2
-# The processes that are making their last bills: this one or none, or a parent.
+GRACE_SECONDS = 2.0
+# The processes that have made their last bills: this one or none, or a parent.
 _sealed: set[int] = set()
 
 
-def own_keepers() -> list[HoldKeeper[Any]]:
+def own_scopes(resender: Resender | None = None) -> list[Scope]:
     """A forked process leaves the holds that it inherited to its parent."""
-    return [keeper for keeper in unsettled.copy() if keeper.pid == os.getpid()]
+    scopes = [scope for scope in unsettled.copy() if scope.pid == os.getpid()]
+    return [scope for scope in scopes if resender in (None, scope.resender)]
 
 
-def end_thread_if_sealed(keeper: HoldKeeper[Any], meter: str, amount: int) -> None:
-    """After the last bills, what a daemon thread counts would be lost in silence."""
-    if _may_end_unannounced(keeper):
-        if amount:
-            bill = keeper.tally.set_aside({meter: amount})
-            LOG.error("gave up on work that may be unbilled: %r, after the last bills", bill)
-        raise SystemExit
+def let_settle(scopes: list[Scope], seconds: float = GRACE_SECONDS) -> Steps[None]:
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline and any(s in unsettled and not s.delayed for s in scopes):
+        yield 0.005
 
 
-def log_if_sealed(keeper: HoldKeeper[Any]) -> None:
-    """A block that never called `use` owes its whole hold once it has succeeded."""
-    tally = keeper.tally
-    if _may_end_unannounced(keeper) and not tally.used and (bill := tally.next_bill()):
-        LOG.error("work may stay unbilled: %r, since it ended after the last bills", bill)
-
-
-def _may_end_unannounced(keeper: HoldKeeper[Any]) -> bool:
-    return keeper.pid in _sealed and threading.current_thread().daemon
-
-
-def bill_if_sealed(keeper: HoldKeeper[Any]) -> None:
-    """For what a later `atexit` hook counts. An outage must not cost a timeout for each `use`."""
-    if keeper.pid in _sealed and keeper.tally.owes():
-        if keeper.last_bill_was_answered:
-            _make_last_bills([keeper])
-        else:
-            keeper.give_up("an earlier bill had no answer, and the process is exiting")
-
-
-def bill_together(keepers: list[HoldKeeper[Any]], sender: BlockingSender) -> None:
-    """Runs their `bill_now` side by side on this thread, since an exit may start no other."""
-    answers: dict[Any, Any] = {keeper.bill_now(): None for keeper in keepers}
+def make_last_bills(scopes: list[Scope]) -> None:
+    """Blocks until all that they have counted is billed or logged. It needs no event loop."""
+    sendable = [scope for scope in scopes if not scope.needs_loop]
     try:
-        while answers:
-            asked = {}
-            for steps, answer in answers.items():
-                with suppress(StopIteration):
-                    asked[steps] = steps.send(answer)
-            attempts = {steps: step for steps, step in asked.items() if isinstance(step, Attempt)}
-            answers = dict.fromkeys(asked)
-            answers.update(zip(attempts, sender.send_all(list(attempts.values())), strict=True))
-            time.sleep(max((step for step in asked.values() if type(step) is float), default=0))
-    except BaseException as error:
-        for keeper in keepers:
-            keeper.give_up(f"the settlement was interrupted by {error!r}")
+        Runner().run([(scope.settle(is_last_try=True), scope.send) for scope in sendable])
+    except BaseException:
+        sendable = []
         raise
+    finally:
+        for scope in set(scopes).difference(sendable):
+            scope.give_up("the last bills could not be sent")
+
+
+def after_use(scope: Scope, amount: int) -> None:
+    """Once the last bills are made, the process may end at any moment."""
+    if scope.pid in _sealed:
+        is_daemon = threading.current_thread().daemon
+        # An outage must not cost a timeout for each `use`.
+        if amount and (is_daemon or not (scope.settlement is None or scope.settlement)):
+            scope.give_up("it came after the last bills")
+        elif amount:
+            make_last_bills([scope])
+        if is_daemon:
+            raise SystemExit
+
+
+def after_end(scope: Scope) -> None:
+    if scope.pid in _sealed and threading.current_thread().daemon:
+        for bill in scope.due():
+            if any(bill.amounts.values()):
+                LOG.error("work may be unbilled: %r, since it ended after the last bills", bill)
 
 
 @atexit.register
 def _settle_at_exit() -> None:
-    homes = _by_home(own_keepers())
     try:
-        # All first, so that the clients wait out an outage side by side.
-        for keeper in own_keepers():
-            if isinstance(keeper.woken, Flag):
-                keeper.woken.set()
-        for home, keepers in homes.items():
-            home._let_work_end(keepers)
+        for seconds in let_settle(own_scopes()):
+            time.sleep(seconds)  # type: ignore[arg-type]
     finally:
         _sealed.add(os.getpid())
-        _make_last_bills(own_keepers())
-
-
-def _make_last_bills(keepers: list[HoldKeeper[Any]]) -> None:
-    unanswered_clients = 0
-    try:
-        for home, own in _by_home(keepers).items():
-            if unanswered_clients < _MOST_UNANSWERED_CLIENTS:
-                with suppress(Exception):
-                    home._bill_now(own)
-                unanswered_clients += not all(keeper.last_bill_was_answered for keeper in own)
-    finally:
-        for keeper in keepers:
-            keeper.give_up("the process is exiting")
-
-
-def _by_home(keepers: list[HoldKeeper[Any]]) -> dict[Home, list[HoldKeeper[Any]]]:
-    """Closes them too, all at once, so that they share their moment of grace."""
-    homes = defaultdict(list)
-    for keeper in keepers:
-        keeper.close()
-        homes[keeper.home].append(keeper)
-    return homes
+        make_last_bills(own_scopes())
 
 
 @functools.cache
@@ -117,23 +77,6 @@ def watch_exit(pid: int) -> None:
     if (multiprocessing := sys.modules.get("multiprocessing")) and multiprocessing.parent_process():
         from multiprocessing.util import Finalize
 
-        Finalize(None, _settle_after_other_threads, exitpriority=0)
-
-
-def _settle_after_other_threads() -> None:
-    """Some Pythons run a worker's finalizers before it waits for its threads."""
-
-    def settle() -> None:
-        this = threading.current_thread()
-        while others := [
-            thread
-            for thread in threading.enumerate()
-            if thread is not this and not thread.daemon and thread.is_alive()
-        ]:
-            others[0].join()
-        _settle_at_exit()
-
-    if threading.main_thread().is_alive():
-        threading.Thread(target=settle, name="tallyhall-exit", daemon=False).start()
-    else:
-        _settle_at_exit()
+        # Some Pythons run a worker's finalizers before it waits for its threads.
+        Finalize(None, threading._shutdown, exitpriority=-1)  # type: ignore[attr-defined]
+        Finalize(None, _settle_at_exit, exitpriority=-2)

@@ -31,9 +31,18 @@ class Nodes:
             raise ValueError(f"give one or more URLs such as http://127.0.0.1:7400, not {shown}")
         self.headers = {match[1] + match[3]: _login_headers(match[2]) for match in parts}
         self.urls = list(self.headers)
+        self.epoch = 0
         self.current = random.choice(self.urls)
         self._silent_at = dict.fromkeys(self.urls, -math.inf)
         self._decided_at = dict.fromkeys(self.urls, -math.inf)
+
+    def headers_for(self, url: str) -> dict[str, str]:
+        """With the highest epoch seen, a node that a restore left behind refuses the request."""
+        return self.headers[url] | ({"Tallyhall-Epoch": str(self.epoch)} if self.epoch else {})
+
+    def saw_epoch(self, text: str) -> None:
+        if re.fullmatch("[0-9]{1,18}", text):
+            self.epoch = max(self.epoch, int(text))
 
     def answered(self, url: str, status: Status) -> None:
         now = time.monotonic()

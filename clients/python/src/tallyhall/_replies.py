@@ -19,6 +19,7 @@ _SHAPES: dict[str, tuple[set[int], set[str]]] = {
     "committed": ({200}, {"amounts"}),
     "released": ({200}, set()),
     "extended": ({200}, {"expires_at"}),
+    "reported": ({200}, {"amounts"}),
     "found": ({200}, {"decision"}),
     "granted": ({200}, {"amount"}),
     "denied": ({429}, {"decided_at", "limit"}),
@@ -45,6 +46,7 @@ _STATUSES_BY_OP = {
     "reserve": {"allowed", "denied", "voided", "conflict"},
     "check": {"allowed", "denied"},
     "commit": {"committed", "expired", "conflict", "not_found"},
+    "report": {"reported", "committed", "conflict", "not_found"},
     "record": {"committed", "voided"},
     "release": {"released", "conflict"},
     "extend": {"extended", "expired", "conflict", "not_found"},
@@ -70,6 +72,9 @@ def read_failure(error: Exception, url: str, call: Call) -> Answer:
 def read_body(body: Any, code: int, url: str, call: Call) -> Answer:
     """A reply that is not this call's answer gives `unknown`: the node may have acted."""
     try:
+        if call.is_change and body["status"] == "ticket":
+            # It changed nothing, and asks for another attempt.
+            body = {"retry_after_ms": 0, **body, "status": "busy"}
         if _is_answer(body, code, call):
             if not _echoes(body, call):
                 return Answer("unknown", call.key, f"{url} gave the answer to another request")

@@ -5,7 +5,7 @@ import math
 import random
 import time
 from collections.abc import Generator
-from typing import Any
+from typing import Any, TypeVar
 
 from tallyhall._answers import UNDECIDED, Answer
 from tallyhall._batching.entry import Attempt
@@ -21,8 +21,9 @@ _MAX_SHARE_UNSENT = 0.9
 
 _encode = json.JSONEncoder(separators=(",", ":")).encode
 
-# Yields an attempt and is sent its answer, or yields seconds to sleep. Returns the call's answer.
-Steps = Generator[Attempt | float, Any, Answer]
+Outcome = TypeVar("Outcome")
+# Yields an attempt and is sent its answer, or yields seconds to sleep.
+Steps = Generator[Attempt | float, Any, Outcome]
 
 
 class Resender:
@@ -31,7 +32,7 @@ class Resender:
             raise ValueError("timeout must be a positive number of seconds")
         self.timeout = timeout
 
-    def steps(self, call: Call, at_most: float = math.inf) -> Steps:
+    def steps(self, call: Call, at_most: float = math.inf) -> Steps[Answer]:
         if call.segments and (problem := call.problem()):
             return Answer("invalid", call.key, problem)
         answer = yield from _resend(call, min(self.timeout, at_most), in_doubt=False)
@@ -41,7 +42,7 @@ class Resender:
         return answer
 
 
-def _resend(call: Call, seconds: float, *, in_doubt: bool) -> Steps:
+def _resend(call: Call, seconds: float, *, in_doubt: bool) -> Steps[Answer]:
     deadline = time.monotonic() + seconds
     content = _encode(call.body) if call.method in ("POST", "PUT") else ""
     ticket = None
@@ -81,7 +82,8 @@ def _headers(call: Call, ticket: str | None) -> dict[str, str]:
     """So that a late copy of a change of limit cannot undo a later change."""
     if not call.is_change:
         return {}
-    return {"Idempotency-Key": str(call.key), "Tallyhall-Ticket": ticket or "none"}
+    ticketing = {"Tallyhall-Ticket": ticket or "none", "Prefer": "ticket-ok"}
+    return {"Idempotency-Key": str(call.key), **ticketing}
 
 
 def _resolves_doubt(answer: Answer, call: Call) -> bool:

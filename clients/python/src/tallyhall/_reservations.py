@@ -1,14 +1,16 @@
 """What the work inside a scoped reservation sees of its hold."""
 
 import os
-from collections.abc import Callable, Coroutine
+import time
+from collections.abc import Coroutine
 from datetime import datetime
 from typing import Any, Generic
 
 from tallyhall import _exit
 from tallyhall._answers import Answer, Refused, Usage
 from tallyhall._calls import Calls, Result
-from tallyhall._hold_keeper import HoldKeeper, is_open
+from tallyhall._scope import FIRST_REPORT_SECONDS, Scope
+from tallyhall._threads import are_green
 
 Awaited = Coroutine[Any, Any, Answer]
 
@@ -16,120 +18,100 @@ _MAX_AMOUNT = 2**53 - 1
 
 
 class _Hold(Generic[Result]):
-    def __init__(
-        self, calls: Calls[Result], keeper: HoldKeeper[Any], resume: Callable[[], None]
-    ) -> None:
-        """`resume` runs the keeper's `bill_rest`."""
-        self._resume = resume
-        self._calls = calls
-        self._keeper = keeper
+    def __init__(self, calls: Calls[Result], scope: Scope) -> None:
+        self._calls, self._scope = calls, scope
+        self._yield_at = time.monotonic() + FIRST_REPORT_SECONDS
 
     @property
     def key(self) -> str:
-        return self._keeper.key
+        return self._scope.tally.key
 
     @property
     def decided_at(self) -> datetime | None:
-        """Names the period of the last bill: when the hold was admitted, or the work recorded."""
-        with self._keeper.tally.lock:
-            return self._keeper.tally.log.decided_at
+        """Names the period of the last bill: the hold's admission, unless the work outlasted it."""
+        with self._scope.lock:
+            return self._scope.tally.log.decided_at
 
     @property
     def log_lines(self) -> list[str]:
-        """After the block: a line of JSON for each call, to keep for `tallyhall restore --work`."""
-        return self._keeper.tally.log_lines()
+        """After the block: lines of JSON, to keep for `tallyhall restore --work`."""
+        with self._scope.lock:
+            tally = self._scope.tally
+            for bill in [] if tally.releases() else self._scope.due():
+                tally.log.unanswered(bill)
+            return tally.log.lines()
 
     @property
     def expires_at(self) -> datetime | None:
-        return self._keeper.expires_at
+        return self._scope.tally.expires_at
 
     @property
     def settlement(self) -> Answer | None:
-        """After the block: the commit or record, with any `shortfall`, or the release."""
-        return self._keeper.settlement
+        """After the block: the final report or the record, with any `shortfall`, or the release."""
+        return self._scope.settlement
 
     @property
     def usage(self) -> list[Usage] | None:
         """With `include_usage`: as read after the reserve, and then after the settlement."""
-        return self._keeper.usage
+        return self._scope.usage
 
     def use(self, meter: str, amount: int) -> None:
-        """Adds to what will be committed. Nothing is sent yet."""
-        keeper, tally = self._keeper, self._keeper.tally
-        if keeper.pid != os.getpid():
+        """Adds to the bill. The total is reported within a second, in the background."""
+        scope, tally = self._scope, self._scope.tally
+        if scope.pid != os.getpid():
             raise RuntimeError("the reservation belongs to the process that made it")
         if meter not in tally.reserved:
             raise ValueError(f"{meter} was not reserved")
         if type(amount) is not int or amount < 0:
             raise ValueError(f"amount must be a whole number from 0, not {amount!r}")
-        with tally.lock:
+        with scope.lock:
             if tally.succeeded is not None:
                 raise RuntimeError("the reservation is already settled")
             total = tally.used.get(meter, 0) + amount
-            if total > _MAX_AMOUNT:
+            if total + tally.earlier[meter] > _MAX_AMOUNT:
                 raise ValueError(f"the total used must be at most {_MAX_AMOUNT}, not {total}")
-            _exit.end_thread_if_sealed(keeper, meter, amount)
-            keeper.still_working()
+            scope.still_working()
             tally.used = {**tally.used, meter: total}
-            resumes = keeper.resumes()
-        if resumes:
-            self._resume()
-        _exit.bill_if_sealed(keeper)
+        _exit.after_use(scope, amount)
+        # A green thread that only computes would keep the reports from being sent.
+        if are_green() and time.monotonic() > self._yield_at:
+            time.sleep(0.001)
+            self._yield_at = time.monotonic() + 0.025
 
     def _count_from_zero(self) -> None:
-        for meter in self._keeper.tally.reserved:
+        for meter in self._scope.tally.reserved:
             self.use(meter, 0)
 
-    def _check_open(self) -> None:
-        reserved = self._keeper.reserved
-        if self._keeper.error:
-            raise self._keeper.error
-        if not is_open(reserved):
+    def _check_open(self, reserved: Answer) -> None:
+        if not reserved.allowed or reserved.hold != "open":
             problem = "the hold has already ended" if reserved.allowed else "nothing was reserved"
             raise Refused(problem, reserved)
-        self._keeper.tally.has_begun = True
 
     def _extended(self, answer: Answer, ttl: float) -> None:
         if answer.status != "extended":
             raise Refused("the hold was not extended", answer)
-        self._keeper.extended(answer)
-        self._keeper.still_working(ttl)
-
-    def _end(self, *, succeeded: bool) -> None:
-        self._keeper.end(succeeded=succeeded)
-        resumes = self._keeper.resumes()
-        if succeeded:
-            _exit.log_if_sealed(self._keeper)
-        if resumes:
-            self._resume()
+        self._scope.tally.extended(answer)
+        self._scope.still_working(ttl)
 
     def _check_settled(self, failure: BaseException | None) -> None:
-        answer, error = self.settlement, self._keeper.error
-        if answer and not error:
-            return
-        if failure is not None:
-            failure.add_note(f"the hold was not settled: {error or answer!r}")
-        elif error:
-            raise error
-        else:
-            raise Refused("the hold was not settled", _or_unknown(answer, self.key))
-
-
-def _or_unknown(answer: Answer | None, key: str) -> Answer:
-    return Answer("unknown", key, "the settlement was interrupted") if answer is None else answer
+        if not (answer := self.settlement):
+            if failure is None and answer is not None:
+                raise Refused("the hold was not settled", answer)
+            if failure is not None:
+                failure.add_note(f"the hold was not settled: {answer!r}")
 
 
 class Reservation(_Hold[Answer]):
-    """An open hold, which extends itself. When its block ends, what `use` added up is committed.
+    """An open hold, which extends itself and reports what `use` adds up.
 
-    Without `use`, a block that succeeded commits the whole hold, and one that raised releases it.
-    A block that has counted and then falls silent for a minute, or its time to live if longer, is
-    settled as abandoned. If it goes on after all, the rest is recorded.
+    Without `use`, a block that succeeded is billed the whole hold, and one that raised nothing.
+    A block that has counted and then falls silent for a minute, or its time to live if longer,
+    gives up its hold. If it goes on after all, the rest is still billed.
     """
 
     def extend(self, ttl: float) -> None:
         """Keeps the hold for at least `ttl` seconds from now, or raises `Refused`."""
-        self._extended(self._calls.extend(self._keeper.workspace, self.key, ttl), ttl)
+        self._extended(self._calls.extend(self._scope.workspace, self.key, ttl), ttl)
 
 
 class AsyncReservation(_Hold[Awaited]):
@@ -137,4 +119,4 @@ class AsyncReservation(_Hold[Awaited]):
 
     async def extend(self, ttl: float) -> None:
         """Keeps the hold for at least `ttl` seconds from now, or raises `Refused`."""
-        self._extended(await self._calls.extend(self._keeper.workspace, self.key, ttl), ttl)
+        self._extended(await self._calls.extend(self._scope.workspace, self.key, ttl), ttl)

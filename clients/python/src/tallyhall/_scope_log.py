@@ -1,53 +1,53 @@
-"""A scope's calls, as the lines that `tallyhall restore --work` reads."""
+"""A scope's bills, as the lines that `tallyhall restore --work` reads."""
 
 import json
 from datetime import UTC, datetime
 from typing import Any
 
-from tallyhall._answers import UNDECIDED, Amounts, Answer
-from tallyhall._call import Call
+from tallyhall._answers import UNDECIDED, Answer, Bill
+
+_MAX_LINES = 1_000
 
 
 class ScopeLog:
-    """Its tally's lock guards it."""
+    """One line for each key and time of billing. The scope's lock guards it."""
 
-    def __init__(self, workspace: str, reserved: Amounts) -> None:
+    def __init__(self) -> None:
         self.admitted_at: datetime | None = None
-        self._workspace = workspace
-        self._reserved = reserved
-        self._lines: dict[str | None, dict[str, Any]] = {}
+        self._lines: dict[tuple[str, object], dict[str, Any]] = {}
 
     @property
     def decided_at(self) -> datetime | None:
         times = [line["decided_at"] for line in self._lines.values()]
         return times[-1] if times else self.admitted_at
 
-    def sent(self, call: Call) -> None:
-        self._lines[call.key] = {
-            "workspace": self._workspace,
-            "key": call.key,
-            "op": call.op,
-            "amounts": call.body.get("amounts", self._reserved),
-            "decided_at": datetime.now(UTC) if call.op == "record" else self.admitted_at,
-        }
-
-    def found_hold_gone(self, commit: Call) -> None:
-        self._lines[commit.key] |= {"op": "release", "amounts": self._reserved}
-
-    def answered(self, call: Call, answer: Answer) -> None:
-        """Work whose call is undecided keeps its line, since it may have been billed."""
-        if answer.status == "committed":
-            line = self._lines[call.key]
-            line["decided_at"] = answer.decided_at or line["decided_at"]
-            line["shortfall"] = answer.shortfall
-        elif not answer and answer.status not in UNDECIDED:
-            self._lines.pop(call.key, None)
-
     def lines(self) -> list[str]:
-        return [_json(line) for line in self._lines.values()]
+        return [json.dumps(line, default=datetime.isoformat) for line in self._lines.values()]
+
+    def released(self, hold: Bill) -> None:
+        """The hold is gone, and its reports billed nothing."""
+        self._lines = {(hold.key, None): self._line(hold, None) | {"op": "release"}}
+
+    def unanswered(self, bill: Bill) -> None:
+        at = datetime.now(UTC) if bill.call == "record" else None
+        self._lines[bill.key, "unanswered"] = self._line(bill, at) | {"answered": False}
+
+    def answered(self, bill: Bill, answer: Answer) -> None:
+        """Answers may come in any order. A refusal leaves no line."""
+        line, place = self._line(bill, answer.decided_at), (bill.key, answer.decided_at)
+        line |= {"shortfall": answer.shortfall} if answer.status == "committed" else {}
+        waiting = self._lines.get((bill.key, "unanswered"))
+        if waiting and answer.status not in UNDECIDED and _rank(line)[0] >= _rank(waiting)[0]:
+            del self._lines[bill.key, "unanswered"]
+        if answer and _rank(line) >= _rank(self._lines.get(place, line)):
+            if len(self._lines) >= _MAX_LINES:
+                self._lines.popitem()
+            self._lines[place] = line
+
+    def _line(self, bill: Bill, at: datetime | None) -> dict[str, Any]:
+        call = {"workspace": bill.workspace, "key": bill.key, "op": bill.call}
+        return {**call, "amounts": bill.amounts, "decided_at": at or self.admitted_at}
 
 
-def _json(line: dict[str, Any]) -> str:
-    has_outcome = line["op"] == "release" or "shortfall" in line
-    marked = line if has_outcome else line | {"answered": False}
-    return json.dumps(marked, default=datetime.isoformat)
+def _rank(line: dict[str, Any]) -> tuple[int, bool]:
+    return sum(line["amounts"].values()), "shortfall" in line

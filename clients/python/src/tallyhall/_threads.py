@@ -22,6 +22,10 @@ def runtime() -> tuple[int, object]:
     return os.getpid(), threading.Lock
 
 
+def are_green() -> bool:
+    return threading.Lock.__module__ != "_thread"
+
+
 class Inbox(Generic[Item]):
     """A queue with one reader.
 

@@ -4,6 +4,7 @@ import { userAgent } from "../runtime.js";
 import type { Entry } from "./entry.js";
 
 const NDJSON = "application/x-ndjson";
+const EPOCH = "tallyhall-epoch";
 /**
  * Next.js and others keep answers whatever their headers say. Cloudflare Workers obey the headers,
  * and throw on this option under compatibility dates before 2024-11-11.
@@ -59,6 +60,7 @@ export class Batch {
     try {
       const response = await this.#request(http, maxMs);
       responded = true;
+      keepHighestEpoch(http.headers, response.headers.get(EPOCH));
       const isStream = response.headers.get("content-type")?.startsWith(NDJSON);
       if (isStream && response.status === 200 && response.body && this.#entries.length > 1) {
         await this.#readLines(response.body);
@@ -95,6 +97,7 @@ export class Batch {
     } else if (call.changeKey !== undefined) {
       headers.set("idempotency-key", call.changeKey);
       headers.set("tallyhall-ticket", ticket ?? "none");
+      headers.set("prefer", "ticket-ok");
     }
     let deadline = 0;
     for (const { attempts } of this.#entries) {
@@ -154,5 +157,12 @@ export class Batch {
         this.#listener(entry, answerTo(entry));
       }
     });
+  }
+}
+
+/** A node that a restore left behind then refuses the client's requests. */
+function keepHighestEpoch(sent: Headers, seen: string | null): void {
+  if (seen !== null && /^\d{1,15}$/.test(seen) && Number(seen) > Number(sent.get(EPOCH))) {
+    sent.set(EPOCH, seen);
   }
 }

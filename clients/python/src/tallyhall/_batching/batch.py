@@ -10,6 +10,7 @@ import httpx
 from tallyhall._answers import Answer
 from tallyhall._batching.entry import Entry
 from tallyhall._batching.window import Window
+from tallyhall._nodes import Nodes
 from tallyhall._replies import REFUSALS_UNREAD, read_body, read_failure
 
 _NDJSON = "application/x-ndjson"
@@ -26,10 +27,9 @@ def growth_after(timeouts: int) -> int:
 
 
 class Batch:
-    def __init__(
-        self, window: Window, entries: list[Entry], node: str, login: dict[str, str], now: float
-    ) -> None:
-        self.window, self.entries, self.node = window, entries, node
+    def __init__(self, window: Window, entries: list[Entry], nodes: Nodes, now: float) -> None:
+        self.window, self.entries, self.node = window, entries, nodes.current
+        self._nodes = nodes
         self.sent_at = now
         self.unanswered = dict(enumerate(entries))
         self.unanswered_by_workspace = Counter(entry.workspace for entry in entries)
@@ -44,12 +44,13 @@ class Batch:
             items = ",".join([f'{{"op":"{each.call.op}",{each.content[1:]}' for each in entries])
             self.method, self.path = "POST", "/v1/batch"
             self.headers, self.content = {"Accept": _NDJSON}, f'{{"requests":[{items}]}}'.encode()
-        self.headers = self.headers | login
+        self.headers = self.headers | nodes.headers_for(self.node)
         self._code = 0
         self._streams = False
         self._unread = bytearray()
 
-    def begin(self, code: int, content_type: str) -> None:
+    def begin(self, code: int, content_type: str, epoch: str = "") -> None:
+        self._nodes.saw_epoch(epoch)
         self._code = code
         self._streams = code == 200 and len(self.entries) > 1 and content_type.startswith(_NDJSON)
 

@@ -79,8 +79,7 @@ class Batcher:
         batch = None
         for window in self._windows:
             if entries := window.take(now, expired):
-                node = self._nodes.current
-                batch = Batch(window, entries, node, self._nodes.headers[node], now)
+                batch = Batch(window, entries, self._nodes, now)
                 self._under_way.add(batch)
                 break
         for entry in expired:

@@ -13,7 +13,7 @@ from tallyhall._answers import Answer
 from tallyhall._batching.batch import Batch
 from tallyhall._batching.batcher import Batcher
 from tallyhall._batching.entry import Attempt
-from tallyhall._http.httpx_request import httpx_request
+from tallyhall._http.httpx_request import begin_response, httpx_request
 
 
 class Pool(Protocol):
@@ -38,6 +38,12 @@ class AsyncSender:
         self._batcher.add(attempt)
         self._flush_soon()
         return answer
+
+    def add(self, attempts: list[Attempt]) -> None:
+        """From any thread, for attempts that have waiters of their own."""
+        for attempt in attempts:
+            self._loop.call_soon_threadsafe(self._batcher.add, attempt)
+        self._loop.call_soon_threadsafe(self._flush_soon)
 
     def _flush_soon(self) -> None:
         """After this turn of the loop, so that calls made together leave together."""
@@ -109,7 +115,7 @@ class HttpxPool:
         try:
             async with client.stream(**self._request(batch)) as response:
                 self._slow_to_connect.discard(batch.node)
-                batch.begin(response.status_code, response.headers.get("content-type", ""))
+                begin_response(batch, response)
                 async for data in response.aiter_bytes():
                     received(data)
         except httpx.TimeoutException as error:

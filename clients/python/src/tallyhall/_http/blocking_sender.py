@@ -13,7 +13,7 @@ from tallyhall._answers import Answer
 from tallyhall._batching.batch import Batch
 from tallyhall._batching.batcher import Batcher
 from tallyhall._batching.entry import Attempt
-from tallyhall._http.httpx_request import httpx_request
+from tallyhall._http.httpx_request import begin_response, httpx_request
 from tallyhall._threads import Inbox, start_daemon
 
 _IDLE_THREAD_SECONDS = 5.0
@@ -59,16 +59,17 @@ class BlockingSender:
         self._dispatching = threading.Lock()
         self._closed = False
 
-    def send_all(self, attempts: list[Attempt]) -> list[Answer]:
-        waiters = {attempt: _Waiter() for attempt in attempts}
+    def send(self, attempt: Attempt) -> Answer:
+        attempt.waiter = waiter = _Waiter()
         try:
-            for attempt, waiter in waiters.items():
-                attempt.waiter = waiter
-            self._post(partial(self._add, attempts))
-            return [waiter.result(attempt) for attempt, waiter in waiters.items()]
+            self.add([attempt])
+            return waiter.result(attempt)
         finally:
-            for waiter in waiters.values():
-                waiter.is_abandoned = True
+            waiter.is_abandoned = True
+
+    def add(self, attempts: list[Attempt]) -> None:
+        """For attempts that have waiters of their own."""
+        self._post(partial(self._add, attempts))
 
     def close(self) -> None:
         """Calls and blocks that began before still finish, each on a connection of its own."""
@@ -130,7 +131,7 @@ class BlockingSender:
                 raise TimeoutError("the call has run out of time")
 
         with client.stream(**httpx_request(batch), extensions={"trace": check_time}) as response:
-            batch.begin(response.status_code, response.headers.get("content-type", ""))
+            begin_response(batch, response)
             for data in response.iter_bytes():
                 self._post(partial(self._batcher.received, batch, data))
                 check_time("body")

@@ -148,8 +148,10 @@ class _Connection(asyncio.Protocol):
                 if type(event) is h11.Data:
                     received(event.data)
                 elif type(event) is h11.Response:
-                    content_type = dict(event.headers).get(b"content-type", b"")
-                    batch.begin(event.status_code, content_type.decode("latin-1"))
+                    headers = dict(event.headers)
+                    content_type = headers.get(b"content-type", b"").decode("latin-1")
+                    epoch = headers.get(b"tallyhall-epoch", b"").decode("latin-1")
+                    batch.begin(event.status_code, content_type, epoch)
                 elif type(event) is h11.EndOfMessage:
                     self._end(None)
                     return

@@ -1,0 +1,13 @@
+from collections.abc import Iterator
+
+import pytest
+from tallyhall import _scope
+
+
+@pytest.fixture(autouse=True)
+def scopes(monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
+    """A crowded machine adds no running report, and no test's resends outlive it."""
+    monkeypatch.setattr(_scope, "FIRST_REPORT_SECONDS", 600)
+    yield
+    for scope in _scope.unsettled.copy():
+        scope.give_up("the test has ended")
