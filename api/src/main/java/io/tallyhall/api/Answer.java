@@ -223,5 +223,8 @@ public sealed interface Answer {
   /** 0 while some node of the cluster would not understand a change that has one. */
   record Ticket(long number) implements Ok {}
 
+  /** A time that the range has logged since the request came; 0 until the cluster has format 6. */
+  record Time(long timeMs) implements Ok {}
+
   record Routes(List<Route> routes) implements Ok {}
 }

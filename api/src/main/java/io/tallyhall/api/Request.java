@@ -34,6 +34,8 @@ public sealed interface Request {
    * is all that hashing, the wire and the log need.
    */
   final class Decide implements OnWorkspace {
+    private static final long ASKS_TIME = -1;
+
     private final Op op;
     private final WorkspaceName workspace;
     private final byte[] key;
@@ -44,7 +46,7 @@ public sealed interface Request {
     private final String owner;
 
     /** Set only while a copy is being made. */
-    private long callId;
+    private long fromMs;
 
     private boolean isFinal;
     private Amounts growTo = Amounts.NONE;
@@ -246,15 +248,30 @@ public sealed interface Request {
       return owner;
     }
 
-    /** The same in each attempt at one extension, which is then made once; or 0. */
-    public long callId() {
-      return callId;
+    /** Whether it is the first half of an extension, which only gets {@link Answer.Time}. */
+    public boolean asksTime() {
+      return fromMs == ASKS_TIME;
     }
 
-    public Decide withCallId(long newCallId) {
-      Rules.check(op == Op.EXTEND, "call_id belongs only in extend");
+    /** The leader's time from which an extension counts; 0 if it counts from its arrival. */
+    public long fromMs() {
+      return Math.max(fromMs, 0);
+    }
+
+    public Decide askingTime() {
+      return extendingFrom(ASKS_TIME);
+    }
+
+    /** Every copy of it then asks for the same expiry, however late it arrives. */
+    public Decide countingFrom(long leadersTimeMs) {
+      Rules.check(leadersTimeMs > 0, "an extension must count from a time after 1970");
+      return extendingFrom(leadersTimeMs);
+    }
+
+    private Decide extendingFrom(long timeMs) {
+      Rules.check(op == Op.EXTEND, "only an extension counts from a time");
       Decide copy = with(finishOnly, firstSentAtMs, owner);
-      copy.callId = newCallId;
+      copy.fromMs = timeMs;
       return copy;
     }
 
@@ -317,7 +334,7 @@ public sealed interface Request {
           && ttlMs == that.ttlMs
           && finishOnly == that.finishOnly
           && firstSentAtMs == that.firstSentAtMs
-          && callId == that.callId
+          && fromMs == that.fromMs
           && isFinal == that.isFinal
           && growTo.equals(that.growTo)
           && owner.equals(that.owner);
@@ -347,7 +364,7 @@ public sealed interface Request {
       Decide copy =
           new Decide(op, workspace, key, amounts, ttlMs, newFinishOnly, newFirstSentAtMs, newOwner);
       copy.keyText = keyText;
-      copy.callId = callId;
+      copy.fromMs = fromMs;
       copy.isFinal = isFinal;
       copy.growTo = growTo;
       return copy;

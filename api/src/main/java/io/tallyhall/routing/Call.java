@@ -23,9 +23,13 @@ final class Call {
     long turnedAway;
   }
 
-  final Request request;
   final Position position;
   final long deadlineNanos;
+
+  /** An extension's is replaced once, when it {@link #hasReadTime}. */
+  Request request;
+
+  boolean hasReadTime;
   boolean resentInDoubt;
   int pauses;
 

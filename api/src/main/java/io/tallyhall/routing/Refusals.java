@@ -49,10 +49,12 @@ final class Refusals {
     if (answer instanceof Answer.Ticket ticket && ticket.number() == 0) {
       return Router.busy("the leader gives no tickets yet");
     }
+    return lacksTheRequest(answer) ? AWAITS_UPGRADE : answer;
+  }
+
+  static boolean lacksTheRequest(Answer answer) {
     return answer instanceof Answer.Refused refused
-            && refused.message().startsWith(RequestCodec.UNKNOWN_TAG)
-        ? AWAITS_UPGRADE
-        : answer;
+        && refused.message().startsWith(RequestCodec.UNKNOWN_TAG);
   }
 
   /** A temporary refusal, in words that fit the request. */

@@ -31,7 +31,6 @@ public final class Resender {
 
   private final Router router;
   private final Scheduler scheduler;
-  private final RandomGenerator random;
   private final int maxCalls;
   private final Backoff backoff;
   private final Gates gates;
@@ -43,7 +42,6 @@ public final class Resender {
   public Resender(Router router, Scheduler scheduler, RandomGenerator random, int maxCalls) {
     this.router = router;
     this.scheduler = scheduler;
-    this.random = random;
     this.maxCalls = maxCalls;
     this.backoff = new Backoff(random);
     this.gates = new Gates(router, scheduler, backoff, this::start);
@@ -73,14 +71,7 @@ public final class Resender {
       return;
     }
     long deadline = scheduler.nanos() + MILLISECONDS.toNanos(timeoutMs);
-    dispatch(new Call(identified(request), position, deadline, done, counts), timeoutMs);
-  }
-
-  /** No key makes an extension's attempts one, and a late one would count from a later time. */
-  private Request identified(Request request) {
-    return request instanceof Request.Decide decide && decide.op() == Op.EXTEND
-        ? decide.withCallId(random.nextLong() | 1)
-        : request;
+    dispatch(new Call(request, position, deadline, done, counts), timeoutMs);
   }
 
   /**
@@ -132,6 +123,10 @@ public final class Resender {
     if (call.request instanceof Request.LimitChange change && change.ticket() == 0) {
       Request take = new Request.TakeTicket(change.workspace());
       route(take, call, remainingMs, new TicketWait(call, change, scheduler, attempt));
+    } else if (call.request instanceof Request.Decide extend
+        && extend.op() == Op.EXTEND
+        && !call.hasReadTime) {
+      route(extend.askingTime(), call, remainingMs, new TimeWait(call, scheduler, attempt));
     } else {
       attempt.send(call.request, remainingMs);
     }

@@ -40,6 +40,7 @@ public final class AnswerCodec {
   private static final int TICKET = 21;
   private static final int REPORTED = 22;
   private static final int NO_LIMIT_ON_METER = 23;
+  private static final int TIME = 24;
 
   /** The frame's last {@code Retry} again, with another delay. Only within a frame. */
   static final int SAME_RETRY = 18;
@@ -123,6 +124,8 @@ public final class AnswerCodec {
       out.u8(ROUTES).list(a.routes(), AnswerCodec::writeRoute);
     } else if (answer instanceof Answer.Ticket a) {
       out.u8(TICKET).fixed64(a.number());
+    } else if (answer instanceof Answer.Time a) {
+      out.u8(TIME).varint(a.timeMs());
     } else if (answer instanceof Answer.Grants a) {
       out.u8(GRANTS).list(a.grants(), AnswerCodec::writeGrant);
     } else {
@@ -185,6 +188,7 @@ public final class AnswerCodec {
               readNext(in));
       case ROUTES -> new Answer.Routes(in.list(AnswerCodec::readRoute));
       case TICKET -> new Answer.Ticket(in.fixed64());
+      case TIME -> new Answer.Time(in.varint());
       case GRANTS -> new Answer.Grants(in.list(AnswerCodec::readGrant));
       default -> throw new MalformedException("no answer has the tag " + tag);
     };

@@ -32,16 +32,21 @@ public final class RequestCodec {
   private static final int LIST_HOLDS_WITH_LIMITS = 27;
   private static final int TAKE_TICKET = 28;
   private static final int RELAY = 29;
-  private static final int EXTEND_ONCE = 30;
+
+  /** Clients of 0.5.0 send this. Its id is ignored. */
+  private static final int EXTEND_WITH_ID = 30;
+
+  private static final int ASK_TIME = 31;
+  private static final int EXTEND_FROM = 32;
 
   private RequestCodec() {}
 
   public static void write(Request request, ByteWriter out) {
-    if (request instanceof Request.Decide r && r.callId() != 0) {
-      r.write(out.u8(EXTEND_ONCE));
-      out.fixed64(r.callId());
+    if (request instanceof Request.Decide r && r.fromMs() != 0) {
+      r.write(out.u8(EXTEND_FROM));
+      out.varint(r.fromMs());
     } else if (request instanceof Request.Decide r) {
-      r.write(out.u8(r.op().ordinal()));
+      r.write(out.u8(r.asksTime() ? ASK_TIME : r.op().ordinal()));
     } else if (request instanceof Request.ReadUsage r) {
       boolean byKind = r.ended() != null && !r.ended().kinds().isEmpty();
       out.u8(byKind ? READ_USAGE_BY_KIND : READ_USAGE).string(r.workspace());
@@ -118,7 +123,13 @@ public final class RequestCodec {
       case DELETE_LIMIT ->
           new Request.DeleteLimit(
               text(in), in.string(), optionalNumber(in), in.fixed64(), text(in), readTicket(in));
-      case EXTEND_ONCE -> Request.Decide.read(Op.EXTEND, in).withCallId(in.fixed64());
+      case EXTEND_WITH_ID -> {
+        Request extend = Request.Decide.read(Op.EXTEND, in);
+        in.skip(Long.BYTES);
+        yield extend;
+      }
+      case ASK_TIME -> Request.Decide.read(Op.EXTEND, in).askingTime();
+      case EXTEND_FROM -> Request.Decide.read(Op.EXTEND, in).countingFrom(in.varint());
       case TAKE_TICKET -> new Request.TakeTicket(text(in));
       case LIST_LIMITS -> new Request.ListLimits(text(in));
       case GRANT -> new Request.Grant(text(in), in.string(), text(in), in.varint());
@@ -137,7 +148,7 @@ public final class RequestCodec {
   /** Reads only the tag. If it is a decision's, the workspace comes next. */
   public static @Nullable Op readOp(ByteReader in) {
     int tag = in.u8();
-    if (tag == EXTEND_ONCE) {
+    if (tag >= EXTEND_WITH_ID && tag <= EXTEND_FROM) {
       return Op.EXTEND;
     }
     return tag < OPS.length ? OPS[tag] : null;

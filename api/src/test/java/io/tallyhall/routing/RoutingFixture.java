@@ -39,7 +39,7 @@ final class RoutingFixture implements Transport, Scheduler {
   /** These answer every question at once, with no routes. */
   final Set<String> responsive = new TreeSet<>();
 
-  /** If not, requests for tickets are {@link #sent} like any other. */
+  /** If not, requests for tickets and for the time are {@link #sent} like any other. */
   boolean givesTickets = true;
 
   boolean relays = true;
@@ -126,6 +126,8 @@ final class RoutingFixture implements Transport, Scheduler {
     Sent message = new Sent(address, id, timeoutMs, request);
     if (request instanceof Request.TakeTicket && givesTickets) {
       answer(message, new Answer.Ticket(1));
+    } else if (request instanceof Request.Decide decide && decide.asksTime() && givesTickets) {
+      answer(message, new Answer.Time(1));
     } else if (!(request instanceof Request.FindRoutes)) {
       sent.add(message);
     } else if (responsive.contains(address)) {

@@ -77,9 +77,10 @@ class FramesTest {
           new Request.PutLimit("w", "monthly", SPEC, 5, 0L, -8).withTicket(9),
           new Request.DeleteLimit("w", "monthly", null, 8).withTicket(9),
           new Request.Relay(new Request.ListLimits("w")),
-          Request.Decide.extend("w", "k", 1).withCallId(9),
           Request.Decide.report("w", "k", AMOUNTS, 500).growingTo(Amounts.of("tokens", 8)),
-          Request.Decide.finalReport("w", "k", AMOUNTS).firstSentAt(99));
+          Request.Decide.finalReport("w", "k", AMOUNTS).firstSentAt(99),
+          Request.Decide.extend("w", "k", 1).askingTime(),
+          Request.Decide.extend("w", "k", 1).countingFrom(9));
 
   private static final List<Answer> ANSWERS =
       List.of(
@@ -108,7 +109,8 @@ class FramesTest {
           new Answer.Ticket(9),
           new Answer.Reported(AMOUNTS, HOLD, null, 5L),
           new Answer.Reported(AMOUNTS, HOLD, true, null),
-          new Answer.Refused(Status.NO_LIMIT, "none", "tokens"));
+          new Answer.Refused(Status.NO_LIMIT, "none", "tokens"),
+          new Answer.Time(9));
 
   /** Requests, and answers to the invalid ones, by id. */
   private static final class Received extends TreeMap<Long, Object>
@@ -193,6 +195,12 @@ class FramesTest {
   void requestsKeepTheRecordedBytes() throws IOException {
     assertThat(REQUESTS.stream().map(request -> requestBodies(List.of(request)).get(0)))
         .containsExactlyElementsOf(recorded("request"));
+  }
+
+  @Test
+  void anExtensionWithAnIdIsReadAsAPlainOne() throws IOException {
+    assertThat(read(recorded("old request")).values())
+        .containsExactly(Request.Decide.extend("w", "k", 1));
   }
 
   @Test

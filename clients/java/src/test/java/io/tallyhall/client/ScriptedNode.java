@@ -113,6 +113,8 @@ final class ScriptedNode implements Closeable {
       List<String> self = settings().seeds();
       String leads = Objects.requireNonNullElse(leader, this).settings().seeds().get(0);
       return new Answer.Routes(List.of(new Route(1, Bounds.ALL, 1, 1, leads, self)));
+    } else if (request instanceof Request.Decide decide && decide.asksTime()) {
+      return new Answer.Time(0);
     }
     received.add(request);
     return script.apply(request);

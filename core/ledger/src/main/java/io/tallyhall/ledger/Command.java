@@ -116,8 +116,11 @@ public sealed interface Command {
 
   record Release(Position position) implements OnHold {}
 
-  /** A {@code callId} other than 0 is noted in {@link MadeExtensions}. From format 5. */
-  record Extend(Position position, long ttlMs, long callId) implements OnHold {}
+  /** Moves the expiry to {@code ttlMs} after the entry's time, if that is later. */
+  record Extend(Position position, long ttlMs) implements OnHold {}
+
+  /** Likewise to that instant, so a repeat changes nothing. From cluster format 6. */
+  record ExtendUntil(Position position, long untilMs) implements OnHold {}
 
   /** Expires the hold if it is due, and tells how it stands. */
   record Review(Position position) implements OnHold {}

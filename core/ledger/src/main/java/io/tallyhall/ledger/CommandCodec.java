@@ -41,10 +41,10 @@ public final class CommandCodec {
         proof.write(out);
       }
       case Command.Release(Position position) -> writeRelease(position, out);
-      case Command.Extend(Position position, long ttlMs, long callId) when callId != 0 ->
-          start(Tag.EXTEND_ONCE, position, out).varint(ttlMs).fixed64(callId);
-      case Command.Extend(Position position, long ttlMs, _) ->
+      case Command.Extend(Position position, long ttlMs) ->
           start(Tag.EXTEND, position, out).varint(ttlMs);
+      case Command.ExtendUntil(Position position, long untilMs) ->
+          start(Tag.EXTEND_UNTIL, position, out).varint(untilMs);
       case Command.Review(Position position) -> start(Tag.REVIEW, position, out);
       case Command.Close(Position position) -> start(Tag.CLOSE, position, out);
       case Command.Restore restore ->

@@ -21,7 +21,7 @@ final class CommandRow {
   Position position = Position.MIN;
   int rank;
   long ttlMs;
-  long callId;
+  long untilMs;
   byte[] key = NO_KEY;
   String owner = "";
   boolean keptOpen;
@@ -60,9 +60,12 @@ final class CommandRow {
         keptOpen = in.bool();
         proof = Proof.read(in);
       }
-      case EXTEND, EXTEND_ONCE -> {
+      case EXTEND -> ttlMs = in.varint();
+      case EXTEND_UNTIL -> untilMs = in.varint();
+      case VERSION_5_EXTEND -> {
         ttlMs = in.varint();
-        callId = tag == Tag.EXTEND_ONCE ? in.fixed64() : 0;
+        // Its call's id, which apply never used.
+        in.skip(Long.BYTES);
         tag = Tag.EXTEND;
       }
       case RELEASE, REVIEW, CLOSE -> {}
@@ -112,7 +115,8 @@ final class CommandRow {
       case REPORT -> new Command.Report(position, cost(), ttlMs);
       case GROW -> new Command.Grow(position, cost(), proof);
       case RELEASE -> new Command.Release(position);
-      case EXTEND -> new Command.Extend(position, ttlMs, callId);
+      case EXTEND -> new Command.Extend(position, ttlMs);
+      case EXTEND_UNTIL -> new Command.ExtendUntil(position, untilMs);
       case REVIEW -> new Command.Review(position);
       case CLOSE -> new Command.Close(position);
       default -> throw new AssertionError(tag + " is about no key");

@@ -12,7 +12,6 @@ public final class CommandRows {
   public static final int GROUP = 64;
 
   private final CommandRow[] rows = new CommandRow[GROUP];
-  private final MadeExtensions extensions = new MadeExtensions();
   private ByteReader unread = new ByteReader(new byte[0]);
   private int count;
   private int next;
@@ -35,16 +34,7 @@ public final class CommandRows {
     if (next == count) {
       readGroup(ledger);
     }
-    CommandRow row = rows[next++];
-    Outcome outcome = ledger.apply(row);
-    if (row.tag == Tag.EXTEND && outcome instanceof Hold) {
-      extensions.note(row.position, row.ttlMs, row.callId);
-    }
-    return outcome;
-  }
-
-  public MadeExtensions extensions() {
-    return extensions;
+    return ledger.apply(rows[next++]);
   }
 
   /** The command that was applied last. */

@@ -41,6 +41,7 @@ final class HoldRules {
     return switch (row.tag) {
       case RELEASE -> giveBack(hold, HoldState.RELEASED, timeMs);
       case EXTEND -> become(whole(hold).lastingUntil(timeMs + row.ttlMs));
+      case EXTEND_UNTIL -> become(whole(hold).lastingUntil(row.untilMs));
       case REPORT -> become(whole(hold).reporting(row.cost()).lastingUntil(timeMs + row.ttlMs));
       case GROW -> grow(hold, row.cost(), row.proof);
       case REVIEW -> whole(hold);

@@ -33,11 +33,12 @@ enum Tag {
   COPY(24),
   UPGRADE(25),
   OWE(26),
-  EXTEND_ONCE(27),
+  VERSION_5_EXTEND(27),
   REPORT(29),
   FINAL_REPORT(30),
   GROW(31),
-  ADD_WORK(32);
+  ADD_WORK(32),
+  EXTEND_UNTIL(33);
 
   private static final @Nullable Tag[] BY_CODE = new Tag[256];
 

@@ -82,7 +82,10 @@ class CommandRowsTest {
       case 1, 2 -> new Command.Admit(key, 0, cost, ttlMs, new byte[(int) ttlMs], owner, proof);
       case 3 -> new Command.Commit(key, cost, random.nextBoolean(), proof);
       case 4 -> new Command.MayClaim(new Command.Release(key), DenialGrounds.NONE);
-      case 5 -> new Command.Extend(key, ttlMs, ttlMs % 2);
+      case 5 ->
+          ttlMs % 2 == 0
+              ? new Command.Extend(key, ttlMs)
+              : new Command.ExtendUntil(key, ledger.timeMs() + ttlMs);
       case 6 -> new Command.Review(key);
       case 7 -> new Command.RecordWork(key, 0, cost, proof, null);
       case 9 -> new Command.Report(key, cost, ttlMs);

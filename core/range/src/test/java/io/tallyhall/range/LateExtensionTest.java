@@ -13,33 +13,47 @@ class LateExtensionTest {
   @ParameterizedTest
   @CsvSource({"1, false", "1, true", "4, true"})
   void aLateAttemptOfOneCallExtendsNoFurtherButAnotherCallDoes(int ways, boolean newLeader) {
-    Rig rig = Rig.withLimit(100, ways, 5);
+    Rig rig = Rig.withLimit(100, ways, 6);
     rig.reserve("k", 1, 3_000);
-    Request.Decide extend = Request.Decide.extend(SHOP, "k", 8_000);
-    var first = (Answer.Extended) rig.ask(extend.withCallId(1));
+    Request.Decide extend = call(rig, "k");
+    var first = (Answer.Extended) rig.ask(extend);
     if (newLeader) {
       rig.ranges.forEach(range -> range.changeLeader(true));
     }
     rig.pass(2_000);
 
-    assertThat(rig.ask(extend.withCallId(1))).isEqualTo(first);
-    assertThat(rig.ask(extend.withCallId(2))).isEqualTo(new Answer.Extended(rig.millis() + 8_000));
+    assertThat(rig.ask(extend)).isEqualTo(first);
+    assertThat(rig.ask(call(rig, "k"))).isEqualTo(new Answer.Extended(rig.millis() + 8_000));
     rig.assertSound();
   }
 
-  /** A known issue: once the expiry stays, this fails, and should demand that. */
   @Test
-  void expectedToFailNorDoesOneThatManyOtherExtensionsHaveOvertaken() {
-    Rig rig = Rig.withLimit(100, 1, 5);
+  void norDoesOneThatManyOtherExtensionsHaveOvertaken() {
+    Rig rig = Rig.withLimit(100, 1, 6);
     rig.reserve("k", 1, 3_000);
     rig.reserve("other", 1, 3_000);
-    Request.Decide extend = Request.Decide.extend(SHOP, "k", 8_000).withCallId(1);
-    assertThat(rig.ask(extend)).isEqualTo(new Answer.Extended(rig.millis() + 8_000));
-    for (int call = 1; call <= 49_000; call++) {
-      rig.ask(Request.Decide.extend(SHOP, "other", 8_000).withCallId(call));
+    Request.Decide extend = call(rig, "k");
+    Answer first = rig.ask(extend);
+    for (int others = 0; others < 49_000; others++) {
+      rig.ask(call(rig, "other"));
     }
     rig.pass(2_000);
 
-    assertThat(rig.ask(extend)).isEqualTo(new Answer.Extended(rig.millis() + 8_000));
+    assertThat(rig.ask(extend))
+        .isEqualTo(first)
+        .isEqualTo(new Answer.Extended(rig.millis() + 6_000));
+  }
+
+  @Test
+  void anExtensionNeverCountsFromTheFuture() {
+    Rig rig = Rig.withLimit(100, 1, 6);
+    rig.reserve("k", 1, 3_000);
+    assertThat(rig.ask(Request.Decide.extend(SHOP, "k", 8_000).countingFrom(Long.MAX_VALUE)))
+        .isEqualTo(new Answer.Extended(rig.millis() + 8_000));
+  }
+
+  private static Request.Decide call(Rig rig, String key) {
+    Request.Decide extend = Request.Decide.extend(SHOP, key, 8_000);
+    return extend.countingFrom(((Answer.Time) rig.ask(extend.askingTime())).timeMs());
   }
 }

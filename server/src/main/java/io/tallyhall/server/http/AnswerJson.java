@@ -128,7 +128,7 @@ final class AnswerJson {
         objects("allotments", page.shares(), share -> share(page.range(), share));
         cursor(page.next());
       }
-      case Answer.Routes _, Answer.Ticket _ ->
+      case Answer.Routes _, Answer.Ticket _, Answer.Time _ ->
           throw new IllegalArgumentException(ok + " is not served over HTTP");
     }
   }

@@ -65,7 +65,7 @@ public final class HoldRules {
     Long expiresAtMs = Revealed.expiresAtMs(attempt);
     if (expiresAtMs != null) {
       key.require(expiresAtMs >= key.promisedExpiryMs(attempt.start()), Promise.P2, attempt);
-      long askedUntil = key.callBegan(attempt) + attempt.decide().ttlMs() * MILLI;
+      long askedUntil = key.extendsFrom(attempt) + attempt.decide().ttlMs() * MILLI;
       key.require(
           attempt.op() != Op.EXTEND || key.settings.latestAt(expiresAtMs) >= askedUntil,
           Promise.P2,

@@ -178,23 +178,19 @@ public final class KeyOutcome {
     long byTtl = askedAt + ttl(requireNonNull(admission));
     for (Exchange attempt : attempts) {
       if (attempt.status() == Status.EXTENDED) {
-        byTtl = Math.max(byTtl, callBegan(attempt) + ttl(attempt.decide()));
+        byTtl = Math.max(byTtl, extendsFrom(attempt) + ttl(attempt.decide()));
       }
     }
     long byStamps = decidedAtMs == null ? -NEVER : settings.earliestAt(promisedExpiryMs(NEVER));
     return Math.max(byTtl - settings.expirySlackNanos(), byStamps);
   }
 
-  /** The attempts at one extension count from whichever of them is made first. */
-  long callBegan(Exchange attempt) {
-    long callId = attempt.decide().callId();
-    return callId == 0
+  /** An extension counts from the leader's time that it names, or else from its arrival. */
+  long extendsFrom(Exchange attempt) {
+    long fromMs = attempt.decide().fromMs();
+    return fromMs == 0
         ? attempt.start()
-        : attempts.stream()
-            .filter(other -> other.decide().callId() == callId)
-            .mapToLong(Exchange::start)
-            .min()
-            .orElseThrow();
+        : Math.min(attempt.start(), settings.earliestAt(fromMs) + settings.stampErrorNanos());
   }
 
   /** The latest {@code expires_at} that had been acknowledged before {@code instant}. */

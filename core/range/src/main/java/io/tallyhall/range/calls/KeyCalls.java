@@ -79,6 +79,9 @@ public final class KeyCalls implements CallRows {
     if (request.op() == Op.REPORT && !term.node().usesFormat6()) {
       term.refusals().busy(attempt, AWAITS_UPGRADE);
       return;
+    } else if (request.asksTime()) {
+      tellTime(attempt);
+      return;
     }
     HoldTerms hold = mayBeHeld ? ledger.holds().terms(position) : null;
     if (hold != null && isRetaken(position, request, hold.decidedAtMs())) {
@@ -289,12 +292,20 @@ public final class KeyCalls implements CallRows {
     };
   }
 
-  /** Another attempt of a call that has been made only looks at the hold. */
   private Command.OnKey extension(Position position, Request.Decide request) {
-    long callId = term.node().usesFormat5() ? request.callId() : 0;
-    return term.node().extensions().contains(position, request.ttlMs(), callId)
-        ? new Command.Review(position)
-        : new Command.Extend(position, request.ttlMs(), callId);
+    return request.fromMs() == 0 || !term.node().usesFormat6()
+        ? new Command.Extend(position, request.ttlMs())
+        : new Command.ExtendUntil(
+            position, Math.min(request.fromMs(), pipeline.nowMs()) + request.ttlMs());
+  }
+
+  /** Only a logged time is witnessed. One that a suspended leader gave would shorten the hold. */
+  private void tellTime(RangeAttempt attempt) {
+    if (term.node().usesFormat6()) {
+      ReadStep.submit(term, attempt, () -> new Answer.Time(ledger.timeMs()));
+    } else {
+      attempt.reply(new Answer.Time(0));
+    }
   }
 
   /** A decision's time never changes, so even a deposed leader can tell. */

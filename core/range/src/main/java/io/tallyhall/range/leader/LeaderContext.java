@@ -2,7 +2,6 @@ package io.tallyhall.range.leader;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Route;
-import io.tallyhall.ledger.MadeExtensions;
 import io.tallyhall.range.periods.NodeCalendar;
 import io.tallyhall.replication.RangeMessenger;
 import io.tallyhall.storage.KeyRecords;
@@ -54,8 +53,6 @@ public interface LeaderContext {
   NodeCalendar calendar();
 
   FairTickets tickets();
-
-  MadeExtensions extensions();
 
   KeyRecords records();
 

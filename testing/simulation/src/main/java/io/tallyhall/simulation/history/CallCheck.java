@@ -14,6 +14,11 @@ final class CallCheck {
   private CallCheck() {}
 
   static void check(Exchange call, Exchange attempt) {
+    if (call.request() instanceof Request.Decide extend
+        && attempt.answer() instanceof Answer.Extended extended
+        && History.SETTINGS.latestAt(extended.expiresAtMs() - extend.ttlMs()) < call.start()) {
+      throw new Violation("P2", "an extension counts from before its call\n  " + attempt);
+    }
     if (writes(call.request()) && saysNothingChanged(call) && !saysNothingChanged(attempt)) {
       throw new Violation(
           "P6", "a caller was told that nothing changed\n  " + call + "\n  despite " + attempt);

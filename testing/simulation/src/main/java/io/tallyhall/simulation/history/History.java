@@ -28,8 +28,7 @@ public final class History {
   private static final long STAMP_ERROR = 1_000 * AuditSettings.MILLI;
 
   /** An expiry is stamped by one clock and noticed by another. */
-  private static final AuditSettings SETTINGS =
-      new AuditSettings(true, 2 * STAMP_ERROR, 1, 0, STAMP_ERROR);
+  static final AuditSettings SETTINGS = new AuditSettings(true, 2 * STAMP_ERROR, 1, 0, STAMP_ERROR);
 
   private final Map<String, List<Exchange>> attemptsByWorkspace = new TreeMap<>();
   private final Map<List<String>, List<Exchange>> callsByKey = new HashMap<>();

@@ -94,11 +94,19 @@ public final class SimulatedCaller implements Transport, Scheduler {
   @Override
   public void send(String address, long id, long timeoutMs, Request request, Position position) {
     Connection connection = connections.computeIfAbsent(address, Connection::new);
-    if (!(request instanceof Request.FindRoutes || request instanceof Request.TakeTicket)) {
+    Request own = request instanceof Request.Relay(Request relayed) ? relayed : request;
+    if (!preparesAnAttempt(own)) {
       callsByAttemptId.put(id, requireNonNull(callsByPosition.get(position)));
     }
-    byte[] body = frame(writer -> writer.request(id, timeoutMs, request));
+    // A simulated node has no router, so it answers a relayed request as its own.
+    byte[] body = frame(writer -> writer.request(id, timeoutMs, own));
     cluster.network().carry(() -> connection.arrive(body));
+  }
+
+  private static boolean preparesAnAttempt(Request request) {
+    return request instanceof Request.FindRoutes
+        || request instanceof Request.TakeTicket
+        || (request instanceof Request.Decide decide && decide.asksTime());
   }
 
   @Override

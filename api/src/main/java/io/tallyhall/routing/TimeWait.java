@@ -1,0 +1,36 @@
+package io.tallyhall.routing;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+
+/**
+ * The first half of an extension. It reads the leader's time once for the whole call, so that all
+ * attempts ask for the same expiry and a late one changes nothing.
+ */
+record TimeWait(Call call, Scheduler scheduler, TicketWait.Sender attempt)
+    implements AttemptListener {
+  @Override
+  public void overdue() {
+    attempt.overdue();
+  }
+
+  @Override
+  public void answered(Answer answer) {
+    // Until the upgrade has ended no time is given, and each attempt counts from its arrival.
+    if (!(answer instanceof Answer.Time) && !Refusals.lacksTheRequest(answer)) {
+      attempt.endUnsent(answer.status() == Status.UNKNOWN ? Router.NEVER_SENT : answer);
+      return;
+    }
+    if (!call.hasReadTime && answer instanceof Answer.Time time && time.timeMs() > 0) {
+      call.request = ((Request.Decide) call.request).countingFrom(time.timeMs());
+    }
+    call.hasReadTime = true;
+    long remainingMs = call.remainingMs(scheduler.nanos());
+    if (call.hasEnded() || call.isRejected() || remainingMs <= 0) {
+      attempt.endUnsent(Router.NEVER_SENT);
+    } else {
+      attempt.send(call.request, remainingMs);
+    }
+  }
+}
