@@ -282,7 +282,7 @@ A model that wrote none of these five changes read each beside the old test:
 
 - `RetentionTest.smallStepsOfTheClockDoNotAddUpToForgetting` demanded that keys be forgotten after 23 hours, once steps of the clock had lasted. It now demands that they are kept then, and forgotten an hour later ([why](running-age.md)). `StartInThePastTest` demands the key with one, two and three wrong clocks.
 - [Cuts now fall](falling-cuts.md), so tests of the old rule changed:
-  - `PlainModel`'s limit is now one formula. `AuditTest.aRaiseKeepsTheLimitAtWhichACutStopped` became three tests, two of which demand that the old behaviour is reported. The history check's `test_a_raise_keeps_the_limit_at_which_a_cut_stopped` and "a raise takes a grant" demand the opposite figure. `RaiseTest` is unchanged, and runs at an earlier format.
+  - `PlainModel`'s limit is now one formula. `AuditTest.aRaiseKeepsTheLimitAtWhichACutStopped` became three tests, two of which demand that the old behaviour is reported. The history check's `test_a_raise_keeps_the_limit_at_which_a_cut_stopped` and "a raise takes a grant" demand the opposite figure. `AcrossPeriodsTest`'s counter follows the same formula. The range tests now run at format 6 instead of 3; `RaiseTest` keeps its assertions at format 5.
   - The history check no longer has a lower bound of its own for a cut's `limit`, since P5 is that bound now. It accepts either rule for a cut before an upgrade has ended.
   - `RestoreChangesTest.aChargeInTheRoomThatAHoldKeptFromACutIsNoOverage` cannot be set up, and moved to `ImageMergerTest` on an image of format 5. The class's commits now log their shortfall, and one commits above its hold, since its period is otherwise determined without `period_limit`. `aHoldThatExpiredBeforeACutDoesNotStopIt` demands an exact restore where it demanded a refusal.
   - **Looser:** with full logs, `RestoreDifferentialTest` lets the restore name a limit that was cut under open holds. Rows that it does not name must still be exact.

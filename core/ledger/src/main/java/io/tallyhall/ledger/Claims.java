@@ -4,6 +4,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.HolderName;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.NumberedQueue;
 import io.tallyhall.ledger.claims.Verdict;
@@ -23,7 +24,7 @@ public final class Claims {
   private final TreeMap<Position, NumberedQueue<PendingClaim>> pending = new TreeMap<>();
 
   /** By the account's slot, then by holder. */
-  private final TreeMap<Position, TreeMap<Position, NumberedQueue<Verdict>>> verdicts =
+  private final TreeMap<Position, TreeMap<HolderName, NumberedQueue<Verdict>>> verdicts =
       new TreeMap<>();
 
   private final Set<Position> claimedKeys = new HashSet<>();
@@ -43,8 +44,8 @@ public final class Claims {
   }
 
   /** For reading only. */
-  public NumberedQueue<Verdict> verdicts(Account account, Position holder) {
-    Map<Position, NumberedQueue<Verdict>> byHolder = verdicts.get(account.slot());
+  public NumberedQueue<Verdict> verdicts(Account account, HolderName holder) {
+    Map<HolderName, NumberedQueue<Verdict>> byHolder = verdicts.get(account.slot());
     NumberedQueue<Verdict> queue = byHolder == null ? null : byHolder.get(holder);
     return queue == null ? new NumberedQueue<>() : queue;
   }
@@ -61,7 +62,7 @@ public final class Claims {
   }
 
   /** At home: the holders that have ever had a claim judged. */
-  public Set<Position> claimingHolders(Account account) {
+  public Set<HolderName> claimingHolders(Account account) {
     return verdicts.getOrDefault(account.slot(), new TreeMap<>()).keySet();
   }
 
@@ -76,7 +77,7 @@ public final class Claims {
     queue.dropBefore(queue.first() + count);
   }
 
-  NumberedQueue<Verdict> editVerdicts(Account account, Position holder) {
+  NumberedQueue<Verdict> editVerdicts(Account account, HolderName holder) {
     return verdicts
         .computeIfAbsent(account.slot(), _ -> new TreeMap<>())
         .computeIfAbsent(holder, _ -> new NumberedQueue<>());
@@ -100,7 +101,7 @@ public final class Claims {
     pending.forEach((slot, queue) -> copy.pending.put(slot, queue.copy()));
     verdicts.forEach(
         (slot, byHolder) -> {
-          TreeMap<Position, NumberedQueue<Verdict>> copies = new TreeMap<>();
+          TreeMap<HolderName, NumberedQueue<Verdict>> copies = new TreeMap<>();
           byHolder.forEach((holder, queue) -> copies.put(holder, queue.copy()));
           copy.verdicts.put(slot, copies);
         });
@@ -136,6 +137,6 @@ public final class Claims {
   void readVerdicts(ByteReader in) {
     verdicts
         .computeIfAbsent(Position.read(in), _ -> new TreeMap<>())
-        .put(Position.read(in), NumberedQueue.read(in, Verdict::read));
+        .put(HolderName.read(in), NumberedQueue.read(in, Verdict::read));
   }
 }

@@ -7,6 +7,7 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.HolderName;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.Units;
 import io.tallyhall.ledger.claims.Claim;
@@ -232,7 +233,7 @@ public sealed interface Command {
   record Judge(
       Position home,
       String workspace,
-      Position holder,
+      HolderName holder,
       long copied,
       long first,
       List<Claim> claims,
@@ -247,9 +248,9 @@ public sealed interface Command {
   record Owe(Position home, String workspace, Units overage) implements OnAccount {}
 
   /** The debit of a transfer: up to {@code units}, as far as they are free. */
-  record Give(Position home, String workspace, Position peer, Units units) implements OnAccount {}
+  record Give(Position home, String workspace, HolderName peer, Units units) implements OnAccount {}
 
   /** The credit of a transfer: {@code total} is all that the peer has ever given. */
-  record Receive(Position home, String workspace, Position peer, Budget budget, BigInteger total)
+  record Receive(Position home, String workspace, HolderName peer, Budget budget, BigInteger total)
       implements OnAccount {}
 }

@@ -7,6 +7,7 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.HolderName;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.TransferTotals;
 import io.tallyhall.ledger.budget.Units;
@@ -127,7 +128,7 @@ public final class CommandCodec {
           new Command.Judge(
               at,
               in.string(),
-              Position.read(in),
+              HolderName.read(in),
               in.varint(),
               in.varint(),
               in.list(Claim::read),
@@ -157,10 +158,10 @@ public final class CommandCodec {
               at, new Request.Grant(in.string(), in.string(), in.string(), in.varint()));
       case ADOPT -> new Command.Adopt(at, in.string(), LimitSet.read(in));
       case SETTLE -> new Command.Settle(at, in.string(), in.varint());
-      case GIVE -> new Command.Give(at, in.string(), Position.read(in), Units.read(in));
+      case GIVE -> new Command.Give(at, in.string(), HolderName.read(in), Units.read(in));
       case RECEIVE ->
           new Command.Receive(
-              at, in.string(), Position.read(in), Budget.read(in), TransferTotals.readTotal(in));
+              at, in.string(), HolderName.read(in), Budget.read(in), TransferTotals.readTotal(in));
       default -> throw new MalformedException("a claim lies within a claim");
     };
   }

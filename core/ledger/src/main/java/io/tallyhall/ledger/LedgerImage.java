@@ -35,7 +35,7 @@ public final class LedgerImage {
 
   private final long timeMs;
   private final boolean upgraded;
-  private final boolean usesFormat6;
+  private final long generation;
   private final RestoreState restoreState;
   private final Accounts accounts;
   private final FrozenTable holds;
@@ -45,7 +45,7 @@ public final class LedgerImage {
   LedgerImage(
       long timeMs,
       boolean upgraded,
-      boolean usesFormat6,
+      long generation,
       RestoreState restoreState,
       Accounts accounts,
       FrozenTable holds,
@@ -53,7 +53,7 @@ public final class LedgerImage {
       Claims claims) {
     this.timeMs = timeMs;
     this.upgraded = upgraded;
-    this.usesFormat6 = usesFormat6;
+    this.generation = generation;
     this.restoreState = restoreState;
     this.accounts = accounts;
     this.holds = holds;
@@ -64,7 +64,10 @@ public final class LedgerImage {
   /** Equal ledgers give equal bytes. */
   public void encode(Consumer<byte[]> pieces) {
     int earlierFormat = upgraded ? FORMAT_WITH_DEBTS : FORMAT_WITHOUT_DEBTS;
-    ByteWriter head = new ByteWriter().u8(usesFormat6 ? FORMAT : earlierFormat).varint(timeMs);
+    ByteWriter head = new ByteWriter().u8(generation > 0 ? FORMAT : earlierFormat).varint(timeMs);
+    if (generation > 0) {
+      head.varint(generation);
+    }
     if (!restoreState.equals(RestoreState.NONE)) {
       restoreState.write(head);
     }
@@ -101,7 +104,7 @@ public final class LedgerImage {
       ledger.markUpgraded();
     } else if (format == FORMAT) {
       ledger.markUpgraded();
-      ledger.markFormat6();
+      ledger.setGeneration(head.varint());
     }
     if (head.remaining() > 0) {
       ledger.setRestoreState(RestoreState.read(head));

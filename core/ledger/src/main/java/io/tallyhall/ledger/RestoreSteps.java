@@ -91,7 +91,9 @@ final class RestoreSteps {
     Accounts accounts = ledger.accounts();
     Position home = item.position().firstOfWorkspace();
     if (accounts.find(home, item.workspace()) == null) {
-      Account account = accounts.edit(accounts.blank(home, item.workspace(), ledger.bounds()));
+      Account account =
+          accounts.edit(
+              accounts.blank(home, item.workspace(), ledger.bounds(), ledger.generation()));
       account.adopt(item.limitSet());
       account.settle(item.limitSet().version());
       item.changes().forEach(account::remember);

@@ -31,25 +31,33 @@ class AcrossPeriodsTest {
   private static final long MINUTE_MS = 60_000;
 
   private static final class Counter {
-    long limit;
+    long size;
     long granted;
     long work;
     long held;
 
+    /** The part of the work that holds have covered, or that has had room. */
+    long fitted;
+
+    long limit() {
+      return Math.max(size + granted, used() + held);
+    }
+
     long remaining() {
-      return Math.max(0, limit - work - held);
+      return Math.max(0, size + granted - work - held);
     }
 
     long used() {
-      return Math.min(work, limit - held);
+      return Math.max(fitted, Math.min(work, size + granted - held));
     }
 
     /** Returns how much of it fitted, which is at least what its hold covered. */
     long report(long more, long covered) {
-      long fitted = Math.min(more, covered + remaining());
+      long fits = Math.min(more, covered + remaining());
+      fitted = used() + fits;
       held -= covered;
       work += more;
-      return fitted;
+      return fits;
     }
   }
 
@@ -85,7 +93,7 @@ class AcrossPeriodsTest {
           startOf(timeMs),
           start -> {
             Counter counter = new Counter();
-            counter.limit = sizeFrom.floorEntry(start).getValue();
+            counter.size = sizeFrom.floorEntry(start).getValue();
             return counter;
           });
     }
@@ -182,7 +190,7 @@ class AcrossPeriodsTest {
   private void grant(String key) {
     boolean replayed = grantPeriods.putIfAbsent(key, live.startOf(rig.millis())) != null;
     now().granted += replayed ? 0 : 25;
-    now().limit += replayed ? 0 : 25;
+
     assertThat(rig.ask(new Request.Grant(SHOP, "tokens", key, 25)))
         .isEqualTo(new Answer.Granted(25, grantPeriods.get(key), replayed));
   }
@@ -197,9 +205,8 @@ class AcrossPeriodsTest {
     }
     live = limit;
     Counter counter = now();
-    boolean cut = size < limit.sizeFrom.lastEntry().getValue();
-    counter.limit =
-        Math.max(size + counter.granted, cut ? counter.used() + counter.held : counter.limit);
+    counter.fitted = counter.used();
+    counter.size = size;
     limit.sizeFrom.put(limit.startOf(rig.millis()) + limit.lengthMs, size);
     LimitSpec spec = LimitSpec.of("tokens", limit.kind);
     Request put = new Request.PutLimit(SHOP, "tokens", spec, size, null, 0).replacing();
@@ -243,7 +250,7 @@ class AcrossPeriodsTest {
     long endMs = startMs + limit.lengthMs;
     if ((limit.equals(live) && !limit.isKnownAbsent(startMs, endMs)) || c.work + c.held > 0) {
       boolean closed = endMs <= rig.millis() && c.held == 0;
-      rows.add(List.of(startMs, endMs, c.limit, c.used(), c.held, c.work - c.used(), closed));
+      rows.add(List.of(startMs, endMs, c.limit(), c.used(), c.held, c.work - c.used(), closed));
     }
   }
 

@@ -5,16 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A raise never lowers this period's limit, wherever an earlier cut stopped. */
+/** Before format 6, a raise never lowers this period's limit, wherever an earlier cut stopped. */
 class RaiseTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 4})
   void aRaiseKeepsAGrantThatFollowedACut(int ways) {
-    Rig rig = Rig.withLimit(1_000, ways);
+    Rig rig = Rig.withLimit(1_000, ways, 5);
     rig.charge(rig.keyIn(ways - 1), 500);
     rig.put("tokens", 100);
     rig.ask(new Request.Grant(SHOP, "tokens", "paid", 200));
@@ -30,7 +29,7 @@ class RaiseTest {
   @ParameterizedTest
   @ValueSource(ints = {100, 150})
   void budgetThatAHoldGaveBackSurvivesADeleteAndAPutThatIsNoCut(int size) {
-    Rig rig = Rig.withLimit(1_000, 1);
+    Rig rig = Rig.withLimit(1_000, 1, 5);
     rig.reserve("held", 500, 60_000);
     rig.put("tokens", 100);
     rig.ask(Request.Decide.release(SHOP, "held"));
@@ -39,9 +38,10 @@ class RaiseTest {
     assertThat(rig.usage().remaining()).isEqualTo(500);
   }
 
-  @Test
-  void aRaiseDoesNotCancelACutThatIsUnderWay() {
-    Rig rig = Rig.withLimit(1_000, 4);
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void aRaiseDoesNotCancelACutThatIsUnderWay(int format) {
+    Rig rig = Rig.withLimit(1_000, 4, format);
     rig.delivers = _ -> false;
     assertThat(rig.put("tokens", 10).status()).isEqualTo(Status.UNKNOWN);
     assertThat(rig.put("tokens", 20).status()).isEqualTo(Status.UNKNOWN);

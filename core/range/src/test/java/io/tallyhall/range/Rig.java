@@ -134,7 +134,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   private int keys;
 
   Rig() {
-    this(3);
+    this(6);
   }
 
   Rig(int format) {
@@ -156,7 +156,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   }
 
   static Rig withLimit(long size, int ways) {
-    return withLimit(size, ways, 3);
+    return withLimit(size, ways, 6);
   }
 
   static Rig withLimit(long size, int ways, int clusterFormat) {

@@ -112,7 +112,7 @@ public final class ImageMerger {
     Ledger image = LedgerImage.restore(bounds, (_, _, _, _) -> {}, NO_CALENDAR, pieces.iterator());
     if (!used.last().equals(used.last().lastOfWorkspace())) {
       for (Account account : image.accounts().sharingHash(used.last())) {
-        if (account.isHome() && account.hasHadLimits() && used.contains(account.holder())) {
+        if (account.isHome() && account.hasHadLimits() && used.contains(account.first())) {
           workspace(account.name()).addLaterLimits(account, image.timeMs());
         }
       }
@@ -168,7 +168,7 @@ public final class ImageMerger {
   private void copyVerdicts(Ledger image, Bounds used) {
     for (Account account : image.accounts().sharingHash(used.first())) {
       StoredVerdicts homes = verdicts.get(account.name());
-      if (homes != null && used.contains(account.holder())) {
+      if (homes != null && used.contains(account.first())) {
         homes.copyInto(image, account);
         copied.forEach(workspace(account.name())::add);
         copied.clear();
@@ -187,7 +187,7 @@ public final class ImageMerger {
               if (within && account.hasHadLimits()) {
                 WorkspaceMerger workspace = workspace(account.name());
                 // An image from before a split may be used twice, but its counters count once.
-                boolean counts = used.contains(account.holder());
+                boolean counts = used.contains(account.first());
                 workspace.add(account, counts, image.timeMs());
                 bySlot.put(account.slot(), workspace);
                 if (counts && account.isHome() && account.isShared()) {

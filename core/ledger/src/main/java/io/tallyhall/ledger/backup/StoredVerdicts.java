@@ -5,6 +5,7 @@ import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.PendingClaim;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.HolderName;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.NumberedQueue;
 import io.tallyhall.ledger.claims.Verdict;
@@ -17,10 +18,10 @@ import java.util.Map;
  * copied, and never will once home is lost.
  */
 final class StoredVerdicts {
-  private final Map<Position, NumberedQueue<Verdict>> byHolder = new HashMap<>();
+  private final Map<HolderName, NumberedQueue<Verdict>> byHolder = new HashMap<>();
 
   StoredVerdicts(Ledger image, Account home) {
-    for (Position holder : image.claims().claimingHolders(home)) {
+    for (HolderName holder : image.claims().claimingHolders(home)) {
       byHolder.put(holder, image.claims().verdicts(home, holder));
     }
   }

@@ -8,6 +8,7 @@ import io.tallyhall.ledger.limits.Period;
 import java.math.BigInteger;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -17,7 +18,7 @@ public final class Allotment {
   private static final long DEBT_FOLLOWS = 1L << 62;
 
   private final Period period;
-  private final TreeMap<Position, TransferTotals> links = new TreeMap<>();
+  private final TreeMap<HolderName, TransferTotals> links = new TreeMap<>();
   private Pool pool;
   private long free;
   private long used;
@@ -92,13 +93,18 @@ public final class Allotment {
     return new BudgetCounters(free, used, held, openHolds, overage);
   }
 
-  public TransferTotals link(Position peer) {
+  public TransferTotals link(HolderName peer) {
     return links.getOrDefault(peer, TransferTotals.UNUSED);
   }
 
-  /** By the peer's lowest position in the workspace. */
-  public Map<Position, TransferTotals> links() {
+  public Map<HolderName, TransferTotals> links() {
     return Collections.unmodifiableMap(links);
+  }
+
+  /** Of the holders at that position that have had a transfer. */
+  public Optional<HolderName> newestPeerAt(Position first) {
+    return Optional.ofNullable(links.floorKey(HolderName.of(first, Long.MAX_VALUE)))
+        .filter(peer -> peer.first().equals(first));
   }
 
   public void charge(long amount) {
@@ -176,7 +182,7 @@ public final class Allotment {
   /**
    * Away from home: takes home's total and round, and returns all that is free if it is gathered.
    */
-  public void follow(Position home, long homeRound, BigInteger homeGiven) {
+  public void follow(HolderName home, long homeRound, BigInteger homeGiven) {
     receive(home, homeGiven);
     enterRound(homeRound);
     if (isGathered()) {
@@ -185,7 +191,7 @@ public final class Allotment {
   }
 
   /** Debits as much of {@code amount} as is free; the peer is told only once this is committed. */
-  public void give(Position peer, long amount) {
+  public void give(HolderName peer, long amount) {
     payCut();
     long given = Math.min(amount, free);
     if (given > 0) {
@@ -196,7 +202,7 @@ public final class Allotment {
     }
   }
 
-  public void receive(Position peer, BigInteger peerGiven) {
+  public void receive(HolderName peer, BigInteger peerGiven) {
     TransferTotals link = link(peer);
     long due = link.dueFrom(peerGiven);
     if (due > 0) {
@@ -297,7 +303,7 @@ public final class Allotment {
   private static Allotment read(ByteReader in, Function<ByteReader, BudgetCounters> counters) {
     Allotment allotment = new Allotment(Period.read(in), Pool.read(in), counters.apply(in));
     for (int left = in.count(); left > 0; left--) {
-      allotment.links.put(Position.read(in), TransferTotals.read(in));
+      allotment.links.put(HolderName.read(in), TransferTotals.read(in));
     }
     return allotment;
   }

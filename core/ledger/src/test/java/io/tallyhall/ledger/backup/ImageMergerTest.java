@@ -15,6 +15,7 @@ import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.PendingClaim;
 import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.budget.BudgetCounters;
+import io.tallyhall.ledger.budget.HolderName;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.claims.DenialGrounds;
 import io.tallyhall.ledger.limits.Cost;
@@ -44,7 +45,14 @@ class ImageMergerTest {
     assertThat(merge(home, holder)).noneMatch(RestoreItem.OfRecord.class::isInstance);
 
     home.apply(
-        new Command.Judge(HOME, "w", HOLDER, 0, 0, List.of(pending.claim()), DenialGrounds.NONE));
+        new Command.Judge(
+            HOME,
+            "w",
+            HolderName.of(HOLDER, 0),
+            0,
+            0,
+            List.of(pending.claim()),
+            DenialGrounds.NONE));
     assertThat(merge(home, holder))
         .contains(
             new RestoreItem.OfRecord(HOLDER.next(), NOW_MS, new KeyRecord.Charged(NOW_MS, cost)))

@@ -22,7 +22,7 @@ class HolderPeriodsTest {
     "190, 290, 200, 290"
   })
   void itKeepsItsCounters(long ownStart, long ownEnd, long start, long end) {
-    Account holder = new Account("w", Position.MIN, new Position(0, 1, 0), true);
+    Account holder = new Account("w", Position.MIN, HolderName.of(new Position(0, 1, 0), 0), true);
     holder.adopt(
         LimitSet.EMPTY.with(Limit.first(0, "t", 0, LimitSpec.of("t", PeriodKind.DAY), 0, 1, 1)));
     holder.open(0, new Period(ownStart, ownEnd), 0);

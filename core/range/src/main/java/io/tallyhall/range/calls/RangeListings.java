@@ -41,7 +41,7 @@ public final class RangeListings {
                 account ->
                     account.isHome()
                         && account.hasHadLimits()
-                        && account.holder().compareTo(request.position()) >= 0)
+                        && account.first().compareTo(request.position()) >= 0)
             .map(Account::name)
             .toList(),
         next);

@@ -47,7 +47,7 @@ final class CensusRound {
     this.startedAtMs = nowMs;
     this.budgets = budgets;
     this.countsDebts = countsDebts;
-    this.uncovered = account.holder();
+    this.uncovered = account.first();
   }
 
   /** True the first time for each holder. */
@@ -61,7 +61,7 @@ final class CensusRound {
 
   /** A child that answers is skipped if its parent answered before the split, for both of them. */
   void accept(EscrowMessage.Report answer) {
-    answers.putIfAbsent(answer.bounds().first(), answer);
+    answers.putIfAbsent(answer.holder().first(), answer);
     while (uncovered != null) {
       EscrowMessage.Report next = answers.get(uncovered);
       if (next == null) {

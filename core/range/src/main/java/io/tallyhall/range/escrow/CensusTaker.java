@@ -7,6 +7,7 @@ import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.HolderName;
 import io.tallyhall.ledger.budget.Units;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.range.leader.LeaderContext;
@@ -136,10 +137,10 @@ final class CensusTaker {
   }
 
   /** Asks a holder that has just become known, without waiting for the tiling to reach it. */
-  void include(Account account, Position holder) {
+  void include(Account account, HolderName holder) {
     CensusRound current = round;
-    if (holders.add(holder) && current != null && current.ask(holder)) {
-      question(account, current, holder);
+    if (holders.add(holder) && current != null && current.ask(holder.first())) {
+      question(account, current, holder.first());
     }
   }
 
@@ -148,7 +149,7 @@ final class CensusTaker {
     CensusRound current = round;
     if (givenUp != null
         && report.census() == givenUp.id
-        && givenUp.silent().contains(report.holder())) {
+        && givenUp.silent().contains(report.holder().first())) {
       noteDuration(givenUp);
     }
     if (current == null || report.census() != current.id || current.isComplete()) {
@@ -301,7 +302,7 @@ final class CensusTaker {
       debtsInDoubt |= total.awaitsRepayment();
       Units overage = new Units(total.budget(), total.sum().overage());
       if (total.awaitsRepayment() && overage.amount() > account.peek(total.budget()).debt()) {
-        pipeline.submit(new Command.Owe(account.holder(), account.name(), overage));
+        pipeline.submit(new Command.Owe(account.first(), account.name(), overage));
       }
     }
   }

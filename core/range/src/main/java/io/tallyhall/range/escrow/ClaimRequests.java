@@ -224,7 +224,7 @@ final class ClaimRequests {
       this.key = key;
       this.command = command;
       this.claimant = claimant;
-      workSinceMs = node.usesFormat5() ? workSinceMs(command) : 0;
+      workSinceMs = workSinceMs(command);
       noteIfKept();
     }
 

@@ -7,6 +7,7 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.BudgetCounters;
+import io.tallyhall.ledger.budget.HolderName;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.TransferTotals;
 import io.tallyhall.ledger.limits.LimitSet;
@@ -129,14 +130,15 @@ sealed interface EscrowMessage
   /**
    * From a holder to home.
    *
-   * @param bounds from the holder's name to the end of its range
+   * @param last the end of the holder's range
    * @param census the census that this report answers
    * @param noExpiryBeforeMs of its holds and claims, if it answers for a gathered budget
-   * @param expiries in the answer to a census, from cluster format 5
+   * @param expiries in the answer to a census
    */
   record Report(
       String workspace,
-      Bounds bounds,
+      HolderName holder,
+      Position last,
       long limitSetVersion,
       long timeMs,
       long census,
@@ -144,14 +146,14 @@ sealed interface EscrowMessage
       long noExpiryBeforeMs,
       ExpiryOutlook expiries)
       implements EscrowMessage {
-    Position holder() {
-      return bounds.first();
+    Bounds bounds() {
+      return new Bounds(holder.first(), last);
     }
 
     @Override
     public byte[] encode() {
       ByteWriter out = start(Type.REPORT, workspace);
-      bounds.write(out);
+      new Bounds(holder.address(), last).write(out);
       out.varint(limitSetVersion)
           .varint(timeMs)
           .fixed64(census)
@@ -171,9 +173,12 @@ sealed interface EscrowMessage
     }
 
     private static Report read(ByteReader in) {
+      String workspace = in.string();
+      Bounds fromAddress = Bounds.read(in);
       return new Report(
-          in.string(),
-          Bounds.read(in),
+          workspace,
+          HolderName.at(fromAddress.first()),
+          fromAddress.last(),
           in.varint(),
           in.varint(),
           in.fixed64(),

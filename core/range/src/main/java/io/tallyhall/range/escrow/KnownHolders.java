@@ -4,6 +4,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.HolderName;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.Verdict;
@@ -22,21 +23,28 @@ final class KnownHolders {
   private static final long DEMAND_KEPT_NANOS = 1_000_000_000;
 
   private static final class HolderState {
+    final HolderName name;
     long limitSetVersion;
     long heardAtNanos;
     long grantedAtNanos;
     List<Claim.Line> lastGranted = List.of();
     List<EscrowMessage.BudgetStatus> statuses = List.of();
+
+    HolderState(HolderName name) {
+      this.name = name;
+    }
   }
 
   private final ProposalPipeline pipeline;
   private final LeaderContext node;
+
+  /** The newest holder at each position. */
   private final Map<Position, HolderState> holders = new TreeMap<>();
 
   KnownHolders(LeaderTerm term, Position home) {
     pipeline = term.pipeline();
     node = term.node();
-    holders.put(home, new HolderState());
+    add(HolderName.of(home, 0));
   }
 
   int size() {
@@ -49,28 +57,33 @@ final class KnownHolders {
   }
 
   /** True if it was not known. */
-  boolean add(Position holder) {
-    return holders.putIfAbsent(holder, new HolderState()) == null;
+  boolean add(HolderName holder) {
+    HolderState known = holders.get(holder.first());
+    boolean isNew = known == null || holder.succeeds(known.name);
+    if (isNew) {
+      holders.put(holder.first(), new HolderState(holder));
+    }
+    return isNew;
   }
 
   void heardFrom(EscrowMessage.Report report) {
-    HolderState state = stateOf(report.holder());
+    HolderState state = stateOf(report.holder().first());
     state.limitSetVersion = Math.max(state.limitSetVersion, report.limitSetVersion());
     state.heardAtNanos = node.nanos();
     state.statuses = report.statuses();
   }
 
-  void judged(Position holder, Claim claim, Verdict verdict) {
+  void judged(HolderName holder, Claim claim, Verdict verdict) {
     if (verdict.kind() == Verdict.Kind.GRANTED) {
-      HolderState state = stateOf(holder);
+      HolderState state = stateOf(holder.first());
       state.lastGranted = claim.lines();
       state.grantedAtNanos = node.nanos();
     }
   }
 
   /** A lone claim is no demand, and makes nothing scarce, but what can be spared follows it. */
-  long wantOf(Position holder, EscrowMessage.BudgetStatus status) {
-    HolderState state = stateOf(holder);
+  long wantOf(HolderName holder, EscrowMessage.BudgetStatus status) {
+    HolderState state = stateOf(holder.first());
     long want = status.want();
     if (node.nanos() - state.grantedAtNanos < DEMAND_KEPT_NANOS) {
       for (Claim.Line line : state.lastGranted) {
@@ -98,12 +111,15 @@ final class KnownHolders {
 
   void sendNotice(
       Account account,
-      Position holder,
+      Position first,
       long census,
       Collection<Budget> budgets,
       Proof usage,
       boolean claimAgain) {
-    boolean hasLimitSet = stateOf(holder).limitSetVersion == account.limitSet().version();
+    // An earlier leader may have given to a holder that this one has not heard from.
+    budgets.forEach(budget -> account.peek(budget).newestPeerAt(first).ifPresent(this::add));
+    HolderName holder = stateOf(first).name;
+    boolean hasLimitSet = stateOf(first).limitSetVersion == account.limitSet().version();
     List<EscrowMessage.Funding> fundings = new ArrayList<>();
     for (Budget budget : budgets) {
       if (account.has(budget)) {
@@ -123,10 +139,10 @@ final class KnownHolders {
             fundings,
             usage,
             claimAgain);
-    node.messenger().send(holder, notice.encode());
+    node.messenger().send(holder.address(), notice.encode());
   }
 
-  private HolderState stateOf(Position holder) {
-    return holders.computeIfAbsent(holder, _ -> new HolderState());
+  private HolderState stateOf(Position first) {
+    return holders.computeIfAbsent(first, _ -> new HolderState(HolderName.of(first, 0)));
   }
 }
