@@ -3,6 +3,7 @@ package io.tallyhall.cli;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.netty.handler.ssl.JdkSslContext;
 import io.tallyhall.cluster.directory.RestoreMark;
+import io.tallyhall.cluster.routes.ClusterKind;
 import io.tallyhall.server.runtime.FolderDisk;
 import io.tallyhall.server.security.Credentials;
 import java.io.IOException;
@@ -139,6 +140,9 @@ final class DevCluster implements AutoCloseable {
     for (int node = 1; node <= layout.nodes() && !closed; node++) {
       List<String> command = layout.command(node);
       List<String> thisStart = new ArrayList<>(command);
+      if (!command.contains(layout.foundingFlag())) {
+        thisStart.add(layout.foundingFlag());
+      }
       if (Files.exists(moving)) {
         // Its last run had this very folder, which it locks.
         thisStart.add(NodeCommand.VOUCH_FOR_MOVE);
@@ -177,6 +181,9 @@ final class DevCluster implements AutoCloseable {
     for (Member member : members) {
       while (!isReady(member, tls)) {
         checkAllAlive();
+        if (ClusterKind.foundedBy(members.size()) == ClusterKind.SINGLE) {
+          members.forEach(each -> initExisting(each, tls));
+        }
         if (Instant.now().isAfter(complainAt)) {
           System.err.println("still waiting for " + member.name() + "; see " + member.log());
           complainAt = complainAt.plus(SLOW_START_WARNING);
@@ -205,13 +212,7 @@ final class DevCluster implements AutoCloseable {
 
   private static boolean isReady(Member member, @Nullable SSLSocketFactory tls) {
     try {
-      var probe =
-          (HttpURLConnection)
-              URI.create(member.http() + "/health/ready").toURL().openConnection(Proxy.NO_PROXY);
-      if (probe instanceof HttpsURLConnection secure) {
-        secure.setSSLSocketFactory(tls);
-      }
-      probe.setReadTimeout(PROBE_TIMEOUT_MS);
+      HttpURLConnection probe = connect(member, "/health/ready", tls);
       int code = probe.getResponseCode();
       InputStream refusal = probe.getErrorStream();
       String why =
@@ -226,6 +227,36 @@ final class DevCluster implements AutoCloseable {
     } catch (IOException notListeningYet) {
       return false;
     }
+  }
+
+  /**
+   * A folder of an earlier release needs this word, and the listing shows that it has not grown.
+   */
+  private static void initExisting(Member member, @Nullable SSLSocketFactory tls) {
+    try {
+      HttpURLConnection call = connect(member, "/v1/admin/init", tls);
+      String token = System.getenv("TALLYHALL_TOKEN");
+      if (token != null) {
+        call.setRequestProperty("Authorization", "Bearer " + token.strip());
+      }
+      call.setDoOutput(true);
+      call.getOutputStream().write(JSON.writeValueAsBytes(Map.of("existing", true)));
+      call.getResponseCode();
+      call.disconnect();
+    } catch (IOException notListeningYet) {
+      // It is asked again until it is ready.
+    }
+  }
+
+  private static HttpURLConnection connect(
+      Member member, String path, @Nullable SSLSocketFactory tls) throws IOException {
+    var link =
+        (HttpURLConnection) URI.create(member.http() + path).toURL().openConnection(Proxy.NO_PROXY);
+    if (link instanceof HttpsURLConnection secure) {
+      secure.setSSLSocketFactory(tls);
+    }
+    link.setReadTimeout(PROBE_TIMEOUT_MS);
+    return link;
   }
 
   /** The grace is short, since no node stays up to take over leadership. */

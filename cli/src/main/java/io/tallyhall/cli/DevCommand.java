@@ -1,5 +1,6 @@
 package io.tallyhall.cli;
 
+import io.tallyhall.cluster.routes.ClusterKind;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -80,6 +81,11 @@ final class DevCommand implements Callable<Integer> {
     if (count < existing) {
       throw new IllegalArgumentException(
           folder + " holds a cluster of " + existing + " nodes, which cannot start with fewer");
+    }
+    if (existing > 0 && count > existing && ClusterKind.foundedBy(existing) == ClusterKind.SINGLE) {
+      throw new IllegalArgumentException(
+          folder
+              + " holds a single cluster, which admits no node; restore its backup into a new folder");
     }
     List<String> options = new ArrayList<>(nodeOptions);
     if (options.stream().noneMatch(option -> option.startsWith(MAX_CLOCK_JUMP))) {

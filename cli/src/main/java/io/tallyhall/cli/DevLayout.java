@@ -75,12 +75,20 @@ record DevLayout(
     Collections.addAll(command, "--name", name(node), "--data", data(node).toString());
     Collections.addAll(command, "--http", address(0, node), "--binary", binary(node));
     Collections.addAll(command, "--peer", peer(node), "--seeds", seeds);
-    Collections.addAll(command, "--founders", Integer.toString(nodes));
+    if (nodes == 1) {
+      // It has no cluster to rejoin once its folder is empty.
+      command.add(foundingFlag());
+    }
     if (credentials != null) {
       Collections.addAll(command, "--credentials", credentials.toString());
     }
     command.addAll(nodeOptions);
     return command;
+  }
+
+  /** With this, empty nodes found a cluster by themselves. */
+  String foundingFlag() {
+    return NodeCommand.FOUNDERS + "=" + nodes;
   }
 
   /** The JVM refuses to start with two collectors. It reads these variables by itself. */

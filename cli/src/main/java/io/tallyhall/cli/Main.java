@@ -6,6 +6,7 @@ import io.tallyhall.bench.DemoCommand;
 import io.tallyhall.cli.remote.BackupCommands;
 import io.tallyhall.cli.remote.ClusterCommands;
 import io.tallyhall.cli.remote.ExportCommand;
+import io.tallyhall.cli.remote.InitCommand;
 import io.tallyhall.cli.remote.KeyCommands;
 import io.tallyhall.cli.remote.LimitsCommand;
 import io.tallyhall.cli.remote.RestoreCommand;
@@ -32,6 +33,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       DevCommand.class,
       NodeCommand.class,
+      InitCommand.class,
       CredentialsCommand.class,
       LimitsCommand.class,
       WorkspaceCommands.Grant.class,

@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "node",
@@ -37,8 +39,11 @@ import picocli.CommandLine.Option;
     defaultValueProvider = SettingSources.class)
 final class NodeCommand implements Callable<Integer> {
   static final String VOUCH_FOR_MOVE = "--vouch-for-move";
+  static final String FOUNDERS = "--founders";
 
   private static final Logger log = LoggerFactory.getLogger(NodeCommand.class);
+
+  @Spec @Nullable CommandSpec spec;
 
   @Option(
       names = SettingSources.FILE_OPTION,
@@ -97,15 +102,15 @@ final class NodeCommand implements Callable<Integer> {
       splitSynopsisLabel = ",",
       paramLabel = "HOST:PORT",
       description =
-          "Peer addresses to found or join through. Without any, the node founds a cluster of one.")
+          "Peer addresses to found or join through. An empty node waits until they admit it, or for `tallyhall init`.")
   List<String> seeds = new ArrayList<>();
 
   @Option(
-      names = "--founders",
+      names = FOUNDERS,
       paramLabel = "N",
       description =
-          "How many empty nodes, every seed among them, found a new cluster. Without it, a node with seeds only joins.")
-  @Nullable Integer founders;
+          "How many empty nodes `tallyhall init` waits for (3, or one for each seed). For tests: as a flag, on loopback or with --testing, it needs no init.")
+  int founders;
 
   @Option(
       names = "--credentials",
@@ -192,6 +197,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    SettingSources.checkVariables(Objects.requireNonNull(spec), System.getenv());
     ServerSettings settings = settings();
     QueuedLog.install();
     WarmUp warmUp = new WarmUp(settings.warmUp(), Runtime.getRuntime().maxMemory());
@@ -230,7 +236,8 @@ final class NodeCommand implements Callable<Integer> {
             zone,
             Objects.requireNonNullElse(host, Address.isLoopback(peerHost) ? name : peerHost),
             seeds,
-            Objects.requireNonNullElse(founders, seeds.isEmpty() ? 1 : 0),
+            founders,
+            isFlag(FOUNDERS) && (testing || Address.isLoopback(peerHost)),
             replicas,
             TimeUnit.HOURS.toMillis(retentionHours),
             testing,
@@ -249,6 +256,10 @@ final class NodeCommand implements Callable<Integer> {
         ioThreads,
         Objects.requireNonNullElse(turnMicros, Beat.AUTOMATIC),
         maxConnections);
+  }
+
+  private boolean isFlag(String option) {
+    return Objects.requireNonNull(spec).commandLine().getParseResult().hasMatchedOption(option);
   }
 
   /** Halts rather than returns, or the JVM would report the signal as a failure. */

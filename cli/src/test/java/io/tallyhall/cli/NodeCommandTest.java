@@ -1,6 +1,7 @@
 package io.tallyhall.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tallyhall.server.ServerSettings;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +31,55 @@ class NodeCommandTest {
     assertThat(settings.node().zone()).isEqualTo("west");
     assertThat(settings.node().seeds()).containsExactly("a:1", "b:2");
     assertThat(settings.node().founders()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', --zone=a, false",
+    "founders=3, --testing, false",
+    "'', --founders=3, true",
+    "peer=192.0.2.1:7402, --founders=3, false",
+    "peer=192.0.2.1:7402, --founders=3 --testing, true"
+  })
+  void onlyATestsFlagFoundsAClusterUnasked(String line, String flags, boolean founds)
+      throws IOException {
+    String shared = "name=n\ndata=d\nseeds=a:1\ncredentials=c\n";
+    Path file = Files.writeString(dir.resolve("node.conf"), shared + line);
+    String[] arguments = (flags + " --config=" + file).split(" ", flags.split(" ").length + 1);
+
+    assertThat(
+            CommandLine.populateCommand(new NodeCommand(), arguments)
+                .settings()
+                .node()
+                .foundsUnasked())
+        .isEqualTo(founds);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "TALLYHALL_SEED, a:1, false",
+    "tallyhall_seeds, a:1, false",
+    "TALLYHALL_HTTP_PORT, 8000, false",
+    "TALLYHALL_SEEDS, a:1, true",
+    "TALLYHALL_JAVA_OPTS, -Xmx1g, true",
+    "TALLYHALL_TOKEN, secret, true",
+    "TALLYHALL_SERVICE_HOST, 192.0.2.1, true",
+    "TALLYHALL_PORT, tcp://192.0.2.1:7400, true",
+    "TALLYHALL_PORT_7400_TCP_ADDR, 192.0.2.1, true",
+    "TALLYHALL_PEERS_SERVICE_PORT_HTTP, 7400, true"
+  })
+  void aVariableThatNothingReadsIsRefusedUnlessKubernetesSetsIt(
+      String name, String value, boolean passes) {
+    var command = new CommandLine(new NodeCommand()).getCommandSpec();
+
+    Throwable refusal =
+        catchThrowable(() -> SettingSources.checkVariables(command, Map.of(name, value)));
+
+    if (passes) {
+      assertThat(refusal).isNull();
+    } else {
+      assertThat(refusal).hasMessageContaining(name + ", which is not a setting");
+    }
   }
 
   @Test

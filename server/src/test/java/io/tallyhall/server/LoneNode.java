@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.routes.ClusterKind;
 import io.tallyhall.node.Node;
 import io.tallyhall.node.NodeSettings;
 import io.tallyhall.node.Tuning;
@@ -43,6 +45,7 @@ final class LoneNode implements Clock, Workers, AutoCloseable {
           "host",
           List.of(),
           1,
+          true,
           3,
           NodeSettings.MIN_RETENTION_MS,
           false,
@@ -71,6 +74,12 @@ final class LoneNode implements Clock, Workers, AutoCloseable {
                     this)
                 .withZones(new JdkZones()),
             tuning);
+    // A folder of an earlier release needs this once. Any other refuses it, or has had it.
+    while (admin(new AdminRequest.Init(ClusterKind.SINGLE, true))
+            instanceof AdminReply.Failed failed
+        && failed.status() != Status.CONFLICT) {
+      run(Duration.ofMillis(100));
+    }
     turnUntil(node::isReady);
   }
 

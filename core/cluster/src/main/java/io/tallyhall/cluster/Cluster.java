@@ -10,12 +10,13 @@ import io.tallyhall.cluster.directory.KnownSettings;
 import io.tallyhall.cluster.directory.RestoreMark;
 import io.tallyhall.cluster.directory.SharedSettings;
 import io.tallyhall.cluster.identity.IdentityGuard;
-import io.tallyhall.cluster.identity.SoleReplicaCheck;
+import io.tallyhall.cluster.identity.OnlyVoters;
 import io.tallyhall.cluster.load.ComingTraffic;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.LocalRanges;
 import io.tallyhall.cluster.load.ResourceMeter;
 import io.tallyhall.cluster.load.Traffic;
+import io.tallyhall.cluster.membership.InitCommand;
 import io.tallyhall.cluster.membership.JoinResponse;
 import io.tallyhall.cluster.membership.JoinService;
 import io.tallyhall.cluster.membership.NodeFile;
@@ -49,8 +50,9 @@ public final class Cluster implements ReplicaListener {
   private final NodeFile file;
   private final BaseServices base;
   private final IdentityGuard identity;
-  private final SoleReplicaCheck soleReplicas;
+  private final OnlyVoters onlyVoters;
   private final JoinService joinService;
+  private final InitCommand init;
   private final RouteAnnouncer announcer;
   private final ComingTraffic coming;
   private Consumer<List<Route>> routeListener = _ -> {};
@@ -65,18 +67,9 @@ public final class Cluster implements ReplicaListener {
     this.identity =
         new IdentityGuard(
             environment, base.book, base.transport, base.rpc, base.replicas, file, seeds);
-    this.soleReplicas =
-        new SoleReplicaCheck(
-            base.timers,
-            base.book,
-            base.rpc,
-            base.replicas,
-            base.routes,
-            base.directory,
-            file,
-            seeds,
-            identity::isMember);
-    base.transport.confirmOnlyVotersBy(soleReplicas::confirms);
+    this.onlyVoters =
+        new OnlyVoters(base.book, base.rpc, base.replicas, base.routes, file, identity::isMember);
+    base.transport.confirmOnlyVotersBy(onlyVoters::confirms);
     this.announcer =
         new RouteAnnouncer(
             base.timers,
@@ -86,6 +79,7 @@ public final class Cluster implements ReplicaListener {
     this.coming = new ComingTraffic(base.book.selfId(), this::traffic);
     this.joinService =
         new JoinService(environment, settings.bootstrap(), base.transport, base.rpc, file);
+    this.init = new InitCommand(base.timers, file, joinService, onlyVoters::mayBecomeSingle);
   }
 
   /** The same on all members; 0 until this node has joined. */
@@ -155,13 +149,11 @@ public final class Cluster implements ReplicaListener {
         joined -> {
           identity.enter(joined.cluster());
           identity.watch(this::isReady);
-          member = new MemberServices(base, host, ranges, file, soleReplicas, settings, joined);
-          joinService.requireWitnessOfEarlierGrowth(member.directory());
+          member = new MemberServices(base, host, ranges, file, onlyVoters, settings, joined);
           member.start();
-          soleReplicas.start(member.directory());
         },
         () -> member == null ? null : member.joinResponse(),
-        soleReplicas::mayAdmitNodes);
+        onlyVoters::mayBecomeSingle);
   }
 
   @Override
@@ -169,7 +161,6 @@ public final class Cluster implements ReplicaListener {
     base.replicas.changed(replica);
     base.routes.observe(replica);
     announcer.changed(replica);
-    soleReplicas.changed(replica);
     if (member != null) {
       member.changed(replica);
     }
@@ -229,8 +220,11 @@ public final class Cluster implements ReplicaListener {
   }
 
   private void serve(AdminRequest request, Consumer<AdminReply> reply) {
-    if (member == null) {
-      reply.accept(new AdminReply.Failed(Status.BUSY, "this node has not joined a cluster yet"));
+    if (request instanceof AdminRequest.Init order) {
+      init.run(order, reply);
+    } else if (member == null) {
+      String why = "this node has not joined a cluster yet, and waits for ";
+      reply.accept(new AdminReply.Failed(Status.BUSY, why + joinService.waitsFor()));
     } else {
       member.admin(
           request,
@@ -243,7 +237,10 @@ public final class Cluster implements ReplicaListener {
   }
 
   private AdminReply.Health withStage(AdminReply.Health health) {
-    if (member != null && member.joinResponse() == null) {
+    if (onlyVoters.awaitsInit()) {
+      return health.withEachUnavailable(
+          wait -> new AdminReply.Wait(wait.range(), OnlyVoters.INIT, wait.nodes(), null));
+    } else if (member != null && member.joinResponse() == null) {
       return health.founding();
     }
     return isRestoring() ? health.restoring() : health;

@@ -8,7 +8,7 @@ import io.tallyhall.cluster.gossip.DescriptorPublisher;
 import io.tallyhall.cluster.gossip.Heartbeats;
 import io.tallyhall.cluster.gossip.NodeReporter;
 import io.tallyhall.cluster.health.SlowNodeDetector;
-import io.tallyhall.cluster.identity.SoleReplicaCheck;
+import io.tallyhall.cluster.identity.OnlyVoters;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.LocalRanges;
 import io.tallyhall.cluster.load.NodeLoadMeter;
@@ -31,14 +31,18 @@ import io.tallyhall.cluster.operations.VouchService;
 import io.tallyhall.cluster.placement.Departure;
 import io.tallyhall.cluster.placement.MoveRequester;
 import io.tallyhall.cluster.routes.RangeDescriptor;
+import io.tallyhall.cluster.routes.ReplicationPolicy;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.host.ReplicaHost;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Assembles and schedules all that runs on a node once it has joined a cluster. */
 final class MemberServices {
+  private static final Logger LOG = LoggerFactory.getLogger(MemberServices.class);
   private static final long WARNING_MILLIS = 30_000;
   private static final long TICK_MILLIS = 250;
   private static final long HEARTBEAT_MILLIS = 1_000;
@@ -53,6 +57,8 @@ final class MemberServices {
   private final ReplicaHost host;
   private final NodeFile file;
   private final JoinResponse joined;
+  private final OnlyVoters onlyVoters;
+  private final ReplicationPolicy replicas;
   private final PeerLoads peerLoads;
   private final NodeLoadMeter meter;
   private final SlowNodeDetector slowNodeDetector;
@@ -74,7 +80,7 @@ final class MemberServices {
       ReplicaHost host,
       LocalRanges ranges,
       NodeFile file,
-      SoleReplicaCheck soleReplicas,
+      OnlyVoters onlyVoters,
       ClusterSettings settings,
       JoinResponse joined) {
     this.base = base;
@@ -82,7 +88,8 @@ final class MemberServices {
     this.file = file;
     this.joined = joined;
     Clock clock = base.environment.clock();
-    int replicas = joined.replicas();
+    this.onlyVoters = onlyVoters;
+    replicas = new ReplicationPolicy(joined.replicas(), () -> file.content().kind());
     peerLoads = new PeerLoads(clock, base.book);
     meter = new NodeLoadMeter(clock, base.replicas, ranges, base.resources, peerLoads);
     slowNodeDetector =
@@ -160,7 +167,7 @@ final class MemberServices {
             base.replicas,
             base.routes,
             base.directory,
-            directory,
+            directory::hasLeft,
             base.settings,
             file,
             reporter,
@@ -184,12 +191,15 @@ final class MemberServices {
             base.book, base.replicas, base.routes, base.directory, base.settings, meter, peerLoads);
     admin = adminService(base, listings, placing.moveRequester, replicas);
     var arbiter = new PairArbiter(base.book.selfId(), base.rpc, base.directory, host);
-    new VouchService(base.random, base.book, base.rpc, base.routes, host, soleReplicas, arbiter)
+    new VouchService(base.random, base.book, base.rpc, base.routes, host, onlyVoters, arbiter)
         .serve();
   }
 
   private static AdminService adminService(
-      BaseServices base, ClusterListings listings, MoveRequester moveRequester, int replicas) {
+      BaseServices base,
+      ClusterListings listings,
+      MoveRequester moveRequester,
+      ReplicationPolicy replicas) {
     var changes = new DirectoryChanges(base.timers, base.rpc, base.directory, base.settings);
     return new AdminService(
         listings,
@@ -206,7 +216,13 @@ final class MemberServices {
             base.finder,
             listings),
         new MoveCommand(
-            base.timers, base.random, base.routes, base.directory, listings, moveRequester),
+            base.timers,
+            base.random,
+            base.routes,
+            base.directory,
+            listings,
+            moveRequester,
+            replicas),
         new VouchCommand(base.environment.clock(), base.book, base.rpc));
   }
 
@@ -218,17 +234,20 @@ final class MemberServices {
       host.found(group.group(), group.bounds(), group.voters(), file.isNewIdentity());
     }
     host.views().forEach(base.replicas::changed);
-    meter.openWhile(readiness::takesLoad);
+    meter.openWhile(() -> readiness.takesLoad() && !replicas.isSingle());
     base.settings.watch(_ -> heartbeats.sendAll());
     base.agreedClock.onDoubt(this::sendHeartbeatsSoon);
     base.timers.every(TICK_MILLIS, this::tick);
     base.timers.every(HEARTBEAT_MILLIS, this::heartbeat);
     base.timers.after(0, () -> Retry.run(base.timers, STARTING_TICKS, this::startingTick));
     base.timers.after(WARNING_MILLIS, this::warnUnlessReady);
+    adviseInit();
   }
 
-  DirectoryService directory() {
-    return directory;
+  private void adviseInit() {
+    if (onlyVoters.awaitsInit()) {
+      LOG.warn("This folder is of an earlier release, and waits for {}", OnlyVoters.INIT);
+    }
   }
 
   void changed(ReplicaView view) {
@@ -306,6 +325,7 @@ final class MemberServices {
   private void warnUnlessReady() {
     if (!readiness.hasBeenReady()) {
       readiness.logWhyNotReady();
+      adviseInit();
       base.timers.after(WARNING_MILLIS, this::warnUnlessReady);
     }
   }

@@ -3,13 +3,14 @@ package io.tallyhall.cluster;
 import io.tallyhall.cluster.directory.DirectoryClient;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
 import io.tallyhall.cluster.directory.DirectoryProtocol.ReportReply;
-import io.tallyhall.cluster.directory.DirectoryService;
 import io.tallyhall.cluster.directory.SharedSettingsCache;
 import io.tallyhall.cluster.gossip.NodeReporter;
 import io.tallyhall.cluster.membership.JoinResponse;
 import io.tallyhall.cluster.membership.NodeFile;
 import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.routes.ClusterKind;
 import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RangePage;
@@ -17,6 +18,7 @@ import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.replication.Groups;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,13 +26,11 @@ import org.jspecify.annotations.Nullable;
  * Keeps up to date what it takes to reach the cluster: for this node's restart, and for joiners.
  */
 final class MembershipRecord {
-  private static final int MAX_WITNESSES = 8;
-
   private final AddressBook book;
   private final LocalReplicas replicas;
   private final RouteCache routes;
   private final DirectoryClient directory;
-  private final DirectoryService listing;
+  private final LongPredicate hasLeft;
   private final SharedSettingsCache sharedSettings;
   private final NodeFile file;
   private final NodeReporter reporter;
@@ -42,7 +42,7 @@ final class MembershipRecord {
       LocalReplicas replicas,
       RouteCache routes,
       DirectoryClient directory,
-      DirectoryService listing,
+      LongPredicate hasLeft,
       SharedSettingsCache sharedSettings,
       NodeFile file,
       NodeReporter reporter,
@@ -52,7 +52,7 @@ final class MembershipRecord {
     this.replicas = replicas;
     this.routes = routes;
     this.directory = directory;
-    this.listing = listing;
+    this.hasLeft = hasLeft;
     this.sharedSettings = sharedSettings;
     this.file = file;
     this.reporter = reporter;
@@ -60,7 +60,6 @@ final class MembershipRecord {
     this.joined = joined;
     // So that a revocation outlasts a kill of every node.
     sharedSettings.watch(_ -> save());
-    listing.answerRemovalsOnce(this::forget);
   }
 
   /** The response for a later node; null until the founding is complete. */
@@ -73,6 +72,7 @@ final class MembershipRecord {
     return readiness.isFounded()
         ? new JoinResponse(
             joined.cluster(),
+            file.content().kind(),
             joined.replicas(),
             List.of(),
             contacts(List.of(book.selfId())),
@@ -82,8 +82,12 @@ final class MembershipRecord {
   }
 
   void save() {
+    if (provesReplicated()) {
+      file.saveKind(ClusterKind.REPLICATED);
+    }
     boolean alone = replicas.anyHasOneVoter();
-    // Once the cluster has grown, a damaged disk must not found a group of one again.
+    // Once a cluster of an earlier release has grown, a damaged disk must not found a group of one
+    // again.
     List<RangeDescriptor> toFound =
         joined.founded().stream()
             .filter(group -> group.voters().size() > 1 || alone || !readiness.hasStarted())
@@ -91,9 +95,10 @@ final class MembershipRecord {
     file.save(
         new JoinResponse(
             joined.cluster(),
+            file.content().kind(),
             joined.replicas(),
             toFound,
-            contacts(alone ? peersAndWitnesses() : replicas.peers()),
+            contacts(alone ? peersAndEarlierContacts() : replicas.peers()),
             readiness.isFounded() ? 0 : joined.foundingRanges(),
             book.members(directory.relays())),
         readiness.hasStarted() || file.content().settled(),
@@ -102,26 +107,19 @@ final class MembershipRecord {
         () -> {});
   }
 
-  /**
-   * True once the file does not have that node as a mere witness. A node that is now alone, and
-   * restarts at once, would wait for it.
-   */
-  private boolean forget(long removed) {
-    boolean isStale =
-        replicas.anyHasOneVoter()
-            && file.content().remembers(removed)
-            && contacts(peersAndWitnesses()).members().stream().noneMatch(m -> m.id() == removed);
-    if (isStale) {
-      save();
-    }
-    return !isStale;
+  /** A cluster of an earlier release is replicated for life once it is seen to be so now. */
+  private boolean provesReplicated() {
+    return file.content().kind() == null
+        && sharedSettings.current().format() >= ClusterFormat.RELEASE_0_6
+        && routes.pageOf(Groups.DIRECTORY).ranges().stream()
+            .anyMatch(group -> group.voters().size() >= ClusterKind.FEWEST_REPLICATED);
   }
 
-  /** An only replica has no peers to ask after a restart, so its node remembers other members. */
-  private List<Long> peersAndWitnesses() {
-    List<Long> earlier = file.content().others().stream().map(Member::id).toList();
-    Stream<Long> witnesses = listing.currentMembers(earlier).stream().limit(MAX_WITNESSES);
-    return Stream.concat(replicas.peers().stream(), witnesses).toList();
+  /** Two nodes of a single cluster share no range, but must hear each other after a restart. */
+  private List<Long> peersAndEarlierContacts() {
+    Stream<Long> earlier =
+        file.content().others().stream().map(Member::id).filter(id -> !hasLeft.test(id));
+    return Stream.concat(replicas.peers().stream(), earlier).toList();
   }
 
   private RangePage contacts(Collection<Long> others) {

@@ -20,6 +20,7 @@ import io.tallyhall.cluster.placement.Site;
 import io.tallyhall.cluster.placement.SplitPolicy;
 import io.tallyhall.cluster.placement.Splitter;
 import io.tallyhall.cluster.placement.Tolerance;
+import io.tallyhall.cluster.routes.ReplicationPolicy;
 import io.tallyhall.replication.host.ReplicaHost;
 
 /** Assembles this node's part in placement. */
@@ -38,7 +39,7 @@ final class PlacementServices {
       PeerLoads peerLoads,
       PlacementSettings settings,
       HandoffHook hook,
-      int replicas) {
+      ReplicationPolicy replicas) {
     var site =
         new Site(
             base.timers,
@@ -54,14 +55,20 @@ final class PlacementServices {
     failureDetector = new FailureDetector(site, settings.deadAfterMillis());
     moveRequester =
         new MoveRequester(
-            base.timers, base.random, base.book, base.rpc, base.routes, base.finder, replicas);
+            base.timers,
+            base.random,
+            base.book,
+            base.rpc,
+            base.routes,
+            base.finder,
+            replicas.configured());
     var splitter = new Splitter(site, hook);
     var offers = new Offers(site);
     var moveExecutor = new MoveExecutor(site, failureDetector, handover, hook, replicas);
     var relocations = new Relocations(site, offers, moveRequester, moveExecutor, splitter);
     var repairer =
         new Repairer(site, failureDetector, offers, moveRequester, relocations, replicas);
-    var tolerance = new Tolerance(site, replicas);
+    var tolerance = new Tolerance(site, replicas.configured());
     var regrouper = new Regrouper(site, offers, moveRequester, relocations, tolerance);
     var planner = new BalancePlanner(site, offers, relocations, tolerance);
     var balancer =

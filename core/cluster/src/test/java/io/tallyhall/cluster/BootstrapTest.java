@@ -177,16 +177,18 @@ class BootstrapTest {
         .isEqualTo("healthy");
   }
 
-  /** A known issue: once the format waits for every founder, this fails, and should demand that. */
   @Test
-  void expectedToFailAFounderOfTheLastReleaseIsAdmittedBesideNewerOnes() {
+  void aFoundingWaitsUntilAllFoundersRunOneRelease() {
     TestCluster cluster = new TestCluster().plan(3);
     TestNode older = cluster.node("n3");
-    older.format = ClusterFormat.RELEASE_0_5;
+    older.format = ClusterFormat.NEWEST - 1;
     older.sendDelayNanos = 100_000_000;
     cluster.nodes.forEach(TestNode::start);
     cluster.run(30_000);
-    assertThat(cluster.nodes).map(TestNode::isReady).containsExactly(true, true, false);
+    assertThat(cluster.nodes).allMatch(node -> node.cluster.id() == 0);
+    assertThat(
+            cluster.admin(older, new AdminRequest.ListNodes(), AdminReply.Failed.class).message())
+        .contains("all founders must run the same");
 
     older.kill();
     older.format = ClusterFormat.NEWEST;
@@ -252,6 +254,45 @@ class BootstrapTest {
 
     cluster.startAll().await("the cluster is whole", 60_000, () -> cluster.isWhole(3));
     assertThat(cluster.nodes.stream().map(node -> node.cluster.id()).distinct()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 9, 20})
+  void aFoundingEndsWheneverItsOnlySeedLosesItsDisk(int founders) {
+    for (int millis = 0; millis < 400; millis += 1 + millis) {
+      TestCluster cluster = new TestCluster();
+      cluster.seeds = 1;
+      cluster.plan(founders).nodes.forEach(TestNode::start);
+      TestNode seed = cluster.node("n1");
+      cluster.await("it has a plan", 5_000, () -> hasCharter(seed));
+      cluster.run(millis);
+      seed.wipe();
+
+      cluster.startAll().await("the cluster is whole", 90_000, () -> cluster.isWhole(3));
+      assertThat(cluster.nodes.stream().map(node -> node.cluster.id()).distinct()).hasSize(1);
+    }
+  }
+
+  @Test
+  void nobodyIsAdmittedUntilAMajorityOfFoundersHasThePlan() {
+    TestCluster cluster = new TestCluster();
+    cluster.seeds = 1;
+    cluster.plan(5).nodes.subList(0, 4).forEach(TestNode::start);
+    cluster.run(3_000);
+    cluster.cutOff.addAll(cluster.nodes.subList(1, 4));
+    cluster.node("n5").start();
+    cluster.run(30_000);
+    assertThat(cluster.nodes).filteredOn(BootstrapTest::hasCharter).hasSize(2);
+    assertThat(cluster.nodes).allMatch(node -> node.cluster.id() == 0);
+
+    cluster.node("n1").wipe();
+    cluster.cutOff.clear();
+    cluster.await(
+        "the rest are ready", 20_000, () -> cluster.running().stream().allMatch(TestNode::isReady));
+  }
+
+  private static boolean hasCharter(TestNode node) {
+    return node.disk.list().contains("charter");
   }
 
   @Test

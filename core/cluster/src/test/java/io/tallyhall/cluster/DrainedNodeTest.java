@@ -45,7 +45,7 @@ class DrainedNodeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2,false", "4,false", "2,true", "4,true"})
+  @CsvSource({"4,false", "6,false", "4,true", "6,true"})
   void norDoesAMoveThatBeginsAfterwards(int nodes, boolean firstQuestionIsLost) {
     TestCluster cluster = TestCluster.ready(nodes);
     TestNode leaving = cluster.nodes.getLast();

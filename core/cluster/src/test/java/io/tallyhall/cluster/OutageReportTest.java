@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
+import io.tallyhall.cluster.placement.PlacementSettings;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RangePage;
 import io.tallyhall.replication.Groups;
@@ -102,7 +103,10 @@ class OutageReportTest {
   @ParameterizedTest
   @CsvSource({"5, 2", "5, 3", "9, 2", "9, 3", "20, 3"})
   void everySurvivorCountsTheWholeOutageThoughTheDirectoryIsLostToo(int size, int lostOfDirectory) {
-    TestCluster cluster = TestCluster.ready(size);
+    TestCluster cluster = new TestCluster();
+    // Asking every survivor takes over 30 s, and a repair meanwhile would change the outage.
+    cluster.placement = new PlacementSettings(4, 200, 2L << 30, 600_000, true);
+    cluster.plan(size).startAll();
     cluster.run(15_000);
     int ranges = health(cluster, cluster.node("n1")).ranges();
     List<RangeDescriptor> all = cluster.groups();

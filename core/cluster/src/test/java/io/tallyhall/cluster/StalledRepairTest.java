@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.api.Position;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
-import io.tallyhall.cluster.membership.BootstrapSettings;
 import io.tallyhall.cluster.placement.PlacementSettings;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -102,54 +101,6 @@ class StalledRepairTest {
           assertThat(wiped.cluster.load().open()).isTrue();
           return wiped.isReady();
         });
-  }
-
-  @Test
-  void aLoneNodesDrainEndsThoughItRestartsAmidAMove() {
-    TestCluster cluster = new TestCluster();
-    cluster.placement = new PlacementSettings(4, 200, 2L << 30, 30_000, false);
-    TestNode old = cluster.plan(1).startAll().node("n1");
-    old.kill();
-    old.bootstrap = new BootstrapSettings(List.of("n1:1", "n2:1"), 0, 3, 4);
-    cluster.plan(1).startAll();
-    long id = old.id();
-    cluster.admin(old, new AdminRequest.Drain("n1", false), AdminReply.Done.class);
-    while (cluster.groups().stream().noneMatch(range -> range.voters().size() == 2)) {
-      assertThat(old.cluster.load().replicas()).isPositive();
-      cluster.run(1);
-    }
-    old.kill();
-    old.start();
-
-    cluster.await(
-        "the drain",
-        60_000,
-        () ->
-            cluster.groups().size() == 5
-                && cluster.groups().stream().noneMatch(range -> range.nodes().contains(id)));
-  }
-
-  @Test
-  void oneOfTwoNodesIsDrainedAfterAMoveWasCutShort() {
-    TestCluster cluster = TestCluster.ready(2);
-    TestNode mover = cluster.node("n2");
-    long id = mover.id();
-    long range =
-        cluster.groups().stream().filter(it -> !it.nodes().contains(id)).toList().getLast().group();
-    cluster.ask(mover, new AdminRequest.Move(range, "n1", "n2", 0));
-    for (int ms = 0; cluster.groups().stream().noneMatch(it -> it.voters().size() == 2); ms++) {
-      assertThat(ms).isLessThan(10_000);
-      cluster.run(1);
-    }
-    mover.kill();
-    mover.start();
-    cluster.run(20_000);
-    assertThat(cluster.groups()).anyMatch(it -> it.voters().size() == 2);
-
-    cluster.admin(mover, new AdminRequest.Drain("n2", false), AdminReply.Done.class);
-
-    cluster.await(
-        "the drain", 60_000, () -> mover.cluster.load().replicas() == 0 && cluster.isWhole(1));
   }
 
   @Test

@@ -18,8 +18,8 @@ import java.util.List;
  * @param http the advertised {@code host:port}, as are {@code binary} and {@code peer}
  * @param host nodes with the same host share a machine
  * @param seeds peer addresses to found or join through; may include this node's own
- * @param founders how many empty nodes, every seed among them, must meet before they found a
- *     cluster; 0 for a node that only joins
+ * @param founders how many empty nodes a founding waits for; 0 if that is not said
+ * @param foundsUnasked whether they found a cluster with no operator's order, as in tests
  * @param replicas 3 or 5; fixed when the cluster is founded
  * @param testing whether {@code stall_ms} is accepted
  * @param maxClockJumpMs how far ahead all clocks may jump and be believed
@@ -34,6 +34,7 @@ public record NodeSettings(
     String host,
     List<String> seeds,
     int founders,
+    boolean foundsUnasked,
     int replicas,
     long retentionMs,
     boolean testing,
@@ -50,10 +51,10 @@ public record NodeSettings(
     check(replicas == 3 || replicas == 5, "replicas must be 3 or 5");
     check(retentionMs >= MIN_RETENTION_MS, "retention must be at least 24 hours");
     check(founders >= 0, "founders cannot be negative");
-    check(founders == 1 || !seeds.isEmpty(), "seeds are needed unless founders is 1");
+    check(founders <= 1 || !seeds.isEmpty(), "seeds are needed unless founders is 1");
   }
 
-  /** With the default limit on jumps of the clocks, and no vouch for a move. */
+  /** For a cluster that founds itself, with the default limit on jumps of the clocks. */
   public NodeSettings(
       String name,
       String http,
@@ -75,6 +76,7 @@ public record NodeSettings(
         host,
         seeds,
         founders,
+        true,
         replicas,
         retentionMs,
         testing,
@@ -96,7 +98,8 @@ public record NodeSettings(
   ClusterSettings forCluster(PlacementSettings placement) {
     return new ClusterSettings(
         profile(),
-        new BootstrapSettings(seeds, founders, replicas, placement.rangesPerFounder()),
+        new BootstrapSettings(
+            seeds, founders, foundsUnasked, replicas, placement.rangesPerFounder()),
         maxClockJumpMs,
         testing,
         moveIsVouchedFor,

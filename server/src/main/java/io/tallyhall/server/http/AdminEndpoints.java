@@ -5,6 +5,7 @@ import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Rules;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.routes.ClusterKind;
 import io.tallyhall.server.runtime.RunningNode;
 import io.tallyhall.server.security.Scope;
 import java.util.function.Consumer;
@@ -34,6 +35,7 @@ final class AdminEndpoints {
         });
     admin.read("nodes", admin.shared(new AdminRequest.ListNodes())::serve);
     admin.read("status", admin.shared(new AdminRequest.ReadStatus())::serve);
+    admin.change("init", AdminEndpoints::init);
     admin.change("split", AdminEndpoints::split);
     admin.change("move", AdminEndpoints::move);
     admin.change("vouch", AdminEndpoints::vouch);
@@ -75,6 +77,12 @@ final class AdminEndpoints {
 
   private void relay(HttpCall call, AdminRequest request) {
     node.admin(request, HttpCall.OFF_THREAD, reply -> call.replyFromAnyThread(response(reply)));
+  }
+
+  private static AdminRequest init(JsonFields body) {
+    boolean existing = body.only("single", "existing").flag("existing");
+    boolean single = body.flag("single") || existing;
+    return new AdminRequest.Init(single ? ClusterKind.SINGLE : ClusterKind.REPLICATED, existing);
   }
 
   private static AdminRequest split(JsonFields body) {

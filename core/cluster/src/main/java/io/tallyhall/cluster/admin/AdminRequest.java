@@ -2,6 +2,7 @@ package io.tallyhall.cluster.admin;
 
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Rules;
+import io.tallyhall.cluster.routes.ClusterKind;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,6 +98,15 @@ public sealed interface AdminRequest {
    * @param range null for each pair without a leader, provided that all lack the same voter
    */
   record VouchAlone(String node, @Nullable Long range) implements TicketedChange {}
+
+  /**
+   * Founds a cluster with this empty node in it; answered by {@link AdminReply.Done} once that
+   * serves.
+   *
+   * @param existing instead, states that this folder of an earlier release is the newest of a
+   *     cluster of one or two nodes, which is single from now on
+   */
+  record Init(ClusterKind kind, boolean existing) implements AdminRequest {}
 
   /** Starts moving everything off a node, or with {@code undo} lets it take replicas again. */
   record Drain(String node, boolean undo) implements TicketedChange {

@@ -84,7 +84,7 @@ record DirectoryQueries(
         && (directory == null || !directory.nodes().contains(node));
   }
 
-  AdminReply.Health health(int configuredReplicas) {
+  AdminReply.Health health(ReplicationPolicy policy) {
     HealthCheck healthCheck = new HealthCheck(this::name);
     RoomCheck roomCheck = new RoomCheck();
     for (Listed listed : state.members()) {
@@ -101,7 +101,7 @@ record DirectoryQueries(
         healthCheck.health(
             state.members().size(),
             healthCheck.withReported(ranges),
-            ReplicationPolicy.wanted(state.members().size(), configuredReplicas),
+            policy.wanted(state.members().size()),
             leaderName());
     health = roomCheck.addTo(health, ranges);
     return isStale() ? health.unconfirmed(false) : health;

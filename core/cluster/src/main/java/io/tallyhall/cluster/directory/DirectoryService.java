@@ -11,7 +11,6 @@ import io.tallyhall.cluster.directory.DirectoryProtocol.StuckReplica;
 import io.tallyhall.cluster.directory.DirectoryState.Listed;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
-import io.tallyhall.cluster.net.Retry;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.RangeDescriptor;
@@ -19,7 +18,6 @@ import io.tallyhall.cluster.routes.ReplicationPolicy;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Peers;
-import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.host.ReplicaHost;
@@ -30,17 +28,12 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the directory's calls, on the nodes that have one of its replicas. */
 public final class DirectoryService {
-  private static final Retry.Policy FORGETTING = Retry.Policy.every(10).within(5_000);
-
-  private final Timers timers;
   private final ReplicaHost host;
   private final AddressBook book;
   private final RouteCache routes;
@@ -49,12 +42,11 @@ public final class DirectoryService {
   private final NodeLiveness liveness;
   private final CurrentVersion currentVersion = new CurrentVersion();
   private final ChangeOrder order = new ChangeOrder();
-  private final int replicasWanted;
+  private final ReplicationPolicy policy;
 
   /** Drains that are proposed and not applied yet, by node. */
   private final Set<Long> drainsInTheLog = new HashSet<>();
 
-  private LongPredicate forget = _ -> true;
   private long leader = Peers.NOBODY;
   private boolean wasWhole;
 
@@ -66,14 +58,13 @@ public final class DirectoryService {
       SharedSettingsCache settings,
       DirectoryClient client,
       ReplicaHost host,
-      int replicasWanted) {
-    this.timers = environment.timers();
+      ReplicationPolicy policy) {
     this.host = host;
     this.book = book;
     this.routes = routes;
     this.settings = settings;
     this.client = client;
-    this.replicasWanted = replicasWanted;
+    this.policy = policy;
     RandomGenerator random = environment.random();
     this.liveness = new NodeLiveness(environment.clock(), random);
     Relay relay = new Relay(environment.timers(), random, book, rpc, routes, client);
@@ -108,7 +99,7 @@ public final class DirectoryService {
     read(DirectoryProtocol.FIND_GROUP, (view, asked) -> view.page(List.of(asked.group())));
     read(DirectoryProtocol.LIST_RANGES, DirectoryQueries::ranges);
     read(DirectoryProtocol.LIST_NODES, DirectoryQueries::nodes);
-    read(DirectoryProtocol.HEALTH, (view, _) -> view.health(replicasWanted));
+    read(DirectoryProtocol.HEALTH, (view, _) -> view.health(policy));
     SpareFolderCheck.serve(rpc, client);
   }
 
@@ -129,45 +120,10 @@ public final class DirectoryService {
     }
   }
 
-  /** A removal is answered only once that, asked again and again, says yes of the node. */
-  public void answerRemovalsOnce(LongPredicate isForgotten) {
-    forget = isForgotten;
-  }
-
-  /** Those members, brought up to date by this node's replica of the directory if it has one. */
-  public List<Long> currentMembers(List<Long> earlier) {
+  /** False unless this node has a replica of the directory. */
+  public boolean hasLeft(long node) {
     DirectoryState state = state();
-    return state == null
-        ? earlier
-        : Stream.concat(earlier.stream(), memberIds().filter(id -> !isLeaving(id)))
-            .filter(id -> !state.isGone(id))
-            .distinct()
-            .toList();
-  }
-
-  /** Empty unless this node has a replica of the directory. */
-  public Stream<Long> memberIds() {
-    DirectoryState state = state();
-    return state == null ? Stream.empty() : state.members().stream().map(one -> one.member().id());
-  }
-
-  /** Whether a replica of the directory here lacks the details of a node that has left. */
-  public boolean hasUnknownFormerMembers() {
-    DirectoryState state = state();
-    return state != null && state.hasUnknownFormerMembers();
-  }
-
-  /** See {@link OnceAlone}. Empty unless this node has a replica of the directory. */
-  public List<Member> onceAlone() {
-    DirectoryState state = state();
-    return state == null ? List.of() : state.onceAlone();
-  }
-
-  /** Removed, or draining: after a restart its removal may be in the log, and not yet applied. */
-  public boolean isLeaving(long node) {
-    DirectoryState state = state();
-    Listed listed = state == null ? null : state.listed(node);
-    return listed == null ? state != null && state.wasRemoved(node) : listed.draining();
+    return state != null && state.isGone(node);
   }
 
   private <Q, R> void read(RpcMethod<Q, R> method, BiFunction<DirectoryQueries, Q, R> answer) {
@@ -316,13 +272,9 @@ public final class DirectoryService {
                   change instanceof DirectoryCommand.GoOnAlone ? refusal(state, change) : refusal,
                   state.settings().version()));
         };
-    Runnable applied =
-        change instanceof DirectoryCommand.Remove(long node)
-            ? () -> onceForgotten(node, answer)
-            : answer;
     if (refusal != null) {
       answer.run();
-    } else if (!state.propose(change, applied)) {
+    } else if (!state.propose(change, answer)) {
       reply.accept(null);
     } else if (drained != Peers.NOBODY) {
       drainsInTheLog.add(drained);
@@ -336,19 +288,6 @@ public final class DirectoryService {
         && !state.byName().containsKey(member.name())) {
       state.propose(new DirectoryCommand.Register(member), () -> {});
     }
-  }
-
-  private void onceForgotten(long node, Runnable answer) {
-    Retry.run(
-        timers,
-        FORGETTING,
-        retry -> {
-          if (forget.test(node)) {
-            answer.run();
-          } else {
-            retry.again();
-          }
-        });
   }
 
   private @Nullable String refusal(DirectoryState state, DirectoryCommand change) {
@@ -377,18 +316,21 @@ public final class DirectoryService {
   }
 
   private @Nullable String refusalToDrain(DirectoryState state, long node) {
+    if (policy.isSingle()) {
+      return ReplicationPolicy.MOVES_NOTHING;
+    }
     long staying =
         state.members().stream()
             .filter(other -> other.member().id() != node && !other.draining())
             .filter(other -> !drainsInTheLog.contains(other.member().id()))
             .filter(other -> liveness.isUp(other.member().id()))
             .count();
-    // A range keeps its size when members are removed. Only a pair can give up a voter.
+    // A range keeps its size when members are removed.
     int needed =
         state.ranges().all().stream()
-            .filter(range -> range.voters().contains(node) && range.voters().size() > 2)
-            .mapToInt(range -> Math.min(replicasWanted, range.voters().size()))
-            .reduce(ReplicationPolicy.wanted(state.members().size(), replicasWanted), Math::max);
+            .filter(range -> range.voters().contains(node))
+            .mapToInt(range -> Math.min(policy.configured(), range.voters().size()))
+            .reduce(policy.wanted(state.members().size()), Math::max);
     return staying >= needed
         ? null
         : "only %d nodes would be left for %d replicas; add a node first"

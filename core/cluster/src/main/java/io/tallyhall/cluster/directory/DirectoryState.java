@@ -8,7 +8,6 @@ import io.tallyhall.cluster.net.RecordJson;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RangeIndex;
 import io.tallyhall.platform.Peers;
-import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.Replica;
 import io.tallyhall.replication.StateMachine;
 import java.util.Collection;
@@ -30,17 +29,13 @@ public final class DirectoryState implements StateMachine {
   /** Identities that are no longer members. Only a replaced one may come back. */
   private record Former(long id, boolean removed, String name) {}
 
-  /**
-   * @param onceAlone null in all but the first piece, and from release 0.4.0
-   */
   private record Piece(
       int format,
       List<Listed> members,
       List<Former> former,
       List<RangeDescriptor> ranges,
       @Nullable SharedSettings settings,
-      List<GoOnAlone> alone,
-      @Nullable List<Member> onceAlone) {}
+      List<GoOnAlone> alone) {}
 
   private record OnApplied(Runnable applied) {}
 
@@ -54,7 +49,6 @@ public final class DirectoryState implements StateMachine {
   private final RangeFeed feed = new RangeFeed();
   private final Map<Long, Integer> replicaCounts = new HashMap<>();
   private final Map<Long, GoOnAlone> goingAlone = new TreeMap<>();
-  private final OnceAlone onceAlone = new OnceAlone();
   private SharedSettings settings = SharedSettings.EMPTY;
   private @Nullable Replica leading;
 
@@ -73,15 +67,7 @@ public final class DirectoryState implements StateMachine {
       @Override
       public StateMachine restore(Bounds bounds, Iterator<byte[]> pieces) {
         DirectoryState state = new DirectoryState();
-        boolean saysWhoWasAlone = false;
-        while (pieces.hasNext()) {
-          Piece piece = RecordJson.read(pieces.next(), Piece.class);
-          saysWhoWasAlone |= piece.onceAlone() != null;
-          state.load(piece);
-        }
-        if (!saysWhoWasAlone) {
-          state.guessWhoWasAlone();
-        }
+        pieces.forEachRemaining(piece -> state.load(RecordJson.read(piece, Piece.class)));
         return state;
       }
     };
@@ -120,11 +106,6 @@ public final class DirectoryState implements StateMachine {
     return entry == null ? "" : entry.name();
   }
 
-  /** Those that left before release 0.5.0 come first. */
-  boolean hasUnknownFormerMembers() {
-    return !former.isEmpty() && former.values().iterator().next().name().isEmpty();
-  }
-
   /** False if the other voter has the right, or has used it. */
   boolean allows(GoOnAlone claim) {
     GoOnAlone standing = goingAlone.get(claim.group());
@@ -133,10 +114,6 @@ public final class DirectoryState implements StateMachine {
         && (listed == null
             || listed.nodes().contains(claim.node())
             || listed.generation() <= claim.generation());
-  }
-
-  List<Member> onceAlone() {
-    return onceAlone.all();
   }
 
   RangeIndex ranges() {
@@ -214,7 +191,6 @@ public final class DirectoryState implements StateMachine {
       }
       case DirectoryCommand.SetSetting set -> settings = settings.with(set.key(), set.value());
     }
-    noteWhoIsAlone();
     if (proposal instanceof OnApplied(Runnable applied)) {
       applied.run();
     }
@@ -236,8 +212,7 @@ public final class DirectoryState implements StateMachine {
             List.copyOf(former.values()),
             List.of(),
             settings,
-            List.copyOf(goingAlone.values()),
-            onceAlone.all());
+            List.copyOf(goingAlone.values()));
     return pieces -> {
       pieces.accept(RecordJson.write(head));
       for (int at = 0;
@@ -251,8 +226,7 @@ public final class DirectoryState implements StateMachine {
                     List.of(),
                     part(frozenRanges, at),
                     null,
-                    List.of(),
-                    null)));
+                    List.of())));
       }
     };
   }
@@ -280,27 +254,7 @@ public final class DirectoryState implements StateMachine {
     piece.former().forEach(entry -> former.put(entry.id(), entry));
     piece.ranges().forEach(this::publish);
     piece.alone().forEach(claim -> goingAlone.put(claim.group(), claim));
-    if (piece.onceAlone() != null) {
-      piece.onceAlone().forEach(onceAlone::add);
-    }
     settings = Objects.requireNonNullElse(piece.settings(), settings);
-  }
-
-  private void noteWhoIsAlone() {
-    RangeDescriptor own = ranges.get(Groups.DIRECTORY);
-    Member only = own == null || own.voters().size() != 1 ? null : member(own.voters().getFirst());
-    if (only != null) {
-      onceAlone.add(only);
-    }
-  }
-
-  /** A member that was alone is the oldest, and the directory has changed its voters since. */
-  private void guessWhoWasAlone() {
-    RangeDescriptor own = ranges.get(Groups.DIRECTORY);
-    if (own != null && own.generation() > 1) {
-      members.values().stream().limit(1).forEach(oldest -> onceAlone.add(oldest.member()));
-    }
-    noteWhoIsAlone();
   }
 
   private void register(Member member) {

@@ -374,7 +374,7 @@ public final class HealthCheck {
     }
     if (group.voters().size() == 1 && !nodesOf(stuck, HealthCheck::awaitsWitnesses).isEmpty()) {
       String text =
-          "word that the disk of %2$s is not an old copy: start its seeds and the other nodes or, if lost for good, vouch for %2$s";
+          "word that the disk of %2$s, its only voter, is not an old copy: start the other nodes or, if the range has had no other voter since, vouch for %2$s";
       return advise(group, List.of(), text, group.voters().getFirst(), false);
     }
     boolean hasDamage =

@@ -138,7 +138,7 @@ final class Succession {
         file.content().displaced() ? startedAs.as(startedAs.id(), 0) : startedAs);
   }
 
-  /** An only voter is held back by its witnesses ({@link SoleReplicaCheck}). */
+  /** An only voter is held back by {@link OnlyVoters}. */
   private boolean mostMoved(List<Long> voters, Notice notice) {
     long moved =
         book.members(voters).stream()

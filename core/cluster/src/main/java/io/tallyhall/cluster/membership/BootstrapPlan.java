@@ -6,6 +6,7 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
 import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.routes.ClusterKind;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RangePage;
 import io.tallyhall.cluster.routes.ReplicationPolicy;
@@ -23,24 +24,35 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A new cluster: its founders in a ring, and the ranges that follow from that. Each founder leads a
  * few equal stretches of workspaces. Consecutive founders form a replica set, and follow each
  * other's ranges, so a founder has only two or four peers.
  *
+ * @param kind null in a plan of an earlier release
  * @param firstGroup the ranges are numbered up from here
  */
 record BootstrapPlan(
-    long cluster, int replicas, int rangesPerFounder, long firstGroup, List<Member> ring) {
+    long cluster,
+    @Nullable ClusterKind kind,
+    int replicas,
+    int rangesPerFounder,
+    long firstGroup,
+    List<Member> ring) {
   /** How far along the ring a leader looks for followers. */
   private static final int REACH = 12;
+
+  /** A plan grows with its founders, so not all of a large founding get one. */
+  private static final int MAX_KEEPERS = 9;
 
   static BootstrapPlan draw(
       Collection<Member> founders, BootstrapSettings bootstrap, RandomGenerator random) {
     List<Member> sorted = founders.stream().sorted(Comparator.comparing(Member::name)).toList();
     return new BootstrapPlan(
         random.nextLong(1, Long.MAX_VALUE),
+        ClusterKind.foundedBy(founders.size()),
         bootstrap.replicas(),
         bootstrap.rangesPerFounder(),
         random.nextLong(1, 1L << 52),
@@ -51,9 +63,9 @@ record BootstrapPlan(
     return ring.stream().anyMatch(founder -> founder.id() == node);
   }
 
-  /** Whether founders get different responses, so that none can pass its own on. */
-  boolean differsByFounder() {
-    return ring.size() > replicas;
+  /** The founders that store the plan. Neighbours in the ring lie in different zones. */
+  List<Member> keepers() {
+    return ring.subList(0, Math.min(ring.size(), MAX_KEEPERS));
   }
 
   /** By founder. The work grows with the cluster, so it is not for the decision thread. */
@@ -89,11 +101,12 @@ record BootstrapPlan(
     founded.forEach(group -> named.addAll(group.voters()));
     int blockEnd = at - at % DirectoryProtocol.NODES_PER_RELAY + DirectoryProtocol.NODES_PER_RELAY;
     Member relay = ring.get(Math.min(blockEnd, ring.size()) - 1);
-    // Two founders share no range, but each must ask the other after a restart.
+    // Two founders share no range, but each must hear from the other after a restart.
     List<Member> members =
         ring.stream().filter(member -> ring.size() == 2 || named.contains(member.id())).toList();
     return new JoinResponse(
         cluster,
+        kind,
         replicas,
         founded,
         new RangePage(List.of(directory), members),
@@ -120,7 +133,9 @@ record BootstrapPlan(
 
   /** From the leader's own set, unless other founders lie further apart. The last set is larger. */
   private List<Long> voters(int leader, int direction) {
-    int size = ReplicationPolicy.wanted(ring.size(), replicas);
+    int size =
+        new ReplicationPolicy(replicas, () -> ClusterKind.foundedBy(ring.size()))
+            .wanted(ring.size());
     int lastSet = (ring.size() / size - 1) * size;
     int first = Math.min(leader - leader % size, lastSet);
     List<Member> set = ring.subList(first, first == lastSet ? ring.size() : first + size);

@@ -1,19 +1,15 @@
 package io.tallyhall.cluster.membership;
 
-import io.tallyhall.cluster.directory.DirectoryService;
 import io.tallyhall.cluster.directory.SharedSettings;
-import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.PeerTransport;
 import io.tallyhall.cluster.net.Retry;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
+import io.tallyhall.cluster.routes.ClusterKind;
 import io.tallyhall.platform.Environment;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -24,7 +20,8 @@ import org.slf4j.LoggerFactory;
 /**
  * How a node gets into a cluster, and later lets others in. An empty node applies to one seed, and
  * to any cluster member that looks for its name at its address, until one admits it. Seeds apply to
- * every seed, and pass applications on to the first seed, which bootstraps.
+ * every seed, and pass applications on to the first seed, which founds a cluster if an application
+ * brings the order to.
  *
  * <p>Members admit nobody until every founding range has elected a leader. Before that, the
  * applicant may be a founder that a range cannot start without, and only the bootstrap plan says
@@ -40,19 +37,16 @@ public final class JoinService {
   }
 
   /**
-   * @param wantsPlan the applicant is a seed that has no copy of the bootstrap plan
+   * @param order how many founders the applicant was told to found a cluster of; 0 if it was not
    */
-  private record Application(Member applicant, Role receiver, boolean wantsPlan) {}
+  private record Application(Member applicant, Role receiver, int order) {}
 
   /**
    * @param empty it comes from a node that belongs to no cluster
-   * @param needsSeeds it comes from a lone node whose settings must name another before it can grow
+   * @param waitsFor why there is no admission; empty if the node has nothing to say
    */
   private record ApplicationReply(
-      boolean empty,
-      @Nullable JoinResponse admission,
-      boolean needsSeeds,
-      @Nullable BootstrapPlan plan) {}
+      boolean empty, @Nullable JoinResponse admission, String waitsFor) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(JoinService.class);
   private static final RpcMethod<Application, ApplicationReply> APPLY =
@@ -68,19 +62,19 @@ public final class JoinService {
   private final BootstrapSettings bootstrap;
   private final RpcEndpoint rpc;
   private final NodeFile file;
-  private final Bootstrapper bootstrapper;
   private final Member self;
   private final Sightings sightings;
   private final List<String> seeds;
   private final SeedSelector seedSelector;
+  private final Charter charter;
+  private final Bootstrapper bootstrapper;
 
-  private final Set<String> asked = new HashSet<>();
-  private final Set<String> answered = new HashSet<>();
   private Consumer<JoinResponse> admitted = _ -> {};
   private Supplier<@Nullable JoinResponse> joinResponse = () -> null;
-  private BooleanSupplier mayAdmit = () -> true;
-  private @Nullable String needsSeeds;
+  private BooleanSupplier mayBecomeSingle = () -> false;
   private boolean isSeed;
+  private String waitsFor = "";
+  private long waitToldMillis;
 
   /** Blocks to read the bootstrap plan. */
   public JoinService(
@@ -96,16 +90,11 @@ public final class JoinService {
     this.file = file;
     this.self = file.content().self();
     this.sightings = new Sightings(environment.clock(), rpc, self);
-    this.bootstrapper = new Bootstrapper(environment, bootstrap, file.content(), sightings);
-    long startedMillis = environment.clock().monotonicMillis();
     this.seeds = bootstrap.seeds().isEmpty() ? List.of(self.peer()) : bootstrap.seeds();
     this.isSeed = seeds.contains(self.peer());
-    // Earlier releases did not note that a node was alone.
-    if (file.content().wasAlone() || bootstrapper.hasFoundedAlone()) {
-      requireWitnessOfGrowth();
-    }
-    this.seedSelector =
-        new SeedSelector(seeds, bootstrap.founders(), environment.random(), startedMillis);
+    this.charter = new Charter(environment, rpc, file, seeds);
+    this.bootstrapper = new Bootstrapper(environment, bootstrap, self, sightings, charter);
+    this.seedSelector = new SeedSelector(seeds, bootstrap.founders(), environment.random(), now());
     rpc.serveGuests(APPLY, (_, application, reply) -> receive(application, reply));
     transport.listenToSightings(
         (sender, to) -> {
@@ -120,13 +109,13 @@ public final class JoinService {
    *
    * @param responseForJoiners the response for a later node, or null while the founding is
    *     incomplete
-   * @param mayAdmitNodes false while this is a lone node that no seed could tell of growth
+   * @param mayBeSingle true while the folder may be that of an earlier release's single cluster
    */
   public void start(
       Consumer<JoinResponse> onAdmitted,
       Supplier<@Nullable JoinResponse> responseForJoiners,
-      BooleanSupplier mayAdmitNodes) {
-    mayAdmit = mayAdmitNodes;
+      BooleanSupplier mayBeSingle) {
+    mayBecomeSingle = mayBeSingle;
     admitted = onAdmitted;
     joinResponse = responseForJoiners;
     JoinResponse saved = file.content().admission();
@@ -137,100 +126,83 @@ public final class JoinService {
       Retry.run(
           environment.timers(),
           Retry.Policy.backingOff(firstPause, PAUSE_GROWTH, LONGEST_PAUSE_MILLIS),
-          this::apply);
+          retry -> {
+            if (!isMember()) {
+              apply(bootstrap.foundsUnasked() ? bootstrap.founders() : 0);
+              retry.again();
+            }
+          });
       environment.timers().after(WARNING_MILLIS, this::warnUnlessJoined);
     }
+    charter.start(() -> enter(charter.responseFor(self.id())));
   }
 
-  /**
-   * Earlier releases did not note that a cluster had shrunk to one node. The directory can tell
-   * that it may have, and a fellow founder that is still a member shows that it did not.
-   */
-  public void requireWitnessOfEarlierGrowth(DirectoryService directory) {
-    boolean mayHaveBeenAlone =
-        directory.onceAlone().stream()
-            .anyMatch(then -> then.id() == self.id() && then.format() < ClusterFormat.RELEASE_0_5);
-    boolean hasFellowFounder =
-        directory.memberIds().anyMatch(id -> id != self.id() && isFounder(id));
-    if (mayHaveBeenAlone && !hasFellowFounder) {
-      try {
-        requireWitnessOfGrowth();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e.getMessage(), e);
-      }
-    }
+  /** Applies once, with an operator's order. It is kept nowhere, so it can found nothing later. */
+  void orderFounding(ClusterKind kind) {
+    int replicated =
+        Math.max(ClusterKind.FEWEST_REPLICATED, Math.max(bootstrap.founders(), seeds.size()));
+    apply(kind == ClusterKind.SINGLE ? 1 : replicated);
   }
 
-  /** A copy of this folder from when it was alone knows no other node, so the settings must. */
-  private void requireWitnessOfGrowth() throws IOException {
-    List<Member> others = file.content().others();
-    if (!others.isEmpty() && seeds.equals(List.of(self.peer()))) {
-      throw new IOException(
-          ("the cluster has grown from this node, so its seeds must name another: only then can a"
-                  + " disk from when it was alone find out that it is old. Start it with seeds=%s,%s")
-              .formatted(self.peer(), others.getFirst().peer()));
-    }
+  boolean hasOtherSeeds() {
+    return !seeds.equals(List.of(self.peer()));
   }
 
-  private boolean isFounder(long node) {
-    JoinResponse own = file.content().admission();
-    return bootstrapper.responseFor(node) != null
-        || (own != null && own.founded().stream().anyMatch(group -> group.voters().contains(node)));
+  /** What this node waits for, while it is in no cluster. */
+  public String waitsFor() {
+    boolean isFresh = !waitsFor.isEmpty() && now() - waitToldMillis < WARNING_MILLIS;
+    return isFresh
+        ? waitsFor
+        : "its seeds %s, which are silent or admit nobody yet".formatted(seeds);
   }
 
   private boolean isMember() {
     return file.content().admission() != null;
   }
 
-  private void apply(Retry retry) {
-    if (isMember()) {
-      return;
-    }
-    long now = environment.clock().monotonicMillis();
-    String chosen = seedSelector.next(now);
+  private void apply(int order) {
+    enter(charter.responseFor(self.id()));
+    String chosen = seedSelector.next(now());
     if (isSeed) {
-      seeds.forEach(seed -> applyTo(seed, roleOf(seed, Role.OTHER)));
+      seeds.forEach(seed -> applyTo(seed, roleOf(seed, Role.OTHER), order));
     } else if (chosen != null) {
-      applyTo(chosen, roleOf(chosen, Role.PROXY));
+      applyTo(chosen, roleOf(chosen, Role.PROXY), order);
     }
     String sighted = sightings.ownCluster();
     if (sighted != null) {
-      applyTo(sighted, Role.OTHER);
+      applyTo(sighted, Role.OTHER, 0);
     }
-    retry.again();
   }
 
-  private void applyTo(String address, Role role) {
-    asked.add(address);
+  private void applyTo(String address, Role role, int order) {
     rpc.callAddress(
         address,
         APPLY,
-        new Application(self, role, isSeed && !bootstrapper.hasFounded()),
+        new Application(self, role, order),
         TIMEOUT_MILLIS,
         response -> {
           if (response == null || isMember()) {
             return;
           }
-          answered.add(address);
-          if (response.needsSeeds() && !address.equals(needsSeeds)) {
-            needsSeeds = address;
-            warnOfLoneNode(address);
+          if (!response.waitsFor().isEmpty()) {
+            waitsFor = response.waitsFor();
+            waitToldMillis = now();
           }
-          seedSelector.answered(address, environment.clock().monotonicMillis());
+          seedSelector.answered(address, now());
           bootstrapper.seedAnswered(address, response.empty());
-          if (response.plan() != null) {
-            bootstrapper.keepCopy(response.plan());
-          }
-          JoinResponse admission = response.admission();
-          if (admission != null) {
-            file.save(
-                admission, false, false, SharedSettings.EMPTY, () -> admitted.accept(admission));
-          }
+          enter(response.admission());
         });
   }
 
+  private void enter(@Nullable JoinResponse admission) {
+    if (admission != null && !isMember()) {
+      file.save(admission, false, false, SharedSettings.EMPTY, () -> admitted.accept(admission));
+    }
+  }
+
+  /** A node that has one plan must not be drawn into another. */
   private Role roleOf(String seed, Role unlessFirst) {
-    if (bootstrap.founders() == 0) {
+    if (charter.hasPlan()) {
       return Role.OTHER;
     }
     return seed.equals(seeds.getFirst()) ? Role.BOOTSTRAPPER : unlessFirst;
@@ -239,72 +211,48 @@ public final class JoinService {
   private void receive(Application application, Consumer<@Nullable ApplicationReply> reply) {
     // The seeds' list may have another name for this node's address.
     isSeed |= application.receiver() != Role.OTHER;
-    if (application.receiver() != Role.PROXY) {
+    if (application.receiver() != Role.PROXY || isMember() || charter.hasPlan()) {
       reply.accept(judge(application));
       return;
     }
     rpc.callAddress(
         seeds.getFirst(),
         APPLY,
-        new Application(application.applicant(), Role.BOOTSTRAPPER, false),
+        new Application(application.applicant(), Role.BOOTSTRAPPER, application.order()),
         PASS_TIMEOUT_MILLIS,
-        forwarded -> {
-          JoinResponse admission = forwarded == null ? null : forwarded.admission();
-          boolean isFounder = admission != null && !admission.founded().isEmpty();
-          reply.accept(isFounder ? forwarded : judge(application));
-        });
+        forwarded -> reply.accept(forwarded == null ? judge(application) : forwarded));
   }
 
   private ApplicationReply judge(Application application) {
-    if (!isMember() && !bootstrapper.hasFounded()) {
-      if (application.receiver() == Role.BOOTSTRAPPER) {
-        bootstrapper.apply(application.applicant(), self);
-      }
-      return new ApplicationReply(true, null, false, null);
+    Member applicant = application.applicant();
+    if (!isMember() && !charter.hasPlan()) {
+      boolean convenes = application.receiver() == Role.BOOTSTRAPPER;
+      return new ApplicationReply(
+          true, null, convenes ? bootstrapper.apply(applicant, application.order()) : "");
     }
-    BootstrapPlan plan =
-        application.wantsPlan() && joinResponse.get() == null ? bootstrapper.planForSeeds() : null;
-    JoinResponse asFounder = responseForFounder(application.applicant().id());
-    if (asFounder != null) {
-      return new ApplicationReply(false, asFounder, false, plan);
+    JoinResponse asFounder = charter.responseFor(applicant.id());
+    if (asFounder != null || !isMember()) {
+      return new ApplicationReply(false, asFounder, Charter.BEING_STORED);
     }
-    return mayAdmit.getAsBoolean()
-        ? new ApplicationReply(false, joinResponse.get(), false, plan)
-        : new ApplicationReply(false, null, seeds.size() == 1, plan);
-  }
-
-  /** The first seed may have lost the plan with its disk before it had told everybody. */
-  private @Nullable JoinResponse responseForFounder(long applicant) {
-    JoinResponse planned = bootstrapper.responseFor(applicant);
-    JoinResponse own = file.content().admission();
-    if (own == null) {
-      return bootstrapper.awaitsACopy() ? null : planned;
-    } else if (planned != null && planned.cluster() == own.cluster()) {
-      return planned;
+    if (file.content().kind() == ClusterKind.SINGLE || mayBecomeSingle.getAsBoolean()) {
+      return new ApplicationReply(
+          false,
+          null,
+          "another cluster: that of %s is single, and admits nobody. To grow it, restore its backup into a new one"
+              .formatted(self.name()));
     }
-    return own.isAlsoFor(applicant) ? own : null;
-  }
-
-  private void warnOfLoneNode(String address) {
-    LOG.error(
-        "The node at {} is a cluster of one, and admits nobody until its seeds name another node."
-            + " Restart it with seeds={},{}",
-        address,
-        address,
-        self.peer());
+    // A founder that this node cannot recognise must get its part from one that has the plan.
+    return new ApplicationReply(false, joinResponse.get(), "the end of the cluster's founding");
   }
 
   private void warnUnlessJoined() {
     if (!isMember()) {
-      needsSeeds = null;
-      LOG.warn(
-          "Not in a cluster yet. Silent seeds: {}. {} of {} founders have applied here",
-          seeds.stream().filter(seed -> asked.contains(seed) && !answered.contains(seed)).toList(),
-          bootstrapper.applicants(),
-          bootstrap.founders());
-      asked.clear();
-      answered.clear();
+      LOG.warn("Not in a cluster yet. This node waits for {}", waitsFor());
       environment.timers().after(WARNING_MILLIS, this::warnUnlessJoined);
     }
+  }
+
+  private long now() {
+    return environment.clock().monotonicMillis();
   }
 }

@@ -3,6 +3,7 @@ package io.tallyhall.cluster.membership;
 import io.tallyhall.cluster.directory.SharedSettings;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.RecordJson;
+import io.tallyhall.cluster.routes.ClusterKind;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
@@ -35,11 +36,8 @@ public final class NodeFile {
    * @param admission null until the node is admitted; its contacts are kept up to date
    * @param settled whether the node has ever been ready
    * @param alone whether it has the only replica of some group
-   * @param wasAlone whether it has ever had such a replica and known no other member
    * @param home the peer address at which it was last ready, if it has another now; else empty
    * @param formerAddresses the last few peer addresses that it has left, oldest first
-   * @param knownSeeds the other seeds that it has served with; empty only if it has always been
-   *     alone, and null until that is noted
    * @param vouched an operator has said, of this move, that the original is gone
    * @param displaced a peer has had a later run for this identity, and this one has not been ready
    *     since
@@ -50,16 +48,19 @@ public final class NodeFile {
       @Nullable JoinResponse admission,
       boolean settled,
       boolean alone,
-      boolean wasAlone,
       SharedSettings settings,
       String home,
       List<String> formerAddresses,
-      @Nullable List<String> knownSeeds,
       boolean vouched,
       boolean displaced) {
     /** As far as it knows, no other run of its identity counts anywhere. */
     public boolean holdsItsPlace() {
       return !hasMoved() && !displaced;
+    }
+
+    /** Null before it is admitted, and in a folder of an earlier release that has none yet. */
+    public @Nullable ClusterKind kind() {
+      return admission == null ? null : admission.kind();
     }
 
     public boolean hasMoved() {
@@ -84,11 +85,9 @@ public final class NodeFile {
           newAdmission,
           settled,
           alone,
-          wasAlone,
           settings,
           newHome,
           formerAddresses,
-          knownSeeds,
           vouched && newHome.equals(home) && newSelf.peer().equals(self.peer()),
           displaced);
     }
@@ -100,19 +99,16 @@ public final class NodeFile {
           admission,
           settled,
           alone,
-          wasAlone,
           settings,
           home,
           formerAddresses,
-          knownSeeds,
           isVouched,
           isDisplaced);
     }
 
-    private Content withAddresses(List<String> former, @Nullable List<String> seeds) {
+    private Content withFormerAddresses(List<String> former) {
       return new Content(
-          format, self, admission, settled, alone, wasAlone, settings, home, former, seeds, vouched,
-          displaced);
+          format, self, admission, settled, alone, settings, home, former, vouched, displaced);
     }
 
     private Content comingFrom(String address) {
@@ -123,7 +119,7 @@ public final class NodeFile {
       former.removeAll(List.of(address, self.peer()));
       former.add(address);
       int dropped = Math.max(0, former.size() - MAX_FORMER_ADDRESSES);
-      return withAddresses(List.copyOf(former.subList(dropped, former.size())), knownSeeds);
+      return withFormerAddresses(List.copyOf(former.subList(dropped, former.size())));
     }
 
     public PastRuns pastRuns() {
@@ -158,18 +154,7 @@ public final class NodeFile {
       Member self = profile.as(environment.random().nextLong(1, Long.MAX_VALUE), 1);
       Content fresh =
           new Content(
-              FORMAT,
-              self,
-              null,
-              false,
-              false,
-              false,
-              SharedSettings.EMPTY,
-              "",
-              List.of(),
-              null,
-              false,
-              false);
+              FORMAT, self, null, false, false, SharedSettings.EMPTY, "", List.of(), false, false);
       write(environment.disk(), fresh);
       return new NodeFile(environment, fresh, true);
     }
@@ -219,8 +204,6 @@ public final class NodeFile {
       boolean alone,
       SharedSettings settings,
       Runnable done) {
-    boolean knowsNoOther =
-        admission.contacts().members().stream().allMatch(m -> m.id() == content.self().id());
     Content next =
         new Content(
             FORMAT,
@@ -228,11 +211,9 @@ public final class NodeFile {
             admission,
             settled,
             alone,
-            content.wasAlone() || (alone && knowsNoOther),
             settings,
             content.home(),
             content.formerAddresses(),
-            content.knownSeeds(),
             content.vouched(),
             content.displaced());
     if (!next.equals(content) || lacksACopy) {
@@ -255,14 +236,18 @@ public final class NodeFile {
     save(content.with(content.self(), content.admission(), address), () -> {});
   }
 
+  /** Does nothing once the cluster has a kind. */
+  public void saveKind(ClusterKind kind) {
+    JoinResponse admission = content.admission();
+    if (admission != null && admission.kind() == null) {
+      save(content.with(content.self(), admission.withKind(kind), content.home()), () -> {});
+    }
+  }
+
   public void saveVouch() {
     if (content.hasMoved() && !content.vouched()) {
       save(content.withDoubts(true, content.displaced()), () -> {});
     }
-  }
-
-  public void saveKnownSeeds(List<String> seeds) {
-    save(content.withAddresses(content.formerAddresses(), seeds), () -> {});
   }
 
   /**

@@ -66,6 +66,8 @@ public final class AdminService {
                   ? Bounds.ALL
                   : Bounds.ofWorkspace(Position.home(list.workspace())),
               reply);
+      case AdminRequest.Init _ ->
+          throw new AssertionError("it is served before a node is a member");
       case AdminRequest.ListNodes _ -> surveyed.nodes(reply);
       case AdminRequest.ReadStatus _ -> surveyed.health(reply);
       case AdminRequest.TicketedChange change -> change(change, AdminCaller.LOCAL, reply);

@@ -10,6 +10,7 @@ import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.placement.Move;
 import io.tallyhall.cluster.placement.MoveRequester;
 import io.tallyhall.cluster.routes.RangeDescriptor;
+import io.tallyhall.cluster.routes.ReplicationPolicy;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.Timers;
@@ -28,6 +29,7 @@ public final class MoveCommand {
   private final DirectoryClient directory;
   private final ClusterListings listings;
   private final MoveRequester moveRequester;
+  private final ReplicationPolicy policy;
 
   public MoveCommand(
       Timers timers,
@@ -35,13 +37,15 @@ public final class MoveCommand {
       RouteCache routes,
       DirectoryClient directory,
       ClusterListings listings,
-      MoveRequester moveRequester) {
+      MoveRequester moveRequester,
+      ReplicationPolicy policy) {
     this.timers = timers;
     this.random = random;
     this.routes = routes;
     this.directory = directory;
     this.listings = listings;
     this.moveRequester = moveRequester;
+    this.policy = policy;
   }
 
   void run(AdminRequest.Move move, Consumer<AdminReply> reply) {
@@ -64,6 +68,10 @@ public final class MoveCommand {
   }
 
   private void move(AdminRequest.Move move, Member from, Member to, Consumer<AdminReply> reply) {
+    if (policy.isSingle()) {
+      reply.accept(new Failed(Status.CONFLICT, ReplicationPolicy.MOVES_NOTHING));
+      return;
+    }
     timers.after(
         LONGEST_WAIT_MILLIS,
         () -> reply.accept(new Failed(Status.UNKNOWN, "the move is still under way")));

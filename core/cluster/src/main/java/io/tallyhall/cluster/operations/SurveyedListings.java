@@ -47,7 +47,7 @@ public final class SurveyedListings {
   private final RouteCache routes;
   private final ClusterListings listings;
   private final PeerRoutes peerRoutes;
-  private final int configuredReplicas;
+  private final ReplicationPolicy policy;
 
   public SurveyedListings(
       AddressBook book,
@@ -55,13 +55,13 @@ public final class SurveyedListings {
       LocalReplicas replicas,
       RouteCache routes,
       ClusterListings listings,
-      int configuredReplicas) {
+      ReplicationPolicy policy) {
     this.book = book;
     this.rpc = rpc;
     this.replicas = replicas;
     this.routes = routes;
     this.listings = listings;
-    this.configuredReplicas = configuredReplicas;
+    this.policy = policy;
     peerRoutes = new PeerRoutes(book, rpc, replicas, routes);
   }
 
@@ -166,7 +166,7 @@ public final class SurveyedListings {
               healthCheck.health(
                   whole ? nodes : survey.size(),
                   judged,
-                  ReplicationPolicy.wanted(nodes, configuredReplicas),
+                  policy.wanted(nodes),
                   listed == null ? null : listed.directoryLeader());
           if (listed == null && judged.stream().noneMatch(it -> it.group() == Groups.DIRECTORY)) {
             found = found.withDirectory(UNHEARD_DIRECTORY);

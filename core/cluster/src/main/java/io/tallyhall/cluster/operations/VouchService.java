@@ -2,7 +2,7 @@ package io.tallyhall.cluster.operations;
 
 import static java.util.stream.Collectors.joining;
 
-import io.tallyhall.cluster.identity.SoleReplicaCheck;
+import io.tallyhall.cluster.identity.OnlyVoters;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.RpcEndpoint;
@@ -62,7 +62,7 @@ public final class VouchService {
   private final RpcEndpoint rpc;
   private final RouteCache routes;
   private final ReplicaHost host;
-  private final SoleReplicaCheck soleReplicas;
+  private final OnlyVoters onlyVoters;
   private final PairArbiter arbiter;
   private final long run;
 
@@ -72,10 +72,10 @@ public final class VouchService {
       RpcEndpoint rpc,
       RouteCache routes,
       ReplicaHost host,
-      SoleReplicaCheck soleReplicas,
+      OnlyVoters onlyVoters,
       PairArbiter arbiter) {
     this.arbiter = arbiter;
-    this.soleReplicas = soleReplicas;
+    this.onlyVoters = onlyVoters;
     this.book = book;
     this.rpc = rpc;
     this.routes = routes;
@@ -127,8 +127,10 @@ public final class VouchService {
   }
 
   private Stream<Result> vouch(ReplicaView view, Statement statement) {
-    if (soleReplicas.waitsFor(view)) {
-      return describe(view, soleReplicas.vouch(view.group()), "no longer waits for other nodes");
+    if (onlyVoters.waitsFor(view)) {
+      return onlyVoters.mayBecomeSingle()
+          ? Stream.of(new Result(view.group(), false, "waits for " + OnlyVoters.INIT))
+          : describe(view, onlyVoters.vouch(view), "goes on as the only voter");
     }
     List<Long> gone = others(view).filter(statement.silent()::contains).toList();
     String change = "no longer waits for " + names(gone);

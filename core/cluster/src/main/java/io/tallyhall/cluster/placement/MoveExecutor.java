@@ -3,6 +3,7 @@ package io.tallyhall.cluster.placement;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.cluster.net.RpcMethod;
+import io.tallyhall.cluster.routes.ReplicationPolicy;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.ReplicaView;
 import java.util.HashMap;
@@ -45,7 +46,7 @@ public final class MoveExecutor {
   private final FailureDetector failureDetector;
   private final LeadershipTransfer handover;
   private final HandoffHook hook;
-  private final int configuredReplicas;
+  private final ReplicationPolicy policy;
   private final Map<Long, Lease> leases = new HashMap<>();
 
   public MoveExecutor(
@@ -53,12 +54,12 @@ public final class MoveExecutor {
       FailureDetector failureDetector,
       LeadershipTransfer handover,
       HandoffHook hook,
-      int configuredReplicas) {
+      ReplicationPolicy policy) {
     this.site = site;
     this.failureDetector = failureDetector;
     this.handover = handover;
     this.hook = hook;
-    this.configuredReplicas = configuredReplicas;
+    this.policy = policy;
     site.rpc()
         .serve(
             HAS_COPY,
@@ -92,6 +93,10 @@ public final class MoveExecutor {
       leases.values().removeIf(lease -> lease.move == move.id());
       return Move.State.DONE;
     }
+    if (policy.isSingle()) {
+      // An only voter's old disk would go on there as if the range had never left.
+      return Move.State.ABANDONED;
+    }
     if (!isLeased(move.group())) {
       leases.put(move.group(), new Lease(move.id(), site.nowMillis()));
     }
@@ -118,7 +123,7 @@ public final class MoveExecutor {
       if (move.from() != Peers.NOBODY && !view.voters().contains(move.from())) {
         return Move.State.NO_REPLICA_TO_MOVE;
       }
-      if (move.from() == Peers.NOBODY ? view.voters().size() >= configuredReplicas : spareVoter) {
+      if (move.from() == Peers.NOBODY ? view.voters().size() >= policy.configured() : spareVoter) {
         return Move.State.BLOCKED;
       }
       if (view.learners().isEmpty()) {

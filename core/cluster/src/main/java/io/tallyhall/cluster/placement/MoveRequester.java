@@ -4,6 +4,7 @@ import io.tallyhall.cluster.messaging.RouteFinder;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Retry;
 import io.tallyhall.cluster.net.RpcEndpoint;
+import io.tallyhall.cluster.routes.ClusterKind;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Peers;
@@ -96,15 +97,6 @@ public final class MoveRequester {
     run(new Move(random.nextLong(), group, from, to, lead), false, done);
   }
 
-  /** Takes this node's vote out of a group, with no replacement. */
-  void startLeaving(long group, int votersToKeep) {
-    run(
-        new Move(random.nextLong(), group, book.selfId(), Peers.NOBODY, false),
-        false,
-        votersToKeep,
-        _ -> {});
-  }
-
   /** A move that waits its turn does not count: it may be waiting for a repair. */
   boolean isMoving(long group) {
     return jobs.values().stream().anyMatch(job -> job.move.group() == group && !job.blocked);
@@ -121,11 +113,11 @@ public final class MoveRequester {
   private void run(Move move, boolean waitsItsTurn, Consumer<Move.State> done) {
     RangeDescriptor range = routes.get(move.group());
     int voters = range == null ? configuredReplicas : range.voters().size();
-    int votersToKeep = Math.min(configuredReplicas, voters % 2 == 0 ? voters + 1 : voters);
-    run(move, waitsItsTurn, votersToKeep, done);
-  }
-
-  private void run(Move move, boolean waitsItsTurn, int votersToKeep, Consumer<Move.State> done) {
+    int votersToKeep =
+        Math.clamp(
+            voters % 2 == 0 ? voters + 1 : voters,
+            ClusterKind.FEWEST_REPLICATED,
+            configuredReplicas);
     Job job = new Job(move, waitsItsTurn, votersToKeep, timers.nowMillis(), done);
     jobs.put(move.id(), job);
     Retry.run(timers, RETRY, retry -> repeat(job, retry), () -> end(job, Move.State.ABANDONED));

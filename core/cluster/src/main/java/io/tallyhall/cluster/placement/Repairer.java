@@ -33,7 +33,7 @@ public final class Repairer {
   private final Offers offers;
   private final MoveRequester moveRequester;
   private final Relocations relocations;
-  private final int configuredReplicas;
+  private final ReplicationPolicy policy;
 
   /** When each led group was first seen with an unfinished move that nobody claims. */
   private final Map<Long, Long> unfinishedSinceMillis = new HashMap<>();
@@ -47,13 +47,13 @@ public final class Repairer {
       Offers offers,
       MoveRequester moveRequester,
       Relocations relocations,
-      int configuredReplicas) {
+      ReplicationPolicy policy) {
     this.site = site;
     this.failureDetector = failureDetector;
     this.offers = offers;
     this.moveRequester = moveRequester;
     this.relocations = relocations;
-    this.configuredReplicas = configuredReplicas;
+    this.policy = policy;
   }
 
   /** Returns whether a replica still lacks a place. */
@@ -75,8 +75,6 @@ public final class Repairer {
         wanting |= view.serving() && repair(view);
         if (mayLeave && !relocations.isBusy(view.group()) && relocations.isHealthy(view)) {
           wanting |= leave(view, departure);
-        } else if (departure == Departure.DRAINING && isSpareIn(view)) {
-          moveRequester.startLeaving(view.group(), view.voters().size() - 1);
         }
       }
     }
@@ -85,8 +83,7 @@ public final class Repairer {
 
   private boolean repair(ReplicaView view) {
     int voters = view.voters().size();
-    int wanted =
-        ReplicationPolicy.wanted(site.peerLoads().overview().members(), configuredReplicas);
+    int wanted = policy.wanted(site.peerLoads().overview().members());
     Optional<Long> dead = view.voters().stream().filter(failureDetector::isDead).findFirst();
     Optional<Long> lost =
         view.voters().stream().filter(failureDetector::isToBeReplaced).findFirst();
@@ -97,7 +94,7 @@ public final class Repairer {
       return false;
     }
     // The count of members may be stale or unknown, so it can add voters but never remove one.
-    if (voters > configuredReplicas) {
+    if (voters > policy.configured()) {
       moveRequester.start(
           view.group(), dead.orElseGet(() -> leastUseful(view)), Peers.NOBODY, false, _ -> {});
     } else if (lost.isPresent() || voters < wanted || voters % 2 == 0) {
@@ -131,16 +128,6 @@ public final class Repairer {
         repair(view);
       }
     }
-  }
-
-  /** A move ended between its two steps, in a cluster of two, where no third voter can be added. */
-  private boolean isSpareIn(ReplicaView view) {
-    int members = site.peerLoads().overview().members();
-    return view.voters().size() == members
-        && members == 2
-        && view.voters().contains(site.book().selfId())
-        && view.voters().stream().allMatch(site.book()::isReachable)
-        && !relocations.isBusy(view.group());
   }
 
   private boolean isAbandoned(long group) {

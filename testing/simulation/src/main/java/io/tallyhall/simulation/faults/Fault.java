@@ -56,8 +56,8 @@ public enum Fault {
   COPIED_FOLDERS,
   /** Some or all nodes move to other peer addresses. */
   NEW_ADDRESSES,
-  /** A lone founder's cluster grows, and the founder gets its first disk back. */
-  DISK_FROM_BEFORE_GROWTH,
+  /** A voter goes on alone, and later gets its disk from then back. See {@link Outage}. */
+  DISK_FROM_WHEN_ALONE,
   EMPTY_DISK,
   MACHINE_LOST,
   /** A restart on a JDK whose zone rules differ. */

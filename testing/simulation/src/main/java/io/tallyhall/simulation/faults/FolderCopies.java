@@ -4,7 +4,6 @@ import static io.tallyhall.simulation.world.World.SECOND;
 
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
-import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.SimulatedCluster;
@@ -18,7 +17,6 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Data folders that are started at other addresses, or at another time. Each fault runs the world
@@ -42,19 +40,12 @@ final class FolderCopies {
   private final SeededRandom random;
   private LongConsumer startLoad = _ -> {};
   private List<Machine> running = List.of();
-  private @Nullable MemoryDisk loneDisk;
 
   FolderCopies(World world, SimulatedCluster cluster, SimulatedOperator operator) {
     this.operator = operator;
     this.world = world;
     this.cluster = cluster;
     this.random = world.newRandom();
-  }
-
-  void keepLoneDisk() {
-    if (loneDisk == null && cluster.machines().size() == 1) {
-      loneDisk = cluster.machines().getFirst().disk().copy();
-    }
   }
 
   /** Says whether it ran one. {@code load} sends requests for that many nanoseconds. */
@@ -68,8 +59,8 @@ final class FolderCopies {
         faults.contains(Fault.COPIED_FOLDERS)
             && running.size() >= cluster.replicas()
             && running.contains(victim);
-    if (faults.contains(Fault.DISK_FROM_BEFORE_GROWTH) && loneDisk != null) {
-      undoGrowth(loneDisk);
+    if (faults.contains(Fault.JOIN) && cluster.isSingle()) {
+      applyToASingleCluster();
     } else if (copies && random.chance(CHANCE)) {
       if (running.size() > 2 && random.chance(CHANCE)) {
         startCopiesBehindAPartition(victim);
@@ -98,9 +89,7 @@ final class FolderCopies {
     }
     Map<Machine, Machine> copies = new LinkedHashMap<>();
     originals.forEach(original -> copies.put(original, cluster.copyOf(original)));
-    // A lone founder that has peers would not even start as its own only seed.
-    boolean grewFromIt = victim.settings().founders() == 1 && cluster.machines().size() > 1;
-    if (random.chance(0.7) && (copies.size() > 1 || !grewFromIt)) {
+    if (random.chance(0.7)) {
       List<String> seeds = copies.values().stream().map(copy -> copy.settings().peer()).toList();
       copies.values().forEach(copy -> copy.setSeeds(seeds));
     }
@@ -208,27 +197,17 @@ final class FolderCopies {
     }
   }
 
-  /** The founder comes back with its disk from when it was alone, while nobody can correct it. */
-  private void undoGrowth(MemoryDisk oldDisk) {
-    Machine founder = cluster.machines().getFirst();
-    if (!running.contains(founder)) {
-      return;
+  /** If it grew, the founder's disk from now would later go on as if it had not. */
+  private void applyToASingleCluster() {
+    world.reached("a node applied to a single cluster");
+    Machine applicant = cluster.addApplicant();
+    applicant.start();
+    runUnderLoad(5 * SECOND);
+    if (applicant.isReady()) {
+      throw new Violation("identity", "a single cluster has admitted " + applicant.name());
     }
-    operator.undoDrains();
-    while (cluster.machinesInService().size() < cluster.replicas()) {
-      cluster.grow();
-    }
-    if (!world.runUntil(() -> cluster.isReady() && cluster.isWhole(), 60 * SECOND)) {
-      throw new Violation("progress", "stuck at growing" + cluster.describe());
-    }
-    world.reached("a disk from before the cluster grew");
-    runUnderLoad(2 * SECOND);
-    founder.kill();
-    founder.replaceDisk(oldDisk);
-    Runnable reconnect = cluster.isolate(founder);
-    founder.start();
-    runUnderLoad(random.between(SECOND, 4 * SECOND));
-    reconnect.run();
+    applicant.kill();
+    applicant.dismiss();
   }
 
   /** A copy that has seen its original must not slip in later, even after a restart of its own. */

@@ -202,15 +202,10 @@ public final class LastingFault {
 
   private void cutAMinority() {
     for (int left = cluster.replicas() / 2; left > 0; left--) {
-      Machine dead = takeOne(running.stream().filter(m -> !isSoleFounder(m)).toList());
+      Machine dead = takeOne();
       world.trace(() -> dead.name() + " stays without power");
       dead.cutPower();
     }
-  }
-
-  /** It may be the only node that callers know. */
-  private static boolean isSoleFounder(Machine machine) {
-    return machine.settings().founders() == 1;
   }
 
   private Machine takeOne() {

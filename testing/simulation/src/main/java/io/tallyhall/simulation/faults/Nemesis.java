@@ -102,7 +102,6 @@ public final class Nemesis {
 
   /** Plans that many faults over the duration, apart from those at fault points. */
   public void start(int strikes, long durationNanos) {
-    folderCopies.keepLoneDisk();
     start(allFaults, strikes, durationNanos);
   }
 
@@ -160,6 +159,10 @@ public final class Nemesis {
           && forgetHandoverByElection(startLoad);
     }
     Outage outage = new Outage(world, cluster, runbook, startLoad);
+    if (allFaults.contains(Fault.DISK_FROM_WHEN_ALONE) && random.chance(0.4)) {
+      outage.diskFromWhenAlone();
+      return true;
+    }
     boolean rots = allFaults.contains(Fault.BIT_ROT);
     boolean cuts = allFaults.contains(Fault.PARTITION);
     if (rots && (!cuts || random.chance(0.5))) {
@@ -321,7 +324,7 @@ public final class Nemesis {
       case MIXED_FILES -> until(() -> diskLoss.takeBackup(victim), () -> mixFiles(victim));
       case VANISHING_FILES ->
           until(() -> diskLoss.deleteFiles(victim), () -> restartSometimes(victim));
-      case COPIED_FOLDERS, NEW_ADDRESSES, DISK_FROM_BEFORE_GROWTH -> () -> {}; // See runOutage.
+      case COPIED_FOLDERS, NEW_ADDRESSES, DISK_FROM_WHEN_ALONE -> () -> {}; // See runOutage.
       case EMPTY_DISK -> until(() -> diskLoss.wipe(victim), victim::start);
       case MACHINE_LOST -> once(() -> diskLoss.lose(victim));
       case ZONE_UPDATE -> once(() -> target.changeJdk(true));

@@ -3,6 +3,7 @@ package io.tallyhall.simulation.faults;
 import static io.tallyhall.simulation.world.World.SECOND;
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.SeededRandom;
@@ -80,6 +81,46 @@ final class Outage {
               followRunbook(List.of(follower));
               reconnect.run();
             });
+  }
+
+  /**
+   * A second voter dies during a repair, and the last goes on alone. Once all are back, that one
+   * gets its disk from then, while nobody can correct it.
+   */
+  void diskFromWhenAlone() {
+    if (running().size() <= cluster.replicas() || !cluster.isReady() || !cluster.isWhole()) {
+      return;
+    }
+    random.pick(running()).cutPower();
+    world.runUntil(() -> followerOfAPair().isPresent(), 20 * SECOND);
+    followerOfAPair().ifPresent(Machine::cutPower);
+    runbook.follow(running());
+    world.runUntil(() -> onlyVoter().isPresent(), 15 * SECOND);
+    Machine alone = onlyVoter().orElse(null);
+    MemoryDisk diskFromThen = alone == null ? null : alone.disk().copy();
+    runbook.stop();
+    cluster.machines().forEach(Machine::start);
+    if (alone == null || diskFromThen == null || !world.runUntil(this::isSound, 60 * SECOND)) {
+      return;
+    }
+    world.reached("a disk from when its voter was alone");
+    runUnderLoad(2 * SECOND);
+    alone.kill();
+    alone.replaceDisk(diskFromThen);
+    Runnable reconnect = cluster.isolate(alone);
+    alone.start();
+    runUnderLoad(random.between(SECOND, 4 * SECOND));
+    reconnect.run();
+  }
+
+  private boolean isSound() {
+    return cluster.isReady() && cluster.isWhole();
+  }
+
+  private Optional<Machine> onlyVoter() {
+    return running().stream()
+        .filter(m -> m.replicas().stream().anyMatch(v -> v.voters().equals(List.of(idOf(m)))))
+        .findFirst();
   }
 
   private void followRunbook(List<Machine> reachable) {

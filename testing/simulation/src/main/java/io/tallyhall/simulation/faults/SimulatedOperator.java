@@ -68,8 +68,8 @@ final class SimulatedOperator {
   }
 
   void join() {
-    if (joins++ < MAX_JOINS) {
-      cluster.grow();
+    if (!cluster.isSingle() && joins++ < MAX_JOINS) {
+      cluster.addMachine().start();
     }
   }
 

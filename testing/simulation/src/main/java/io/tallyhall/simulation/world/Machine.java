@@ -274,6 +274,7 @@ public final class Machine {
         settings.host(),
         seeds,
         settings.founders(),
+        settings.foundsUnasked(),
         settings.replicas(),
         retentionMs,
         settings.testing(),

@@ -2,6 +2,7 @@ package io.tallyhall.simulation.world;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.cluster.routes.ClusterKind;
 import io.tallyhall.node.NodeSettings;
 import io.tallyhall.node.Tuning;
 import io.tallyhall.platform.Network;
@@ -66,6 +67,7 @@ public final class SimulatedCluster {
                 .mapToObj(SimulatedCluster::peerAddress)
                 .toList(),
             index < founders ? founders : 0,
+            true,
             replicas,
             NodeSettings.MIN_RETENTION_MS,
             true,
@@ -80,18 +82,15 @@ public final class SimulatedCluster {
     return machine;
   }
 
-  /** Starts a new machine. A lone founder must first be restarted with that one as a seed. */
-  public void grow() {
-    Machine founder = machines.getFirst();
-    Machine joiner = addMachine();
-    if (founder.settings().seeds().size() == 1) {
-      founder.setSeeds(List.of(founder.settings().peer(), joiner.settings().peer()));
-      if (founder.process() != null) {
-        founder.kill();
-        founder.start();
-      }
-    }
-    joiner.start();
+  public boolean isSingle() {
+    return ClusterKind.foundedBy(founders) == ClusterKind.SINGLE;
+  }
+
+  /** An empty machine, not yet started, that is not expected to become a member. */
+  public Machine addApplicant() {
+    Machine applicant = addMachine();
+    machines.remove(applicant);
+    return applicant;
   }
 
   /** A machine outside the cluster, not yet started, with a snapshot of that one's disk. */

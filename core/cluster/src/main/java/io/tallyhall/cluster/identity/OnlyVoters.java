@@ -1,0 +1,126 @@
+package io.tallyhall.cluster.identity;
+
+import io.tallyhall.cluster.membership.NodeFile;
+import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.RpcEndpoint;
+import io.tallyhall.cluster.net.RpcMethod;
+import io.tallyhall.cluster.routes.ClusterKind;
+import io.tallyhall.cluster.routes.LocalReplicas;
+import io.tallyhall.cluster.routes.RangeDescriptor;
+import io.tallyhall.cluster.routes.RouteCache;
+import io.tallyhall.raft.VouchOutcome;
+import io.tallyhall.replication.ReplicaView;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/**
+ * The restart rule for a group's only voter, which has no member to ask whether its disk is old. In
+ * a {@link ClusterKind#SINGLE single} cluster it goes on. Anywhere else the group may have gained
+ * voters since, so it waits for them to call, or for an operator.
+ */
+public final class OnlyVoters {
+  public static final String INIT =
+      "word that this is the newest disk of a cluster of one or two nodes: if so, run `tallyhall init --existing` on each node";
+
+  /** An only voter of release 0.5.0 asks this, and takes a refusal to answer for a yes. */
+  private static final RpcMethod<RpcMethod.Nothing, RpcMethod.Nothing> MAY_GO_ON =
+      new RpcMethod<>("testify", RpcMethod.Nothing.class, RpcMethod.Nothing.class);
+
+  private final AddressBook book;
+  private final LocalReplicas replicas;
+  private final RouteCache routes;
+  private final NodeFile file;
+  private final BooleanSupplier isMember;
+  private final Set<Long> vouchedFor = new HashSet<>();
+
+  public OnlyVoters(
+      AddressBook book,
+      RpcEndpoint rpc,
+      LocalReplicas replicas,
+      RouteCache routes,
+      NodeFile file,
+      BooleanSupplier isMember) {
+    this.book = book;
+    this.replicas = replicas;
+    this.routes = routes;
+    this.file = file;
+    this.isMember = isMember;
+    rpc.serveGuests(
+        MAY_GO_ON,
+        (_, _, reply) -> {
+          if (isSingle()) {
+            reply.accept(null);
+          }
+        });
+  }
+
+  /** Whether this node's replica may end its recovery as the group's only voter. */
+  public boolean confirms(long group) {
+    return isMember.getAsBoolean() && ((isSingle() && isAccepted()) || vouchedFor.contains(group));
+  }
+
+  public boolean waitsFor(ReplicaView view) {
+    return isOnlyVoter(view)
+        && view.waitsFor() == ReplicaView.Wait.PEERS
+        && !confirms(view.group());
+  }
+
+  /** An operator states that the group has had no other voter since this disk was its newest. */
+  public VouchOutcome vouch(ReplicaView view) {
+    if (!isMember.getAsBoolean() || hasMovedOn(view)) {
+      return VouchOutcome.NEWER_MEMBERS;
+    }
+    vouchedFor.add(view.group());
+    return VouchOutcome.ACCEPTED;
+  }
+
+  /**
+   * Whether this is a folder of an earlier release, and all that it knows fits a cluster of one or
+   * two. So would an old disk of one that has grown, which is why an operator must say so.
+   */
+  public boolean mayBecomeSingle() {
+    if (file.content().admission() == null || file.content().kind() != null) {
+      return false;
+    }
+    Stream<Long> met =
+        Stream.concat(file.content().others().stream(), book.membersHeard().stream())
+            .map(Member::id);
+    long others =
+        Stream.concat(met, replicas.peers().stream())
+            .filter(id -> id != book.selfId())
+            .distinct()
+            .count();
+    return 1 + others < ClusterKind.FEWEST_REPLICATED
+        && replicas.all().stream().noneMatch(view -> isOnlyVoter(view) && hasMovedOn(view));
+  }
+
+  /** Whether ranges here wait for {@link #INIT}. */
+  public boolean awaitsInit() {
+    return mayBecomeSingle() && replicas.all().stream().anyMatch(this::waitsFor);
+  }
+
+  private boolean isSingle() {
+    return file.content().kind() == ClusterKind.SINGLE;
+  }
+
+  /** The other node of a pair speaks to only one run of this one, so a copy cannot go on too. */
+  private boolean isAccepted() {
+    List<Long> heard = book.membersHeard().stream().map(Member::id).toList();
+    return file.content().others().stream().allMatch(other -> heard.contains(other.id()));
+  }
+
+  private boolean isOnlyVoter(ReplicaView view) {
+    return view.electors().equals(List.of(book.selfId()));
+  }
+
+  private boolean hasMovedOn(ReplicaView view) {
+    RangeDescriptor known = routes.get(view.group());
+    return known != null
+        && known.generation() > view.generation()
+        && !known.voters().equals(view.electors());
+  }
+}
