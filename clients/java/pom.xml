@@ -47,6 +47,13 @@
         </configuration>
       </plugin>
       <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- For ClosedClientTest. Once shaded, the client turns the flight recorder off itself. -->
+          <argLine>--enable-native-access=ALL-UNNAMED -XX:SoftRefLRUPolicyMSPerMB=0 -Dio.netty.jfr.enabled=false</argLine>
+        </configuration>
+      </plugin>
+      <plugin>
         <!-- Frameworks pin Netty to versions of their own. -->
         <artifactId>maven-shade-plugin</artifactId>
         <version>3.6.2</version>

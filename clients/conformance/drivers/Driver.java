@@ -14,6 +14,9 @@ import io.tallyhall.client.Decision;
 import io.tallyhall.client.RefusedException;
 import io.tallyhall.client.Reservation;
 import io.tallyhall.client.TallyhallClient;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -66,6 +69,15 @@ final class Driver {
             fields.has("replace")
                 ? client.replaceLimit(workspace, name, spec, size)
                 : client.putLimit(workspace, name, spec, size));
+      }
+      case "report" -> {
+        String key = fields.path("key").asText();
+        Duration ttl = Duration.ofMillis(fields.path("ttl_ms").asLong());
+        Decision decision =
+            fields.has("final")
+                ? client.finalReport(workspace, key, amounts(fields))
+                : client.report(workspace, key, amounts(fields), ttl);
+        yield json(decision.answer());
       }
       case "grant" -> {
         long amount = fields.path("amount").asLong();
@@ -125,6 +137,8 @@ final class Driver {
         case "drain" -> Runtime.getRuntime().addShutdownHook(new Thread(() -> drain(hold)));
         case "extend" -> hold.extend(Duration.ofSeconds(90));
         case "wait" -> waitAt(Path.of(fields.path("gate").asText()));
+        case "stream", "spin" ->
+            workForEver(hold, Path.of(fields.path("gate").asText(), "work"), step.asText());
         case "close" -> client.close();
         case "twin" ->
             result.set("twin", scope(client, fields.<ObjectNode>deepCopy().without("steps")));
@@ -132,6 +146,24 @@ final class Driver {
       }
     }
     return hold;
+  }
+
+  /** A token every 10 ms, each with a byte in the file. */
+  private static void workForEver(Reservation hold, Path marks, String how)
+      throws InterruptedException {
+    try (OutputStream file = Files.newOutputStream(marks)) {
+      while (true) {
+        hold.use("tokens", 1);
+        file.write('.');
+        long until = System.nanoTime() + 10_000_000;
+        Thread.sleep(how.equals("stream") ? 10 : 0);
+        while (System.nanoTime() < until) {
+          Thread.onSpinWait();
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Counts after the client's own hook has settled, and does not close the client. */
@@ -167,14 +199,18 @@ final class Driver {
         .remaining();
   }
 
-  private static Request.Decide request(Op op, JsonNode fields) {
+  private static Amounts amounts(JsonNode fields) {
     Map<String, Long> amounts = new HashMap<>();
     fields.path("amounts").forEachEntry((meter, amount) -> amounts.put(meter, amount.asLong()));
+    return Amounts.of(amounts);
+  }
+
+  private static Request.Decide request(Op op, JsonNode fields) {
     return new Request.Decide(
         op,
         fields.path("workspace").asText(),
         fields.path("key").asText(op == Op.CHECK ? "" : TallyhallClient.newKey()),
-        Amounts.of(amounts),
+        amounts(fields),
         fields.path("ttl_ms").asLong(),
         fields.has("finish_only"),
         0,
@@ -189,6 +225,8 @@ final class Driver {
       json.put("hold", allowed.hold() == null ? null : word(allowed.hold().state()));
     } else if (answer instanceof Answer.Committed committed) {
       json.putPOJO("shortfall", committed.shortfall().toMap());
+    } else if (answer instanceof Answer.Reported reported) {
+      json.putPOJO("amounts", reported.amounts().toMap());
     } else if (answer instanceof Answer.Found found) {
       json.put("decision", word(found.decision())).putPOJO("amounts", found.amounts().toMap());
     } else if (answer instanceof Answer.Usage usage) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
+import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Whole numbers by meter, ordered by meter name. Immutable and always valid. */
@@ -99,6 +100,27 @@ public final class Amounts {
   /** These amounts, each with that of {@code other} on its meter added. */
   Amounts plus(Amounts other) {
     return other.isEmpty() ? this : of(size(), this::meter, i -> value(i) + other.get(meter(i)));
+  }
+
+  public boolean has(String meter) {
+    return Arrays.binarySearch(meters, meter) >= 0;
+  }
+
+  /** Whether no meter has more than 0. */
+  public boolean isZero() {
+    return first == 0 && Arrays.stream(others).allMatch(amount -> amount == 0);
+  }
+
+  /** By how much each of these amounts exceeds that of {@code other} on its meter, or 0. */
+  public Amounts beyond(Amounts other) {
+    return map((meter, amount) -> Math.max(0, amount - other.get(meter)));
+  }
+
+  /** Other amounts on the same meters. */
+  public Amounts map(ToLongBiFunction<String, Long> amount) {
+    long[] rest = others.length == 0 ? NO_VALUES : new long[others.length];
+    Arrays.setAll(rest, i -> amount.applyAsLong(meters[i + 1], others[i]));
+    return isEmpty() ? this : new Amounts(meters, amount.applyAsLong(meters[0], first), rest);
   }
 
   public Map<String, Long> toMap() {

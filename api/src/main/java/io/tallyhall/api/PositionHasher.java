@@ -8,8 +8,7 @@ import java.security.NoSuchAlgorithmException;
 
 /** Works out positions: the first bytes of the SHA-256 of the encoded names. */
 final class PositionHasher {
-  private static final ThreadLocal<PositionHasher> OF_THREAD =
-      ThreadLocal.withInitial(PositionHasher::new);
+  private static final PerThread<PositionHasher> OF_THREAD = new PerThread<>(PositionHasher::new);
 
   private final MessageDigest sha = sha256();
   private final ByteWriter fields = new ByteWriter();

@@ -360,9 +360,19 @@ public sealed interface Request {
               op == Op.REPORT ? ", final=" + isFinal + ", growTo=" + growTo : "");
     }
 
+    public Decide withAmounts(Amounts other) {
+      return with(other, finishOnly, firstSentAtMs, owner);
+    }
+
     private Decide with(boolean newFinishOnly, long newFirstSentAtMs, String newOwner) {
+      return with(amounts, newFinishOnly, newFirstSentAtMs, newOwner);
+    }
+
+    private Decide with(
+        Amounts newAmounts, boolean newFinishOnly, long newFirstSentAtMs, String newOwner) {
       Decide copy =
-          new Decide(op, workspace, key, amounts, ttlMs, newFinishOnly, newFirstSentAtMs, newOwner);
+          new Decide(
+              op, workspace, key, newAmounts, ttlMs, newFinishOnly, newFirstSentAtMs, newOwner);
       copy.keyText = keyText;
       copy.fromMs = fromMs;
       copy.isFinal = isFinal;

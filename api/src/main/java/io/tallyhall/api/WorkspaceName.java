@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * workspace's is decoded, checked and hashed once, and its calls share one object.
  */
 final class WorkspaceName {
-  private static final ThreadLocal<Recent> RECENT = ThreadLocal.withInitial(Recent::new);
+  private static final PerThread<Recent> RECENT = new PerThread<>(Recent::new);
 
   final String text;
 

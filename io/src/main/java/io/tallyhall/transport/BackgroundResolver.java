@@ -4,7 +4,6 @@ import io.netty.resolver.AddressResolver;
 import io.netty.resolver.AddressResolverGroup;
 import io.netty.resolver.InetNameResolver;
 import io.netty.util.NetUtil;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Promise;
 import java.net.InetAddress;
@@ -14,8 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.function.Function;
 
 /**
@@ -25,8 +22,6 @@ import java.util.function.Function;
 public final class BackgroundResolver extends AddressResolverGroup<InetSocketAddress> {
   public static final BackgroundResolver SHARED = new BackgroundResolver();
 
-  private final Executor threads =
-      Executors.newCachedThreadPool(new DefaultThreadFactory("tallyhall-resolver", true));
   private final Map<String, CompletableFuture<List<InetAddress>>> underWay =
       new ConcurrentHashMap<>();
 
@@ -80,16 +75,20 @@ public final class BackgroundResolver extends AddressResolverGroup<InetSocketAdd
     if (earlier != null) {
       return earlier;
     }
-    threads.execute(
-        () -> {
-          try {
-            result.complete(List.of(InetAddress.getAllByName(host)));
-          } catch (UnknownHostException | RuntimeException e) {
-            result.completeExceptionally(e);
-          } finally {
-            underWay.remove(host);
-          }
-        });
+    Thread thread =
+        new Thread(
+            () -> {
+              try {
+                result.complete(List.of(InetAddress.getAllByName(host)));
+              } catch (UnknownHostException | RuntimeException e) {
+                result.completeExceptionally(e);
+              } finally {
+                underWay.remove(host);
+              }
+            },
+            "tallyhall-resolver");
+    thread.setDaemon(true);
+    thread.start();
     return result;
   }
 }

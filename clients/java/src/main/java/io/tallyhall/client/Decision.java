@@ -1,6 +1,7 @@
 package io.tallyhall.client;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Status;
 import org.jspecify.annotations.Nullable;
 
@@ -18,5 +19,40 @@ public record Decision(String key, Answer answer, Answer.@Nullable Usage usage) 
 
   public Status status() {
     return answer.status();
+  }
+
+  /** A replayed reserve is {@code allowed}, and a report {@code reported}, after the hold's end. */
+  public boolean holdIsOpen() {
+    Answer.HoldView hold = hold();
+    return hold != null && hold.state() == HoldState.OPEN;
+  }
+
+  /** Whether a commit or report was refused so that its work must be recorded instead. */
+  public boolean holdIsGone() {
+    return holdIsMissing()
+        || (answer instanceof Answer.Conflict conflict && conflict.hold() == HoldState.RELEASED);
+  }
+
+  /** A restored cluster may lack the hold, and may since have voided or denied its key. */
+  boolean holdIsMissing() {
+    return status() == Status.NOT_FOUND
+        || (answer instanceof Answer.Conflict conflict && conflict.hold() == null);
+  }
+
+  boolean isUndecided() {
+    return answer instanceof Answer.Retry;
+  }
+
+  Answer.@Nullable HoldView hold() {
+    if (answer instanceof Answer.Extended extended) {
+      return new Answer.HoldView(HoldState.OPEN, extended.expiresAtMs());
+    } else if (answer instanceof Answer.Reported reported) {
+      return reported.hold();
+    }
+    return answer instanceof Answer.Allowed allowed ? allowed.hold() : null;
+  }
+
+  static Decision unknown(String key, String message) {
+    return new Decision(key, new Answer.Retry(Status.UNKNOWN, message, 0, null), null);
   }
 }

@@ -1,10 +1,10 @@
 package io.tallyhall.client;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.RecordKey;
-import io.tallyhall.api.Request;
+import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
 import java.time.Duration;
 import java.time.Instant;
@@ -12,70 +12,65 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An open hold, inside {@link TallyhallClient#withReservation}. It extends itself. When the work
- * ends, what {@link #use} added up is committed. Without {@code use}, work that succeeded commits
- * the whole hold, and work that failed releases it. Work that has counted and then falls silent for
- * a minute, or its time to live if longer, is settled as abandoned. If it goes on after all, the
- * rest is recorded. Any thread may use it.
+ * An open hold, inside {@link TallyhallClient#withReservation}. It extends itself, and reports what
+ * {@link #use} adds up each second and at the end. Without {@code use}, work that succeeds costs
+ * the whole hold, and work that fails releases it. Any thread may use it.
  */
 public final class Reservation {
-  static final String RECORD_PREFIX = RecordKey.PREFIX;
-
   private final TallyhallClient client;
   private final HoldKeeper keeper;
-  private final BooleanSupplier isOver;
+  private final Decision reserved;
 
-  /**
-   * @param isOver whether the caller has its result, which a cancel gives it before the work ends
-   */
-  private Reservation(TallyhallClient client, HoldKeeper keeper, BooleanSupplier isOver) {
-    this.isOver = isOver;
+  private Reservation(TallyhallClient client, HoldKeeper keeper, Decision reserved) {
+    if (!reserved.holdIsOpen() || !reserved.allowed()) {
+      var unused = keeper.end(false);
+      boolean ended = reserved.hold() != null || reserved.status() == Status.EXPIRED;
+      throw new RefusedException(
+          ended ? "the hold has already ended" : "nothing was reserved", reserved);
+    }
     this.client = client;
     this.keeper = keeper;
+    this.reserved = reserved;
   }
 
-  /** The key under which work is recorded once the hold of {@code key} has ended. */
+  /** The key under which work is recorded if the hold of {@code key} is released or missing. */
   public static String recordKey(String key) {
     return RecordKey.of(key);
   }
 
   public String key() {
-    return keeper.reserve.key();
+    return reserved.key();
   }
 
-  /** Names the period of the last bill: when the hold was admitted, or the work recorded. */
+  /** Names the period of the last bill: when the hold was admitted, or later work was billed. */
   public Instant decidedAt() {
     return keeper.log.decidedAt();
   }
 
-  /** After the work: a line of JSON for each call, to keep for {@code tallyhall restore --work}. */
+  /** After the work: lines of JSON to keep for {@code tallyhall restore --work}. */
   public List<String> logLines() {
-    return keeper.logLines(isOver.getAsBoolean());
+    return keeper.biller.logLines();
   }
 
   public Instant expiresAt() {
-    return Instant.ofEpochMilli(keeper.extender.expiresAtMs());
+    return Instant.ofEpochMilli(keeper.log.expiresAtMs);
   }
 
-  /** After the work: the commit or record, with any shortfall, or the release. */
+  /** After the work: the answer to the last bill, with any shortfall, or to the release. */
   public @Nullable Decision settlement() {
-    return keeper.settlement;
+    return keeper.biller.settlement;
   }
 
   /** If it was asked for: as read after the reserve, and then after the settlement. */
   public Answer.@Nullable Usage usage() {
-    return keeper.usage;
+    return requireNonNullElse(settlement(), reserved).usage();
   }
 
-  /**
-   * Adds to what will be committed. Nothing is sent yet, unless the JVM is exiting: then this waits
-   * for the bill.
-   */
+  /** Adds to the work so far. It does not wait, unless the JVM is exiting. */
   public void use(String meter, long amount) {
     keeper.use(meter, amount);
   }
@@ -86,14 +81,15 @@ public final class Reservation {
   }
 
   public CompletableFuture<Void> extendAsync(Duration ttl) {
+    Decide extend = Decide.extend(keeper.reserve.workspace(), key(), ttl.toMillis());
     return client
-        .decideAsync(Request.Decide.extend(keeper.reserve.workspace(), key(), ttl.toMillis()))
+        .decideAsync(extend)
         .thenAccept(
             decision -> {
-              if (decision.status() != Status.EXTENDED) {
+              if (!decision.holdIsOpen()) {
                 throw new RefusedException("the hold was not extended", decision);
               }
-              keeper.extender.noteExpiry(decision);
+              keeper.log.answered(extend, decision);
               keeper.stillWorking(ttl.toMillis());
             });
   }
@@ -108,76 +104,52 @@ public final class Reservation {
   }
 
   Reservation countingFromZero() {
-    keeper.reserve.amounts().toMap().keySet().forEach(meter -> use(meter, 0));
+    use(keeper.reserve.amounts().meter(0), 0);
     return this;
   }
 
   static <T, E extends Exception> T run(
       TallyhallClient client, HoldKeeper keeper, TallyhallClient.Work<T, E> work) throws E {
-    Reservation reservation = client.await(() -> open(client, keeper, () -> false));
+    Reservation hold = new Reservation(client, keeper, keeper.reserved.join());
     T result;
     try {
-      result = work.run(reservation);
+      result = work.run(hold);
     } catch (Throwable failure) {
       try {
-        client.await(() -> reservation.settle(false));
+        client.await(() -> hold.settle(false));
       } catch (RuntimeException unsettled) {
         failure.addSuppressed(unsettled);
       }
       throw failure;
     }
-    reservation.commit();
+    hold.commit();
     return result;
   }
 
   /** The caller may cancel the result or time it out, so nothing that must run depends on it. */
+  @SuppressWarnings("FutureReturnValueIgnored")
   static <T> CompletableFuture<T> runAsync(
       TallyhallClient client, HoldKeeper keeper, Function<Reservation, CompletionStage<T>> work) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    var unused = result.whenComplete((value, failure) -> keeper.settleNow());
-    var unusedToo =
-        open(client, keeper, result::isDone)
-            .thenCompose(
-                reservation ->
-                    reservation.settleAfter(
-                        result.isDone()
-                            ? reservation.<T>cancelledWork()
-                            : CompletableFuture.completedFuture(reservation).thenCompose(work)))
-            .whenComplete(
-                (value, failure) -> {
-                  if (failure == null) {
-                    result.complete(value);
-                  } else {
-                    result.completeExceptionally(failure);
-                  }
-                });
+    result.whenComplete((value, failure) -> keeper.billNow());
+    keeper
+        .reserved
+        .thenApply(decision -> new Reservation(client, keeper, decision))
+        .thenCompose(hold -> hold.settleAfter(result.isDone() ? Reservation::skipWork : work))
+        .handle((value, e) -> e == null ? result.complete(value) : result.completeExceptionally(e));
     return result;
   }
 
-  private static CompletableFuture<Reservation> open(
-      TallyhallClient client, HoldKeeper keeper, BooleanSupplier isOver) {
-    return keeper.reserved.thenApply(
-        decision -> {
-          if (!HoldKeeper.isOpen(decision)) {
-            var unused = keeper.end(false);
-            throw new RefusedException(
-                decision.allowed() ? "the hold has already ended" : "nothing was reserved",
-                decision);
-          }
-          return new Reservation(client, keeper, isOver);
-        });
+  /** The caller's next try, if it gave an owner, may already be working under the hold. */
+  private <T> CompletableFuture<T> skipWork() {
+    keeper.biller.leaveHoldIf(keeper.ownerGiven);
+    throw new CancellationException();
   }
 
-  private <T> CompletableFuture<T> cancelledWork() {
-    keeper.cancelledBeforeTheWork();
-    return CompletableFuture.failedFuture(new CancellationException());
-  }
-
-  private <T> CompletableFuture<T> settleAfter(CompletableFuture<T> work) {
-    return work.handle((value, failure) -> failure == null)
-        .thenCompose(
-            succeeded -> succeeded ? settle(true) : settle(false).exceptionally(unsettled -> null))
-        .thenCompose(settled -> work);
+  private <T> CompletableFuture<T> settleAfter(Function<Reservation, CompletionStage<T>> work) {
+    CompletableFuture<T> ran = CompletableFuture.completedFuture(this).thenCompose(work);
+    return ran.handle((value, failure) -> failure == null)
+        .thenCompose(ok -> (ok ? settle(true) : keeper.end(false)).thenCompose(settled -> ran));
   }
 
   private CompletableFuture<Decision> settle(boolean succeeded) {
@@ -185,11 +157,11 @@ public final class Reservation {
         .end(succeeded)
         .thenApply(
             nothing -> {
-              Decision settlement = requireNonNull(keeper.settlement);
-              if (!HoldKeeper.isBilled(settlement)) {
-                throw new RefusedException("the hold was not settled", settlement);
+              Decision last = requireNonNullElse(settlement(), reserved);
+              if (last.status() != Status.COMMITTED && last.status() != Status.RELEASED) {
+                throw new RefusedException("the hold was not settled", last);
               }
-              return settlement;
+              return last;
             });
   }
 }

@@ -1,91 +1,98 @@
 package io.tallyhall.client;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
-import io.tallyhall.api.Request;
+import io.tallyhall.api.Request.Decide;
 import java.time.Instant;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
-/** A scope's calls, as the lines that {@code tallyhall restore --work} reads. */
+/** What the cluster has said of a scope, as the lines that {@code tallyhall restore} reads. */
 final class ScopeLog {
-  private record Line(
-      String key, Op op, Amounts amounts, long timeMs, @Nullable Amounts shortfall) {}
+  private static final int MAX_LINES = 1_000;
+  private static final String UNANSWERED = ",\"answered\":false";
 
-  private final Request.Decide reserve;
-  private final Map<String, Line> lines = new LinkedHashMap<>();
+  private record Line(Decide call, Amounts amounts, long timeMs, String outcome) {}
+
+  volatile long expiresAtMs;
+  private final Decide reserve;
+  private final List<Line> lines = new ArrayList<>();
   private long admittedAtMs;
 
-  ScopeLog(Request.Decide reserve) {
+  ScopeLog(Decide reserve) {
     this.reserve = reserve;
-  }
-
-  synchronized void admitted(long timeMs) {
-    admittedAtMs = timeMs;
   }
 
   synchronized Instant decidedAt() {
     return Instant.ofEpochMilli(
-        lines.values().stream().map(Line::timeMs).reduce(admittedAtMs, (first, last) -> last));
+        lines.isEmpty() ? admittedAtMs : lines.get(lines.size() - 1).timeMs);
   }
 
-  synchronized void sent(Request.Decide call) {
-    long timeMs = call.op() == Op.RECORD ? System.currentTimeMillis() : admittedAtMs;
-    put(
-        call.op() == Op.RELEASE
-            ? release()
-            : new Line(call.key(), call.op(), call.amounts(), timeMs, null));
+  synchronized Decide sent(Decide bill) {
+    if (bill.op() == Op.RELEASE) {
+      put(new Line(bill, reserve.amounts(), admittedAtMs, ""));
+    } else {
+      long timeMs = bill.op() == Op.RECORD ? System.currentTimeMillis() : admittedAtMs;
+      put(new Line(bill, bill.amounts(), timeMs, UNANSWERED));
+    }
+    return bill;
+  }
+
+  /** The hold is gone, and has billed none of its reports. */
+  synchronized Decide sentInstead(Decide record) {
+    lines.clear();
+    sent(Decide.release(reserve.workspace(), reserve.key()));
+    return sent(record);
   }
 
   /** Work whose call is undecided keeps its line, since it may have been billed. */
-  synchronized void answered(String key, Decision decision) {
-    Line line = requireNonNull(lines.get(key));
-    if (decision.answer() instanceof Answer.Committed done) {
-      long timeMs = requireNonNullElse(done.decidedAtMs(), line.timeMs);
-      put(new Line(key, line.op, line.amounts, timeMs, done.shortfall()));
-    } else if (HoldKeeper.findsHoldGone(decision)) {
-      put(release());
-    } else if (!HoldKeeper.isBilled(decision) && !HoldKeeper.isUndecided(decision)) {
-      lines.remove(key);
+  synchronized Decision answered(Decide call, Decision decision) {
+    Answer.HoldView hold = decision.hold();
+    expiresAtMs = hold == null ? expiresAtMs : Math.max(expiresAtMs, hold.expiresAtMs());
+    if (decision.answer() instanceof Answer.Allowed allowed) {
+      admittedAtMs = allowed.decidedAtMs();
+    } else if (decision.answer() instanceof Answer.Reported done) {
+      put(new Line(call, done.amounts(), requireNonNullElse(done.decidedAtMs(), admittedAtMs), ""));
+    } else if (decision.answer() instanceof Answer.Committed done) {
+      long timeMs = requireNonNullElse(done.decidedAtMs(), admittedAtMs);
+      put(new Line(call, done.billed(), timeMs, ",\"shortfall\":" + json(done.shortfall())));
+    } else if (!decision.isUndecided() && !(call.isFinal() && decision.holdIsGone())) {
+      lines.removeIf(line -> line.call.key().equals(call.key()) && line.outcome.equals(UNANSWERED));
     }
+    return decision;
   }
 
   synchronized List<String> lines() {
-    return lines.values().stream().map(this::json).toList();
+    return lines.stream().map(ScopeLog::json).toList();
   }
 
-  private Line release() {
-    return new Line(reserve.key(), Op.RELEASE, reserve.amounts(), admittedAtMs, null);
-  }
-
+  /** A key has one line that is unanswered, and one for each time at which work was billed. */
   private void put(Line line) {
-    lines.put(line.key, line);
+    boolean replaces = !line.outcome.equals(UNANSWERED);
+    lines.removeIf(
+        old ->
+            old.call.key().equals(line.call.key())
+                && (old.outcome.equals(UNANSWERED) || (replaces && old.timeMs == line.timeMs)));
+    if (replaces && line.call.op() == Op.REPORT && lines.size() >= MAX_LINES) {
+      lines.remove(lines.size() - 1);
+    }
+    lines.add(line);
   }
 
-  private String json(Line line) {
+  private static String json(Line line) {
     return "{\"workspace\":%s,\"key\":%s,\"op\":%s,\"amounts\":%s,\"decided_at\":\"%s\"%s}"
         .formatted(
-            json(reserve.workspace()),
-            json(line.key),
-            json(line.op.name().toLowerCase(Locale.ROOT)),
+            json(line.call.workspace()),
+            json(line.call.key()),
+            json(line.call.op().name().toLowerCase(Locale.ROOT)),
             json(line.amounts),
             Instant.ofEpochMilli(line.timeMs),
-            outcome(line));
-  }
-
-  private static String outcome(Line line) {
-    if (line.shortfall != null) {
-      return ",\"shortfall\":" + json(line.shortfall);
-    }
-    return line.op == Op.RELEASE ? "" : ",\"answered\":false";
+            line.outcome);
   }
 
   private static String json(Amounts amounts) {

@@ -2,22 +2,16 @@ package io.tallyhall.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.RecordKey;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.routing.Resender;
-import io.tallyhall.transport.LinkSettings;
-import io.tallyhall.transport.LoopClient;
-import io.tallyhall.transport.socket.BestTransport;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -26,7 +20,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -44,38 +37,37 @@ public final class TallyhallClient implements AutoCloseable {
   /** With this many holds in its care, a client leaves a reserve that ended unknown to expire. */
   private static final int MAX_HOLDS_TO_PURSUE = 1_000;
 
+  /** Work that has counted and is then silent for this long, or a time to live, is abandoned. */
+  private static final long MIN_IDLE_MS = 60_000;
+
+  private static final long RESEND_PAUSE_MS = 1_000;
+
   /** Work done while budget is held. */
   public interface Work<T, E extends Exception> {
     T run(Reservation reservation) throws E;
   }
 
-  private final EventLoopGroup threads =
-      new MultiThreadIoEventLoopGroup(
-          1, new DefaultThreadFactory("tallyhall-client", true), BestTransport.POLLERS);
-  private final EventLoop loop = threads.next();
-  private final ClientSettings settings;
-  private final LoopClient client;
-  private final KeptHolds holds = new KeptHolds();
+  final ClientThread thread;
+  final OpenScopes scopes;
+  final long minIdleMs;
   private final long timeoutMs;
-  private final long minIdleMs;
   private final int maxCalls;
   private final Semaphore room;
   private volatile boolean closed;
 
   /** Connects only when the first call is made. */
   public TallyhallClient(ClientSettings settings) {
-    this(settings, HoldKeeper.MIN_IDLE_MS);
+    this(settings, MIN_IDLE_MS);
   }
 
   TallyhallClient(ClientSettings settings, long minIdleMs) {
-    this.settings = settings;
     this.minIdleMs = minIdleMs;
     // The second half is for extensions and settlements, which new calls must not crowd out.
     int allCalls = (int) Math.min(Integer.MAX_VALUE, 2L * settings.maxCalls());
-    var tls = settings.tls() == null ? null : new HostCheckingTls(settings.tls());
-    LinkSettings link = new LinkSettings(settings.seeds(), settings.token(), tls, allCalls);
-    this.client = new LoopClient(loop, BestTransport.CHANNEL_TYPE, link);
+    this.thread = new ClientThread(settings, allCalls);
     this.timeoutMs = settings.timeout().toMillis();
+    // Enough for a reserve, two final reports and a record after them.
+    this.scopes = new OpenScopes(thread, MAX_FINISH_MS + 4 * timeoutMs);
     this.maxCalls = settings.maxCalls();
     this.room = new Semaphore(maxCalls);
   }
@@ -110,6 +102,19 @@ public final class TallyhallClient implements AutoCloseable {
   }
 
   /**
+   * Gives a hold's total work so far, on every reserved meter, and extends the hold by {@code ttl}.
+   * If the hold then expires, the highest totals are billed.
+   */
+  public Decision report(String workspace, String key, Amounts totals, Duration ttl) {
+    return decide(Request.Decide.report(workspace, key, totals, ttl.toMillis()));
+  }
+
+  /** Bills whatever of these totals is not yet billed, and ends the hold if it is open. */
+  public Decision finalReport(String workspace, String key, Amounts totals) {
+    return decide(Request.Decide.finalReport(workspace, key, totals));
+  }
+
+  /**
    * Any decision call. A charge or reservation still in doubt at the timeout is resent finish-only,
    * so it ends as its true decision or as {@code voided}, unless the cluster stays out of reach.
    */
@@ -127,8 +132,7 @@ public final class TallyhallClient implements AutoCloseable {
   }
 
   public CompletableFuture<Decision> decideWithUsageAsync(Request.Decide request) {
-    return decideAsync(request)
-        .thenCompose(decision -> addUsage(request.workspace(), decision, timeoutMs));
+    return decideAsync(request).thenCompose(decision -> addUsage(request, decision, timeoutMs));
   }
 
   /** {@link #withReservation(Request.Decide, Work)} under a new key. */
@@ -219,31 +223,29 @@ public final class TallyhallClient implements AutoCloseable {
     Position position = request.position();
     return request instanceof Request.LimitChange
         ? changeUnlessGivenUp(request, position)
-        : submit(done -> client.resender().send(request, position, timeoutMs, done));
+        : submit((resender, done) -> resender.send(request, position, timeoutMs, done));
   }
 
   /** A caller that cancels the future, or lets it time out, may go on to make a later change. */
   private CompletableFuture<Answer> changeUnlessGivenUp(Request change, Position position) {
     CompletableFuture<Answer> result = new CompletableFuture<>();
-    Call call =
-        done ->
-            client
-                .resender()
-                .forward(
-                    change,
-                    position,
-                    timeoutMs,
-                    new Resender.Listener() {
-                      @Override
-                      public void ended(Answer answer, boolean resent) {
-                        done.accept(answer);
-                      }
+    ClientThread.Call call =
+        (resender, done) ->
+            resender.forward(
+                change,
+                position,
+                timeoutMs,
+                new Resender.Listener() {
+                  @Override
+                  public void ended(Answer answer, boolean resent) {
+                    done.accept(answer);
+                  }
 
-                      @Override
-                      public boolean wantsResends() {
-                        return !result.isDone();
-                      }
-                    });
+                  @Override
+                  public boolean wantsResends() {
+                    return !result.isDone();
+                  }
+                });
     var unused = submit(call).thenAccept(result::complete);
     return result;
   }
@@ -252,19 +254,19 @@ public final class TallyhallClient implements AutoCloseable {
    * Takes no more calls, settles the open reservations, waits for the calls under way, and
    * disconnects. A later call bills what work has counted since.
    *
-   * @throws UnbilledException after all that, if it had to give up on a commit or record
+   * @throws UnbilledException after all that, if it had to give up on a bill
    */
   @Override
   public synchronized void close() {
     checkMayBlock();
     boolean isConnected = !closed;
     closed = true;
-    List<Request.Decide> unbilled = holds.close(this);
+    List<Request.Decide> unbilled = scopes.close();
     if (isConnected) {
       room.acquireUninterruptibly(maxCalls);
-      loop.execute(client::close);
-      threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+      thread.release();
     }
+    thread.awaitEnd(timeoutMs);
     if (!unbilled.isEmpty()) {
       throw new UnbilledException(unbilled);
     }
@@ -286,40 +288,16 @@ public final class TallyhallClient implements AutoCloseable {
   }
 
   /** A call that follows a reserve, which is made even while the client is full or closing. */
-  CompletableFuture<Decision> decideForHold(Request.Decide request, boolean withUsage) {
-    return decideAsync(request, call -> onLoop(call, () -> {}))
-        .thenCompose(
-            decision ->
-                withUsage
-                    ? addUsage(request.workspace(), decision, timeoutMs)
-                    : completedFuture(decision));
+  CompletableFuture<Decision> decideForHold(Request.Decide request) {
+    return decideAsync(request, call -> thread.call(call, () -> {}));
   }
 
-  /** Work that outlives its client is billed through a new one. */
-  CompletableFuture<Void> keepEvenIfClosed(
-      HoldKeeper keeper, Function<TallyhallClient, CompletableFuture<Void>> steps) {
-    CompletableFuture<Void> kept = holds.resume(keeper, () -> steps.apply(this));
-    if (kept != null) {
-      return kept;
-    }
-    keeper.close();
-    keeper.settleNow();
-    TallyhallClient once = new TallyhallClient(settings);
-    return once.keepEvenIfClosed(keeper, steps)
-        .whenCompleteAsync((nothing, failure) -> once.close());
-  }
-
-  /** Enough for a reserve, a commit that finds its hold expired, and two records after it. */
-  long longestBillMs() {
-    return MAX_FINISH_MS + 4 * timeoutMs;
-  }
-
-  boolean mayBlock() {
-    return !loop.inEventLoop();
+  CompletableFuture<Decision> decideAfterPause(Request.Decide request) {
+    return thread.after(RESEND_PAUSE_MS).thenCompose(passed -> decideForHold(request));
   }
 
   private void checkMayBlock() {
-    if (!mayBlock()) {
+    if (thread.isCurrent()) {
       throw new IllegalStateException("a callback must not block the client: use an Async method");
     }
   }
@@ -328,18 +306,16 @@ public final class TallyhallClient implements AutoCloseable {
     if (reserve.op() != Op.RESERVE) {
       throw new InvalidRequestException("a reservation must start with a reserve request");
     }
-    if (reserve.key().startsWith(Reservation.RECORD_PREFIX)) {
-      throw new InvalidRequestException(
-          "a scope's key cannot begin with " + Reservation.RECORD_PREFIX);
+    if (reserve.key().startsWith(RecordKey.PREFIX)) {
+      throw new InvalidRequestException("a scope's key cannot begin with " + RecordKey.PREFIX);
     }
     boolean ownerGiven = !reserve.owner().isEmpty();
     // Whoever gave an owner may try again as that owner, and must find the hold still there.
-    boolean pursues = !ownerGiven && holds.size() < MAX_HOLDS_TO_PURSUE;
+    boolean pursues = !ownerGiven && scopes.size() < MAX_HOLDS_TO_PURSUE;
     Request.Decide owned = stamped(ownerGiven ? reserve : reserve.ownedBy(newKey()));
-    HoldKeeper keeper = new HoldKeeper(this, owned, ownerGiven, withUsage, minIdleMs);
-    if (!holds.start(keeper, () -> keeper.keep(pursues))) {
-      throw new IllegalStateException("the client is closed");
-    }
+    HoldKeeper keeper = new HoldKeeper(this, owned, ownerGiven, withUsage);
+    scopes.add(keeper, true);
+    keeper.open(pursues);
     return keeper;
   }
 
@@ -353,20 +329,21 @@ public final class TallyhallClient implements AutoCloseable {
   }
 
   private CompletableFuture<Decision> decideAsync(
-      Request.Decide request, Function<Call, CompletableFuture<Answer>> submit) {
+      Request.Decide request, Function<ClientThread.Call, CompletableFuture<Answer>> submit) {
     Request.Decide stamped = stamped(request);
     Position position = stamped.position();
     return submit
-        .apply(done -> decideOnLoop(stamped, position, done))
+        .apply((resender, done) -> decideOnLoop(resender, stamped, position, done))
         .thenApply(answer -> new Decision(request.key(), answer, null));
   }
 
-  CompletableFuture<Decision> addUsage(String workspace, Decision decision, long withinMs) {
-    if (decision.answer() instanceof Answer.Retry || closed) {
+  CompletableFuture<Decision> addUsage(Request.Decide request, Decision decision, long withinMs) {
+    if (decision.isUndecided() || closed || scopes.billsEachUse) {
       return completedFuture(decision);
     }
-    Request read = new Request.ReadUsage(workspace, null);
-    return submitIfRoom(done -> client.resender().send(read, Math.min(timeoutMs, withinMs), done))
+    Request read = new Request.ReadUsage(request.workspace(), null);
+    return submitIfRoom(
+            (resender, done) -> resender.send(read, Math.min(timeoutMs, withinMs), done))
         .thenApply(
             answer ->
                 new Decision(
@@ -375,24 +352,23 @@ public final class TallyhallClient implements AutoCloseable {
                     answer instanceof Answer.Usage usage ? usage : null));
   }
 
-  private void decideOnLoop(Request.Decide request, Position position, Consumer<Answer> done) {
+  private void decideOnLoop(
+      Resender resender, Request.Decide request, Position position, Consumer<Answer> done) {
     boolean admits = request.op() == Op.CHARGE || request.op() == Op.RESERVE;
-    client
-        .resender()
-        .send(
-            request,
-            position,
-            timeoutMs,
-            answer -> {
-              if (admits && answer.status() == Status.UNKNOWN) {
-                client.resender().finish(request, Math.min(timeoutMs, MAX_FINISH_MS), done);
-              } else {
-                done.accept(answer);
-              }
-            });
+    resender.send(
+        request,
+        position,
+        timeoutMs,
+        answer -> {
+          if (admits && answer.status() == Status.UNKNOWN) {
+            resender.finish(request, Math.min(timeoutMs, MAX_FINISH_MS), done);
+          } else {
+            done.accept(answer);
+          }
+        });
   }
 
-  private CompletableFuture<Answer> submit(Call call) {
+  private CompletableFuture<Answer> submit(ClientThread.Call call) {
     if (closed) {
       throw new IllegalStateException("the client is closed");
     }
@@ -400,25 +376,9 @@ public final class TallyhallClient implements AutoCloseable {
   }
 
   /** The permit bounds the loop's queue as well as the calls. */
-  private CompletableFuture<Answer> submitIfRoom(Call call) {
+  private CompletableFuture<Answer> submitIfRoom(ClientThread.Call call) {
     return room.tryAcquire()
-        ? onLoop(call, room::release)
+        ? thread.call(call, room::release)
         : completedFuture(Resender.tooManyCalls(maxCalls));
-  }
-
-  private CompletableFuture<Answer> onLoop(Call call, Runnable answered) {
-    CompletableFuture<Answer> future = new CompletableFuture<>();
-    loop.execute(
-        () ->
-            call.start(
-                answer -> {
-                  answered.run();
-                  future.complete(answer);
-                }));
-    return future;
-  }
-
-  private interface Call {
-    void start(Consumer<Answer> done);
   }
 }

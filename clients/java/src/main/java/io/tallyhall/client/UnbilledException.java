@@ -12,10 +12,7 @@ public final class UnbilledException extends RuntimeException {
     this.bills = List.copyOf(bills);
   }
 
-  /**
-   * The commits and records that the work needs. Making one twice bills once. A record that
-   * replaces a commit needs its {@code firstSentAtMs} too.
-   */
+  /** The final reports and records that the work needs. Making one twice bills once. */
   public List<Request.Decide> bills() {
     return bills;
   }

@@ -1,97 +1,56 @@
 package io.tallyhall.client;
 
 import io.tallyhall.api.Amounts;
-import io.tallyhall.api.Answer;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Rules;
-import io.tallyhall.api.Status;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
-/** What a scope's work has used, and how much of that is in bills. Its keeper guards it. */
+/** A scope's totals, which never fall. */
 final class WorkTally {
+  final CompletableFuture<Void> ended = new CompletableFuture<>();
   private final Amounts reserved;
-  private final Map<String, Long> used = new HashMap<>();
-  private Amounts billed = Amounts.NONE;
-  private boolean ended;
-  private boolean succeeded;
+  private Amounts totals;
+  private boolean counts;
+  private boolean failed;
 
   WorkTally(Amounts reserved) {
     this.reserved = reserved;
+    this.totals = reserved.map((meter, held) -> 0);
   }
 
-  static boolean hasWork(Amounts amounts) {
-    return amounts.toMap().values().stream().anyMatch(amount -> amount > 0);
+  /** Goes on from the work of the hold's earlier worker. */
+  synchronized void resume(Amounts reported) {
+    totals = reported;
   }
 
-  static Amounts without(Amounts amounts, Set<String> meters) {
-    Map<String, Long> others = amounts.toMap();
-    others.keySet().removeAll(meters);
-    return others.isEmpty() ? Amounts.NONE : Amounts.of(others);
-  }
-
-  /** The message of {@code no_limit} ends with the meter's name. Empty after any other answer. */
-  static Amounts withoutUncappedMeter(Amounts amounts, Answer answer) {
-    if (answer instanceof Answer.Refused refused && refused.status() == Status.NO_LIMIT) {
-      String meter = refused.message().substring(refused.message().lastIndexOf(' ') + 1);
-      return amounts.toMap().containsKey(meter) ? without(amounts, Set.of(meter)) : Amounts.NONE;
-    }
-    return Amounts.NONE;
-  }
-
-  void use(String meter, long amount) {
-    if (ended) {
+  synchronized void use(String used, long amount) {
+    if (ended.isDone()) {
       throw new IllegalStateException("the reservation is already settled");
-    }
-    if (!reserved.toMap().containsKey(meter)) {
-      throw new InvalidRequestException(meter + " was not reserved");
+    } else if (!reserved.has(used)) {
+      throw new InvalidRequestException(used + " was not reserved");
     }
     Rules.checkAmount("amount", amount);
-    long total = used.getOrDefault(meter, 0L) + amount;
-    Rules.checkAmount("the total used", total);
-    used.put(meter, total);
+    totals = totals.map((meter, total) -> meter.equals(used) ? total + amount : total);
+    counts = true;
   }
 
   /** Only the first call counts. */
-  void end(boolean success) {
-    if (!ended) {
-      ended = true;
-      succeeded = success;
+  synchronized void end(boolean succeeded) {
+    if (ended.complete(null) && !counts) {
+      failed = !succeeded;
+      totals = totals.map((meter, total) -> failed ? total : Math.max(total, reserved.get(meter)));
     }
   }
 
-  boolean hasEnded() {
-    return ended;
+  synchronized boolean failedWithoutWork() {
+    return failed && totals.isZero();
   }
 
-  boolean hasCounted() {
-    return !used.isEmpty();
+  synchronized boolean counts() {
+    return counts;
   }
 
-  boolean hasRest() {
-    return hasWork(rest());
-  }
-
-  /** The amounts of the next bill. Empty if the hold is to be released. */
-  Amounts takeRest() {
-    Amounts rest = rest();
-    billed = due();
-    return rest;
-  }
-
-  Amounts rest() {
-    Map<String, Long> rest = due().toMap();
-    rest.replaceAll((meter, due) -> due - billed.get(meter));
-    return rest.isEmpty() ? Amounts.NONE : Amounts.of(rest);
-  }
-
-  private Amounts due() {
-    if (used.isEmpty()) {
-      return succeeded ? reserved : Amounts.NONE;
-    }
-    Map<String, Long> amounts = reserved.toMap();
-    amounts.replaceAll((meter, held) -> used.getOrDefault(meter, 0L));
-    return Amounts.of(amounts);
+  synchronized Amounts totals() {
+    return totals;
   }
 }

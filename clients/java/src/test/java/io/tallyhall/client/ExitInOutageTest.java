@@ -32,8 +32,15 @@ class ExitInOutageTest {
   @Test
   void aDrainLogsItsWorkAndDoesNotWaitForABillOfEachUse() throws IOException {
     List<String> output = outputOf("drain");
-    assertThat(output).filteredOn(line -> line.matches(".*unbilled.*tokens=1.*")).hasSize(USES);
-    assertThat(output).contains("sent RELEASE").doesNotContain("sent RECORD");
+    assertThat(output)
+        .filteredOn(line -> line.contains("unbilled"))
+        .hasSize(USES)
+        .last()
+        .asString()
+        .contains("tokens=" + USES);
+    assertThat(output)
+        .filteredOn(line -> line.startsWith("sent REPORT"))
+        .containsOnly("sent REPORT 0");
   }
 
   private static List<String> outputOf(String what) throws IOException {
@@ -49,8 +56,8 @@ class ExitInOutageTest {
   static final class App {
     static void main(String[] arguments) throws IOException {
       var hold = new CompletableFuture<Reservation>();
-      var releasing = new CompletableFuture<Void>();
-      var node = new ScriptedNode(request -> answer((Request.Decide) request, releasing));
+      var billing = new CompletableFuture<Void>();
+      var node = new ScriptedNode(request -> answer((Request.Decide) request, billing));
       var client = new TallyhallClient(node.settings().withTimeout(Duration.ofSeconds(3)));
       boolean drains = arguments[0].equals("drain");
       awaitConnection(client);
@@ -59,11 +66,11 @@ class ExitInOutageTest {
               Request.Decide.reserve("w", "k", Amounts.of("tokens", 9), 600_000),
               open -> {
                 hold.complete(open);
-                return drains ? new CompletableFuture<Void>() : releasing;
+                return drains ? new CompletableFuture<Void>() : billing;
               });
       CompletableFuture.anyOf(hold, scope.exceptionally(failure -> null)).join();
       if (drains && hold.isDone()) {
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> drain(hold.join(), releasing)));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> drain(hold.join(), billing)));
       }
       System.exit(0);
     }
@@ -78,21 +85,21 @@ class ExitInOutageTest {
       }
     }
 
-    private static void drain(Reservation hold, CompletableFuture<Void> releasing) {
-      releasing.join();
+    private static void drain(Reservation hold, CompletableFuture<Void> billing) {
+      billing.join();
       for (int i = 0; i < USES; i++) {
         hold.use("tokens", 1);
       }
     }
 
-    private static Answer answer(Request.Decide request, CompletableFuture<Void> releasing) {
-      System.out.println("sent " + request.op());
+    private static Answer answer(Request.Decide request, CompletableFuture<Void> billing) {
+      System.out.println("sent " + request.op() + " " + request.amounts().get("tokens"));
       if (request.op() == Op.CHECK) {
         return new Answer.Allowed(1, null, false);
       } else if (request.op() == Op.RESERVE) {
         return new Answer.Allowed(1, new Answer.HoldView(HoldState.OPEN, 2), false);
       }
-      releasing.complete(null);
+      billing.complete(null);
       return new Answer.Retry(Status.BUSY, "no leader", 100, null);
     }
   }

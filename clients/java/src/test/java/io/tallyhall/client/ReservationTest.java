@@ -1,5 +1,14 @@
 package io.tallyhall.client;
 
+import static io.tallyhall.client.ScriptedHolds.BUSY;
+import static io.tallyhall.client.ScriptedHolds.RELEASED;
+import static io.tallyhall.client.ScriptedHolds.RESERVE;
+import static io.tallyhall.client.ScriptedHolds.agree;
+import static io.tallyhall.client.ScriptedHolds.billed;
+import static io.tallyhall.client.ScriptedHolds.bills;
+import static io.tallyhall.client.ScriptedHolds.isFinal;
+import static io.tallyhall.client.ScriptedHolds.op;
+import static io.tallyhall.client.ScriptedHolds.tokens;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,25 +24,27 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ways out of a scoped reservation that a real cluster cannot be made to produce on demand. */
 class ReservationTest {
-  private static final Request.Decide RESERVE = Request.Decide.reserve("w", "k", tokens(9), 60_000);
   private static final Request.Decide BRIEF = Request.Decide.reserve("w", "k", tokens(9), 500);
   private static final Duration SHORT = Duration.ofSeconds(2);
 
   @Test
-  void cancellingDuringTheWorkSettlesAtOnceAndTheRestIsRecorded() throws Exception {
+  void cancellingDuringTheWorkSettlesAtOnceAndTheRestIsBilledToo() throws Exception {
     CompletableFuture<Void> committed = new CompletableFuture<>();
     try (var node =
         new ScriptedNode(
             r -> {
-              if (op(r) == Op.COMMIT) {
+              if (isFinal(r)) {
                 committed.complete(null);
               }
               return agree(r);
@@ -53,16 +64,15 @@ class ReservationTest {
         scope.cancel(true);
         committed.get(30, SECONDS);
         hold.use("tokens", 2);
-        assertThat(hold.commit().key()).isEqualTo(Reservation.recordKey("k"));
+        assertThat(hold.commit().key()).isEqualTo("k");
       }
-      assertThat(sent(node))
-          .containsExactly("RESERVE {tokens=9}", "COMMIT {tokens=4}", "RECORD {tokens=2}");
+      assertThat(billed(node)).containsExactly("REPORT 4", "REPORT 6");
     }
   }
 
   @Test
   void aScopeShowsWhenItsHoldWasAdmitted() throws Exception {
-    try (var node = new ScriptedNode(ReservationTest::agree);
+    try (var node = new ScriptedNode(ScriptedHolds::agree);
         var client = new TallyhallClient(node.settings())) {
       Reservation ended = client.withReservation(RESERVE, hold -> hold);
       assertThat(ended.decidedAt().toEpochMilli()).isEqualTo(1);
@@ -70,69 +80,139 @@ class ReservationTest {
   }
 
   @Test
-  void waitingWorkIsLoggedAsItWillBeRecorded() throws Exception {
-    var began = new CompletableFuture<Reservation>();
-    var logged = new CompletableFuture<List<String>>();
-    try (var node =
-            new ScriptedNode(
-                request -> {
-                  if (op(request) == Op.RELEASE && !logged.isDone()) {
-                    began.join().use("tokens", 4);
-                    logged.complete(began.join().logLines());
-                  }
-                  return agree(request);
-                });
+  void aQuickScopeMakesTwoCalls() throws Exception {
+    try (var node = new ScriptedNode(ScriptedHolds::agree);
         var client = new TallyhallClient(node.settings())) {
-      CompletableFuture<Object> scope =
-          client.withReservationAsync(
+      client
+          .withStreamReservationAsync(
               RESERVE,
               hold -> {
-                began.complete(hold);
-                return new CompletableFuture<>();
-              });
-      Reservation hold = began.get(30, SECONDS);
-      scope.cancel(true);
-      List<String> lines = logged.get(30, SECONDS);
-      assertThat(lines).hasSize(2);
-      assertThat(lines.get(0)).contains("\"release\",\"amounts\":{\"tokens\":9}");
-      assertThat(lines.get(1))
-          .contains(hold.commit().key(), "\"record\",\"amounts\":{\"tokens\":4}");
+                hold.use("tokens", 4);
+                return CompletableFuture.completedFuture(7);
+              })
+          .get(30, SECONDS);
+      assertThat(node.received).map(ScriptedHolds::op).containsExactly(Op.RESERVE, Op.REPORT);
+    }
+  }
+
+  @Test
+  void runningTotalsAreReportedEvenWhileTheJvmsSharedTimerIsBlocked() throws Exception {
+    var reports = new LinkedBlockingQueue<Amounts>();
+    var over = new CompletableFuture<Void>();
+    var blocker = new CompletableFuture<Void>();
+    var unused = blocker.thenRun(over::join);
+    blocker.completeOnTimeout(null, 1, TimeUnit.MILLISECONDS);
+    try (var node =
+            new ScriptedNode(
+                r -> {
+                  if (op(r) == Op.REPORT && !isFinal(r)) {
+                    reports.add(((Request.Decide) r).amounts());
+                  }
+                  return agree(r);
+                });
+        var client = new TallyhallClient(node.settings())) {
+      client.withStreamReservation(
+          RESERVE,
+          hold -> {
+            hold.use("tokens", 4);
+            assertThat(reports.poll(30, SECONDS)).isEqualTo(tokens(4));
+            hold.use("tokens", 2);
+            assertThat(reports.poll(30, SECONDS)).isEqualTo(tokens(6));
+            return 7;
+          });
+    } finally {
+      over.complete(null);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"counts, 7", "returns, 9", "fails, 5"})
+  void aResumedScopeGoesOnFromTheEarlierWorkersTotals(String work, long total) throws Exception {
+    Answer.HoldView open = new Answer.HoldView(HoldState.OPEN, System.currentTimeMillis());
+    try (var node =
+            new ScriptedNode(
+                r -> {
+                  Answer earlier = new Answer.Reported(tokens(5), open, null, null);
+                  Answer later = isFinal(r) ? agree(r) : earlier;
+                  return op(r) == Op.RESERVE ? new Answer.Allowed(1, open, true) : later;
+                });
+        var client = new TallyhallClient(node.settings())) {
+      client
+          .withReservationAsync(
+              RESERVE.ownedBy("me"),
+              hold -> {
+                if (work.equals("counts")) {
+                  hold.use("tokens", 2);
+                }
+                return CompletableFuture.completedFuture(work.equals("fails") ? 0 : 1)
+                    .thenApply(divisor -> 1 / divisor);
+              })
+          .exceptionally(failure -> 0)
+          .get(30, SECONDS);
+      assertThat(billed(node)).containsExactly("REPORT " + total);
+    }
+  }
+
+  @Test
+  void workAfterARecordIsRecordedAsTheDifference() throws Exception {
+    try (var node = new ScriptedNode(r -> op(r) == Op.REPORT ? RELEASED : agree(r))) {
+      var client = new TallyhallClient(node.settings());
+      client.withReservation(
+          RESERVE,
+          hold -> {
+            hold.use("tokens", 4);
+            client.close();
+            hold.use("tokens", 2);
+            return 7;
+          });
+      assertThat(billed(node)).containsExactly("REPORT 4", "RECORD 4", "RECORD 2");
+      assertThat(bills(node))
+          .map(Request.Decide::key)
+          .startsWith("k", Reservation.recordKey("k"))
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void theBillOfASuspendedMachineIsAsOldAsItsHold() throws Exception {
+    Answer longAgo = new Answer.Allowed(1, new Answer.HoldView(HoldState.OPEN, 2), false);
+    try (var node = new ScriptedNode(r -> op(r) == Op.RESERVE ? longAgo : agree(r));
+        var client = new TallyhallClient(node.settings())) {
+      client.withStreamReservationAsync(RESERVE, CompletableFuture::completedFuture).join();
+      assertThat(bills(node)).map(Request.Decide::firstSentAtMs).containsExactly(2L);
     }
   }
 
   @Test
   void closingWaitsForWorkThatEndsSoon() throws Exception {
-    try (var node = new ScriptedNode(ReservationTest::agree)) {
+    try (var node = new ScriptedNode(ScriptedHolds::agree)) {
       var client = new TallyhallClient(node.settings());
       CompletableFuture<Integer> scope =
           client.withReservationAsync(RESERVE, hold -> CompletableFuture.completedFuture(7));
       client.close();
       assertThat(scope.get(30, SECONDS)).isEqualTo(7);
-      assertThat(sent(node)).containsExactly("RESERVE {tokens=9}", "COMMIT {tokens=9}");
+      assertThat(billed(node)).containsExactly("REPORT 9");
     }
   }
 
   @Test
   void aSettlementThatTimesOutIsResentUntilItIsBilled() throws Exception {
     AtomicBoolean healed = new AtomicBoolean();
-    CompletableFuture<Request> recorded = new CompletableFuture<>();
-    Answer busy = new Answer.Retry(Status.BUSY, "busy", 50, null);
+    CompletableFuture<Request> billed = new CompletableFuture<>();
     try (var node =
             new ScriptedNode(
                 r -> {
-                  if (op(r) == Op.RECORD) {
-                    recorded.complete(r);
+                  if (isFinal(r) && healed.get()) {
+                    billed.complete(r);
                   }
-                  Answer late = healed.get() ? new Answer.Closed(Status.EXPIRED, true) : busy;
-                  return op(r) == Op.COMMIT ? late : agree(r);
+                  return isFinal(r) && !billed.isDone() ? BUSY : agree(r);
                 });
         var client = new TallyhallClient(node.settings().withTimeout(SHORT))) {
       assertThatThrownBy(() -> client.withReservation(RESERVE, hold -> 7))
           .hasMessageContainingAll("not settled", "UNKNOWN");
       healed.set(true);
-      Request.Decide record = (Request.Decide) recorded.get(30, SECONDS);
-      assertThat(record.key()).isEqualTo(Reservation.recordKey("k"));
-      assertThat(record.amounts()).isEqualTo(tokens(9));
+      assertThat(billed.get(30, SECONDS)).isEqualTo(bills(node).get(0));
+      assertThat(billed(node)).containsOnly("REPORT 9");
     }
   }
 
@@ -157,19 +237,18 @@ class ReservationTest {
         healed.set(true);
         asked.get(30, SECONDS);
       }
-      assertThat(sent(node).contains("RELEASE {}")).isEqualTo(isOurs);
+      assertThat(billed(node).contains("RELEASE 0")).isEqualTo(isOurs);
     }
   }
 
   @Test
   void aFullClientStillSettles() throws Exception {
-    Answer busy = new Answer.Retry(Status.BUSY, "busy", 50, null);
     AtomicBoolean healed = new AtomicBoolean();
-    try (var node = new ScriptedNode(r -> op(r) == Op.CHARGE && !healed.get() ? busy : agree(r));
+    try (var node = new ScriptedNode(r -> op(r) == Op.CHARGE && !healed.get() ? BUSY : agree(r));
         var client = new TallyhallClient(node.settings().withMaxCalls(1))) {
       CompletableFuture<Decision> filler =
           client.withReservation(RESERVE, hold -> client.chargeAsync("w", tokens(1)));
-      assertThat(sent(node)).contains("COMMIT {tokens=9}");
+      assertThat(billed(node)).contains("REPORT 9");
       healed.set(true);
       assertThat(filler.join().allowed()).isTrue();
     }
@@ -177,7 +256,7 @@ class ReservationTest {
 
   @Test
   void aSecondCloseBillsWhatWasCountedSinceTheFirst() throws Exception {
-    try (var node = new ScriptedNode(ReservationTest::agree)) {
+    try (var node = new ScriptedNode(ScriptedHolds::agree)) {
       var client = new TallyhallClient(node.settings());
       client.withReservation(
           RESERVE,
@@ -186,31 +265,30 @@ class ReservationTest {
             client.close();
             hold.use("tokens", 2);
             client.close();
-            assertThat(bills(node)).containsExactly("k 4", Reservation.recordKey("k") + " 2");
+            assertThat(billed(node)).containsExactly("REPORT 4", "REPORT 6");
             return 7;
           });
-      assertThat(bills(node)).hasSize(2);
+      assertThat(billed(node)).hasSize(2);
     }
   }
 
   @Test
-  void closingThrowsWhatItGaveUpAndLaterWorkLeavesThatCommitsRecordKeyFree() throws Exception {
-    Answer busy = new Answer.Retry(Status.BUSY, "busy", 50, null);
-    try (var node = new ScriptedNode(r -> op(r) == Op.COMMIT ? busy : agree(r))) {
+  void closingThrowsWhatItGaveUpAndLaterWorkIsTriedAgain() throws Exception {
+    try (var node = new ScriptedNode(r -> isFinal(r) ? BUSY : agree(r))) {
       var client = new TallyhallClient(node.settings().withTimeout(SHORT));
       TallyhallClient.Work<Integer, RuntimeException> work =
           hold -> {
             hold.use("tokens", 4);
             assertThat(catchThrowableOfType(UnbilledException.class, client::close).bills())
                 .map(bill -> bill.firstSentAt(0))
-                .containsExactly(Request.Decide.commit("w", "k", tokens(4)));
+                .containsExactly(Request.Decide.finalReport("w", "k", tokens(4)));
             hold.use("tokens", 2);
             return 7;
           };
       assertThatThrownBy(() -> client.withReservation(RESERVE, work))
           .isInstanceOf(RefusedException.class)
           .hasMessageContaining("UNKNOWN");
-      assertThat(bills(node)).endsWith(Reservation.recordKey(Reservation.recordKey("k")) + " 2");
+      assertThat(billed(node)).endsWith("REPORT 6");
     }
   }
 
@@ -221,7 +299,7 @@ class ReservationTest {
     try (var node =
             new ScriptedNode(
                 r -> {
-                  billed.release(op(r) == Op.COMMIT || op(r) == Op.RECORD ? 1 : 0);
+                  billed.release(isFinal(r) ? 1 : 0);
                   return agree(r);
                 });
         var client = new TallyhallClient(node.settings(), 0)) {
@@ -239,9 +317,7 @@ class ReservationTest {
                   ? client.withStreamReservation(BRIEF, work)
                   : client.withReservation(BRIEF, work))
           .isEqualTo(7);
-      String second = Reservation.recordKey("k");
-      assertThat(bills(node))
-          .containsExactly("k 1", second + " 2", Reservation.recordKey(second) + " 3");
+      assertThat(billed(node)).containsExactly("REPORT 1", "REPORT 3", "REPORT 6");
     }
   }
 
@@ -262,32 +338,31 @@ class ReservationTest {
             hold.extend(Duration.ofMinutes(10));
             hold.use("tokens", 4);
             assertThat(extended.tryAcquire(7, 30, SECONDS)).isTrue();
-            assertThat(bills(node)).isEmpty();
+            assertThat(billed(node)).isEmpty();
             return 7;
           });
-      assertThat(bills(node)).containsExactly("k 4");
+      assertThat(billed(node)).containsExactly("REPORT 4");
     }
   }
 
   @Test
   void aStreamThatEndsLaterCountsFromZero() throws Exception {
-    try (var node = new ScriptedNode(ReservationTest::agree);
+    try (var node = new ScriptedNode(ScriptedHolds::agree);
         var client = new TallyhallClient(node.settings())) {
       client
           .withStreamReservationAsync(RESERVE, hold -> CompletableFuture.completedFuture(7))
           .get(30, SECONDS);
-      assertThat(bills(node)).containsExactly("k 0");
+      assertThat(billed(node)).containsExactly("REPORT 0");
     }
   }
 
   @Test
   void workStartsWithoutUsageThatCannotBeReadInAThirdOfTheTimeToLive() throws Exception {
     AtomicBoolean started = new AtomicBoolean();
-    Answer busy = new Answer.Retry(Status.BUSY, "busy", 50, null);
     Answer usage = new Answer.Usage(List.of());
     try (var node =
             new ScriptedNode(
-                r -> r instanceof Request.Decide ? agree(r) : started.get() ? usage : busy);
+                r -> r instanceof Request.Decide ? agree(r) : started.get() ? usage : BUSY);
         var client = new TallyhallClient(node.settings().withTimeout(Duration.ofMinutes(1)))) {
       CompletableFuture<Boolean> scope =
           client.withReservationAndUsageAsync(
@@ -297,20 +372,22 @@ class ReservationTest {
     }
   }
 
-  @Test
-  void closingThrowsTheWorkOnAMeterThatLostItsLimit() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void closingThrowsTheWorkOnAMeterThatLostItsLimit(boolean released) throws Exception {
     Amounts both = Amounts.of(Map.of("images", 2L, "tokens", 9L));
-    Answer noLimit = new Answer.Refused(Status.NO_LIMIT, "no limit on the meter images");
+    Answer noLimit = new Answer.Refused(Status.NO_LIMIT, "no limit", "images");
     try (var node =
         new ScriptedNode(
-            r ->
-                switch (op(r)) {
-                  case COMMIT -> new Answer.Closed(Status.EXPIRED, true);
-                  case RECORD -> ((Request.Decide) r).amounts().equals(both) ? noLimit : agree(r);
-                  default -> agree(r);
-                })) {
+            r -> {
+              Amounts amounts = ((Request.Decide) r).amounts();
+              return switch (op(r)) {
+                case REPORT -> released ? RELEASED : amounts.equals(both) ? noLimit : agree(r);
+                case RECORD -> amounts.has("images") ? noLimit : agree(r);
+                default -> agree(r);
+              };
+            })) {
       var client = new TallyhallClient(node.settings());
-      String key = Reservation.recordKey("k");
       UnbilledException thrown =
           client.withStreamReservation(
               Request.Decide.reserve("w", "k", both, 60_000),
@@ -318,12 +395,14 @@ class ReservationTest {
                 both.toMap().forEach(hold::use);
                 return catchThrowableOfType(UnbilledException.class, client::close);
               });
-      assertThat(bills(node)).containsExactly("k 9", key + " 9", key + " 9");
+      Request.Decide last = bills(node).get(bills(node).size() - 1);
+      assertThat(last.key()).isEqualTo(released ? Reservation.recordKey("k") : "k");
+      assertThat(last.amounts().toMap())
+          .isEqualTo(released ? Map.of("tokens", 9L) : Map.of("images", 0L, "tokens", 9L));
       assertThat(thrown.bills())
-          .allMatch(bill -> bill.firstSentAtMs() > 0)
-          .map(bill -> bill.firstSentAt(0))
-          .containsExactly(
-              Request.Decide.record("w", Reservation.recordKey(key), Amounts.of("images", 2)));
+          .allMatch(bill -> bill.firstSentAtMs() > 0 && !bill.key().startsWith("record:"))
+          .map(bill -> bill.op() + " " + bill.amounts())
+          .containsExactly(released ? "RECORD {images=2, tokens=0}" : "REPORT " + both);
     }
   }
 
@@ -336,35 +415,5 @@ class ReservationTest {
       assertThatThrownBy(() -> client.withReservation(instant, hold -> 7))
           .hasMessageContaining("the hold has already ended");
     }
-  }
-
-  private static List<String> bills(ScriptedNode node) {
-    return node.received.stream()
-        .map(Request.Decide.class::cast)
-        .filter(r -> r.op() == Op.COMMIT || r.op() == Op.RECORD)
-        .map(r -> r.key() + " " + r.amounts().get("tokens"))
-        .toList();
-  }
-
-  private static Answer agree(Request request) {
-    return switch (op(request)) {
-      case COMMIT, RECORD ->
-          new Answer.Committed(((Request.Decide) request).amounts(), Amounts.NONE, false);
-      case RELEASE -> new Answer.Closed(Status.RELEASED, false);
-      case EXTEND -> new Answer.Extended(3);
-      default -> new Answer.Allowed(1, new Answer.HoldView(HoldState.OPEN, 2), false);
-    };
-  }
-
-  private static List<String> sent(ScriptedNode node) {
-    return node.received.stream().map(r -> op(r) + " " + ((Request.Decide) r).amounts()).toList();
-  }
-
-  private static Op op(Request request) {
-    return ((Request.Decide) request).op();
-  }
-
-  private static Amounts tokens(long amount) {
-    return Amounts.of("tokens", amount);
   }
 }

@@ -1,11 +1,17 @@
 package io.tallyhall.client;
 
+import static io.tallyhall.client.ScriptedHolds.RELEASED;
+import static io.tallyhall.client.ScriptedHolds.agree;
+import static io.tallyhall.client.ScriptedHolds.billed;
+import static io.tallyhall.client.ScriptedHolds.isFinal;
+import static io.tallyhall.client.ScriptedHolds.op;
+import static io.tallyhall.client.ScriptedHolds.tokens;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
-import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
@@ -21,7 +27,7 @@ class ScopeLinesTest {
 
   @Test
   void theCallbackOfACancelledScopeFindsItsWork() throws Exception {
-    try (var node = new ScriptedNode(ScopeLinesTest::expireHolds);
+    try (var node = new ScriptedNode(r -> isFinal(r) ? RELEASED : agree(r));
         var client = new TallyhallClient(node.settings())) {
       var began = new CompletableFuture<Reservation>();
       CompletableFuture<Object> scope = start(client, "k", began);
@@ -37,8 +43,8 @@ class ScopeLinesTest {
   }
 
   @Test
-  void noReadFallsBetweenACommitAndItsRecord() throws Exception {
-    try (var node = new ScriptedNode(ScopeLinesTest::expireHolds);
+  void noReadFallsBetweenAReportAndItsRecord() throws Exception {
+    try (var node = new ScriptedNode(r -> isFinal(r) ? RELEASED : agree(r));
         var client = new TallyhallClient(node.settings())) {
       for (int i = 0; i < 300; i++) {
         var began = new CompletableFuture<Reservation>();
@@ -58,9 +64,7 @@ class ScopeLinesTest {
   @Test
   void workIsRecordedIfARestoredClusterLacksItsHold() throws Exception {
     Answer unknownKey = new Answer.Refused(Status.NOT_FOUND, "nothing is recorded under this key");
-    try (var node =
-            new ScriptedNode(
-                r -> ((Request.Decide) r).op() == Op.COMMIT ? unknownKey : expireHolds(r));
+    try (var node = new ScriptedNode(r -> isFinal(r) ? unknownKey : agree(r));
         var client = new TallyhallClient(node.settings())) {
       var began = new CompletableFuture<Reservation>();
       var unused = start(client, "k", began);
@@ -72,15 +76,10 @@ class ScopeLinesTest {
   }
 
   @Test
-  void theRecordForAVoidedKeyIsAsOldAsItsCommit() throws Exception {
+  void theRecordForAVoidedKeyIsAsOldAsItsReport() throws Exception {
     var answer = new AtomicReference<Answer>(new Answer.Retry(Status.UNKNOWN, "lost", 20, null));
     Answer voided = new Answer.Conflict("no hold was granted under this key", null);
-    try (var node =
-            new ScriptedNode(
-                r ->
-                    ((Request.Decide) r).op() == Op.COMMIT
-                        ? answer.getAndSet(voided)
-                        : expireHolds(r));
+    try (var node = new ScriptedNode(r -> isFinal(r) ? answer.getAndSet(voided) : agree(r));
         var client = new TallyhallClient(node.settings())) {
       var began = new CompletableFuture<Reservation>();
       var unused = start(client, "k", began);
@@ -89,7 +88,7 @@ class ScopeLinesTest {
       assertThat(
               node.received.stream()
                   .map(Request.Decide.class::cast)
-                  .filter(call -> call.op() == Op.COMMIT || call.op() == Op.RECORD)
+                  .filter(call -> call.isFinal() || call.op() == Op.RECORD)
                   .map(Request.Decide::firstSentAtMs)
                   .distinct())
           .hasSize(1);
@@ -97,56 +96,70 @@ class ScopeLinesTest {
   }
 
   @Test
-  void aResentCommitThatIsNotFoundDoesNotBecomeARecord() throws Exception {
+  void aResentReportThatIsNotFoundDoesNotBecomeARecord() throws Exception {
     var answer = new AtomicReference<Answer>(new Answer.Retry(Status.BUSY, "down", 100, null));
-    try (var node =
-            new ScriptedNode(
-                r -> ((Request.Decide) r).op() == Op.COMMIT ? answer.get() : expireHolds(r));
+    try (var node = new ScriptedNode(r -> isFinal(r) ? answer.get() : agree(r));
         var client = new TallyhallClient(node.settings().withTimeout(Duration.ofSeconds(3)))) {
-      var reserve = Request.Decide.reserve("w", "k", Amounts.of("tokens", 9), 60_000);
-      var keeper = new HoldKeeper(client, reserve, false, false, HoldKeeper.MIN_IDLE_MS);
-      CompletableFuture<Void> kept = keeper.keep(false);
-      keeper.reserved.get(30, SECONDS);
-      keeper.end(true).get(30, SECONDS);
+      var began = new CompletableFuture<Reservation>();
+      var unused = start(client, "k", began);
+      Reservation hold = began.get(30, SECONDS);
+      assertThatThrownBy(hold::commit).hasMessageContaining("UNKNOWN");
       answer.set(new Answer.Refused(Status.NOT_FOUND, "the workspace has never had a limit"));
-      kept.get(30, SECONDS);
+      while (client.scopes.size() > 0) {
+        Thread.sleep(10);
+      }
 
-      assertThat(node.received)
-          .extracting(r -> ((Request.Decide) r).op())
-          .doesNotContain(Op.RECORD);
+      assertThat(billed(node)).containsOnly("REPORT 4");
+      assertThat(hold.logLines()).singleElement().asString().contains(FOUR, "\"answered\":false");
     }
   }
 
   @Test
-  void workThatIsLoggedAsOwedIsBilledUnderThatKey() throws Exception {
-    var closing = new CompletableFuture<HoldKeeper>();
-    var owed = new CompletableFuture<List<Request.Decide>>();
+  void workThatWasBilledAfterTheHoldHasALineWithItsOwnTime() throws Exception {
+    Answer late = new Answer.Committed(tokens(5), tokens(1), false, 7_000L);
+    try (var node =
+        new ScriptedNode(r -> ((Request.Decide) r).amounts().equals(tokens(6)) ? late : agree(r))) {
+      var client = new TallyhallClient(node.settings());
+      var began = new CompletableFuture<Reservation>();
+      var unused = start(client, "k", began);
+      Reservation hold = began.get(30, SECONDS);
+      client.close();
+      hold.use("tokens", 2);
+      hold.commit();
+
+      String line = "{'workspace':'w','key':'k','op':'report','amounts':{'tokens':%s";
+      assertThat(hold.logLines())
+          .map(json -> json.replace('"', '\''))
+          .containsExactly(
+              line.formatted("4},'decided_at':'1970-01-01T00:00:00.001Z','shortfall':{}}"),
+              line.formatted("6},'decided_at':'1970-01-01T00:00:07Z','shortfall':{'tokens':1}}"));
+      assertThat(hold.decidedAt().toEpochMilli()).isEqualTo(7_000);
+    }
+  }
+
+  @Test
+  void workThatWaitsBehindARecordIsLoggedUnderTheKeyThatWillBillIt() throws Exception {
+    var began = new CompletableFuture<Reservation>();
+    var logged = new CompletableFuture<List<String>>();
     try (var node =
             new ScriptedNode(
-                request -> {
-                  Request.Decide call = (Request.Decide) request;
-                  if (call.op() != Op.COMMIT) {
-                    return expireHolds(call);
+                r -> {
+                  if (op(r) == Op.RECORD && !logged.isDone()) {
+                    began.join().use("tokens", 2);
+                    logged.complete(began.join().logLines());
                   }
-                  closing.join().use("tokens", 2);
-                  closing.join().logOwed();
-                  owed.complete(closing.join().unbilled());
-                  return new Answer.Committed(call.amounts(), Amounts.NONE, false);
+                  return isFinal(r) ? RELEASED : agree(r);
                 });
         var client = new TallyhallClient(node.settings())) {
-      var reserve = Request.Decide.reserve("w", "k", Amounts.of("tokens", 9), 60_000);
-      var keeper = new HoldKeeper(client, reserve, false, false, HoldKeeper.MIN_IDLE_MS);
-      closing.complete(keeper);
-      var unused = keeper.keep(false);
-      keeper.reserved.get(30, SECONDS);
-      keeper.use("tokens", 4);
-      keeper.billNow().get(30, SECONDS);
-      keeper.end(true).get(30, SECONDS);
+      CompletableFuture<Object> scope = start(client, "k", began);
+      Reservation hold = began.get(30, SECONDS);
+      scope.cancel(true);
 
-      assertThat(node.received)
+      assertThat(logged.get(30, SECONDS))
+          .hasSize(3)
           .last()
-          .extracting(record -> ((Request.Decide) record).key())
-          .isEqualTo(owed.get().get(1).key());
+          .asString()
+          .contains(hold.commit().key(), "\"record\",\"amounts\":{\"tokens\":2}");
     }
   }
 
@@ -159,14 +172,5 @@ class ScopeLinesTest {
           began.complete(hold);
           return new CompletableFuture<>();
         });
-  }
-
-  private static Answer expireHolds(Request request) {
-    Request.Decide call = (Request.Decide) request;
-    return switch (call.op()) {
-      case COMMIT -> new Answer.Closed(Status.EXPIRED, false);
-      case RECORD -> new Answer.Committed(call.amounts(), Amounts.NONE, false);
-      default -> new Answer.Allowed(1, new Answer.HoldView(HoldState.OPEN, 2), false);
-    };
   }
 }

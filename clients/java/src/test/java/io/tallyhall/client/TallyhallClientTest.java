@@ -140,7 +140,7 @@ class TallyhallClientTest {
     Map<Op, Answer> answers =
         Map.of(
             Op.RESERVE, new Answer.Allowed(1, new Answer.HoldView(HoldState.OPEN, 2), false),
-            Op.COMMIT, new Answer.Committed(ONE, Amounts.NONE, false),
+            Op.REPORT, new Answer.Committed(ONE, Amounts.NONE, false),
             Op.RELEASE, new Answer.Closed(Status.RELEASED, false));
     Request.Decide reserve = Request.Decide.reserve("w", "k", ONE, 1_000);
     try (var node = new ScriptedNode(r -> answers.get(((Request.Decide) r).op()));
@@ -156,7 +156,7 @@ class TallyhallClientTest {
                   ::join)
           .hasRootCauseMessage("work");
       assertThat(node.received.stream().map(r -> ((Request.Decide) r).op()))
-          .containsExactly(Op.RESERVE, Op.COMMIT, Op.RESERVE, Op.RELEASE);
+          .containsExactly(Op.RESERVE, Op.REPORT, Op.RESERVE, Op.RELEASE);
     }
   }
 

@@ -21,6 +21,9 @@ public final class HandshakeThreads {
     }
   }
 
+  /** Short, so that a closed client leaves no thread behind. */
+  private static final long IDLE_MS = 50;
+
   private static final AtomicLong SUBMITTED = new AtomicLong();
   private static final Executor POOL = newPool();
 
@@ -39,8 +42,8 @@ public final class HandshakeThreads {
         new ThreadPoolExecutor(
             threads,
             threads,
-            15,
-            TimeUnit.SECONDS,
+            IDLE_MS,
+            TimeUnit.MILLISECONDS,
             new PriorityBlockingQueue<>(threads, Comparator.comparing(Task.class::cast, order)),
             new DefaultThreadFactory("tallyhall-tls", true));
     pool.allowCoreThreadTimeOut(true);

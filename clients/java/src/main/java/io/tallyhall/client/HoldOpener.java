@@ -1,0 +1,52 @@
+package io.tallyhall.client;
+
+import static io.tallyhall.client.ClientThread.nowMs;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Request.Decide;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Finds out whether a scope has an open hold. */
+record HoldOpener(TallyhallClient client, Decide reserve, WorkTally tally) {
+  /** If these are all slow, the time to live is shorter than a round trip. */
+  private static final int MAX_CONFIRMATIONS = 3;
+
+  /** A hold may have expired while its answer was on the way, and a resumed one may have work. */
+  CompletableFuture<Decision> confirm(
+      Decision decision, long sentMs, boolean mayResume, int tries) {
+    long nowMs = nowMs();
+    boolean resumes = mayResume && decision.answer() instanceof Answer.Allowed it && it.replayed();
+    boolean slow = nowMs - sentMs >= reserve.ttlMs() * 2 / 3 && tries < MAX_CONFIRMATIONS;
+    if (!decision.holdIsOpen() || !(slow || resumes)) {
+      return completedFuture(decision);
+    }
+    return client
+        .decideForHold(keepOpen(resumes ? tally.totals() : null))
+        .thenCompose(
+            check -> {
+              if (check.answer() instanceof Answer.Reported earlier) {
+                tally.resume(earlier.amounts());
+              }
+              return check.holdIsOpen()
+                  ? confirm(decision, nowMs, false, tries + 1)
+                  : completedFuture(check);
+            });
+  }
+
+  Decide keepOpen(@Nullable Amounts totals) {
+    return totals == null
+        ? Decide.extend(reserve.workspace(), reserve.key(), reserve.ttlMs())
+        : Decide.report(reserve.workspace(), reserve.key(), totals, reserve.ttlMs());
+  }
+
+  /** Asks on after a reserve that is undecided, so that its hold can be released. */
+  CompletableFuture<Decision> pursue(Decision last, long untilMs) {
+    if (!last.isUndecided() || client.scopes.closing || nowMs() >= untilMs) {
+      return completedFuture(last);
+    }
+    return client.decideAfterPause(reserve.asFinishOnly()).thenCompose(d -> pursue(d, untilMs));
+  }
+}

@@ -1,0 +1,129 @@
+package io.tallyhall.client;
+
+import io.tallyhall.api.Request.Decide;
+import java.lang.System.Logger.Level;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A client's scopes that owe a bill, which it makes when it closes or the JVM exits. */
+final class OpenScopes {
+  private static final long GRACE_MS = 2_000;
+
+  /** From now on a bill is resent for no more than one timeout. */
+  volatile boolean closing;
+
+  /** Other exit hooks may let work go on, and the JVM halts unannounced when the last ends. */
+  volatile boolean billsEachUse;
+
+  private volatile boolean exiting;
+  private final ClientThread thread;
+  private final long longestBillMs;
+  private final Set<HoldKeeper> owing = new HashSet<>();
+  private final Map<List<String>, Decide> givenUp = new ConcurrentHashMap<>();
+  private @Nullable Thread exitHook;
+  private boolean closed;
+
+  OpenScopes(ClientThread thread, long longestBillMs) {
+    this.thread = thread;
+    this.longestBillMs = longestBillMs;
+  }
+
+  synchronized void add(HoldKeeper keeper, boolean isNew) {
+    if (isNew && closed) {
+      throw new IllegalStateException("the client is closed");
+    }
+    owing.add(keeper);
+    if (exitHook == null) {
+      thread.retain();
+      exitHook = new Thread(this::exit, "tallyhall-exit");
+      try {
+        Runtime.getRuntime().addShutdownHook(exitHook);
+      } catch (IllegalStateException hooksHaveStarted) {
+        closing = exiting = billsEachUse = true;
+      }
+    }
+  }
+
+  synchronized int size() {
+    return owing.size();
+  }
+
+  /** A closed client that owes nothing leaves no thread, and no hook to pin its class loader. */
+  synchronized void remove(@Nullable HoldKeeper keeper) {
+    owing.remove(keeper);
+    if (closed && owing.isEmpty() && exitHook != null) {
+      try {
+        Runtime.getRuntime().removeShutdownHook(exitHook);
+      } catch (IllegalStateException hooksHaveStarted) {
+        exiting = true;
+      }
+      exitHook = null;
+      thread.release();
+    }
+  }
+
+  /** Takes no new scopes, bills all that is counted, and returns the bills that were given up. */
+  List<Decide> close() {
+    synchronized (this) {
+      closing = closed = true;
+      remove(null);
+    }
+    letWorkEnd();
+    bill(owing());
+    return givenUp.keySet().stream().map(givenUp::remove).toList();
+  }
+
+  /** The wait is bounded, since an exit may have been called for on the very thread that bills. */
+  void bill(List<HoldKeeper> keepers) {
+    List<CompletableFuture<Void>> bills = keepers.stream().map(HoldKeeper::billNow).toList();
+    if (!thread.isCurrent()) {
+      ClientThread.await(bills, longestBillMs);
+      IntStream.range(0, bills.size())
+          .filter(i -> !bills.get(i).isDone())
+          .forEach(i -> keepers.get(i).biller.logOwed("no answer in time"));
+    }
+  }
+
+  void giveUp(Decide bill, Object cause) {
+    if (log(Level.ERROR, "gave up on ", bill, cause) && closing) {
+      givenUp.put(List.of(bill.workspace(), bill.key()), bill);
+    }
+  }
+
+  /** Says whether the bill has any work. */
+  boolean log(Level level, String action, Decide bill, Object cause) {
+    String message = action + "work that may be unbilled: " + bill + ", after " + cause;
+    if (bill.amounts().isZero()) {
+      return false;
+    } else if (exiting) {
+      // Logging has an exit hook too, and may have shut down already.
+      System.err.println("tallyhall: " + message);
+    } else {
+      System.getLogger("tallyhall").log(level, message);
+    }
+    return true;
+  }
+
+  private void exit() {
+    closing = exiting = true;
+    letWorkEnd();
+    billsEachUse = true;
+    bill(owing());
+    // For work that ended meanwhile.
+    bill(owing());
+  }
+
+  private void letWorkEnd() {
+    ClientThread.await(owing().stream().map(keeper -> keeper.tally.ended).toList(), GRACE_MS);
+  }
+
+  private synchronized List<HoldKeeper> owing() {
+    return List.copyOf(owing);
+  }
+}
