@@ -1,7 +1,6 @@
 package io.tallyhall.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
@@ -13,7 +12,7 @@ class TrialSettingsTest {
   private final TestCluster cluster = TestCluster.ready(3);
 
   @Test
-  void aTrialsFolderSpreadsNoneOfItsSettingsBeforeItStops() {
+  void aTrialsFolderSpreadsNoneOfItsSettings() {
     cluster.run(3_000);
     cluster.nodes.forEach(TestNode::kill);
     List<MemoryDisk> real = cluster.nodes.stream().map(node -> node.disk.copy()).toList();
@@ -27,7 +26,8 @@ class TrialSettingsTest {
     third.kill();
     third.disk = tried;
     third.start();
-    assertThatThrownBy(() -> cluster.run(5_000)).hasMessageContaining("ran on another network");
+    cluster.run(5_000);
+    assertThat(third.cluster.isReady()).isFalse();
     third.kill();
     cluster.run(3_000);
 

@@ -90,7 +90,7 @@ class MixedFilesTest {
       if (swaps.size() == 2) {
         assertThat(refusalOf(three.resumePeers(), mix(three, swaps)))
             .as("%s", swaps)
-            .contains("node-1 and node-2", "empty the data folder");
+            .contains("node-1 and node-2", "keep this folder and start on a new one");
       }
     }
   }

@@ -17,7 +17,9 @@ public interface Peers {
     RANGE_MESSAGE,
     PULSE,
     SNAPSHOT_ORDER,
-    DISK_WORD
+    DISK_WORD,
+    /** From cluster format 6. */
+    HISTORY
   }
 
   /** Runs on the decision thread, never inside a call to {@link #send}. */
@@ -37,30 +39,15 @@ public interface Peers {
     return "node " + node;
   }
 
-  /** False while a node of an earlier release may be a member. Once true, it stays so. */
-  default boolean allRead(Topic topic) {
-    return true;
-  }
-
   /** Whether what release 0.6.0 added may be sent and stored. Once true, it stays so. */
   default boolean allReadFormat6() {
     return true;
-  }
-
-  /** Whether that node does. Until all do, it may go back to a release that does not. */
-  default boolean reads(long node, Topic topic) {
-    return allRead(topic);
   }
 
   /**
    * Whether other nodes have confirmed that a group of which this is the only voter has no more.
    */
   default boolean confirmOnlyVoter(long group) {
-    return true;
-  }
-
-  /** Whether every node reads a membership that has its group's full size. */
-  default boolean allReadFullSizes() {
     return true;
   }
 

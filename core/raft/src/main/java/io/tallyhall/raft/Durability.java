@@ -77,7 +77,8 @@ final class Durability {
     long before = log.committed();
     storeThrough(index);
     log.commit(index);
-    if (log.membershipAt(index).since().index() > before) {
+    if (log.membershipAt(index).since().index() > before
+        || (index > before && log.history().signerAt(index) != log.history().signerAt(before))) {
       lastTicket = host.writeCommitted(index);
     }
   }

@@ -5,7 +5,7 @@ import io.tallyhall.api.bytes.ByteWriter;
 
 /** One log entry. Nobody changes {@code command} once it is proposed. */
 public record Entry(long term, long index, int kind, byte[] command) {
-  /** Opens a leader's term; there is nothing to apply. */
+  /** Opens a leader's term; there is nothing to apply. It may have a {@link #signer}. */
   public static final int NO_OP = 0;
 
   /** Holds a {@link Membership}. */
@@ -19,6 +19,22 @@ public record Entry(long term, long index, int kind, byte[] command) {
     membership.write(command);
     return new Entry(
         membership.since().term(), membership.since().index(), MEMBERSHIP, command.toArray());
+  }
+
+  static byte[] signedBy(long signer) {
+    return new ByteWriter().fixed64(signer).toArray();
+  }
+
+  /** See {@link History}. */
+  long signer() {
+    return kind == NO_OP && command.length == Long.BYTES
+        ? new ByteReader(command).fixed64()
+        : History.UNSIGNED;
+  }
+
+  /** The signer in force from this entry on, given the one before. */
+  long signerAfter(long previous) {
+    return signer() == History.UNSIGNED ? previous : signer();
   }
 
   public LogId id() {

@@ -48,6 +48,9 @@ final class FollowerState {
    */
   void sleep(Sleep sleep, boolean counts) {
     LogId last = sleep.heartbeat().previous();
+    if (log.refutes(last, sleep.heartbeat().signer())) {
+      return;
+    }
     if (last.equals(log.last()) && log.committed() == last.index()) {
       presence.fallAsleep(sleep.run());
     } else if (counts && last.index() > log.committed() && !log.contains(last)) {
@@ -62,21 +65,43 @@ final class FollowerState {
     return term == durability.term();
   }
 
-  void receive(Append append, boolean counts) {
+  /** Returns false if it contradicts a commit: its sender is deposed, or has another history. */
+  boolean receive(Append append, boolean counts) {
     presence.wake();
     round = Math.max(round, append.round());
     LogId previous = append.previous();
+    if (contradictsACommit(append)) {
+      return false;
+    }
     if (previous.index() < log.committed()) {
       matchCommitted();
-    } else if (log.contains(previous)) {
+    } else if (log.contains(previous, append.signer())) {
       accept(append);
-    } else if (previous.index() > log.committed()) {
-      long index = Math.max(log.lastPossibleMatch(previous), log.committed());
+    } else {
+      // Another copy's entries have the same terms, which then say nothing of where the logs part.
+      long match = log.contains(previous) ? 0 : log.lastPossibleMatch(previous);
+      LogId hint = log.idAt(Math.max(match, log.committed()));
       durability.sendAfterVote(
-          leader,
-          new Rejected(append.term(), append.round(), self.incarnation(), log.idAt(index), counts));
+          leader, new Rejected(append.term(), append.round(), self.incarnation(), hint, counts));
     }
-    // Otherwise it contradicts a committed entry, so it comes from a leader already deposed.
+    return true;
+  }
+
+  private boolean contradictsACommit(Append append) {
+    long signer = append.signer();
+    if (log.refutes(append.previous(), signer)) {
+      return true;
+    }
+    for (Entry entry : append.entries()) {
+      if (entry.index() > log.committed()) {
+        break;
+      }
+      signer = entry.signerAfter(signer);
+      if (log.refutes(entry.id(), signer)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** What is committed is in every later leader's log. */
@@ -103,9 +128,11 @@ final class FollowerState {
 
   private void accept(Append append) {
     long lastSent = append.previous().index();
+    long signer = append.signer();
     boolean wrote = false;
     for (Entry entry : append.entries()) {
-      if (entry.index() > log.lastIndex() || !log.contains(entry.id())) {
+      signer = entry.signerAfter(signer);
+      if (!log.contains(entry.id(), signer)) {
         durability.append(entry);
         wrote = true;
       }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** One term of leading: proposing, committing, changing membership and choosing a successor. */
 final class LeaderState {
   private final long self;
+  private final long incarnation;
   private final long term;
   private final RaftLog log;
   private final Durability durability;
@@ -27,6 +28,9 @@ final class LeaderState {
 
   /** With this applied, the state has all that earlier leaders may have committed. */
   private final long servesFromIndex;
+
+  /** It was elected before the cluster's format had signatures. */
+  private boolean owesSignature;
 
   private long committedAtLastBeat;
   private long committedAtBeatBefore;
@@ -48,13 +52,14 @@ final class LeaderState {
    * @param inherited the last leader has said that the whole log is committed
    */
   LeaderState(
-      long self,
+      ReplicaId self,
       RaftLog log,
       Durability durability,
       RaftHost host,
       int electionTicks,
       boolean inherited) {
-    this.self = self;
+    this.self = self.node();
+    this.incarnation = self.incarnation();
     this.term = durability.term();
     this.log = log;
     this.durability = durability;
@@ -63,12 +68,25 @@ final class LeaderState {
     trackMembers();
     // A new group's first state already counts as an entry of its first leader's term.
     if (log.last().term() != term) {
-      propose(Entry.NO_OP, new byte[0]);
+      owesSignature = !log.history().isSignedBy(incarnation);
+      if (!signIfOwed()) {
+        propose(Entry.NO_OP, new byte[0]);
+      }
     }
     firstIndex = log.lastIndex();
     servesFromIndex = inherited ? log.committed() : firstIndex;
     committedAtLastBeat = log.committed();
     committedAtBeatBefore = log.committed();
+  }
+
+  /** Returns whether it proposed an entry. */
+  private boolean signIfOwed() {
+    if (!owesSignature || !host.readSignatures()) {
+      return false;
+    }
+    owesSignature = false;
+    propose(Entry.NO_OP, Entry.signedBy(incarnation));
+    return true;
   }
 
   boolean isServing() {
@@ -242,7 +260,7 @@ final class LeaderState {
     ticksWithoutCommit = waits ? ticksWithoutCommit + 1 : 0;
     committedAtLastTick = log.committed();
     followers.forEach(Progress::tick);
-    boolean quiet = isQuiet() && host.peerNodes().allowSleep();
+    boolean quiet = isQuiet();
     idleTicks = quiet ? Math.min(idleTicks + 1, Timeouts.IDLE) : 0;
     idleAtIndex = log.lastIndex();
     if (heartbeat) {
@@ -268,6 +286,8 @@ final class LeaderState {
   void flush() {
     if (transfer != null) {
       transfer.flush();
+    } else {
+      signIfOwed();
     }
     for (Progress follower : followers) {
       if (!isIdle() || !follower.flushIdle()) {
@@ -361,7 +381,7 @@ final class LeaderState {
     if (!isSettled() || log.isChangingMembership() || !hasAvailableQuorum(next)) {
       return false;
     }
-    durability.append(Entry.of(host.readFullSizes() ? next.following(log.membership()) : next));
+    durability.append(Entry.of(next.following(log.membership())));
     trackMembers();
     return true;
   }

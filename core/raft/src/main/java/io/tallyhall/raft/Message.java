@@ -14,8 +14,10 @@ public sealed interface Message {
    * Entries that follow {@code previous}; with none, a heartbeat.
    *
    * @param round echoed by the reply; it rises whenever the leader starts over with this follower
+   * @param signer of {@code previous}; see {@link History}
    */
-  record Append(long term, long round, LogId previous, List<Entry> entries, long committed)
+  record Append(
+      long term, long round, LogId previous, long signer, List<Entry> entries, long committed)
       implements Message {}
 
   /**
@@ -68,7 +70,7 @@ public sealed interface Message {
    * @param resumedRun its incarnation if it was resumed, and otherwise 0. As a leader it may have
    *     committed entries that it had not synced itself, and has now lost.
    * @param damaged the sender is recovering from a damaged disk, so may have forgotten any of this
-   * @param committed the last entry known to be committed; none while earlier releases run
+   * @param committed the last entry known to be committed
    * @param settled the newest membership known to be committed
    */
   record Report(
@@ -106,7 +108,12 @@ public sealed interface Message {
     Append storedPart() {
       List<Entry> entries = append.entries().stream().filter(e -> e.index() <= stored).toList();
       return new Append(
-          append.term(), append.round(), append.previous(), entries, append.committed());
+          append.term(),
+          append.round(),
+          append.previous(),
+          append.signer(),
+          entries,
+          append.committed());
     }
   }
 

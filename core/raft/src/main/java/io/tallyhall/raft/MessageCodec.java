@@ -42,12 +42,18 @@ final class MessageCodec {
   private static final int SUCCESSION = 17;
   private static final int REPORT_WITH_COMMIT = 18;
 
+  /** From cluster format 6: the signer of an append, and then the message that has the append. */
+  private static final int SIGNED = 19;
+
   /** A run, and then a report. */
   private static final int RESUMED = 20;
 
   private MessageCodec() {}
 
   static void write(Message message, ByteWriter out) {
+    if (message.unwrapped() instanceof Append append && append.signer() != History.UNSIGNED) {
+      out.u8(SIGNED).fixed64(append.signer());
+    }
     switch (message) {
       case Append m -> writeAppend(m, out.u8(APPEND));
       case Offer m -> {
@@ -109,14 +115,18 @@ final class MessageCodec {
 
   static Message read(ByteReader in) {
     int tag = in.u8();
+    return tag == SIGNED ? read(in.fixed64(), in.u8(), in) : read(History.UNSIGNED, tag, in);
+  }
+
+  private static Message read(long signer, int tag, ByteReader in) {
     return switch (tag) {
-      case APPEND -> readAppend(in);
-      case OFFER -> new Offer(readAppend(in), in.varint(), in.varint(), in.fixed64());
+      case APPEND -> readAppend(signer, in);
+      case OFFER -> new Offer(readAppend(signer, in), in.varint(), in.varint(), in.fixed64());
       case WITNESSED -> new Witnessed(in.varint(), in.varint(), in.bool());
       case TIME_QUESTION -> readTimeQuestion(in);
       case TIME_ANSWER -> new TimeAnswer(readTimeQuestion(in), in.fixed64());
       case ACCEPTED -> readAccepted(in);
-      case SLEEP -> new Sleep(readAppend(in), in.fixed64());
+      case SLEEP -> new Sleep(readAppend(signer, in), in.fixed64());
       case ASLEEP -> new Asleep(readAccepted(in), in.fixed64());
       case REJECTED ->
           new Rejected(in.varint(), in.varint(), in.fixed64(), LogId.read(in), in.bool());
@@ -192,9 +202,10 @@ final class MessageCodec {
     out.list(append.entries(), Entry::write).varint(append.committed());
   }
 
-  private static Append readAppend(ByteReader in) {
+  private static Append readAppend(long signer, ByteReader in) {
     var append =
-        new Append(in.varint(), in.varint(), LogId.read(in), in.list(Entry::read), in.varint());
+        new Append(
+            in.varint(), in.varint(), LogId.read(in), signer, in.list(Entry::read), in.varint());
     long expected = append.previous().index();
     for (Entry entry : append.entries()) {
       if (entry.index() != ++expected) {

@@ -2,14 +2,6 @@ package io.tallyhall.raft;
 
 /** What a sleeping replica knows of the nodes around it. {@link Pulses} keeps it current. */
 public interface PeerNodes {
-  /** Whether every node reads pulses and the messages about sleep. Once true, it stays so. */
-  boolean allowSleep();
-
-  /** The same for nominations and successions, which came with the same release. */
-  default boolean readSuccessions() {
-    return allowSleep();
-  }
-
   /** Drawn anew at each start of this node. */
   long ownRun();
 

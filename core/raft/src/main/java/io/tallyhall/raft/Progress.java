@@ -271,7 +271,7 @@ final class Progress {
     }
     if (sleepOwed || (heartbeatDue && !presence.isAsleep())) {
       sleepOwed = false;
-      var heartbeat = new Append(term, round, log.last(), List.of(), log.committed());
+      Append heartbeat = appendAfter(log.lastIndex(), List.of());
       host.send(node, new Sleep(heartbeat, host.peerNodes().ownRun()));
     }
     heartbeatDue = false;
@@ -283,7 +283,7 @@ final class Progress {
   }
 
   private void send(List<Entry> entries) {
-    var append = new Append(term, round, log.idAt(sent), entries, log.committed());
+    Append append = appendAfter(sent, entries);
     host.send(
         node,
         log.stored() == log.lastIndex()
@@ -291,6 +291,11 @@ final class Progress {
             : new Offer(append, log.stored(), log.lastIndex(), host.clock().millis()));
     sent += entries.size();
     heartbeatDue = false;
+  }
+
+  private Append appendAfter(long index, List<Entry> entries) {
+    long signer = log.history().signerAt(index);
+    return new Append(term, round, log.idAt(index), signer, entries, log.committed());
   }
 
   private void startRoundAt(long index) {

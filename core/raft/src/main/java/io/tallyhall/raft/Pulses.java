@@ -19,9 +19,6 @@ import java.util.Set;
 public final class Pulses<R> implements PeerNodes {
   /** What the pulses need of their node. */
   public interface Host<R> {
-    /** See {@link PeerNodes#allowSleep}. */
-    boolean peersReadPulses();
-
     void send(long node, Pulse pulse);
 
     /** The replica must be ticked until it {@link Raft#isAsleep} again. */
@@ -49,11 +46,6 @@ public final class Pulses<R> implements PeerNodes {
   public Pulses(long ownRun, Host<R> host) {
     this.ownRun = ownRun;
     this.host = host;
-  }
-
-  @Override
-  public boolean allowSleep() {
-    return host.peersReadPulses();
   }
 
   @Override

@@ -187,7 +187,7 @@ public interface Raft {
    * continue it. False, with nothing done, unless {@code last} is beyond {@link #applied}, and no
    * older than the removal of a replica that was dropped here.
    */
-  boolean install(LogId last, Membership membership);
+  boolean install(LogId last, Membership membership, History history);
 
   /**
    * The start of a child made by {@code split}, the entry just applied, with this group's members.
@@ -225,8 +225,20 @@ public interface Raft {
    */
   void diskIsOld(boolean onlyRecalled);
 
-  /** Whether its disk has commits that the group never made. It then never ends its recovery. */
-  boolean isForked();
+  /** Recovered voters, if a quorum of them lacks a commit of this disk. Its recovery then waits. */
+  List<Long> disownedBy();
+
+  /** The last commit, and then each signature after it. None for an empty replica. */
+  List<History.Mark> marks();
+
+  /** Whether this replica has committed another entry in that one's place. */
+  boolean refutes(History.Mark mark);
+
+  /** Whether a log that is committed through {@code last} has another history than this one. */
+  boolean isRefutedBy(LogId last, History history);
+
+  /** Drops an uncommitted entry and all after it, since a peer {@link #refutes} it. */
+  void dropFrom(History.Mark mark);
 
   /** The group has turned out to be younger than the damage that this replica started beside. */
   void wasNeverDamaged();
@@ -283,6 +295,9 @@ public interface Raft {
 
   /** The membership as of {@link #applied}: the one to store in a checkpoint or snapshot. */
   Membership appliedMembership();
+
+  /** Likewise. */
+  History appliedHistory();
 
   LogId applied();
 

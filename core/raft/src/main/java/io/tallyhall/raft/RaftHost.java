@@ -16,15 +16,13 @@ public interface RaftHost {
 
   PeerNodes peerNodes();
 
-  /** Whether every node reads {@link Membership#fullSize}. Once true, it stays so. */
-  default boolean readFullSizes() {
+  /** Whether every node reads and keeps a {@link History}. Once true, it stays so. */
+  default boolean readSignatures() {
     return true;
   }
 
-  /** The same for {@link Message.Report#committed}, which came with the same release. */
-  default boolean readCommitsInReports() {
-    return readFullSizes();
-  }
+  /** That node leads with a log that lacks a commit of this replica, which does not follow it. */
+  default void leaderContradicts(long node) {}
 
   /**
    * Whether a restarted replica that finds itself the only voter may believe that. It has no member
@@ -41,7 +39,8 @@ public interface RaftHost {
 
   /**
    * Notes that the log is committed through {@code index}. Called only when a membership change
-   * commits, so that a restart does not wait for a voter that has been removed.
+   * commits, so that a restart does not wait for a voter that has been removed, and when a
+   * signature does, so that nothing of its signer is applied without a trace.
    */
   long writeCommitted(long index);
 

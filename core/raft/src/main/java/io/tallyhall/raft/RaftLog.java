@@ -32,6 +32,7 @@ final class RaftLog {
   /** The one in force at the base, then each one in the log. */
   private final List<Membership> memberships = new ArrayList<>();
 
+  private History history;
   private LogId base;
   private long baseEnd;
 
@@ -52,6 +53,7 @@ final class RaftLog {
 
   RaftLog(RaftStart start) {
     base = start.base();
+    history = start.history();
     memberships.add(start.membership());
     lastMembership = start.membership();
     findEnd();
@@ -86,6 +88,39 @@ final class RaftLog {
     return id.index() >= base.index()
         && id.index() <= lastIndex()
         && termAt(id.index()) == id.term();
+  }
+
+  /** As {@link #contains(LogId)}, and not another copy's entry with that term and index. */
+  boolean contains(LogId id, long signer) {
+    return contains(id) && history.signerAt(id.index()) == signer;
+  }
+
+  /** Of the whole log, committed or not. */
+  History history() {
+    return history;
+  }
+
+  /** The last commit, and each signature after it. None if the log is empty. */
+  List<History.Mark> marks() {
+    if (isEmpty()) {
+      return List.of();
+    }
+    List<History.Mark> marks = new ArrayList<>();
+    marks.add(new History.Mark(idAt(committed), history.signerAt(committed)));
+    for (History.Signature one : history.signatures()) {
+      if (one.index() > committed) {
+        marks.add(new History.Mark(idAt(one.index()), one.signer()));
+      }
+    }
+    return marks;
+  }
+
+  /** Whether another entry is committed at that index. Of a compacted one, the term is unknown. */
+  boolean refutes(LogId id, long signer) {
+    long index = id.index();
+    return index <= committed
+        && (history.signerAt(index) != signer
+            || (index >= base.index() && termAt(index) != id.term()));
   }
 
   /**
@@ -136,6 +171,7 @@ final class RaftLog {
     slots.add(new Slot(entry, end));
     lastIndex = entry.index();
     lastEnd = end;
+    history = history.after(entry);
     if (entry.term() != lastTerm) {
       lastTerm = entry.term();
       lastTermFrom = lastIndex;
@@ -226,8 +262,8 @@ final class RaftLog {
   }
 
   /** Entries after the snapshot may have been acknowledged, so they stay if they continue it. */
-  void install(LogId last, Membership membership) {
-    if (contains(last)) {
+  void install(LogId last, Membership membership, History upToLast) {
+    if (contains(last, upToLast.signerAt(last.index()))) {
       dropThrough(last.index());
       synced = Math.max(synced, last.index());
       stored = Math.max(stored, synced);
@@ -236,6 +272,7 @@ final class RaftLog {
       memberships.clear();
       memberships.add(membership);
       base = last;
+      history = upToLast;
       findEnd();
       synced = last.index();
       stored = synced;
@@ -244,7 +281,9 @@ final class RaftLog {
     commit(applied);
   }
 
-  private void truncateAfter(long index) {
+  /** Never below {@link #committed}. */
+  void truncateAfter(long index) {
+    history = history.through(index);
     slots.keepFirst(offset(index));
     memberships.removeIf(membership -> membership.since().index() > index);
     findEnd();

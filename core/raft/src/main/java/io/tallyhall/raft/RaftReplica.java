@@ -31,7 +31,7 @@ final class RaftReplica implements Raft {
     recovery = new RestartRecovery(self, log, durability, start.mode(), host::confirmsOnlyVoter);
     election = new Election(self, log, durability, recovery, random);
     forcedReconfiguration = new ForcedReconfiguration(self, log, durability, random);
-    reports = new Reports(self, host, log, durability, recovery);
+    reports = new Reports(self, log, durability, recovery);
     witnesses = new TimeWitnesses(node, log, durability, host);
     role =
         new Role(self, host, log, durability, recovery, election, forcedReconfiguration, witnesses);
@@ -246,8 +246,8 @@ final class RaftReplica implements Raft {
   }
 
   @Override
-  public boolean install(LogId last, Membership membership) {
-    return role.install(last, membership);
+  public boolean install(LogId last, Membership membership, History history) {
+    return role.install(last, membership, history);
   }
 
   @Override
@@ -277,8 +277,34 @@ final class RaftReplica implements Raft {
   }
 
   @Override
-  public boolean isForked() {
-    return recovery.isForked();
+  public List<Long> disownedBy() {
+    return recovery.disownedBy();
+  }
+
+  @Override
+  public List<History.Mark> marks() {
+    return log.marks();
+  }
+
+  @Override
+  public boolean refutes(History.Mark mark) {
+    return log.refutes(mark.entry(), mark.signer());
+  }
+
+  @Override
+  public boolean isRefutedBy(LogId last, History history) {
+    long index = Math.min(last.index(), log.committed());
+    return history.signerAt(index) != log.history().signerAt(index);
+  }
+
+  @Override
+  public void dropFrom(History.Mark mark) {
+    role.dropFrom(mark);
+  }
+
+  @Override
+  public History appliedHistory() {
+    return log.history().through(log.applied());
   }
 
   @Override

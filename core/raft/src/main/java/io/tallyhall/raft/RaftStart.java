@@ -7,11 +7,18 @@ import java.util.List;
  * What a replica starts from. The host's state machine has applied exactly {@code base}.
  *
  * @param membership as of {@code base}
+ * @param history through {@code base}
  * @param entries those after {@code base}, all synced
  * @param committed an index known to be committed
  */
 public record RaftStart(
-    Mode mode, Vote vote, LogId base, Membership membership, List<Entry> entries, long committed) {
+    Mode mode,
+    Vote vote,
+    LogId base,
+    Membership membership,
+    History history,
+    List<Entry> entries,
+    long committed) {
 
   /** How far the replica may be trusted. */
   public enum Mode {
@@ -44,7 +51,7 @@ public record RaftStart(
    *     or else {@link Membership#NONE}
    */
   public static RaftStart empty(Vote vote, Membership removedBy) {
-    return new RaftStart(Mode.RECOVERING, vote, LogId.NONE, removedBy, List.of(), 0);
+    return new RaftStart(Mode.RECOVERING, vote, LogId.NONE, removedBy, History.NONE, List.of(), 0);
   }
 
   /**
@@ -55,7 +62,12 @@ public record RaftStart(
    * @param committed the highest index noted as committed, or 0
    */
   public static RaftStart restarted(
-      Vote vote, LogId base, Membership membership, List<Entry> written, long committed) {
+      Vote vote,
+      LogId base,
+      Membership membership,
+      History history,
+      List<Entry> written,
+      long committed) {
     List<Entry> entries = new ArrayList<>();
     for (Entry entry : written) {
       while (!entries.isEmpty() && entries.getLast().index() >= entry.index()) {
@@ -68,24 +80,24 @@ public record RaftStart(
       }
     }
     long known = Math.clamp(committed, base.index(), base.index() + entries.size());
-    return new RaftStart(Mode.RECOVERING, vote, base, membership, entries, known);
+    return new RaftStart(Mode.RECOVERING, vote, base, membership, history, entries, known);
   }
 
   /** This start for a child that takes the place of an empty replica, whose promises it keeps. */
   public RaftStart filling(Vote ofEmpty) {
     Vote kept = ofEmpty.term() > vote.term() ? ofEmpty : vote;
-    return new RaftStart(Mode.RECOVERING, kept, base, membership, entries, committed);
+    return new RaftStart(Mode.RECOVERING, kept, base, membership, history, entries, committed);
   }
 
   /** This start, for a replica that had recovered and has forgotten nothing since. */
   public RaftStart resumed() {
-    return new RaftStart(Mode.RESUMED, vote, base, membership, entries, committed);
+    return new RaftStart(Mode.RESUMED, vote, base, membership, history, entries, committed);
   }
 
   /** This start, on a disk that was found damaged. */
   public RaftStart onDamagedDisk() {
     return mode == Mode.RECOVERING
-        ? new RaftStart(Mode.DAMAGED, vote, base, membership, entries, committed)
+        ? new RaftStart(Mode.DAMAGED, vote, base, membership, history, entries, committed)
         : this;
   }
 
@@ -101,6 +113,7 @@ public record RaftStart(
         new Vote(first.term(), firstLeader),
         first,
         members.ofChild(),
+        History.NONE,
         List.of(),
         first.index());
   }

@@ -8,16 +8,13 @@ import org.jspecify.annotations.Nullable;
 /** Tells other replicas what this one knows, and learns from their reports that it was removed. */
 final class Reports {
   private final ReplicaId self;
-  private final RaftHost host;
   private final RaftLog log;
   private final Durability durability;
   private final RestartRecovery recovery;
   private @Nullable Membership removal;
 
-  Reports(
-      ReplicaId self, RaftHost host, RaftLog log, Durability durability, RestartRecovery recovery) {
+  Reports(ReplicaId self, RaftLog log, Durability durability, RestartRecovery recovery) {
     this.self = self;
-    this.host = host;
     this.log = log;
     this.durability = durability;
     this.recovery = recovery;
@@ -47,7 +44,7 @@ final class Reports {
         recovery.wasResumed() ? self.incarnation() : 0,
         recovery.isDamaged(),
         last,
-        host.readCommitsInReports() ? log.idAt(log.committed()) : LogId.NONE,
+        log.idAt(log.committed()),
         log.settledMembership(),
         log.membership());
   }

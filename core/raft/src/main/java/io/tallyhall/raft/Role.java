@@ -74,7 +74,9 @@ final class Role {
     if (following == null || !following.isCurrent()) {
       following = new FollowerState(self, log, durability, from, host.peerNodes());
     }
-    following.receive(append, !recovery.isAsking());
+    if (!following.receive(append, !recovery.isAsking())) {
+      host.leaderContradicts(from);
+    }
   }
 
   /** After {@link #follow} has had the heartbeat. */
@@ -224,23 +226,33 @@ final class Role {
     }
   }
 
-  boolean install(LogId last, Membership membership) {
+  boolean install(LogId last, Membership membership, History history) {
     // An empty replica may know of its removal, which a deposed leader's snapshot would erase.
     if (last.index() <= log.applied()
         || (log.isEmpty() && last.index() < log.settledMembership().since().index())) {
       return false;
     }
-    if (leadership != null || !log.contains(last)) {
+    if (leadership != null || !log.contains(last, history.signerAt(last.index()))) {
       // Leading or standing rests on the log that is being replaced.
       stepDown();
     }
     observe(last.term());
-    log.install(last, membership);
+    log.install(last, membership, history);
     if (following != null) {
       following.matchCommitted();
     }
     questionsDue = true;
     return true;
+  }
+
+  void dropFrom(History.Mark mark) {
+    long index = mark.entry().index();
+    if (index > log.committed() && log.contains(mark.entry(), mark.signer())) {
+      // Leading, standing and following all rest on the log that is being cut.
+      stepDown();
+      following = null;
+      log.truncateAfter(Math.min(index - 1, log.stored()));
+    }
   }
 
   RaftStart childStart(Entry split, long firstLeader) {
@@ -308,8 +320,7 @@ final class Role {
     catchUp.end();
     firstTermLed = Math.min(firstTermLed, durability.term());
     witnesses.beginTerm(succession != null && succession.showsQuickLinks());
-    leadership =
-        new LeaderState(self.node(), log, durability, host, electionTicks, succession != null);
+    leadership = new LeaderState(self, log, durability, host, electionTicks, succession != null);
   }
 
   /** If the successor must stand, the vote is synced while the handover travels. */

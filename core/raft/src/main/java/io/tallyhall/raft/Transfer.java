@@ -21,12 +21,6 @@ final class Transfer {
   private final RaftHost host;
   private final long probedAtIndex;
 
-  /**
-   * Release 0.3.0 may stand for any term. A voter that has answered a probe in a later format
-   * refuses that release, so once a quorum has, the terms between elections are safe to give.
-   */
-  private final boolean peersReadSuccessions;
-
   private Phase phase = Phase.PROBING;
   private boolean nominationDue = true;
   private int ticks;
@@ -45,7 +39,6 @@ final class Transfer {
     this.host = host;
     this.mostTicks = mostTicks;
     probedAtIndex = log.lastIndex();
-    peersReadSuccessions = host.peerNodes().readSuccessions();
     followers.forEach(Progress::probe);
   }
 
@@ -70,9 +63,8 @@ final class Transfer {
     return phase != Phase.DRAINING;
   }
 
-  /** Only a successor that was nominated keeps the calls that reach it early. */
   boolean sendsCallersOn() {
-    return phase != Phase.PROBING && peersReadSuccessions;
+    return phase != Phase.PROBING;
   }
 
   /** All is applied here, and logged there. */
@@ -82,11 +74,11 @@ final class Transfer {
   }
 
   boolean needsNoVotes() {
-    return peersReadSuccessions && Terms.ownsNext(term);
+    return Terms.ownsNext(term);
   }
 
   void flush() {
-    if (nominationDue && peersReadSuccessions) {
+    if (nominationDue) {
       host.send(successor.node(), new Nomination(term));
     }
     nominationDue = false;

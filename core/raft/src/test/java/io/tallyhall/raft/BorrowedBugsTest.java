@@ -104,7 +104,9 @@ class BorrowedBugsTest {
   @ValueSource(booleans = {true, false})
   void braft182_aNewLeaderChangesNothingBeforeItCommitsInItsOwnTerm(boolean elected) {
     var group = new TestGroup(3);
-    group.sleeps = !elected;
+    if (elected) {
+      group.useUpTheTermsBetweenElections();
+    }
     group.blocked = envelope -> envelope.message() instanceof Append;
     group.node(1).act(raft -> raft.transferTo(2));
     group.await(() -> group.raft(2).leader() == 2);

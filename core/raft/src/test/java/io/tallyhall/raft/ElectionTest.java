@@ -218,9 +218,11 @@ class ElectionTest {
 
   @ParameterizedTest
   @CsvSource({"true, 6", "false, 1"})
-  void aHandoverDrainsFirstAndTakesAFewHops(boolean earlierRelease, int millis) {
+  void aHandoverDrainsFirstAndTakesAFewHops(boolean elected, int millis) {
     var group = new TestGroup(3);
-    group.sleeps = !earlierRelease;
+    if (elected) {
+      group.useUpTheTermsBetweenElections();
+    }
     group.node(1).propose("in flight");
 
     assertThat(group.raft(1).transferTo(2)).isTrue();
@@ -236,9 +238,11 @@ class ElectionTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aBusyLeaderStopsTakingProposalsBeforeItHandsOver(boolean earlierRelease) {
+  void aBusyLeaderStopsTakingProposalsBeforeItHandsOver(boolean elected) {
     var group = new TestGroup(3);
-    group.sleeps = !earlierRelease;
+    if (elected) {
+      group.useUpTheTermsBetweenElections();
+    }
     assertThat(group.raft(1).transferTo(2)).isTrue();
     for (int millis = 0; millis < 20 && group.raft(1).canPropose(); millis++) {
       group.node(1).propose("at " + millis);
@@ -253,7 +257,7 @@ class ElectionTest {
   @Test
   void aSuccessorThatMustBeElectedKnowsThatItIsAboutToLead() {
     var group = new TestGroup(3);
-    group.sleeps = false;
+    group.useUpTheTermsBetweenElections();
     group.node(1).act(raft -> raft.transferTo(2));
     assertThat(group.raft(2).isAboutToLead()).isFalse();
 
@@ -271,9 +275,11 @@ class ElectionTest {
   @ParameterizedTest
   @CsvSource({"100, true", "200, true", "260, true", "300, true"})
   @CsvSource({"100, false", "200, false", "260, false", "300, false"})
-  void aBusyLeaderHandsOverAcrossSlowLinksAtTheFirstTry(int delayMillis, boolean earlierRelease) {
+  void aBusyLeaderHandsOverAcrossSlowLinksAtTheFirstTry(int delayMillis, boolean elected) {
     var group = new TestGroup(3);
-    group.sleeps = !earlierRelease;
+    if (elected) {
+      group.useUpTheTermsBetweenElections();
+    }
     while (group.delayMillis < delayMillis) {
       group.delayMillis++;
       group.run(10);
@@ -287,7 +293,7 @@ class ElectionTest {
       group.run(10);
     }
 
-    assertThat(group.raft(2).servingTerm()).isEqualTo(earlierRelease ? Terms.nextElection(1) : 2);
+    assertThat(group.raft(2).servingTerm()).isEqualTo(elected ? Terms.nextElection(1) : 2);
   }
 
   @Test

@@ -67,7 +67,7 @@ class RaftLogTest {
       }
       case 5 -> {
         var beyond = new LogId(++term, log.lastIndex() + 3);
-        log.install(beyond, new Membership(beyond, List.of(1L), List.of()));
+        log.install(beyond, new Membership(beyond, List.of(1L), List.of()), History.NONE);
       }
       default -> append(log.lastIndex() + 1);
     }

@@ -15,20 +15,20 @@ class RandomFaultsTest {
 
   @ParameterizedTest
   @CsvSource({"3, false", "5, false", "3, true", "5, true"})
-  void aGroupIsSafeUnderFaultsAndMakesProgressAfterThem(int voters, boolean earlierRelease) {
+  void aGroupIsSafeUnderFaultsAndMakesProgressAfterThem(int voters, boolean upgrades) {
     List<String> failures =
         LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
             .parallel()
-            .mapToObj(seed -> failureOf(voters, earlierRelease, seed))
+            .mapToObj(seed -> failureOf(voters, upgrades, seed))
             .flatMap(Optional::stream)
             .toList();
 
     assertThat(failures).isEmpty();
   }
 
-  private static Optional<String> failureOf(int voters, boolean earlierRelease, long seed) {
+  private static Optional<String> failureOf(int voters, boolean upgrades, long seed) {
     try {
-      new RandomGroupRun(voters, seed).run(earlierRelease);
+      new RandomGroupRun(voters, seed).run(upgrades);
       return Optional.empty();
     } catch (AssertionError | RuntimeException failure) {
       return Optional.of("\nseed " + seed + ": " + failure + " at " + failure.getStackTrace()[0]);

@@ -34,13 +34,17 @@ final class RandomGroupRun {
     sparesPairs = voters > 3 || group.chance(75);
   }
 
-  /** Beside an earlier release, groups do not sleep and successors are elected. */
-  void run(boolean earlierRelease) {
-    group.sleeps = !earlierRelease;
+  /** During an upgrade, leaders begin to sign halfway. The first successor is then elected too. */
+  void run(boolean upgrades) {
+    group.signs = !upgrades;
+    if (upgrades) {
+      group.useUpTheTermsBetweenElections();
+    }
     group.lossPercent = random.nextInt(4) * 5;
     group.snapshotMillis = 1 << random.nextInt(12);
     group.jitterMillis = 1 << random.nextInt(7);
     for (int step = 0; step < STEPS; step++) {
+      group.signs |= step == STEPS / 2;
       work();
       if (group.chance(30)) {
         fault(anyNode());

@@ -21,7 +21,7 @@ class RemovedReplicaTest implements RaftHost {
   /** Otherwise it would make a majority of the old voters with a node whose disk has forgotten. */
   @Test
   void refusesASnapshotFromBeforeItsRemovalAndStillTellsOfTheNewVoters() {
-    assertThat(raft.install(new LogId(7, 10), BEFORE)).isFalse();
+    assertThat(raft.install(new LogId(7, 10), BEFORE, History.NONE)).isFalse();
 
     raft.receive(1, new Message.Question(1, 0));
     raft.persisted(1);
@@ -36,7 +36,7 @@ class RemovedReplicaTest implements RaftHost {
   void takesASnapshotOnceItIsAddedAgain() {
     var again = new Membership(new LogId(8, 20), List.of(1L, 3L, 5L), List.of(2L));
 
-    assertThat(raft.install(new LogId(8, 20), again)).isTrue();
+    assertThat(raft.install(new LogId(8, 20), again, History.NONE)).isTrue();
   }
 
   @Override

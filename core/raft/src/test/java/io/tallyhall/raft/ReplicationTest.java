@@ -146,7 +146,8 @@ class ReplicationTest {
     group.run(10);
     Raft follower = group.raft(2);
 
-    assertThat(follower.install(new LogId(1, last - 1), follower.membership())).isTrue();
+    assertThat(follower.install(new LogId(1, last - 1), follower.membership(), History.NONE))
+        .isTrue();
 
     assertThat(follower.lastIndex()).isEqualTo(last);
   }
@@ -155,7 +156,8 @@ class ReplicationTest {
   void aRestartKeepsOnlyTheLastEntryWrittenAtEachIndex() {
     List<Entry> written = List.of(entry(1, 2), entry(1, 3), entry(1, 4), entry(1, 5), entry(2, 4));
 
-    RaftStart start = RaftStart.restarted(Vote.NONE, new LogId(1, 2), Membership.NONE, written, 0);
+    RaftStart start =
+        RaftStart.restarted(Vote.NONE, new LogId(1, 2), Membership.NONE, History.NONE, written, 0);
 
     assertThat(start.entries())
         .extracting(Entry::id)
@@ -165,7 +167,7 @@ class ReplicationTest {
   @Test
   void damagedMessagesAreRefusedAsMalformed() {
     var out = new ByteWriter();
-    new Append(1, 0, LogId.FIRST, List.of(entry(1, 3)), 1).write(out);
+    new Append(1, 0, LogId.FIRST, History.UNSIGNED, List.of(entry(1, 3)), 1).write(out);
     assertThatThrownBy(() -> Message.read(new ByteReader(out.toArray())))
         .isInstanceOf(MalformedException.class)
         .hasMessageContaining("in place of 2");

@@ -100,18 +100,6 @@ class SleepTest {
   }
 
   @Test
-  void nobodySleepsBesideAnEarlierRelease() {
-    var group = new TestGroup(3);
-    group.sleeps = false;
-    List<Envelope> sent = group.record();
-
-    group.run(5_000);
-
-    assertThat(sent).noneMatch(envelope -> envelope.message() instanceof Message.AboutSleep);
-    assertThat(group.nodes).noneMatch(TestNode::isAsleep);
-  }
-
-  @Test
   void theFirstProposalTakesNoLongerThanTheNext() {
     TestGroup group = asleep(3, 1);
     assertThat(group.raft(1).mustConfirmTime()).isFalse();

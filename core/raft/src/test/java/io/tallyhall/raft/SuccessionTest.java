@@ -103,20 +103,6 @@ class SuccessionTest {
   }
 
   @Test
-  void nodesOfAnEarlierReleaseAreSentNothingNew() {
-    var group = new TestGroup(3);
-    group.sleeps = false;
-    List<Envelope> sent = group.record();
-
-    group.node(1).act(raft -> raft.transferTo(2));
-    group.await(group.node(2)::isServing);
-
-    assertThat(sent)
-        .extracting(Envelope::message)
-        .doesNotHaveAnyElementsOfTypes(Message.Nomination.class, Message.Succession.class);
-  }
-
-  @Test
   void aTermThatAnEarlierReleaseMayHaveWonIsNotGivenAway() {
     var group = new TestGroup(5);
     group.isolate(1, 2);

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** An ordered log with a synced prefix, which tests can cut short, copy and restore. */
 final class TestDisk {
   /** {@code digest} stands for the state machine: a hash of every entry applied. */
-  record Snapshot(LogId last, Membership membership, long digest) {}
+  record Snapshot(LogId last, Membership membership, History history, long digest) {}
 
   record Committed(long index) {}
 
@@ -74,7 +74,8 @@ final class TestDisk {
       return new Contents(null, 0, removedBy);
     }
     return new Contents(
-        RaftStart.restarted(vote, snapshot.last(), snapshot.membership(), entries, committed),
+        RaftStart.restarted(
+            vote, snapshot.last(), snapshot.membership(), snapshot.history(), entries, committed),
         snapshot.digest(),
         removedBy);
   }

@@ -41,8 +41,11 @@ final class TestGroup {
   /** Whether followers check their leader's time. */
   boolean witnessesTime;
 
-  /** False stands for a cluster that still has nodes of an earlier release. */
+  /** If false, a request to sleep arrives as a plain heartbeat. */
   boolean sleeps = true;
+
+  /** False stands for a cluster that still has nodes of an earlier release. */
+  boolean signs = true;
 
   private final EventQueue events = new EventQueue();
 
@@ -86,6 +89,17 @@ final class TestGroup {
   void commit(long node, String command) {
     node(node).propose(command);
     await(() -> node(node).applied.contains(command));
+  }
+
+  /** Hands over until node 1 has the last term before an election. Its successor must stand. */
+  void useUpTheTermsBetweenElections() {
+    for (long leader = 1; Terms.ownsNext(raft(leader).term()); leader = 3 - leader) {
+      Raft from = raft(leader);
+      long to = 3 - leader;
+      await(() -> from.transferTo(to));
+      await(node(to)::isServing);
+    }
+    run(200);
   }
 
   void commitOn1And2Only() {
@@ -151,7 +165,7 @@ final class TestGroup {
   /** Through the codec, so that every test checks it too. */
   void send(long from, long to, Message message) {
     var bytes = new ByteWriter();
-    message.write(bytes);
+    (!sleeps && message instanceof Message.Sleep ? message.unwrapped() : message).write(bytes);
     var envelope = new Envelope(from, to, Message.read(new ByteReader(bytes.toArray())));
     onSend.accept(envelope);
     if (!blocked.test(envelope)) {

@@ -67,7 +67,7 @@ final class TestNode implements RaftHost, RaftClock, Pulses.Host<Raft> {
 
   void found(RaftStart start) {
     disk.write(start.vote());
-    disk.write(new Snapshot(start.base(), start.membership(), 0));
+    disk.write(new Snapshot(start.base(), start.membership(), start.history(), 0));
     disk.sync(disk.size());
     open(start);
   }
@@ -195,8 +195,8 @@ final class TestNode implements RaftHost, RaftClock, Pulses.Host<Raft> {
   }
 
   @Override
-  public boolean peersReadPulses() {
-    return group.sleeps;
+  public boolean readSignatures() {
+    return group.signs;
   }
 
   @Override
@@ -274,12 +274,13 @@ final class TestNode implements RaftHost, RaftClock, Pulses.Host<Raft> {
       disk.sync(disk.size());
       digest = snapshot.digest();
       raft.persisted(disk.size());
-      act(replica -> replica.install(snapshot.last(), snapshot.membership()));
+      act(replica -> replica.install(snapshot.last(), snapshot.membership(), snapshot.history()));
     }
   }
 
   private Snapshot snapshot() {
-    return new Snapshot(raft().applied(), raft().appliedMembership(), digest);
+    return new Snapshot(
+        raft().applied(), raft().appliedMembership(), raft().appliedHistory(), digest);
   }
 
   private void open(RaftStart start) {

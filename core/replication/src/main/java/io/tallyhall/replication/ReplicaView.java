@@ -50,7 +50,7 @@ public record ReplicaView(
     BEST_LOG,
     /** No leader is known, or none that can commit. */
     LEADER,
-    /** As {@link #PEERS}, and the folders of those unheard have another history than its own. */
+    /** It waits for something, and the folders of those unheard have another history. */
     RIVALS
   }
 }

@@ -68,6 +68,7 @@ class LyingDiskTest {
         packet -> {
           answered[0] |=
               packet.from() == b.id
+                  && packet.isRaftOf(RANGE)
                   && RaftEnvelope.decode(packet.bytes()).message() instanceof Message.Report;
           return packet.touches(c);
         };

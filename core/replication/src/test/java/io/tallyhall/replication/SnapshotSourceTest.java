@@ -7,7 +7,6 @@ import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.replication.TestCluster.Packet;
 import io.tallyhall.replication.snapshot.OrderMessage;
-import io.tallyhall.replication.snapshot.SnapshotMessage;
 import io.tallyhall.replication.snapshot.SnapshotMessage.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,20 +54,6 @@ class SnapshotSourceTest {
 
     assertThat(copy()).isLessThan(1_000);
     assertThat(sendersOf(Kind.OFFER)).containsExactly(leader.id);
-  }
-
-  @Test
-  void besideAnEarlierReleaseTheLeaderSendsItAsThatReleaseWould() {
-    cluster.nodes.forEach(node -> node.besideEarlierRelease = true);
-    copy();
-
-    assertThat(delivered)
-        .filteredOn(packet -> packet.topic() == Peers.Topic.SNAPSHOT_ORDER)
-        .allMatch(packet -> packet.from() == packet.to());
-    assertThat(delivered)
-        .filteredOn(packet -> packet.isSnapshot(Kind.OFFER))
-        .isNotEmpty()
-        .allMatch(packet -> SnapshotMessage.decode(packet.bytes()).payload().length == 0);
   }
 
   @Test

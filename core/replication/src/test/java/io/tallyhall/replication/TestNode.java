@@ -42,9 +42,6 @@ final class TestNode implements Peers, ReplicaListener {
 
   boolean besideEarlierRelease;
 
-  /** It stands for a node of that release, so the others send it nothing newer. */
-  boolean runsEarlierRelease;
-
   /** It takes no turns, and its clocks stand still. */
   boolean suspended;
 
@@ -197,16 +194,6 @@ final class TestNode implements Peers, ReplicaListener {
   @Override
   public boolean allReadFormat6() {
     return !besideEarlierRelease;
-  }
-
-  @Override
-  public boolean allRead(Topic topic) {
-    return !besideEarlierRelease;
-  }
-
-  @Override
-  public boolean reads(long node, Topic topic) {
-    return !runsEarlierRelease && !cluster.node(node).runsEarlierRelease;
   }
 
   @Override

@@ -2,15 +2,10 @@ package io.tallyhall.replication;
 
 import static io.tallyhall.replication.TestCluster.RANGE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.platform.Peers;
 import io.tallyhall.raft.VouchOutcome;
 import io.tallyhall.replication.host.ReplicaHost;
-import io.tallyhall.replication.persistence.DiskMark;
-import io.tallyhall.replication.persistence.RunHistory;
-import io.tallyhall.replication.persistence.RunHistory.Stamp;
-import io.tallyhall.replication.persistence.RunHistory.Verdict;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A folder that has run in a copy of the cluster, and old disks that must not pass for one. */
 class TrialFolderTest {
-  private static final String VERDICT = "ran on another network";
+  private static final int MANY_STARTS = 34;
 
   private final TestCluster cluster = new TestCluster();
   private final TestNode a = cluster.node(1);
@@ -33,7 +28,7 @@ class TrialFolderTest {
 
   @ParameterizedTest
   @CsvSource({"5,0", "5,1", "5,2", "200,0", "200,1", "200,2"})
-  void itStopsWhetherAheadOrBehindAndWhoeverRestartsWithIt(int trialKeys, int restartedPeers)
+  void itIsKeptOutWhetherAheadOrBehindAndWhoeverRestartsWithIt(int trialKeys, int restartedPeers)
       throws IOException {
     Map<String, byte[]> trial = tryOutSnapshots(trialKeys);
     decideAndRest(10, 50);
@@ -42,11 +37,11 @@ class TrialFolderTest {
     putBack(b, trial);
     restarted.forEach(TestNode::start);
 
-    assertThatItStopsAndTheOthersGoOn(restarted);
+    assertThatItIsKeptOutAndTheOthersGoOn(restarted);
   }
 
   @Test
-  void itStopsEvenIfItsNodeNeverRanAgainAfterTheSnapshot() throws IOException {
+  void itIsKeptOutEvenIfItsNodeNeverRanAgainAfterTheSnapshot() throws IOException {
     decideAndRest(0, 10);
     b.kill();
     Map<String, byte[]> trial = tryOutSnapshots(5);
@@ -55,12 +50,12 @@ class TrialFolderTest {
     putBack(b, trial);
     List.of(a, c).forEach(TestNode::start);
 
-    assertThatItStopsAndTheOthersGoOn(List.of(a, c));
+    assertThatItIsKeptOutAndTheOthersGoOn(List.of(a, c));
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 4})
-  void itStopsEvenIfTheClusterWasDownThroughoutTheTrial(int starts) throws IOException {
+  void itIsKeptOutEvenIfTheClusterWasDownThroughoutTheTrial(int starts) throws IOException {
     decideAndRest(0, 10);
     b.kill();
     Map<String, byte[]> trial = tryOutWhileTheClusterIsDown(starts);
@@ -68,7 +63,7 @@ class TrialFolderTest {
     putBack(b, trial);
     List.of(a, c).forEach(TestNode::start);
 
-    assertThatItStopsAndTheOthersGoOn(List.of(a, c));
+    assertThatItIsKeptOutAndTheOthersGoOn(List.of(a, c));
   }
 
   @Test
@@ -87,7 +82,7 @@ class TrialFolderTest {
     }
     cluster.heal();
 
-    assertThatItStopsAndTheOthersGoOn(List.of(a));
+    assertThatItIsKeptOutAndTheOthersGoOn(List.of(a));
   }
 
   @ParameterizedTest
@@ -282,7 +277,8 @@ class TrialFolderTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void itStopsIfAQuorumKnewItsNodeOnAnotherBranch(boolean partnerIsReplaced) throws IOException {
+  void itIsKeptOutIfAQuorumKnewItsNodeOnAnotherBranch(boolean partnerIsReplaced)
+      throws IOException {
     decideAndRest(0, 10);
     Map<String, byte[]> oldOfA = a.backUp();
     Map<String, byte[]> trial = tryOutWithout(c);
@@ -296,11 +292,11 @@ class TrialFolderTest {
     decideAndRest(50, 300);
     putBack(b, trial);
 
-    assertThatThrownBy(() -> cluster.run(10_000)).hasMessageContaining(VERDICT);
+    assertThatItWaitsForAChoiceBeside(partnerIsReplaced ? newcomer : a, c);
   }
 
   @Test
-  void itStopsThoughItsPartnerHasLostItsDiskAndAllThatItKnew() throws IOException {
+  void itIsKeptOutThoughItsPartnerHasLostItsDiskAndAllThatItKnew() throws IOException {
     decideAndRest(0, 10);
     Map<String, byte[]> trial = tryOutWithout(c);
     restartAll(10);
@@ -311,14 +307,14 @@ class TrialFolderTest {
     decideAndRest(30, 300);
     putBack(b, trial);
 
-    assertThatThrownBy(() -> cluster.run(10_000)).hasMessageContaining(VERDICT);
+    assertThatItWaitsForAChoiceBeside(a, c);
   }
 
   @Test
   void itWaitsIfItHasForgottenWhereItPartedFromTheCluster() throws IOException {
     decideAndRest(0, 10);
     b.kill();
-    Map<String, byte[]> trial = tryOutWhileTheClusterIsDown(DiskMark.MAX_STAMPS + 2);
+    Map<String, byte[]> trial = tryOutWhileTheClusterIsDown(MANY_STARTS);
     List.of(a, c).forEach(TestNode::kill);
     putBack(b, trial);
     List.of(a, c).forEach(TestNode::start);
@@ -414,28 +410,6 @@ class TrialFolderTest {
   }
 
   @Test
-  void aDiskThatLostItsListHasBypassedOnlyWhatBeganAfterItsRepair() {
-    var history = new RunHistory();
-    history.add(Stamp.NONE, 100);
-    history.add(history.next(2, 500), 0);
-    history.add(history.next(2, 900), 0);
-    history.noteEcho(900);
-
-    assertThat(history.weigh(List.of(new Stamp(1, 200, 0)))).isEqualTo(Verdict.NOT_REACHED);
-    assertThat(history.weigh(List.of(new Stamp(3, 700, 600)))).isEqualTo(Verdict.BYPASSED);
-  }
-
-  @Test
-  void aRunBeginsAfterWhatALateWitnessHasExcused() {
-    var history = new RunHistory();
-    history.add(new Stamp(1, 100, 0), 0);
-    history.add(history.next(2, 500), 0);
-    history.add(history.last(), 200);
-
-    assertThat(history.next(2, 900).since()).isEqualTo(200);
-  }
-
-  @Test
   void aFolderFromATrialOfAnInstantIsKeptOut() throws IOException {
     decideAndRest(0, 10);
     TestCluster trial = startTrial();
@@ -445,12 +419,12 @@ class TrialFolderTest {
 
     putBack(b, trial.node(b.id).backUp());
 
-    assertThatItStopsAndTheOthersGoOn(List.of());
+    assertThatItIsKeptOutAndTheOthersGoOn(List.of());
   }
 
   @ParameterizedTest
   @CsvSource({"1,false", "2,false", "3,false", "1,true", "2,true", "3,true"})
-  void itStopsThoughTheTrialEndedWithItsFirstEntry(long id, boolean clusterRestarted)
+  void itIsKeptOutThoughTheTrialEndedWithItsFirstEntry(long id, boolean clusterRestarted)
       throws IOException {
     decideAndRest(0, 10);
     TestCluster trial = startTrial();
@@ -467,13 +441,17 @@ class TrialFolderTest {
     cluster.node(id).restore(trial.node(id).backUp());
     cluster.founders().forEach(TestNode::start);
 
-    assertThatThrownBy(() -> cluster.run(5_000)).hasMessageContaining(VERDICT);
-    cluster.node(id).cutPower();
-    assertThatThrownBy(cluster.node(id)::start).hasMessageContaining(VERDICT);
+    cluster.run(5_000);
+
+    // It had committed nothing, so it either loses that entry or stays out.
+    if (cluster.node(id).view(RANGE).waitsFor() != ReplicaView.Wait.RIVALS) {
+      cluster.add(30, 40);
+      cluster.assertFoundersComplete();
+    }
   }
 
   @Test
-  void itStopsThoughItJoinedTheTrialOnlyForAnInstant() throws IOException {
+  void itIsKeptOutThoughItJoinedTheTrialOnlyForAnInstant() throws IOException {
     decideAndRest(0, 10);
     TestCluster trial = startTrial();
     TestNode late = trial.node(b.id);
@@ -488,7 +466,7 @@ class TrialFolderTest {
 
     putBack(b, late.backUp());
 
-    assertThatItStopsAndTheOthersGoOn(List.of());
+    assertThatItIsKeptOutAndTheOthersGoOn(List.of());
   }
 
   @ParameterizedTest
@@ -507,20 +485,20 @@ class TrialFolderTest {
     cluster.assertFoundersComplete();
   }
 
-  /** A known issue: no stamp differs from those after a trial of the first two nodes. */
   @Test
-  void expectedToFailAWitnessThatRestartedUnseenGoesOn() throws IOException {
+  void aWitnessThatRestartedUnseenGoesOn() throws IOException {
     loseARunThatOnlyTheFirstNodeSaw(this::isWordOfTheThird, List.of(a, b));
 
     a.start();
     cluster.run(10_000);
 
-    assertThat(a.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.RIVALS);
+    assertThat(a.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.NOTHING);
+    restartAll(30);
+    cluster.assertFoundersComplete();
   }
 
-  /** A known issue: its peers forgot the later copy's run when the node was added again. */
   @Test
-  void expectedToFailALaterCopyGoesOnAfterItsNodeRejoinedOnAnEarlierOne() throws IOException {
+  void aLaterCopyGoesOnAfterItsNodeRejoinedOnAnEarlierOne() throws IOException {
     decideAndRest(0, 10);
     Map<String, byte[]> earlier = b.backUp();
     putBack(b, earlier);
@@ -539,9 +517,9 @@ class TrialFolderTest {
     putBack(b, later);
     cluster.run(10_000);
 
-    assertThat(b.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.RIVALS);
+    assertThat(b.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.NOTHING);
     cluster.add(40, 50);
-    List.of(a, c).forEach(cluster::assertComplete);
+    cluster.assertFoundersComplete();
   }
 
   @Test
@@ -614,7 +592,7 @@ class TrialFolderTest {
       putBack(a, old);
       decideAndRest(30, 40);
     }
-    for (int start = 0; !partnerWasRolledBack && start < DiskMark.MAX_STAMPS + 2; start++) {
+    for (int start = 0; !partnerWasRolledBack && start < MANY_STARTS; start++) {
       putBack(a, a.backUp());
       decideAndRest(400 + start, 401 + start);
     }
@@ -660,14 +638,6 @@ class TrialFolderTest {
     List.of(a, c).forEach(cluster::assertComplete);
   }
 
-  @Test
-  void aReplayDoesNotReviveTheFormerRunsOfANodeThatWasAddedAgain() {
-    DiskMark former = DiskMark.of(2).withOnly(new Stamp(2, 900, 100)).outlived();
-    DiskMark again = DiskMark.of(3).withOnly(new Stamp(3, 300, 100));
-
-    assertThat(former.then(again)).isEqualTo(again);
-  }
-
   @ParameterizedTest
   @CsvSource({"0,false", "1,false", "2,false", "0,true", "1,true", "2,true"})
   void itIsKeptOutOnceAllItsPeersHaveBeenReplaced(int restarts, boolean wasDownMeanwhile)
@@ -684,38 +654,20 @@ class TrialFolderTest {
     decideAndRest(50, 300);
     putBack(b, trial);
 
-    if (wasDownMeanwhile) {
-      cluster.run(10_000);
-      assertThatItWaitsForAChoiceBeside(newcomer, cluster.node(5));
-    } else {
-      assertThatThrownBy(() -> cluster.run(10_000)).hasMessageContaining(VERDICT);
-    }
+    assertThatItWaitsForAChoiceBeside(newcomer, cluster.node(5));
   }
 
-  /** A known issue: no node that runs keeps a stamp from the time of the trial. */
   @Test
-  void expectedToFailItIsKeptOutOnceAllThatRememberItsTimeAreGone() throws IOException {
+  void itIsKeptOutOnceAllThatRememberItsTimeAreGone() throws IOException {
     Map<String, byte[]> trial = tryOutSnapshots(5);
-    for (int restart = 0; restart < DiskMark.MAX_STAMPS + 2; restart++) {
+    for (int restart = 0; restart < MANY_STARTS; restart++) {
       restartAll(400 + 10 * restart);
     }
     replaceBothPeers(cluster);
     decideAndRest(50, 300);
     putBack(b, trial);
-    cluster.run(10_000);
 
-    assertThat(b.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.NOTHING);
-    assertThat(b.hasRecord(2_000L)).isTrue();
-  }
-
-  @Test
-  void aPeerKeepsTheRunsThatAnOldDiskHasLost() {
-    var lost = new Stamp(2, 200, 100);
-    DiskMark remembered = DiskMark.NONE.withOnly(lost);
-
-    DiskMark afterOldDisk = remembered.then(DiskMark.NONE.withOnly(new Stamp(1, 100, 0)));
-
-    assertThat(afterOldDisk.stamps()).containsExactly(lost);
+    assertThatItWaitsForAChoiceBeside(newcomer, cluster.node(5));
   }
 
   private boolean isWordOfTheThird(TestCluster.Packet packet) {
@@ -744,8 +696,10 @@ class TrialFolderTest {
 
   private void assertThatItWaitsForAChoiceBeside(TestNode... rivals) {
     for (int start = 0; start < 2; start++) {
-      b.kill();
-      b.start();
+      if (start > 0) {
+        b.kill();
+        b.start();
+      }
       cluster.run(10_000);
       assertThat(b.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.RIVALS);
       assertThat(b.view(RANGE).unheard())
@@ -800,16 +754,16 @@ class TrialFolderTest {
     return trial;
   }
 
-  private void assertThatItStopsAndTheOthersGoOn(List<TestNode> restarted) {
-    assertThatThrownBy(() -> cluster.run(5_000)).hasMessageContaining(VERDICT);
+  private void assertThatItIsKeptOutAndTheOthersGoOn(List<TestNode> restarted) {
+    assertThatItWaitsForAChoiceBeside(a, c);
     b.cutPower();
-    assertThatThrownBy(b::start).hasMessageContaining(VERDICT);
     cluster.run(2_000);
     for (TestNode node : restarted) {
       assertThat(node.host().vouch(RANGE, List.of(b.id))).isEqualTo(VouchOutcome.ACCEPTED);
     }
     cluster.add(50, 60);
     List.of(a, c).forEach(cluster::assertComplete);
+    assertThat(List.of(a, c)).noneMatch(node -> node.hasRecord(2_000L));
   }
 
   /** Returns the second node's folder from the trial. Time passes for the real cluster too. */

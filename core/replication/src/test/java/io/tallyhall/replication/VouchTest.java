@@ -3,7 +3,6 @@ package io.tallyhall.replication;
 import static io.tallyhall.replication.LyingDiskTest.damage;
 import static io.tallyhall.replication.TestCluster.RANGE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.platform.Peers;
 import io.tallyhall.raft.Arbiter;
@@ -245,34 +244,15 @@ class VouchTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void twoUpgradedNodesWitnessEachOtherBeforeTheLastIsUpgraded(boolean allRestart)
-      throws IOException {
-    beginUpgradeOfAllBut(a);
+  void nodesWitnessEachOtherDuringAnUpgrade(boolean allRestart) throws IOException {
+    cluster.nodes.forEach(node -> node.besideEarlierRelease = true);
     aDiskThatIsBehindWhatAPeerHasSeenIsNotVouchedFor(allRestart);
   }
 
   @Test
   void aWitnessKeepsItsMemoryBeforeTheLastNodeIsUpgraded() throws IOException {
-    beginUpgradeOfAllBut(a);
-    aPeerRemembersADiskAcrossItsOwnRestart(false);
-  }
-
-  @Test
-  void aNodeDoesNotWaitForTheWordOfPeersThatHaveGoneBack() {
-    beginUpgradeOfAllBut(a);
-    cluster.add(0, 10);
-    cluster.run(1_000);
-    c.runsEarlierRelease = true;
-
-    restart(b);
-
-    assertThat(b.host().mayBeFromATrial()).isFalse();
-    cluster.await("its recovery", () -> b.view(RANGE).waitsFor() == ReplicaView.Wait.NOTHING);
-  }
-
-  private void beginUpgradeOfAllBut(TestNode last) {
     cluster.nodes.forEach(node -> node.besideEarlierRelease = true);
-    last.runsEarlierRelease = true;
+    aPeerRemembersADiskAcrossItsOwnRestart(false);
   }
 
   @ParameterizedTest
@@ -342,7 +322,7 @@ class VouchTest {
   }
 
   @Test
-  void aCopyThatDecidedOnAnotherNetworkStopsAndDoesNotStartAgain() throws IOException {
+  void aCopyThatDecidedOnAnotherNetworkWaits() throws IOException {
     var elsewhere = new TestCluster();
     elsewhere.add(100, 120);
     elsewhere.run(500);
@@ -351,9 +331,12 @@ class VouchTest {
     b.restore(elsewhere.node(2).backUp());
     b.start();
 
-    assertThatThrownBy(() -> cluster.run(5_000)).hasMessageContaining("ran on another network");
-    b.cutPower();
-    assertThatThrownBy(b::start).hasMessageContaining("ran on another network");
+    for (int start = 0; start < 2; start++) {
+      cluster.run(5_000);
+      assertThat(b.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.RIVALS);
+      b.cutPower();
+      b.start();
+    }
 
     cluster.add(5, 10);
     List.of(a, c).forEach(cluster::assertComplete);

@@ -150,6 +150,7 @@ public final class ReplicaHost {
     listenUnlessLogHasGap(
         Peers.Topic.PULSE,
         (from, bytes) -> replicas.ticks().pulses().hear(from, Pulse.decode(bytes)));
+    listenUnlessLogHasGap(Peers.Topic.HISTORY, replicas.histories()::receive);
     listenUnlessLogHasGap(Peers.Topic.DISK_WORD, replicas.witness()::receive);
     listenUnlessLogHasGap(Peers.Topic.SNAPSHOT, this::receiveSnapshot);
     listenUnlessLogHasGap(Peers.Topic.SNAPSHOT_ORDER, this::receiveOrder);
@@ -182,8 +183,7 @@ public final class ReplicaHost {
     // The timer skips what it has missed, which would stretch every timeout on a starved node.
     long now = Math.floorDiv(host.nanos(), TICK_NANOS);
     for (int due = Math.clamp(now - clockTicks, 1, Raft.MAX_TICKS_PER_TURN); due > 0; due--) {
-      replicas.ticks().tick();
-      replicas.witness().tick();
+      replicas.tick();
     }
     clockTicks = now;
     if (ticksToHearLeaders > 0 && !checkpointer.logHasGap()) {
@@ -271,12 +271,12 @@ public final class ReplicaHost {
 
   /** Until a peer has answered, the folder may have run in a copy of the cluster. */
   public boolean mayBeFromATrial() {
-    return replicas.witness().mayBeFromATrial();
+    return replicas.histories().mayBeFromATrial();
   }
 
   /** Either such a peer's folder or this one may have run in a copy of the cluster. */
   public List<Long> peersOfAnotherHistory() {
-    return replicas.witness().peersOfAnotherHistory().stream().sorted().toList();
+    return replicas.histories().rivals();
   }
 
   public List<ReplicaView> views() {
@@ -430,7 +430,9 @@ public final class ReplicaHost {
     if (replica != null
         && state != null
         && replica.raft().leader() == Raft.NOBODY
-        && state.config().generation() < generation) {
+        && state.config().generation() < generation
+        // It is the evidence that this node's records have another history.
+        && !replicas.histories().isDisputed(replica)) {
       // An old disk that asks must still learn of the voters that this replica knew.
       replicas.drop(replica, replica.raft().appliedMembership());
     }

@@ -3,12 +3,6 @@ package io.tallyhall.replication.local;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.replication.persistence.DiskMark;
-import io.tallyhall.replication.persistence.RunHistory.Stamp;
-import io.tallyhall.replication.persistence.RunHistory.Verdict;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What one node tells another about their disks.
@@ -16,59 +10,29 @@ import org.jspecify.annotations.Nullable;
  * @param mine for the receiver to remember, in place of the last
  * @param yours what the sender remembers of the receiver
  * @param recalled the sender has {@code yours} from its own disk, and did not hear it in this run
- * @param weighedRun of the stamp that the receiver last said it remembers of the sender
- * @param verdict what the sender's disk knows of that stamp
- * @param asksAboutOthers the sender wants {@code others} in the words that it gets
- * @param others what the sender remembers of third nodes, if it was asked
  */
-record DiskWord(
-    DiskMark mine,
-    DiskMark yours,
-    boolean recalled,
-    long weighedRun,
-    Verdict verdict,
-    boolean asksAboutOthers,
-    @Nullable Map<Long, List<Stamp>> others) {
-
-  /** Whether the sender knows the receiver's run in which that mark's last was first heard of. */
-  boolean knowsWitnessRunOf(DiskMark mark) {
-    return yours.stamps().stream().anyMatch(one -> one.run() == mark.heardIn());
-  }
-
-  byte[] encode() {
-    ByteWriter out =
-        yours
-            .write(mine.write(new ByteWriter()))
-            .bool(recalled)
-            .fixed64(weighedRun)
-            .u8(verdict.ordinal())
-            .bool(asksAboutOthers)
-            .bool(others != null);
-    if (others != null) {
-      out.list(
-          others.entrySet(),
-          (one, to) -> to.fixed64(one.getKey()).list(one.getValue(), Stamp::write));
-    }
-    return out.toArray();
+record DiskWord(DiskMark mine, DiskMark yours, boolean recalled) {
+  /**
+   * A node of release 0.5.0 recovers only with a peer that has weighed the last run that it recalls
+   * of that peer, and has said what it knows of third nodes. This finds no fault, and knows
+   * nothing.
+   */
+  byte[] encode(long recalledRun) {
+    ByteWriter out = yours.write(mine.write(new ByteWriter())).bool(recalled);
+    return out.fixed64(recalledRun).u8(0).bool(false).bool(true).varint(0).toArray();
   }
 
   static DiskWord decode(byte[] bytes) {
     var in = new ByteReader(bytes);
-    return new DiskWord(
-        DiskMark.read(in),
-        DiskMark.read(in),
-        in.bool(),
-        in.fixed64(),
-        in.oneOf(Verdict.values()),
-        in.bool(),
-        in.bool() ? readOthers(in) : null);
+    return new DiskWord(DiskMark.read(in), DiskMark.read(in), in.bool());
   }
 
-  private static Map<Long, List<Stamp>> readOthers(ByteReader in) {
-    Map<Long, List<Stamp>> others = new TreeMap<>();
-    for (int left = in.count(); left > 0; left--) {
-      others.put(in.fixed64(), in.list(Stamp::read));
-    }
-    return others;
+  /** The run for the answer to that word to name; 0 unless it comes from release 0.5.0. */
+  static long recalledRun(byte[] bytes) {
+    var in = new ByteReader(bytes);
+    long[] last = {0};
+    DiskMark.read(in);
+    DiskMark.read(in, run -> last[0] = run);
+    return last[0];
   }
 }

@@ -48,6 +48,8 @@ public final class LocalReplica implements Replica, RaftHost {
 
     void snapshotNeeded(long group, long node);
 
+    void leaderContradicts(long node);
+
     /**
      * A snapshot skipped splits that took these positions.
      *
@@ -97,6 +99,9 @@ public final class LocalReplica implements Replica, RaftHost {
   /** Whether the log has its {@link RecoveryMarks mark}. */
   boolean isMarkedRecovered;
 
+  /** The commit index that the log shows; see {@link CommitNotes}. */
+  long notedIndex;
+
   /** What it had applied when it last resigned for want of records to send. */
   private long strandedAtIndex = -1;
 
@@ -111,6 +116,7 @@ public final class LocalReplica implements Replica, RaftHost {
     this.owner = owner;
     this.raft = Raft.start(group, host.self(), start, this, host.environment().random());
     this.markedIndex = raft.lastIndex();
+    this.notedIndex = raft.committed();
   }
 
   @Override
@@ -239,8 +245,13 @@ public final class LocalReplica implements Replica, RaftHost {
   }
 
   @Override
-  public boolean readFullSizes() {
-    return host.peers().allReadFullSizes();
+  public boolean readSignatures() {
+    return host.peers().allReadFormat6();
+  }
+
+  @Override
+  public void leaderContradicts(long node) {
+    owner.leaderContradicts(node);
   }
 
   @Override
@@ -384,6 +395,9 @@ public final class LocalReplica implements Replica, RaftHost {
 
   /** Jumps to a snapshot whose file and records are synced. False if it is of no use any more. */
   public boolean install(long snapshot, SnapshotHeader header, AppliedState restored) {
+    if (raft.isRefutedBy(header.last(), header.history())) {
+      return false;
+    }
     // A split that is only in this log may be its children's last copy: apply it, do not skip it.
     header.config().splits().forEach(drive()::learnCommitted);
     while (holdsSplit(raft.committed())) {
@@ -391,7 +405,7 @@ public final class LocalReplica implements Replica, RaftHost {
     }
     Bounds before = positions();
     boolean areNew = hasAppliedAllOlderSplits();
-    if (!drive().install(header.last(), header.membership())) {
+    if (!drive().install(header.last(), header.membership(), header.history())) {
       return false;
     }
     if (before != null && !before.equals(restored.bounds())) {
@@ -422,6 +436,7 @@ public final class LocalReplica implements Replica, RaftHost {
             raft.vote(),
             applied,
             raft.appliedMembership(),
+            raft.appliedHistory(),
             raft.entriesAfter(applied.index()).stream()
                 .filter(e -> e.index() <= raft.stored())
                 .toList(),
@@ -447,7 +462,8 @@ public final class LocalReplica implements Replica, RaftHost {
   @Override
   public long write(Entry entry) {
     preview(entry);
-    return writeRecord(new Appended(group, entry, Math.min(raft.committed(), entry.index() - 1)));
+    notedIndex = Math.min(raft.committed(), entry.index() - 1);
+    return writeRecord(new Appended(group, entry, notedIndex));
   }
 
   @Override
@@ -457,6 +473,7 @@ public final class LocalReplica implements Replica, RaftHost {
 
   @Override
   public long writeCommitted(long index) {
+    notedIndex = index;
     return writeRecord(new Committed(group, index));
   }
 

@@ -28,7 +28,7 @@ public final class RaftInbox implements Peers.Listener {
 
   @Override
   public void receive(long from, byte[] frame, int offset, int length) {
-    if (isDeaf.getAsBoolean()) {
+    if (isDeaf.getAsBoolean() || !replicas.histories().admits(from)) {
       return;
     }
     RaftEnvelope envelope = RaftEnvelope.read(new ByteReader(frame, offset, length));
@@ -42,7 +42,9 @@ public final class RaftInbox implements Peers.Listener {
       return;
     }
     LocalReplica replica = replicas.get(envelope.group());
-    if (message.unwrapped() instanceof Message.Append append && !takes(replica, from, append)) {
+    if (message.unwrapped() instanceof Message.Append append
+        && !append.entries().isEmpty()
+        && !host.room().takesEntries(replica)) {
       return;
     }
     if (replica != null) {
@@ -50,11 +52,6 @@ public final class RaftInbox implements Peers.Listener {
     } else {
       receiveForNoReplica(envelope, new EarlyMessages.Held(from, message, length));
     }
-  }
-
-  private boolean takes(@Nullable LocalReplica replica, long leader, Message.Append append) {
-    return (append.entries().isEmpty() || host.room().takesEntries(replica))
-        && (replica == null || replicas.witness().mayFollow(replica, leader));
   }
 
   private void receiveForNoReplica(RaftEnvelope envelope, EarlyMessages.Held held) {

@@ -14,7 +14,8 @@ final class ReplicaQueue {
   enum Purpose {
     STEP,
     FINISH,
-    RECOUNT
+    RECOUNT,
+    NOTE_COMMIT
   }
 
   private final Queue<LocalReplica> replicas = new ArrayDeque<>();

@@ -14,7 +14,6 @@ import io.tallyhall.replication.persistence.Checkpoint;
 import io.tallyhall.replication.persistence.DamagedGroups;
 import io.tallyhall.replication.persistence.RecoveredReplica;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Dropped;
-import io.tallyhall.replication.persistence.ReplicaLogRecord.FoundForked;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.FoundOld;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Repaired;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.SplitApplied;
@@ -67,10 +66,11 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   private final SnapshotRequests snapshotRequests;
   private final DamagedGroups damage;
   private final Testimony testimony;
+  private final HistoryCheck histories;
   private final DiskWitness witness;
+  private final CommitNotes commitNotes;
   private final RecoveryMarks marks;
   private long lastOwner;
-  private boolean forked;
 
   public ReplicaRegistry(
       HostContext host,
@@ -85,8 +85,10 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     this.tombstones = replay.tombstones();
     this.damage = replay.damage();
     this.testimony = replay.testimony();
-    this.witness = new DiskWitness(host, this, testimony);
-    views.findRivalsBy(witness::isRival);
+    this.histories = new HistoryCheck(host, this);
+    this.witness = new DiskWitness(host, this, histories, testimony);
+    this.commitNotes = new CommitNotes(host);
+    views.findRivalsBy(histories::rivalsOf);
     this.marks = new RecoveryMarks(host);
     long lineage = host.replicaLog().lineage();
     int resumed = 0;
@@ -163,6 +165,17 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     return damage;
   }
 
+  public HistoryCheck histories() {
+    return histories;
+  }
+
+  public void tick() {
+    ticks.tick();
+    histories.tick();
+    witness.tick();
+    commitNotes.tick();
+  }
+
   public DiskWitness witness() {
     return witness;
   }
@@ -190,7 +203,13 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
       replica.previewUnapplied();
     }
     witness.noteStart(tombstones);
+    histories.noteStart();
     ticks.queueSearches();
+  }
+
+  /** So that the views which have changed are reported. */
+  void stepAll() {
+    byGroup.values().forEach(toStep::add);
   }
 
   /** Has every replica's view reported in the next step. */
@@ -225,9 +244,8 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     }
     ticks.stepped(replica);
     witness.stepped(replica);
-    if (replica.raft().isForked()) {
-      stopAsForked(replica.group());
-    }
+    histories.stepped(replica);
+    commitNotes.stepped(replica);
     Membership removedBy = replica.raft().removedBy();
     if (endsTurn && removedBy != null && (replica.state() == null || !replica.hasUnapplied())) {
       drop(replica, removedBy);
@@ -255,22 +273,6 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
       noteRepaired(empty.group());
       empty.drive().wasNeverDamaged();
     }
-  }
-
-  /** The next elections erase the evidence, so a restart must find the verdict. */
-  void stopAsForked(long group) {
-    if (forked) {
-      return;
-    }
-    forked = true;
-    if (host.peers().allRead(Peers.Topic.DISK_WORD)) {
-      host.replicaLog().write(new FoundForked(group));
-    }
-    host.replicaLog()
-        .whenDurable(
-            () -> {
-              throw new UncheckedIOException(StartupReplay.forked(group));
-            });
   }
 
   private void noteRepaired(long group) {
@@ -446,6 +448,11 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     scratch.clear();
     envelope.write(scratch);
     host.peers().send(node, Peers.Topic.RAFT, scratch.array(), scratch.size());
+  }
+
+  @Override
+  public void leaderContradicts(long node) {
+    histories.compareAgain(node);
   }
 
   @Override

@@ -159,11 +159,6 @@ public final class ReplicaTicks implements Pulses.Host<LocalReplica> {
   }
 
   @Override
-  public boolean peersReadPulses() {
-    return host.peers().allRead(Peers.Topic.PULSE);
-  }
-
-  @Override
   public void send(long node, Pulse pulse) {
     host.peers().send(node, Peers.Topic.PULSE, pulse.encode());
   }

@@ -8,21 +8,21 @@ import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.persistence.DamagedGroups;
 import io.tallyhall.replication.state.AppliedState;
 import java.util.List;
-import java.util.function.LongPredicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Describes replicas, and tells the listener when a description changes. */
 public final class ReplicaViews {
   private final DamagedGroups damage;
   private @Nullable ReplicaListener listener;
-  private LongPredicate isRival = _ -> false;
+  private Function<LocalReplica, List<Long>> rivalsOf = _ -> List.of();
 
   public ReplicaViews(DamagedGroups damage) {
     this.damage = damage;
   }
 
-  void findRivalsBy(LongPredicate isRival) {
-    this.isRival = isRival;
+  void findRivalsBy(Function<LocalReplica, List<Long>> rivalsOf) {
+    this.rivalsOf = rivalsOf;
   }
 
   public void listen(ReplicaListener listener) {
@@ -35,7 +35,8 @@ public final class ReplicaViews {
     Membership members = state == null ? Membership.NONE : raft.appliedMembership();
     RecoveryWait wait = raft.recoveryWait();
     List<Long> awaited = wait == null ? List.of() : wait.nodes();
-    List<Long> rivals = wait == null ? List.of() : awaited.stream().filter(isRival::test).toList();
+    List<Long> rivals =
+        wait == null && replica.hasUsableLeader() ? List.of() : rivalsOf.apply(replica);
     return new ReplicaView(
         replica.group(),
         state == null ? null : state.bounds(),

@@ -1,6 +1,7 @@
 package io.tallyhall.replication.persistence;
 
 import io.tallyhall.raft.Entry;
+import io.tallyhall.raft.History;
 import io.tallyhall.raft.LogId;
 import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.RaftStart;
@@ -21,6 +22,7 @@ public final class RecoveredReplica {
   private Vote vote;
   private LogId applied;
   private Membership appliedMembership;
+  private History appliedHistory;
   private long committed;
 
   /** The lineage in which it last recovered, or 0. */
@@ -33,6 +35,7 @@ public final class RecoveredReplica {
     this.vote = start.vote();
     this.applied = start.base();
     this.appliedMembership = start.membership();
+    this.appliedHistory = start.history();
     this.committed = start.committed();
   }
 
@@ -63,7 +66,8 @@ public final class RecoveredReplica {
   }
 
   public RaftStart start() {
-    return RaftStart.restarted(vote, applied, appliedMembership, List.copyOf(unapplied), committed);
+    return RaftStart.restarted(
+        vote, applied, appliedMembership, appliedHistory, List.copyOf(unapplied), committed);
   }
 
   public boolean hasRecoveredIn(long lineage) {
@@ -100,6 +104,7 @@ public final class RecoveredReplica {
       }
       children = state.apply(entry, null);
       applied = entry.id();
+      appliedHistory = appliedHistory.after(entry);
       if (entry.kind() == Entry.MEMBERSHIP) {
         appliedMembership = entry.membership();
       }

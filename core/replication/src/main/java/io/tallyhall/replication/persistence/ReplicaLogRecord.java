@@ -13,7 +13,7 @@ import java.util.List;
 
 /** One event in the life of a replica, as the shared log holds it. */
 public sealed interface ReplicaLogRecord {
-  /** No group has this id. */
+  /** Release 0.5.0 put a repair of this group before some records, for 0.4.0 to skip them. */
   long NO_GROUP = -1;
 
   long group();
@@ -51,30 +51,6 @@ public sealed interface ReplicaLogRecord {
     }
   }
 
-  /** See {@link RunHistory#add}. It is of no one group. */
-  record Stamped(RunHistory.Stamp stamp, long excusedThrough) implements ReplicaLogRecord {
-    @Override
-    public long group() {
-      return Groups.DIRECTORY;
-    }
-  }
-
-  /** See {@link RunHistory#noteEcho}. It is of no one group. */
-  record Echoed(long time) implements ReplicaLogRecord {
-    @Override
-    public long group() {
-      return Groups.DIRECTORY;
-    }
-  }
-
-  /** That node enters or leaves {@link Testimony#lacking}. It is of no one group. */
-  record Lacking(long node, boolean lacks) implements ReplicaLogRecord {
-    @Override
-    public long group() {
-      return Groups.DIRECTORY;
-    }
-  }
-
   /** A peer showed that the disk was an old copy; see {@link DamagedGroups#found}. */
   record FoundOld(boolean recalled) implements ReplicaLogRecord {
     @Override
@@ -83,13 +59,13 @@ public sealed interface ReplicaLogRecord {
     }
   }
 
-  /** The replica had commits that its group never made, so the folder must not run again. */
+  /** Release 0.5.0 took the folder for a trial's, by evidence that later releases do not keep. */
   record FoundForked(long group) implements ReplicaLogRecord {}
 
   record Promised(long group, AlonePromise promise) implements ReplicaLogRecord {}
 
-  /** Releases up to 0.5.0 stored this at a clean stop. It means nothing now. */
-  record Sealed(long group) implements ReplicaLogRecord {}
+  /** A seal, or a note on the runs of this node or a peer, from a release up to 0.5.0. */
+  record Obsolete(long group) implements ReplicaLogRecord {}
 
   /** The replica needs to ask nobody after a restart that keeps this {@code LogNote#lineage}. */
   record Recovered(long group, long lineage) implements ReplicaLogRecord {}
@@ -121,7 +97,7 @@ public sealed interface ReplicaLogRecord {
       case Dropped r -> r.removedBy().write(out.u8(5).fixed64(group()));
       case Repaired _ -> out.u8(6).fixed64(group());
       case StoreSaved r -> r.version().write(out.u8(7));
-      case Sealed _ -> out.u8(8).fixed64(group());
+      case Obsolete _ -> out.u8(8).fixed64(group());
       case LifeKnown r ->
           out.u8(26)
               .fixed64(r.node())
@@ -131,21 +107,10 @@ public sealed interface ReplicaLogRecord {
               .fixed64(r.lineage());
       case Recovered r -> out.u8(20).fixed64(group()).fixed64(r.lineage());
       case FoundForked _ -> out.u8(10).fixed64(group());
-      case FoundOld r -> skippable(out).u8(9).fixed64(group()).bool(r.recalled());
-      case Lacking r -> out.u8(15).fixed64(r.node()).bool(r.lacks());
-      case Echoed r -> out.u8(16).fixed64(r.time());
-      case Promised r -> r.promise().write(skippable(out).u8(12).fixed64(group()));
-      case Stamped r -> r.stamp().write(out.u8(13).fixed64(r.excusedThrough()));
-      case Witnessed r -> r.mark().write(skippable(out).u8(11).fixed64(r.node()));
+      case FoundOld r -> out.u8(9).fixed64(group()).bool(r.recalled());
+      case Promised r -> r.promise().write(out.u8(12).fixed64(group()));
+      case Witnessed r -> r.mark().write(out.u8(11).fixed64(r.node()));
     }
-  }
-
-  /**
-   * Begins a record that may be written while a node can still go back to release 0.4.0. That takes
-   * it for the repair of a group which it does not have, and reads no further.
-   */
-  private static ByteWriter skippable(ByteWriter out) {
-    return out.u8(6).fixed64(NO_GROUP);
   }
 
   static ReplicaLogRecord read(ByteReader in) {
@@ -163,14 +128,11 @@ public sealed interface ReplicaLogRecord {
       case 5 -> new Dropped(id, Membership.read(in));
       case 6 -> id == NO_GROUP ? read(in) : new Repaired(id);
       case 7 -> new StoreSaved(new StoreVersion(id, in.varint()));
-      case 8 -> new Sealed(id);
+      case 8, 13, 15, 16 -> new Obsolete(id);
       case 9 -> new FoundOld(in.bool());
       case 10 -> new FoundForked(id);
       case 11 -> new Witnessed(id, DiskMark.read(in));
       case 12 -> new Promised(id, AlonePromise.read(in));
-      case 13 -> new Stamped(RunHistory.Stamp.read(in), id);
-      case 15 -> new Lacking(id, in.bool());
-      case 16 -> new Echoed(id);
       case 20 -> new Recovered(id, in.fixed64());
       case 26 ->
           new LifeKnown(id, new Life(in.fixed64(), in.fixed64(), in.fixed64()), in.fixed64());

@@ -14,17 +14,14 @@ import io.tallyhall.replication.PastRuns;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Appended;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Committed;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Dropped;
-import io.tallyhall.replication.persistence.ReplicaLogRecord.Echoed;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.FoundForked;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.FoundOld;
-import io.tallyhall.replication.persistence.ReplicaLogRecord.Lacking;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.LifeKnown;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.Obsolete;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Promised;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Recovered;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Repaired;
-import io.tallyhall.replication.persistence.ReplicaLogRecord.Sealed;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.SplitApplied;
-import io.tallyhall.replication.persistence.ReplicaLogRecord.Stamped;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Started;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.StoreSaved;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Voted;
@@ -143,9 +140,9 @@ public final class StartupReplay {
             + damage);
   }
 
-  public static DamagedException forked(long group) {
+  private static DamagedException forked(long group) {
     return new DamagedException(
-        "the data folder has a history that most of the replicas of range %d never had, as a copy has that ran on another network; move it away, and start with an empty one"
+        "release 0.5.0 found that this data folder has a history which most of the replicas of range %d never had, as a copy has that ran on another network; keep this folder, and start on a new one"
             .formatted(group));
   }
 
@@ -222,7 +219,7 @@ public final class StartupReplay {
     return new DamagedException(
         "node-1 and node-2 "
             + why
-            + "; put the right ones back, or empty the data folder to rejoin as a new node");
+            + "; put the right ones back, or keep this folder and start on a new one to rejoin as a new node");
   }
 
   /**
@@ -271,17 +268,13 @@ public final class StartupReplay {
       case Committed r -> replica(group).commit(r.index());
       case SplitApplied r -> split(replica(group), r);
       case LifeKnown r -> lives.put(r.node(), r);
-      case Sealed _ -> {}
+      case Obsolete _ -> {}
       case Recovered r -> replica(group).recoveredIn = r.lineage();
       case Started r -> start(r);
       case FoundForked _ -> forkedGroup = group;
       case FoundOld r -> damage.found(r.recalled());
-      case Lacking r when r.lacks() -> testimony.lacking().add(r.node());
-      case Lacking r -> testimony.lacking().remove(r.node());
-      case Echoed r -> testimony.runs().noteEcho(r.time());
       case Promised r -> testimony.promises().put(group, r.promise());
-      case Stamped r -> testimony.runs().add(r.stamp(), r.excusedThrough());
-      case Witnessed r -> testimony.marks().merge(r.node(), r.mark(), DiskMark::then);
+      case Witnessed r -> testimony.marks().put(r.node(), r.mark());
       case Repaired _ -> {
         // The record may be older than the damage that this replay has found.
         if (!lostState) {

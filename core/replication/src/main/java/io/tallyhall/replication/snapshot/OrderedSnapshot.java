@@ -125,7 +125,7 @@ final class OrderedSnapshot {
   }
 
   private long nextSource(LongToIntFunction ordersAt) {
-    if (urgent || !host.peers().allRead(Peers.Topic.SNAPSHOT_ORDER)) {
+    if (urgent) {
       return host.self();
     }
     List<Long> voters = new ArrayList<>(replica.raft().membership().voters());

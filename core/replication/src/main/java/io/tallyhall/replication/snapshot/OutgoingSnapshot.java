@@ -201,7 +201,8 @@ final class OutgoingSnapshot {
             raft.appliedMembership(),
             state.config(),
             since.index(),
-            state.machine().heapBytes());
+            state.machine().heapBytes(),
+            raft.appliedHistory());
     LOG.debug("Sending group {} at {} to {}", replica.group(), header.last(), node);
     add(Kind.HEADER, header.encode());
     image = state.machine().freeze();

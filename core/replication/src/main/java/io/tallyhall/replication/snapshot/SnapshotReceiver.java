@@ -153,7 +153,8 @@ public final class SnapshotReceiver implements IncomingSnapshot.Destination {
     if (replica == null
         || (isNewHere(replica, header) && host.room().isDraining())
         || header.recordsAfter() > recordsThrough(group)
-        || predatesLocalReplica(group, header.config())) {
+        || predatesLocalReplica(group, header.config())
+        || mixesHistories(replica, header)) {
       return false;
     }
     long index = header.last().index();
@@ -178,6 +179,21 @@ public final class SnapshotReceiver implements IncomingSnapshot.Destination {
           memory.use().budgetBytes());
     }
     return fits;
+  }
+
+  /** The import would put the records of two histories in one store. */
+  private boolean mixesHistories(LocalReplica replica, SnapshotHeader header) {
+    if (replica.raft().isRefutedBy(header.last(), header.history())) {
+      return true;
+    }
+    return replica.group() != Groups.DIRECTORY
+        && replicas.any(
+            other -> {
+              Bounds positions = other.positions();
+              return positions != null
+                  && positions.overlaps(header.config().bounds())
+                  && replicas.histories().isDisputed(other);
+            });
   }
 
   /** Its import would claim to have made whole the records of positions that it no longer owns. */

@@ -1,0 +1,293 @@
+package io.tallyhall.replication.local;
+
+import io.tallyhall.platform.Peers;
+import io.tallyhall.raft.Raft;
+import io.tallyhall.replication.local.HistoryMessage.Answer;
+import io.tallyhall.replication.local.HistoryMessage.Claim;
+import io.tallyhall.replication.local.HistoryMessage.Question;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a folder that has run in a copy of the cluster apart from the real ones.
+ *
+ * <p>A node that starts with data takes nothing from a peer until they have compared every group
+ * that both have, at the lower of their two commit indexes. Raft never commits two entries at one
+ * index, so a sound, old or damaged disk always passes. A peer that differs in one group is a
+ * <b>rival</b> in all, since the groups of a node share their key records.
+ */
+public final class HistoryCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(HistoryCheck.class);
+
+  private static final int TICKS_PER_QUESTION = 3;
+
+  /** A long question is repeated less often. */
+  private static final int CLAIMS_PER_TICK = 1_000;
+
+  /** For a peer that is silent, or a rival, which may come back on its right folder. */
+  private static final int PATIENCE = 8;
+
+  private static final int OUTSIDER_MEMORY_TICKS = 30_000 / Raft.TICK_MILLIS;
+
+  private static final long NEVER = Integer.MIN_VALUE;
+
+  private static final class Peer {
+    /** The last question that it has answered, or 0. */
+    long answered;
+
+    long run;
+
+    /** The groups in which it has committed other entries than this node. */
+    Set<Long> conflicts = Set.of();
+
+    /** Those in which this run of it is among a quorum that lacks a commit of this node. */
+    final Set<Long> disowned = new TreeSet<>();
+
+    long heardTick;
+    long askedTick = NEVER;
+
+    boolean isRival() {
+      return !conflicts.isEmpty() || !disowned.isEmpty();
+    }
+
+    boolean disputes(long group) {
+      return conflicts.contains(group) || disowned.contains(group);
+    }
+  }
+
+  private final HostContext host;
+  private final ReplicaRegistry replicas;
+  private final Map<Long, Peer> peers = new TreeMap<>();
+  private final Set<Long> rivals = new TreeSet<>();
+  private Set<Long> members = Set.of();
+
+  /** A node that starts empty has no history but the one that it is given. */
+  private boolean comparesFirst;
+
+  private long questions;
+  private int ticksPerQuestion = TICKS_PER_QUESTION;
+  private long tick;
+
+  HistoryCheck(HostContext host, ReplicaRegistry replicas) {
+    this.host = host;
+    this.replicas = replicas;
+  }
+
+  /** Before anything is heard. */
+  void noteStart() {
+    comparesFirst = host.peers().allReadFormat6() && replicas.any(one -> one.state() != null);
+    askMembers();
+    // The network may not have been up for those.
+    peers.values().forEach(peer -> peer.askedTick = NEVER);
+  }
+
+  /** Whether what that node has just sent may be heeded. */
+  boolean admits(long node) {
+    if (!comparesFirst && rivals.isEmpty()) {
+      return true;
+    }
+    Peer peer = peer(node);
+    peer.heardTick = tick;
+    if (!accepts(peer)) {
+      ask(node, peer, peer.isRival() ? PATIENCE : 1);
+    }
+    return accepts(peer);
+  }
+
+  /** As {@link #admits}, for a node that need not have spoken. */
+  boolean accepts(long node) {
+    Peer peer = peers.get(node);
+    return peer == null ? !comparesFirst : accepts(peer);
+  }
+
+  private boolean accepts(Peer peer) {
+    return !peer.isRival() && (peer.answered > 0 || !comparesFirst);
+  }
+
+  /** In order. Either such a peer's folder or this one has run in a copy of the cluster. */
+  public List<Long> rivals() {
+    return List.copyOf(rivals);
+  }
+
+  /** The rivals that keep that replica from its members, or that have another history of it. */
+  List<Long> rivalsOf(LocalReplica replica) {
+    if (rivals.isEmpty()) {
+      return List.of();
+    }
+    return rivals.stream()
+        .filter(
+            node ->
+                replica.raft().membership().contains(node) || peer(node).disputes(replica.group()))
+        .toList();
+  }
+
+  /** Whether a rival has another history of that replica, and no leader has backed this one. */
+  public boolean isDisputed(LocalReplica replica) {
+    return !rivals.isEmpty()
+        && replica.raft().leader() == Raft.NOBODY
+        && rivals.stream().anyMatch(node -> peer(node).disputes(replica.group()));
+  }
+
+  /** True until a member is found to share this node's history, and while that is disputed. */
+  public boolean mayBeFromATrial() {
+    return (!rivals.isEmpty() && replicas.any(this::isDisputed))
+        || (!members.isEmpty() && members.stream().noneMatch(this::accepts));
+  }
+
+  /** That node leads with a log that contradicts a commit here. It may merely be deposed. */
+  void compareAgain(long node) {
+    // Not from within a replica, since the question reads them all.
+    host.environment().timers().after(0, () -> ask(node, peer(node), 1));
+  }
+
+  void stepped(LocalReplica replica) {
+    for (long node : replica.raft().disownedBy()) {
+      if (peer(node).disowned.add(replica.group())) {
+        judge(node);
+      }
+    }
+  }
+
+  void tick() {
+    tick++;
+    askMembers();
+  }
+
+  private void askMembers() {
+    for (long node : members) {
+      if (!accepts(node)) {
+        ask(node, peer(node), PATIENCE);
+      }
+    }
+  }
+
+  /** Takes the nodes that now share a group with this one. */
+  void keepOnly(Set<Long> nodes) {
+    members = nodes;
+    peers
+        .entrySet()
+        .removeIf(
+            one ->
+                !nodes.contains(one.getKey())
+                    && tick - one.getValue().heardTick > OUTSIDER_MEMORY_TICKS);
+    if (rivals.retainAll(peers.keySet())) {
+      replicas.stepAll();
+    }
+  }
+
+  public void receive(long from, byte[] bytes) {
+    Peer peer = peer(from);
+    peer.heardTick = tick;
+    switch (HistoryMessage.decode(bytes)) {
+      case Question question -> {
+        Answer answer = answer(question);
+        send(from, answer);
+        if (!accepts(peer) || !answer.refuted().isEmpty()) {
+          ask(from, peer, 1);
+        }
+      }
+      case Answer answer -> {
+        if (answer.askerRun() == run() && answer.number() > peer.answered) {
+          weigh(peer, answer);
+          judge(from);
+        }
+      }
+    }
+  }
+
+  private void ask(long node, Peer peer, int patience) {
+    if (tick - peer.askedTick < (long) patience * ticksPerQuestion
+        || !host.peers().allReadFormat6()) {
+      return;
+    }
+    List<Claim> claims = new ArrayList<>();
+    for (LocalReplica replica : replicas.all()) {
+      replica.raft().marks().forEach(mark -> claims.add(new Claim(replica.group(), mark)));
+    }
+    peer.askedTick = tick;
+    ticksPerQuestion = Math.max(TICKS_PER_QUESTION, claims.size() / CLAIMS_PER_TICK);
+    send(node, new Question(run(), ++questions, claims));
+  }
+
+  private Answer answer(Question question) {
+    List<Claim> refuted = new ArrayList<>();
+    Set<Claim> earlier = new LinkedHashSet<>();
+    for (Claim claim : question.claims()) {
+      LocalReplica replica = replicas.get(claim.group());
+      if (replica == null || replica.state() == null) {
+        continue;
+      }
+      if (replica.raft().refutes(claim.mark())) {
+        refuted.add(claim);
+      } else if (replica.raft().committed() < claim.mark().entry().index()) {
+        earlier.add(new Claim(claim.group(), replica.raft().marks().getFirst()));
+      }
+    }
+    return new Answer(question.askerRun(), question.number(), run(), refuted, List.copyOf(earlier));
+  }
+
+  private void weigh(Peer peer, Answer answer) {
+    if (peer.answered > 0 && peer.run != answer.run()) {
+      peer.disowned.clear();
+    }
+    peer.answered = answer.number();
+    peer.run = answer.run();
+    peer.conflicts = new TreeSet<>();
+    answer.refuted().stream().filter(this::isCommitted).forEach(c -> peer.conflicts.add(c.group()));
+    answer.earlier().stream().filter(this::isRefuted).forEach(c -> peer.conflicts.add(c.group()));
+    if (!peer.isRival()) {
+      answer.refuted().forEach(this::dropUncommitted);
+    }
+  }
+
+  private boolean isCommitted(Claim own) {
+    LocalReplica replica = replicas.get(own.group());
+    return replica != null
+        && own.mark().entry().index() <= replica.raft().committed()
+        && !replica.raft().refutes(own.mark());
+  }
+
+  private boolean isRefuted(Claim theirs) {
+    LocalReplica replica = replicas.get(theirs.group());
+    return replica != null && replica.raft().refutes(theirs.mark());
+  }
+
+  /** A trial's tail may have a later term than the real commits, and would win an election. */
+  private void dropUncommitted(Claim own) {
+    LocalReplica replica = replicas.get(own.group());
+    if (replica != null) {
+      replica.drive().dropFrom(own.mark());
+    }
+  }
+
+  private void judge(long node) {
+    Peer peer = peer(node);
+    if (peer.isRival() ? rivals.add(node) : rivals.remove(node)) {
+      replicas.stepAll();
+      if (peer.isRival()) {
+        LOG.warn(
+            "This data folder and that of {} have different histories, so one of them has run in a copy of the cluster. The two nodes stay apart; keep both folders",
+            host.peers().nameOf(node));
+      }
+    }
+  }
+
+  private void send(long node, HistoryMessage message) {
+    host.peers().send(node, Peers.Topic.HISTORY, message.encode());
+  }
+
+  private Peer peer(long node) {
+    return peers.computeIfAbsent(node, _ -> new Peer());
+  }
+
+  private long run() {
+    return replicas.peerNodes().ownRun();
+  }
+}
