@@ -25,9 +25,9 @@
  * LEARNER_KNOWS: a voter is lost, or restarts, only while the learner has its term and every commit.
  *
  * SWAP: a learner may be promoted in joint consensus with the voter that it replaces.
- * SEAL: node 0 may stop cleanly once and restart twice, each time from the sealed disk or any other.
- * With SEAL=2 an operator may also vouch for its first restart while the seal's holder is away.
- * With SEAL=3 the holder is never asked, and the vouch waits until the seal has expired.
+ *
+ * CRASHES: that many times, any node loses what it has not synced, and restarts with its boot note.
+ * Only then is a write apart from its sync. An old disk never matches the note, so it restarts as before.
  *
  * A request and its effect on the receiver are one step. The sender may act on the reply at any
  * later time, also after the receiver's restart, which stands for delay. Loss is a step not taken.
@@ -52,8 +52,8 @@
 #ifndef SWAP
 #define SWAP 0
 #endif
-#ifndef SEAL
-#define SEAL 0
+#ifndef CRASHES
+#define CRASHES 0
 #endif
 
 #ifndef DAMAGE
@@ -64,35 +64,34 @@
 #endif
 
 #include "restart/state.pml"
+#include "restart/disk.pml"
 #include "restart/consensus.pml"
 #include "restart/recovery.pml"
 
 #define LEARNER_IS_CURRENT (!LEARNER_KNOWS \
   || (node[VOTERS].term >= node[me].term && (entry[node[VOTERS].last].path & committed) == committed))
-#define MAY_RESTART (SEAL && me == 0 -> sealed && restarts < 2 && !holderIsOwedAQuestion \
-  : !ALONE && me < OLD_DISKS && !HAS(restarted, me) && LEARNER_IS_CURRENT)
+#define MAY_RESTART (!ALONE && me < OLD_DISKS && !HAS(restarted, me) && LEARNER_IS_CURRENT)
 /* By symmetry, the lost node is either the first leader that never restarts or one other. */
 #define MAY_BE_LOST (lost == 0 && ((ALONE == 1 && me == 1) || (VOUCH && (me == OLD_DISKS || me == OLD_DISKS + 1))) \
   && LEARNER_IS_CURRENT)
 #define MAY_BE_LEFT_WITH(p) (DAMAGE != 2 || (p) == node[me].last || !HAS(entry[p].path, told))
 #define WITH_PEER(p) \
   :: d_step { p < NODES && p != me && MAY_VOTE(me, p) -> vote(me, p) } \
-  :: d_step { p < NODES && p != me && node[p].role == LEADER && RUNS(me) \
+  :: d_step { p < NODES && p != me && node[p].role == LEADER \
        && HAS(VOTERS_OF(p) | LEARNERS_OF(p), me) && node[p].term >= node[me].term -> replicate(me, p) } \
   :: d_step { p < NODES && p != me && ASKS(me) && heard[me].from[p] == 0 \
-       && ALIVE(p) && RUNS(p) -> hear(me, p) } \
+       && ALIVE(p) -> hear(me, p) } \
   :: d_step { p < NODES && p != me && MAY_HAND_OVER(me, p) -> handOver(me, p) } \
   :: d_step { p < NODES && MAY_REMOVE(me, p) -> remove(me, p) } \
   :: d_step { p < NODES && MAY_SWAP(me, p) \
        -> append(me, VOTERS_OF(me) | LEARNERS_OF(me), 0, LEARNERS_OF(me) | BIT(p)) } \
-  :: d_step { p < NODES && p != me && MAY_SEAL(me, p) -> stopCleanly(me, p) } \
   :: d_step { p <= ENTRIES && MAY_RESTART && HAS(entry[node[me].last].path, p) \
        && MAY_BE_LEFT_WITH(p) && (!KEEPS_ITS_DISK(me) || p == node[me].last) -> restart(me, p) }
 
 proctype replica(byte me) {
   end: do
   :: d_step { MAY_STAND(me) -> e = STANDS_FOR(me); stand(me, e) }
-  :: d_step { node[me].role == CANDIDATE && QUORUM(node[me].support, node[me].last) -> lead(me) }
+  :: d_step { node[me].role == CANDIDATE && QUORUM(node[me].support, node[me].last) -> sync(me); lead(me) }
   :: d_step { MAY_APPEND(me) -> append(me, VOTERS_OF(me), LEARNERS_OF(me), SWAPPING_OF(me)) }
   :: d_step { MAY_CHANGE(me) && LEARNERS_OF(me) != 0 ->
        append(me, VOTERS_OF(me) | LEARNERS_OF(me), 0, 0) }
@@ -103,13 +102,10 @@ proctype replica(byte me) {
   :: d_step { MAY_CLAIM(me) -> claim(me) }
   :: d_step { MAY_PUBLISH(me) -> publish(me) }
   :: d_step { DAMAGE == 2 && me == 0 && restarted == 0 -> told = LAST_COMMIT(node[me].last) }
-  :: d_step { SEAL == 3 && me == 0 && keepers != 0 && !holderWasCutOff -> cutOffHolder() }
-  :: d_step { SEAL == 3 && me == 0 && holderWasCutOff && !sealExpired -> expireSeal() }
   :: atomic { MAY_BE_LOST -> d_step { lose(me) }; break }
   :: d_step { MAY_RESTART && DAMAGE != 2 && !KEEPS_ITS_DISK(me) -> restart(me, 0); applySplit(me) }
-  :: d_step { SEAL && me == 0 && MAY_RESTART -> restartSealed(me) }
-  :: d_step { me == 0 && depositInFlight -> keepers = BIT(sealHolder); depositInFlight = false }
-  :: d_step { me == 0 && holderIsOwedAQuestion -> askSkippedHolder() }
+  :: d_step { CRASHES && HAS_UNSYNCED(me) -> sync(me) }
+  :: d_step { crashes < CRASHES -> crash(me) }
   :: d_step { ASKS(me) -> finishAsking(me); skip }
   WITH_PEER(0) WITH_PEER(1) WITH_PEER(2) WITH_PEER(3) WITH_PEER(4) WITH_PEER(5)
   od;
@@ -130,7 +126,7 @@ init {
     :: VOUCH == 2 -> firstLeader = 1
     fi;
     for (n : 0 .. NODES - 1) {
-      d_step { applySplit(n) };
+      d_step { applySplit(n); sync(n) };
       run replica(n)
     }
   }

@@ -57,11 +57,11 @@ inline stand(n, inTerm) {
   && RECENCY(node[c].last) >= MAX(RECENCY(node[n].last), node[n].bar))
 #define KEPT_FOR(n, c) (voteKept && (n) == handoverFrom && (c) == handoverTo \
   && node[n].term == handoverTerm && node[c].term == handoverTerm)
-#define TAKES_PART(n) (node[n].role != ASKING && node[n].role != STOPPED)
-#define RUNS(n) (node[n].role != STOPPED)
+#define TAKES_PART(n) (node[n].role != ASKING)
 
 inline vote(n, c) {
   follow(n, node[c].term);
+  sync(n);
   node[c].support = node[c].support | BIT(n)
 }
 
@@ -78,7 +78,7 @@ inline upgrade() {
 }
 
 #ifndef BROKEN_SUCCESSOR_LACKS_THE_LOG
-#define HAS_THE_LOG(p, n) (node[p].last == node[n].last)
+#define HAS_THE_LOG(p, n) (node[p].last == node[n].last && SYNCED(p) == node[n].last)
 #else
 #define HAS_THE_LOG(p, n) true
 #endif
@@ -131,7 +131,7 @@ inline append(n, newVoters, newLearners, newSwapping) {
   entry[entries].change = (SAME_MEMBERS(entries, e) -> entry[e].change : entries);
   entry[entries].previous = (SAME_MEMBERS(entries, e) -> entry[e].previous : entry[e].change);
   node[n].last = entries;
-  node[n].support = BIT(n);
+  node[n].support = (CRASHES -> UNCOUNTED : BIT(n));
   entries++
 }
 
@@ -232,6 +232,9 @@ inline replicate(n, l) {
   :: else -> node[n].last = node[l].last
   fi;
   node[n].bar = (RECENCY(node[n].last) >= node[n].bar -> 0 : node[n].bar);
+#ifndef BROKEN_PROMISE_BEFORE_THE_SYNC
+  sync(n);
+#endif
 #ifndef BROKEN_COUNTS_WHILE_ASKING
   if
   :: node[n].role != ASKING && node[l].support != 0 -> node[l].support = node[l].support | BIT(n)
@@ -246,6 +249,7 @@ inline commit(n) {
   e = node[n].last;
   assert((committed & entry[e].path) == committed || HAS(committed, e));
   committed = committed | entry[e].path;
+  ownCommit[n] = (SYNCED(n) == e -> 0 : e);
   committedInOwnTerm = committedInOwnTerm | BIT(e);
   for (i : 1 .. TERMS) {
     assert(i <= node[n].term || electedWith[i] == 0 || HAS(entry[electedWith[i] - 1].path, e))

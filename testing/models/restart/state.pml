@@ -33,7 +33,7 @@ byte committedInOwnTerm = 1;  /* the rest were committed by a later entry, in it
 #define STANDS(n, e) HAS(entry[e].voters, n)
 #define DROPPED(n, e) (!HAS(entry[SETTLED(e)].voters | entry[SETTLED(e)].learners, n))
 
-mtype = { ASKING, FOLLOWER, CANDIDATE, LEADER, STOPPED };
+mtype = { ASKING, FOLLOWER, CANDIDATE, LEADER };
 typedef Replica {
   mtype role;
   byte term;     /* it votes only in a later term, so this also stands for its vote */
@@ -62,10 +62,6 @@ bool earlierRelease = EARLIER;
 #else
 #define STANDS_FOR(n) (node[n].term + 1)
 #endif
-
-/* The seal: what node 0's disk held when it stopped, and who still keeps the value. */
-bool sealed, depositInFlight, runHasSeal, sealReturned, holderIsOwedAQuestion, holderWasCutOff, sealExpired;
-byte sealLast, sealTerm, sealHolder, keepers, restarts;
 
 /* The disks known to have lost something, and the last commit that node 0 has told its peers of. */
 byte damaged, told;

@@ -86,7 +86,12 @@ final class DiskLoss {
   private void replaceDisk(Machine victim, MemoryDisk replacement) {
     world.trace(() -> victim.name() + " gets another disk");
     struck = true;
-    victim.kill();
+    // Only without a reboot does the boot note expose an old disk.
+    if (random.chance(0.6)) {
+      victim.cutPower();
+    } else {
+      victim.kill();
+    }
     victim.replaceDisk(replacement);
   }
 

@@ -26,6 +26,7 @@ public enum Fault {
   /** A node runs for only 30 ms at a time, as seldom as every 2 s. */
   STARVED_NODE,
   PAUSE,
+  /** The machine stays up, and so keeps the boot note. */
   KILL,
   POWER_CUT,
   POWER_CUT_EVERYWHERE,

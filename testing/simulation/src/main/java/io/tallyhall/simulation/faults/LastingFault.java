@@ -69,6 +69,7 @@ public final class LastingFault {
     return switch (fault) {
       case STEADY_DELAY, STARVED_NODE -> Optional.of(slowBesideDead(fault));
       case GRACEFUL_RESTART -> Optional.of(cleanRestartsBesideDead());
+      case KILL -> Optional.of(crashesBesideDead());
       case MOVE -> bothEndsOfAMoveLost();
       case SPLIT -> splitMissedBesideDead();
       case MINORITY_SUSPENSION ->
@@ -96,7 +97,7 @@ public final class LastingFault {
     for (int left = random.pickInt(1, 2); left > 0; left--) {
       load(random.between(0, 3 * SECOND));
       Machine machine = random.pick(running);
-      // A replica that is still recovering gets no seal.
+      // A replica that is still recovering is not resumed.
       if (!world.runUntil(machine::isReady, 10 * SECOND) || !hasRecovered(machine)) {
         break;
       }
@@ -116,6 +117,33 @@ public final class LastingFault {
       }
     }
     return new Demand("clean restarts", groups(), true, () -> {});
+  }
+
+  /** Any of the survivors crash together, under load, and start again after any time. */
+  private Demand crashesBesideDead() {
+    // Their marks are synced by then.
+    world.runFor(100 * MILLI);
+    cutAMinority();
+    for (int left = random.pickInt(1, 2, 3); left > 0; left--) {
+      if (!world.runUntil(() -> running.stream().allMatch(LastingFault::hasRecovered), 10 * SECOND)) {
+        break;
+      }
+      startLoad.accept(2 * SECOND);
+      if (random.chance(0.5)) {
+        operator.split();
+      }
+      world.runFor(random.scaleBetween(MILLI, 2 * SECOND));
+      List<Machine> crashed = new ArrayList<>(random.some(running, 0.4));
+      crashed.add(random.pick(running));
+      if (crashed.stream().anyMatch(m -> m.disk().holdsRot())) {
+        break;
+      }
+      world.reached("crash beside a dead node");
+      crashed.forEach(Machine::kill);
+      world.runFor(random.scaleBetween(MILLI, 40 * SECOND));
+      crashed.forEach(Machine::start);
+    }
+    return new Demand("crashes without a reboot", groups(), true, () -> {});
   }
 
   /** As when a move's source and destination share a zone, and that zone goes down. */

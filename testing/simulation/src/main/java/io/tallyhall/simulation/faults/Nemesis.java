@@ -41,6 +41,7 @@ public final class Nemesis {
           Fault.STEADY_DELAY,
           Fault.STARVED_NODE,
           Fault.GRACEFUL_RESTART,
+          Fault.KILL,
           Fault.MOVE,
           Fault.SPLIT,
           Fault.MINORITY_SUSPENSION);
@@ -161,6 +162,10 @@ public final class Nemesis {
     Outage outage = new Outage(world, cluster, runbook, startLoad);
     if (allFaults.contains(Fault.DISK_FROM_WHEN_ALONE) && random.chance(0.4)) {
       outage.diskFromWhenAlone();
+      return true;
+    }
+    if (allFaults.contains(Fault.OLD_DISK) && random.chance(0.5)) {
+      outage.besideAnOldDisk(diskLoss.victim(anyMachine()));
       return true;
     }
     boolean rots = allFaults.contains(Fault.BIT_ROT);

@@ -1,5 +1,6 @@
 package io.tallyhall.simulation.faults;
 
+import io.tallyhall.platform.fake.MemoryDisk;
 import static io.tallyhall.simulation.world.World.SECOND;
 import static java.util.Objects.requireNonNull;
 
@@ -38,13 +39,8 @@ final class Outage {
 
   /** Of the two machines with a range's newest entries, one is damaged and the other stays away. */
   void besideDamage(Machine victim) {
-    if (victim.replicas().isEmpty() || !victim.disk().list().contains(CHECKPOINT)) {
-      return;
-    }
-    List<Long> voters = random.pick(List.copyOf(victim.replicas())).voters();
-    List<Machine> others = new ArrayList<>(running());
-    others.removeIf(machine -> machine.equals(victim) || !voters.contains(idOf(machine)));
-    if (others.size() != 2) {
+    List<Machine> others = fellowVoters(victim);
+    if (others.size() != 2 || !victim.disk().list().contains(CHECKPOINT)) {
       return;
     }
     world.reached("long outage beside damage");
@@ -63,6 +59,43 @@ final class Outage {
       victim.start();
     }
     followRunbook(running());
+  }
+
+  /** The same, but the one gets an old disk with no reboot, so only its boot note can tell. */
+  void besideAnOldDisk(Machine victim) {
+    List<Machine> others = fellowVoters(victim);
+    if (others.size() != 2) {
+      return;
+    }
+    world.reached("long outage beside an old disk");
+    Machine absent = random.pick(others);
+    others.remove(absent);
+    Runnable reconnect = cluster.isolate(others.getFirst());
+    MemoryDisk old = victim.disk().copy();
+    runUnderLoad(2 * SECOND);
+    absent.cutPower();
+    victim.kill();
+    victim.replaceDisk(old);
+    reconnect.run();
+    victim.start();
+    if (random.chance(0.5)) {
+      world.runFor(random.scaleBetween(World.MICRO, SECOND));
+      victim.kill();
+      victim.start();
+    }
+    followRunbook(running());
+  }
+
+  /** The running ones, in one of its ranges. */
+  private List<Machine> fellowVoters(Machine victim) {
+    List<Machine> others = new ArrayList<>();
+    if (!victim.replicas().isEmpty()) {
+      List<Long> voters = random.pick(List.copyOf(victim.replicas())).voters();
+      running().stream()
+          .filter(machine -> !machine.equals(victim) && voters.contains(idOf(machine)))
+          .forEach(others::add);
+    }
+    return others;
   }
 
   /** One voter of a pair is cut off during a repair, and the operator can reach only that one. */
