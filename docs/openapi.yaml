@@ -988,7 +988,13 @@ components:
       type: object
       description: Give either `node`, or `all` as true.
       additionalProperties: false
+      required: [accept_loss]
       properties:
+        accept_loss:
+          type: boolean
+          description: >-
+            Must be true. A vouch can lose acknowledged charges, if a disk is an old copy or a
+            silent node still runs.
         node: { type: string }
         all: { type: boolean }
         range:

@@ -123,7 +123,7 @@ def visit_admin(tour: Tour) -> None:
     tour.call("move", "not_found", {"range": first, "from": "node1", "to": "nobody"})
     tour.call("drain", "ok", {"node": "node1", "undo": True})
     tour.call("remove", "conflict", {"node": "node1"})
-    tour.call("vouch", "ok", {"all": True})
+    tour.call("vouch", "ok", {"all": True, "accept_loss": True})
     tour.call("createToken", "ok", {"name": "daily", "scopes": ["read"], "workspace": "w"})
     tour.call("listTokens", "ok")
     tour.call("revokeToken", "ok")

@@ -55,7 +55,11 @@ left = [wait for wait in status()["unavailable"] if wait["range"] in caught]
 for wait in left[:1]:
     say(
         "vouch --alone all the same:",
-        call("POST", "/v1/admin/vouch", {"node": "node0", "range": wait["range"], "alone": True}),
+        call(
+            "POST",
+            "/v1/admin/vouch",
+            {"node": "node0", "range": wait["range"], "alone": True, "accept_loss": True},
+        ),
     )
 say("status:", dict(waits()))
 found = audit(acknowledged, 0, 8)

@@ -21,7 +21,7 @@ for old, moved in zip(OLD, MOVED, strict=True):
     fleet.start(moved, name=f"node{old}", seeds=MOVED)
 fleet.wait_live(*MOVED)
 for old, moved in zip(OLD, MOVED, strict=True):
-    vouch = settle("POST", "/v1/admin/vouch", {"node": f"node{old}"}, moved)
+    vouch = settle("POST", "/v1/admin/vouch", {"node": f"node{old}", "accept_loss": True}, moved)
     require(vouch["status"] == "ok", f"the vouch was refused: {vouch}")
 fleet.wait_ready(*MOVED)
 first = charge_all("job", 3, amount=600)

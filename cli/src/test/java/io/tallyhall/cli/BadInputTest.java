@@ -1,5 +1,6 @@
 package io.tallyhall.cli;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -202,6 +203,13 @@ class BadInputTest {
   @Test
   void vouchingForEveryNodeMustBeSaid() {
     http.post("/v1/admin/vouch", "{}").expectInvalid("node");
+  }
+
+  @Test
+  void aVouchMustAcceptThatItCanLoseCharges() {
+    for (String more : List.of("", ",'alone':true", ",'accept_loss':false")) {
+      http.post("/v1/admin/vouch", "{'node':'node1'" + more + "}").expectInvalid("accept_loss");
+    }
   }
 
   @Test

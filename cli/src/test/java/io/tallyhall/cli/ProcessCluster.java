@@ -1,5 +1,7 @@
 package io.tallyhall.cli;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -125,6 +127,21 @@ public final class ProcessCluster implements AutoCloseable {
     ProcessHandle process = process(node);
     process.destroyForcibly();
     process.onExit().join();
+  }
+
+  /** Of all its runs. */
+  public String log(int node) throws IOException {
+    return Files.readString(Path.of(member(node).log()));
+  }
+
+  /** SIGKILL, and the node loses its boot note as in a reboot. */
+  public void cutPower(int node) throws IOException {
+    kill(node);
+    Matcher note =
+        Pattern.compile("The boot note is (.+)").matcher(log(node));
+    while (note.find()) {
+      Files.deleteIfExists(Path.of(note.group(1)));
+    }
   }
 
   /** SIGTERM. */

@@ -150,7 +150,8 @@ class RemoteCommandsTest {
         .contains(to);
     assertThat(run("drain node4 --wait").ok()).contains("drained");
     run("remove node4").ok();
-    run("vouch node1").ok();
+    assertThat(run("vouch node1").err()).contains("charges can be lost", "--accept-loss");
+    run("vouch node1 --accept-loss").ok();
     assertThat(run("nodes").ok()).contains("node3").doesNotContain("node4");
     assertThat(run("status").ok()).contains("3 of 3 up");
   }

@@ -68,11 +68,11 @@ class RunbookTest {
       chargeAndCheck(cluster.http(0));
 
       cluster.kill(2);
-      cluster.kill(1);
+      cluster.cutPower(1);
       cluster.restart(1);
       ProcessCluster.await(
           "status advises it", () -> run(cluster, "status").out().contains("vouch node2"));
-      run(cluster, "vouch node2").ok();
+      run(cluster, "vouch node2 --accept-loss").ok();
       ProcessCluster.await("all ranges decide", () -> run(cluster, "status").code() == 0);
       chargeAndCheck(cluster.http(0));
 

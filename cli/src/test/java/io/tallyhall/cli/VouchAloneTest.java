@@ -30,14 +30,14 @@ class VouchAloneTest {
       String range =
           http.get("/v1/admin/ranges?workspace=" + workspace).json().at("/ranges/0/id").asText();
       // Only this range: the node may also be a learner in one that has lost its majority.
-      assertThat(CommandResult.against(url, "vouch %s --range %s".formatted(name, range)).ok())
+      assertThat(CommandResult.against(url, "vouch %s --range %s --accept-loss".formatted(name, range)).ok())
           .startsWith("nothing changed");
       byte[] lookup =
           "{\"workspace\":\"%s\",\"key\":\"before\"}".formatted(workspace).getBytes(UTF_8);
       ProcessCluster.await(
           "the range has stopped", () -> http.once("POST", "/v1/lookup", lookup).code() > 500);
 
-      String advised = "vouch %s --range %s --alone".formatted(name, range);
+      String advised = "vouch %s --range %s --alone --accept-loss".formatted(name, range);
       ProcessCluster.await(
           "status advises it", () -> CommandResult.against(url, "status").out().contains(advised));
 

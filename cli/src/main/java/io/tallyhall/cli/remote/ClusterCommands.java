@@ -131,7 +131,7 @@ public final class ClusterCommands {
         return name;
       }
       String alone = advice.path("alone").asBoolean() ? " --alone" : "";
-      return "%s: tallyhall vouch %s --range %d%s"
+      return "%s: tallyhall vouch %s --range %d%s --accept-loss"
           .formatted(name, advice.path("node").asText(), range, alone);
     }
 
@@ -307,9 +307,12 @@ public final class ClusterCommands {
       name = "vouch",
       description = {
         "Lets NODE stop waiting for nodes that are lost for good. Says what changed.",
-        "If its own disk is an old copy as well, acknowledged charges can be lost."
+        Vouch.RISK
       })
   public static final class Vouch extends RemoteCommand {
+    static final String RISK =
+        "Acknowledged charges can be lost, if its disk is an old copy or a silent node still runs.";
+
     @Parameters(arity = "0..1", paramLabel = "NODE")
     @Nullable String node;
 
@@ -327,16 +330,22 @@ public final class ClusterCommands {
         description = "NODE is one of the range's two voters, and goes on without the other.")
     boolean alone;
 
+    @Option(names = "--accept-loss", description = "Required. You accept that risk.")
+    boolean acceptLoss;
+
     @Override
     JsonNode ask(Api api) throws IOException {
       if (all == (node != null)) {
         throw new IllegalArgumentException("give either a NODE or --all");
+      } else if (!acceptLoss) {
+        throw new IllegalArgumentException(
+            RISK + " Bring the missing nodes back, or add --accept-loss");
       }
       var body = all ? Api.body().put("all", true) : Api.body().put("node", node);
       if (range != null) {
         body.put("range", range);
       }
-      return change(api, "vouch", body.put("alone", alone));
+      return change(api, "vouch", body.put("alone", alone).put("accept_loss", true));
     }
 
     @Override

@@ -106,17 +106,22 @@ final class AdminEndpoints {
 
   /** Vouching for every node must be explicit, so that a missing field cannot cause it. */
   private static AdminRequest vouch(JsonFields body) {
-    if (body.only("node", "all", "alone", "range").flag("all") == body.has("node")) {
+    if (body.only("node", "all", "alone", "range", "accept_loss").flag("all") == body.has("node")) {
       throw new InvalidRequestException("give either node, or all as true");
     }
     String node = body.optionalText("node");
     Long range = body.has("range") ? body.whole("range", 0, Rules.MAX_AMOUNT) : null;
-    if (!body.flag("alone")) {
-      return new AdminRequest.Vouch(node, range);
-    } else if (node == null) {
+    boolean alone = body.flag("alone");
+    if (alone && node == null) {
       throw new InvalidRequestException("alone needs a node, and cannot go with all");
+    } else if (!body.flag("accept_loss")) {
+      throw new InvalidRequestException(
+          "accept_loss must be true: a vouch can lose acknowledged charges, if a disk is an old copy"
+              + " or a silent node still runs. Bringing the missing nodes back loses nothing");
     }
-    return new AdminRequest.VouchAlone(node, range);
+    return alone && node != null
+        ? new AdminRequest.VouchAlone(node, range)
+        : new AdminRequest.Vouch(node, range);
   }
 
   private static long stallMs(JsonFields body) {

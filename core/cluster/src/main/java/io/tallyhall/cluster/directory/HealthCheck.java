@@ -502,7 +502,8 @@ public final class HealthCheck {
 
   private AdminReply.Wait advise(
       RangeDescriptor group, List<Long> nodes, String text, long vouchFor, boolean alone) {
-    return waitOf(group, nodes, text, new AdminReply.Advice(names.apply(vouchFor), alone));
+    var advice = new AdminReply.Advice(names.apply(vouchFor), alone);
+    return waitOf(group, nodes, text + ", which can lose charges", advice);
   }
 
   /** The text may name the nodes, the one to vouch for, and how to bring the nodes back. */
