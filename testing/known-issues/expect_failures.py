@@ -19,7 +19,6 @@ LONGEST_SECONDS = 1_200
 
 # The rest take up to 15 minutes each, or need a quiet machine.
 QUICK = [
-    "old-disk-with-no-witness",
 ]
 # These do not show in every run.
 RACES = {

@@ -101,7 +101,8 @@ class OperationsTest {
       http.header("Tallyhall-Ticket", ticket).send("DELETE", limit, "").expect(200, "ok");
 
       String node = http.get("/v1/admin/nodes").text("/nodes/0/name");
-      byte[] body = ("{\"node\":\"" + node + "\",\"accept_loss\":true}").getBytes(StandardCharsets.UTF_8);
+      byte[] body =
+          ("{\"node\":\"" + node + "\",\"accept_loss\":true}").getBytes(StandardCharsets.UTF_8);
       http.once("POST", "/v1/admin/vouch", body).expect(428, "invalid");
     }
   }

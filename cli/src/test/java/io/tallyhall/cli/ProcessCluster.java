@@ -1,7 +1,5 @@
 package io.tallyhall.cli;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -20,6 +18,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -137,8 +137,7 @@ public final class ProcessCluster implements AutoCloseable {
   /** SIGKILL, and the node loses its boot note as in a reboot. */
   public void cutPower(int node) throws IOException {
     kill(node);
-    Matcher note =
-        Pattern.compile("The boot note is (.+)").matcher(log(node));
+    Matcher note = Pattern.compile("The boot note is (.+)").matcher(log(node));
     while (note.find()) {
       Files.deleteIfExists(Path.of(note.group(1)));
     }

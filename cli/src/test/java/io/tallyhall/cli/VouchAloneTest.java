@@ -30,7 +30,9 @@ class VouchAloneTest {
       String range =
           http.get("/v1/admin/ranges?workspace=" + workspace).json().at("/ranges/0/id").asText();
       // Only this range: the node may also be a learner in one that has lost its majority.
-      assertThat(CommandResult.against(url, "vouch %s --range %s --accept-loss".formatted(name, range)).ok())
+      assertThat(
+              CommandResult.against(url, "vouch %s --range %s --accept-loss".formatted(name, range))
+                  .ok())
           .startsWith("nothing changed");
       byte[] lookup =
           "{\"workspace\":\"%s\",\"key\":\"before\"}".formatted(workspace).getBytes(UTF_8);

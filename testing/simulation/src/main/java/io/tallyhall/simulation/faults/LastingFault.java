@@ -125,7 +125,8 @@ public final class LastingFault {
     world.runFor(100 * MILLI);
     cutAMinority();
     for (int left = random.pickInt(1, 2, 3); left > 0; left--) {
-      if (!world.runUntil(() -> running.stream().allMatch(LastingFault::hasRecovered), 10 * SECOND)) {
+      if (!world.runUntil(
+          () -> running.stream().allMatch(LastingFault::hasRecovered), 10 * SECOND)) {
         break;
       }
       startLoad.accept(2 * SECOND);

@@ -1,6 +1,5 @@
 package io.tallyhall.simulation.faults;
 
-import io.tallyhall.platform.fake.MemoryDisk;
 import static io.tallyhall.simulation.world.World.SECOND;
 import static java.util.Objects.requireNonNull;
 
