@@ -194,6 +194,7 @@ public final class Restore {
     boolean loads = begin(target, map);
     boolean finishedBefore = !loads && target.isOpen();
     if (loads) {
+      new RestoreLayout(cluster, map, progress).fit(backup);
       ImageMerger merger = new ImageMerger(plan.input());
       backup.merge(merger, "loaded", target::loadMerged);
       for (LostKeys keys : merger.lostKeys()) {

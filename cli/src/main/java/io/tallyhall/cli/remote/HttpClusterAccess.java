@@ -176,6 +176,7 @@ final class HttpClusterAccess implements ClusterAccess {
     body.setAll(JSON.<ObjectNode>valueToTree(request));
     boolean slow =
         request instanceof BackupRequest.Open
+            || request instanceof BackupRequest.Move
             || request instanceof BackupRequest.Read
             || request instanceof BackupRequest.Scan;
     Map<String, String> meant = Map.of("Tallyhall-Cluster", Long.toString(cluster()));

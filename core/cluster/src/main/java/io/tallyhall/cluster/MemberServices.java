@@ -3,6 +3,7 @@ package io.tallyhall.cluster;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.directory.DirectoryService;
+import io.tallyhall.cluster.directory.RestoreMark;
 import io.tallyhall.cluster.gossip.AddressDiscovery;
 import io.tallyhall.cluster.gossip.DescriptorPublisher;
 import io.tallyhall.cluster.gossip.Heartbeats;
@@ -341,7 +342,8 @@ final class MemberServices {
     report();
     placing.failureDetector.tick();
     placing.handover.stepAsideUnless(base.agreedClock.mayLeadBy());
-    if (placing.placement.tick(departure(), readiness.isStopping())) {
+    boolean restoring = RestoreMark.isUnfinished(base.settings.current().values());
+    if (placing.placement.tick(departure(), readiness.isStopping(), restoring)) {
       reporter.reportSooner();
     }
   }

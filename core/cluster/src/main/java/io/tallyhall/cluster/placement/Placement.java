@@ -49,7 +49,7 @@ public final class Placement {
   }
 
   /** Call a few times a second. Returns whether this node needs more places for its replicas. */
-  public boolean tick(Departure departure, boolean stopping) {
+  public boolean tick(Departure departure, boolean stopping, boolean restoring) {
     boolean leaving = departure != Departure.NONE;
     site.meter().setDraining(departure == Departure.DRAINING);
     site.host().room().setDraining(departure == Departure.DRAINING);
@@ -72,7 +72,8 @@ public final class Placement {
       splitPolicy.tick();
       regrouper.tick();
     }
-    boolean balancing = settings.balance() && !leaving && !stopping;
+    // A restore has placed the ranges by their keys, which balancing does not weigh.
+    boolean balancing = settings.balance() && !leaving && !stopping && !restoring;
 
     return balancer.tick(balancing) || wanting;
   }

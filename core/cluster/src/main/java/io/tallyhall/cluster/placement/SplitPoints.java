@@ -22,6 +22,17 @@ public final class SplitPoints {
     return points;
   }
 
+  /** Those points, and the edges of each workspace that one of them lies within. */
+  public static List<Position> withEdges(Collection<Position> points) {
+    List<Position> all = new ArrayList<>(points);
+    points.stream()
+        .filter(point -> !point.equals(point.firstOfWorkspace()))
+        .map(Position::firstOfWorkspace)
+        .distinct()
+        .forEach(home -> all.addAll(spread(home, 1)));
+    return all;
+  }
+
   /** The points that cut a slice of one workspace into equal parts. */
   static List<Position> evenly(Bounds slice, int ways) {
     long span = slice.last().keyHigh() - slice.first().keyHigh();
@@ -36,7 +47,7 @@ public final class SplitPoints {
   }
 
   /** Those that would really divide the range, in order, and no more than fit in one entry. */
-  static List<Position> inside(Bounds range, Collection<Position> points) {
+  public static List<Position> inside(Bounds range, Collection<Position> points) {
     return points.stream()
         .filter(point -> range.contains(point) && !point.equals(range.first()))
         .distinct()

@@ -50,6 +50,17 @@ public sealed interface BackupReply {
       boolean damaged,
       boolean lostKeys) {}
 
+  /**
+   * Where a node is, and the ranges that it leads.
+   *
+   * @param takesReplicas false if it drains, is behind, or belongs to a single cluster
+   */
+  record Layout(String zone, String host, boolean takesReplicas, List<LedRange> led)
+      implements BackupReply {}
+
+  /** {@code voters} are names. */
+  record LedRange(long range, Bounds bounds, List<String> voters) {}
+
   /** The range's entries up to {@code index} hold all that it acknowledged before the call. */
   record Barrier(long range, long index) implements BackupReply {}
 

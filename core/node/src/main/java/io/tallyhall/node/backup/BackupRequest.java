@@ -4,6 +4,7 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.cluster.directory.RestoreMark;
 import io.tallyhall.ledger.Command;
+import java.util.List;
 
 /**
  * A call to one particular node. Each may be repeated. In snake case, each is its own JSON body.
@@ -50,6 +51,15 @@ public sealed interface BackupRequest {
    * @param command a {@link Command.Restore}, as it stands in the log
    */
   record Restore(byte[] command) implements BackupRequest {}
+
+  /** Answered by {@link BackupReply.Layout}. */
+  record Layout() implements BackupRequest {}
+
+  /** For a range's leader; answered by {@link BackupReply.Done} once the split is proposed. */
+  record Cut(long range, List<Position> points) implements BackupRequest {}
+
+  /** Moves a replica between the named nodes; answered by {@link BackupReply.Done} once it has. */
+  record Move(long range, String from, String to) implements BackupRequest {}
 
   /** Tells the whole cluster how far a restore is; answered by {@link BackupReply.Done}. */
   record Mark(long restore, RestoreMark step) implements BackupRequest {}

@@ -59,6 +59,7 @@ public final class BackupService {
   private final ReplicaHost host;
   private final RangeService ranges;
   private final RecordStore records;
+  private final LayoutService layout;
   private final Map<Long, ReplicaExport> exports = new HashMap<>();
   private final Set<Long> recentlyRead = new HashSet<>();
 
@@ -73,6 +74,7 @@ public final class BackupService {
     this.host = host;
     this.ranges = ranges;
     this.records = records;
+    this.layout = new LayoutService(cluster, host);
   }
 
   /** Replies exactly once. */
@@ -90,6 +92,9 @@ public final class BackupService {
         reply.accept(new BackupReply.Done());
       }
       case BackupRequest.Restore restore -> restore(restore.command(), reply);
+      case BackupRequest.Layout _ -> reply.accept(layout.layout());
+      case BackupRequest.Cut cut -> reply.accept(layout.cut(cut));
+      case BackupRequest.Move move -> layout.move(move, reply);
       case BackupRequest.Mark mark -> mark(mark, reply);
     }
   }

@@ -1,0 +1,134 @@
+package io.tallyhall.cli.backup;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.node.backup.BackupReply;
+import io.tallyhall.node.backup.BackupReply.Layout;
+import io.tallyhall.node.backup.BackupReply.LedRange;
+import io.tallyhall.node.backup.BackupRequest;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Cuts a new cluster's ranges where the backup's were cut, and spreads them over the nodes while
+ * they are empty. Keys that are loaded first stay on their nodes even if their range moves on.
+ */
+final class RestoreLayout {
+  private static final int PIECES_PER_NODE = 4;
+  private static final int AT_ONCE = 8;
+  private static final long POLL_MS = 50;
+
+  /** {@code ranges} are in order and cover every position. */
+  private record Survey(SortedMap<String, Layout> takers, List<LedRange> ranges) {
+    boolean hasSpareNodes() {
+      return ranges.stream().anyMatch(range -> range.voters().size() < takers.size());
+    }
+
+    List<Position> edges() {
+      return ranges.stream().map(range -> range.bounds().first()).toList();
+    }
+  }
+
+  private final ClusterAccess cluster;
+  private final ReplicaMap map;
+  private final ProgressLines progress;
+
+  RestoreLayout(ClusterAccess cluster, ReplicaMap map, ProgressLines progress) {
+    this.cluster = cluster;
+    this.map = map;
+    this.progress = progress;
+  }
+
+  /** It changes nothing if it is run again, or if every node has every range. */
+  void fit(BackupReader backup) throws IOException {
+    Survey first = map.retrying(_ -> survey());
+    if (!first.hasSpareNodes()) {
+      return;
+    }
+    KeyCounts keys = new KeyCounts(backup, first.edges(), progress);
+    long piece = Math.ceilDiv(keys.within(Bounds.ALL), PIECES_PER_NODE * first.takers().size());
+    List<Position> cuts = keys.cutsIntoPiecesOf(piece);
+    while (map.retrying(_ -> cutOnce(cuts))) {
+      cluster.pause(POLL_MS);
+    }
+    map.retrying(_ -> spread(keys));
+  }
+
+  /** Returns whether any cut was still to be made. One split has room for only so many. */
+  private boolean cutOnce(List<Position> cuts) throws IOException {
+    boolean anyLeft = false;
+    for (LedRange range : survey().ranges()) {
+      Bounds bounds = range.bounds();
+      List<Position> inside =
+          cuts.stream().filter(cut -> bounds.contains(cut) && !cut.equals(bounds.first())).toList();
+      if (!inside.isEmpty()) {
+        anyLeft = true;
+        var cut = new BackupRequest.Cut(range.range(), inside);
+        cluster.call(map.leader(bounds.first()).node(), cut, BackupReply.Done.class);
+      }
+    }
+    return anyLeft;
+  }
+
+  private int spread(KeyCounts keys) throws IOException {
+    Survey survey = survey();
+    if (survey.takers().isEmpty()) {
+      throw new ClusterAccess.Unavailable("no node takes replicas");
+    }
+    List<List<BackupRequest.Move>> plan =
+        Spread.of(survey.takers(), survey.ranges(), range -> keys.within(range.bounds()));
+    AtomicInteger done = new AtomicInteger();
+    cluster.forEach(
+        plan,
+        AT_ONCE,
+        moves -> {
+          for (BackupRequest.Move move : moves) {
+            cluster.call(move.to(), move, BackupReply.Done.class);
+          }
+          int moved = done.incrementAndGet();
+          progress.update(() -> "moved %d of %d ranges to make room".formatted(moved, plan.size()));
+        });
+    return plan.size();
+  }
+
+  private Survey survey() throws IOException {
+    SortedMap<String, Layout> nodes = new ConcurrentSkipListMap<>();
+    cluster.forEach(
+        cluster.nodes(),
+        AT_ONCE,
+        node -> {
+          try {
+            nodes.put(node, cluster.call(node, new BackupRequest.Layout(), Layout.class));
+          } catch (ClusterAccess.Unavailable silent) {
+            if (!map.silentNodes().contains(node)) {
+              throw silent;
+            }
+          }
+        });
+    List<LedRange> ranges =
+        nodes.values().stream()
+            .flatMap(node -> node.led().stream())
+            .sorted(Comparator.comparing(range -> range.bounds().first()))
+            .toList();
+    if (!tile(ranges)) {
+      throw new ClusterAccess.Unavailable("a range has no leader");
+    }
+    nodes.values().removeIf(node -> !node.takesReplicas());
+    return new Survey(nodes, ranges);
+  }
+
+  private static boolean tile(List<LedRange> ranges) {
+    Position next = Position.MIN;
+    for (LedRange range : ranges) {
+      if (!range.bounds().first().equals(next)) {
+        return false;
+      }
+      next = range.bounds().last().next();
+    }
+    return !ranges.isEmpty() && next.equals(Position.MIN);
+  }
+}
