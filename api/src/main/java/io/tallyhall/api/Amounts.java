@@ -123,6 +123,19 @@ public final class Amounts {
     return isEmpty() ? this : new Amounts(meters, amount.applyAsLong(meters[0], first), rest);
   }
 
+  /** On the meters of either, the greater amount. */
+  public Amounts atLeast(Amounts other) {
+    Map<String, Long> greater = toMap();
+    other.toMap().forEach((meter, amount) -> greater.merge(meter, amount, Math::max));
+    return of(greater);
+  }
+
+  public Amounts withoutZeros() {
+    Map<String, Long> some = toMap();
+    some.values().removeIf(amount -> amount == 0);
+    return of(some);
+  }
+
   public Map<String, Long> toMap() {
     Map<String, Long> byMeter = new LinkedHashMap<>();
     for (int i = 0; i < meters.length; i++) {

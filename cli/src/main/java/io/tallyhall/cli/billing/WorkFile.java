@@ -39,11 +39,12 @@ public record WorkFile(String thousands, @Nullable ZoneId zone) {
         switch (fields.getOrDefault("op", "").toLowerCase(Locale.ROOT)) {
           case "charge" -> Op.CHARGE;
           case "commit" -> Op.COMMIT;
+          case "report" -> Op.REPORT;
           case "release" -> Op.RELEASE;
           case "record", "" -> Op.RECORD;
           default ->
               throw LimitRow.bad(
-                  "op", given(fields, "op"), "must be charge, commit or record, or release");
+                  "op", given(fields, "op"), "must be charge, commit, report, record or release");
         };
     Amounts amounts = amounts(fields);
     return new WorkLine(

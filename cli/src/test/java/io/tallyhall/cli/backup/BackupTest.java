@@ -290,6 +290,25 @@ class BackupTest {
   }
 
   @Test
+  void aReportedHoldWhoseBudgetWasSpentAfterItsImageStillBillsItsTotals() throws IOException {
+    source.ask(put("tight", METER, PeriodKind.LIFETIME, 100));
+    source.admin(new AdminRequest.Split("tight", 2, null, 0));
+    String atHome = keyOf("tight", true);
+    source.ask(Decide.reserve("tight", atHome, tokens(100), 600_000));
+    source.ask(Decide.report("tight", atHome, tokens(30), 1));
+    betweenHomeAndHolder(
+        "tight",
+        Decide.finalReport("tight", atHome, tokens(30)),
+        Decide.charge("tight", keyOf("tight", false), tokens(70)));
+    backUp();
+    MemoryAccess copy = newCluster();
+    assertThat(Restore.run(copy, folder, _ -> {}).endedHolds()).isOne();
+    copy.pause(2_000);
+    LimitUsage usage = usage(copy, "tight");
+    assertThat(List.of(usage.used(), usage.held(), usage.overage())).containsExactly(100L, 0L, 0L);
+  }
+
+  @Test
   void aHoldWhoseBudgetWasSpentAfterItsImageDoesNotRaiseTheLimit() throws IOException {
     source.ask(put("tight", METER, PeriodKind.LIFETIME, 100));
     source.admin(new AdminRequest.Split("tight", 2, null, 0));

@@ -57,16 +57,16 @@ public record EndedHold(KeyRecord.HoldEnd end, KeyRecord.@Nullable Addition last
     return last != null || reportedSize() != null;
   }
 
-  /** What it held at its end. */
+  /** What a commit of the whole hold bills. */
   public Cost size() {
     Cost size = reportedSize();
-    return size == null ? end.cost() : size;
+    return size == null ? end.cost() : size.atLeast(end.cost());
   }
 
   /** All the work, on every reserved meter. */
   public Cost billed() {
     if (last != null) {
-      return last.link().before().plus(last.asked());
+      return last.totals();
     }
     return end instanceof KeyRecord.Work work ? work.asked() : end.cost().beyond(end.cost());
   }

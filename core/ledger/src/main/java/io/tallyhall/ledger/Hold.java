@@ -59,6 +59,11 @@ public record Hold(
     return with(cost.atLeast(size), expiresAtMs, requireNonNull(progress));
   }
 
+  /** It holds nothing, and its expiry by that time commits its totals. */
+  public Hold emptiedAt(long timeMs) {
+    return with(cost.beyond(cost), Math.min(expiresAtMs, timeMs), requireNonNull(progress));
+  }
+
   private Hold with(Cost newCost, long untilMs, @Nullable Progress newProgress) {
     return new Hold(
         position, rank, key, owner, newCost, limits, periods, decidedAtMs, untilMs, newProgress);

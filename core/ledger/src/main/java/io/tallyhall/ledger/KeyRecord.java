@@ -149,6 +149,11 @@ public sealed interface KeyRecord extends KeyState {
       return new Addition(decidedAtMs, link, asked, newFit);
     }
 
+    /** All the key's work until this, on every reserved meter. */
+    public Cost totals() {
+      return link.before().plus(asked);
+    }
+
     @Override
     public Position positionFor(Position key) {
       return EndedHold.positionOf(key, link.holdDecidedAtMs(), link.number());

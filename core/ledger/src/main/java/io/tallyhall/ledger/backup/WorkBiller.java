@@ -25,7 +25,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Bills one workspace's lines of work, each unless the backup has done so or may have. */
-record WorkBiller(MergedBudgets budgets, MergeInput input, KeyGaps gaps, Doubts doubts) {
+record WorkBiller(
+    MergedBudgets budgets, MergeInput input, KeyGaps gaps, Doubts doubts, ReportedWork reported) {
   /** A line's time may be this far from its decision: by a wrong clock, or when its work ended. */
   static final long MISDATED_MS = 3_600_000;
 
@@ -35,17 +36,19 @@ record WorkBiller(MergedBudgets budgets, MergeInput input, KeyGaps gaps, Doubts 
 
   /** {@code hold} is the key's open hold, if it has one. */
   Fate fateOf(WorkLine line, @Nullable Hold hold) {
-    KeyRecord billed = work().billedAs(line, hold != null);
+    KeyRecord billed = billedAs(line, hold);
     if (billed != null) {
       return costOf(billed).equals(budgets.limitSet().costOf(line.amounts()))
           ? Fate.IN_BACKUP
           : Fate.IN_BACKUP_OTHERWISE;
     }
-    long missingMs = gaps.missingThroughMsAt(work().recordPosition(line));
+    boolean isReported = reported.billOf(line) != null;
+    long missingMs =
+        isReported ? Long.MIN_VALUE : gaps.missingThroughMsAt(work().recordPosition(line));
     if (hold != null) {
       // Its work could have been recorded only once it had expired.
       return hold.expiresAtMs() <= missingMs ? Fate.IN_DOUBT : Fate.BILLED;
-    } else if (!work().hasEnded(line)) {
+    } else if (isReported || !work().hasEnded(line)) {
       missingMs = Math.max(missingMs, gaps.missingThroughMsAt(line.position()));
     }
     long earliestMs = line.timeMs() - MISDATED_MS;
@@ -56,6 +59,11 @@ record WorkBiller(MergedBudgets budgets, MergeInput input, KeyGaps gaps, Doubts 
     boolean seen = line.timeMs() + MISDATED_MS < gaps.imageTimeMsAt(line.position());
     boolean expired = gaps.forgottenThroughMs() > 0 && earliestMs <= gaps.forgottenThroughMs();
     return seen && expired ? Fate.OLDER_THAN_KEYS : Fate.IN_DOUBT;
+  }
+
+  private @Nullable KeyRecord billedAs(WorkLine line, @Nullable Hold hold) {
+    ReportedWork.Bill bill = reported.billOf(line);
+    return bill == null ? work().billedAs(line, hold != null) : bill.inBackup();
   }
 
   /** When the line's hold expired, before which its work cannot have been recorded; or else 0. */
@@ -108,7 +116,10 @@ record WorkBiller(MergedBudgets budgets, MergeInput input, KeyGaps gaps, Doubts 
 
   /** A commit counts under the limits and periods of its hold, and a record under its own. */
   private void doubtItsCall(WorkLine line, @Nullable Hold hold) {
-    boolean undated = line.unanswered() || (hold == null && work().lacksItsRecordsTime(line));
+    ReportedWork.Bill bill = reported.billOf(line);
+    boolean undated =
+        line.unanswered()
+            || (bill == null ? hold == null && work().lacksItsRecordsTime(line) : bill.undated());
     for (Limit limit : budgets.limitSet().limits()) {
       if (line.amounts().get(limit.spec().meter()) == 0) {
         continue;
@@ -176,13 +187,25 @@ record WorkBiller(MergedBudgets budgets, MergeInput input, KeyGaps gaps, Doubts 
       fit = fit.within(limitSet.limit(budget.limit), Math.max(fits, held));
     }
     fit = line.shortfall().isEmpty() ? fit : asLogged(line, fit, countedIn);
-    if (mayBeSentAsRecord(line, hold)) {
+    ReportedWork.Bill bill = reported.billOf(line);
+    if (bill != null && bill.isAddition()) {
+      return reported.recordAddition(line, asked, fit);
+    } else if (bill != null) {
+      RestoreItem.OfRecord commit = commitOf(line, hold, asked, fit, true);
+      reported.noteCommit(commit);
+      return List.of(commit);
+    } else if (mayBeSentAsRecord(line, hold)) {
       KeyRecord recorded = new KeyRecord.Recorded(line.timeMs(), asked, fit);
       return List.of(
           released(line, hold, hold == null ? asked : hold.cost()),
           new RestoreItem.OfRecord(work().recordPosition(line), line.timeMs(), recorded));
     }
-    return List.of(hold == null ? recordOf(line, asked, fit) : commitOf(line, hold, asked, fit));
+    if (hold != null) {
+      return List.of(commitOf(line, hold, asked, fit, false));
+    }
+    List<RestoreItem.OfRecord> records = new ArrayList<>(List.of(recordOf(line, asked, fit)));
+    records.addAll(reported.guardAgainstAReport(line, asked, fit));
+    return records;
   }
 
   /** Its caller may have moved on to the record key, so both of its calls must lead there. */
@@ -303,7 +326,7 @@ record WorkBiller(MergedBudgets budgets, MergeInput input, KeyGaps gaps, Doubts 
    * @param billedIn those that {@link #bill} gave it; empty if it was not billed
    */
   void noteLogged(WorkLine line, @Nullable Hold hold, List<MergedBudget> billedIn) {
-    KeyRecord billed = work().billedAs(line, hold != null);
+    KeyRecord billed = billedAs(line, hold);
     long timeMs = billed == null ? line.timeMs() : billed.decidedAtMs();
     List<Limit> counting =
         billedIn.isEmpty() || (hold == null && timeMs < budgets.imagedAtMs())
@@ -334,17 +357,22 @@ record WorkBiller(MergedBudgets budgets, MergeInput input, KeyGaps gaps, Doubts 
       // A record never changes, so the work goes where the clients would put it.
       return new RestoreItem.OfRecord(work().recordPosition(line), timeMs, recorded);
     }
-    return new RestoreItem.OfRecord(
-        line.position(),
-        timeMs,
-        switch (line.op()) {
-          case CHARGE -> new KeyRecord.Charged(timeMs, asked);
-          case COMMIT -> new KeyRecord.Committed(timeMs, timeMs, asked, asked, fit, null);
-          default -> recorded;
-        });
+    if (line.op() == Op.COMMIT) {
+      return commitOf(line, null, asked, fit, false);
+    }
+    KeyRecord record = line.op() == Op.CHARGE ? new KeyRecord.Charged(timeMs, asked) : recorded;
+    return new RestoreItem.OfRecord(line.position(), timeMs, record);
   }
 
-  private static RestoreItem.OfRecord commitOf(WorkLine line, Hold hold, Cost asked, Fit fit) {
+  private static RestoreItem.OfRecord commitOf(
+      WorkLine line, @Nullable Hold hold, Cost asked, Fit fit, boolean isReport) {
+    if (hold == null) {
+      long timeMs = line.timeMs();
+      return new RestoreItem.OfRecord(
+          line.position(),
+          timeMs,
+          new KeyRecord.Committed(timeMs, timeMs, asked, asked, fit, isReport ? asked : null));
+    }
     // The decision's time must name the periods that were charged.
     boolean samePeriods = hold.periods().stream().allMatch(each -> each.contains(line.timeMs()));
     long decidedAtMs = samePeriods ? hold.decidedAtMs() : line.timeMs();
@@ -357,6 +385,6 @@ record WorkBiller(MergedBudgets budgets, MergeInput input, KeyGaps gaps, Doubts 
             hold.terms().reserved(),
             asked,
             fit,
-            null));
+            isReport ? hold.cost() : null));
   }
 }

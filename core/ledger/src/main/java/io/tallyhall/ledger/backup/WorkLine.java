@@ -11,7 +11,8 @@ import io.tallyhall.api.Rules;
  *
  * @param place where it was read, for messages
  * @param op {@code CHARGE}, {@code COMMIT} or {@code RECORD}: the call whose resend is to replay,
- *     if the backup lacks the key. For {@code RELEASE}, the amounts are those that were held.
+ *     if the backup lacks the key. For {@code RELEASE}, the amounts are those that were held, and
+ *     for {@code REPORT} the totals so far.
  * @param namesItsCall false if the log has no op, so that {@code RECORD} stands for any call
  * @param shortfall that the call was answered with, on each meter for which the log says so
  * @param unanswered the call had no answer yet. It may have been decided at any later time, and a
@@ -62,6 +63,12 @@ public record WorkLine(
         namesItsCall,
         Amounts.NONE,
         unanswered);
+  }
+
+  /** One of the bills that its totals stand for. */
+  WorkLine billing(Op call, Amounts part, long atMs) {
+    Amounts lacked = part.equals(amounts) ? shortfall : Amounts.NONE;
+    return new WorkLine(place, workspace, key, part, atMs, call, namesItsCall, lacked, unanswered);
   }
 
   /** How much of its {@code amount} on that meter fitted every limit; 0 if the log does not say. */

@@ -6,6 +6,7 @@ import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.budget.PastChange;
@@ -23,7 +24,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +40,12 @@ public final class WorkLog {
   /** By workspace and key, the holds that billed nothing. */
   private final Map<String, Map<Position, WorkLine>> releases = new TreeMap<>();
 
+  /** The lines of each key that has a report's. {@link #byKey} sums them up as one commit. */
+  private final Map<Position, List<WorkLine>> reports = new HashMap<>();
+
+  /** By the first half of each line's hash, which a key's additions share. */
+  private final Map<Position, List<RestoreItem.OfRecord>> additions = new HashMap<>();
+
   private final List<String> problems = new ArrayList<>();
   private final Set<Position> wanted = new HashSet<>();
   private final Map<Position, RestoreItem.OfRecord> records = new HashMap<>();
@@ -52,8 +58,9 @@ public final class WorkLog {
    */
   public WorkLog(List<WorkLine> lines, UnaryOperator<String> recordKey) {
     this.recordKey = recordKey;
+    gatherReports(lines);
     for (WorkLine line : lines) {
-      if (line.op() != Op.RELEASE) {
+      if (line.op() != Op.RELEASE && line.op() != Op.REPORT && !hasReports(line)) {
         byKey.merge(line.position(), line, this::join);
       }
     }
@@ -69,6 +76,7 @@ public final class WorkLog {
     for (WorkLine line : byKey.values()) {
       String second = recordKey.apply(line.key());
       wanted.add(line.position());
+      additions.put(halfOf(line.position()), List.of());
       wanted.add(Position.of(line.workspace(), second));
       wanted.add(Position.of(line.workspace(), recordKey.apply(second)));
     }
@@ -76,6 +84,56 @@ public final class WorkLog {
       byWorkspace.computeIfAbsent(line.workspace(), _ -> new ArrayList<>()).add(line);
     }
     byWorkspace.values().forEach(each -> each.sort(IN_TIME));
+  }
+
+  /** A release bills nothing, whatever was reported before it. */
+  private void gatherReports(List<WorkLine> lines) {
+    lines.stream()
+        .filter(line -> line.op() == Op.REPORT)
+        .forEach(line -> reports.putIfAbsent(line.position(), new ArrayList<>()));
+    if (reports.isEmpty()) {
+      return;
+    }
+    lines.stream()
+        .filter(line -> line.op() == Op.RELEASE)
+        .forEach(line -> reports.remove(line.position()));
+    for (WorkLine line : lines) {
+      List<WorkLine> ofKey = reports.get(line.position());
+      if (ofKey != null) {
+        ofKey.add(line);
+      }
+    }
+    reports.replaceAll((_, ofKey) -> oneForEachTime(ofKey));
+    reports.forEach(
+        (position, ofKey) -> {
+          WorkLine all = ofKey.stream().reduce(WorkLog::highest).orElseThrow();
+          byKey.put(position, all.billing(Op.COMMIT, all.amounts(), all.timeMs()));
+        });
+  }
+
+  /** In order of time, and then those with no answer. */
+  private static List<WorkLine> oneForEachTime(List<WorkLine> ofKey) {
+    Map<WorkLine, WorkLine> merged =
+        new TreeMap<>(Comparator.comparing(WorkLine::unanswered).thenComparing(IN_TIME));
+    ofKey.forEach(line -> merged.merge(line, line, WorkLog::highest));
+    return List.copyOf(merged.values());
+  }
+
+  private static WorkLine highest(WorkLine one, WorkLine other) {
+    return new WorkLine(
+        one.place(),
+        one.workspace(),
+        one.key(),
+        one.amounts().atLeast(other.amounts()),
+        Math.min(one.timeMs(), other.timeMs()),
+        Op.REPORT,
+        true,
+        one.shortfall().atLeast(other.shortfall()),
+        one.unanswered() || other.unanswered());
+  }
+
+  private static Position halfOf(Position position) {
+    return new Position(position.workspace(), position.keyHigh(), 0);
   }
 
   /** Whether {@link #note} would keep no record. */
@@ -99,13 +157,22 @@ public final class WorkLog {
   public void note(RestoreItem.OfRecord record) {
     if (wanted.contains(record.position())) {
       records.merge(record.position(), record, (a, b) -> a.endedAtMs() >= b.endedAtMs() ? a : b);
+    } else if (record.record() instanceof KeyRecord.Addition) {
+      additions.computeIfPresent(
+          halfOf(record.position()),
+          (_, known) -> {
+            List<RestoreItem.OfRecord> more = known.isEmpty() ? new ArrayList<>() : known;
+            more.add(record);
+            return more;
+          });
     }
   }
 
   /** The same work gives the same bytes, in whatever order and form it was logged. */
   public void encode(Consumer<byte[]> pieces) {
     for (String workspace : workspaces()) {
-      List<WorkLine> lines = new ArrayList<>(byWorkspace.getOrDefault(workspace, List.of()));
+      List<WorkLine> lines = new ArrayList<>();
+      byWorkspace.getOrDefault(workspace, List.of()).forEach(line -> lines.addAll(totalsOf(line)));
       lines.addAll(releasesOf(workspace));
       for (WorkLine line : lines) {
         ByteWriter out = new ByteWriter().string(line.workspace()).string(line.key());
@@ -124,6 +191,40 @@ public final class WorkLog {
 
   Collection<WorkLine> releasesOf(String workspace) {
     return releases.getOrDefault(workspace, Map.of()).values();
+  }
+
+  /** Whether the log has a report under the line's key. */
+  boolean hasReports(WorkLine line) {
+    return !reports.isEmpty() && reports.containsKey(line.position());
+  }
+
+  /** The lines that were logged under that key. */
+  List<WorkLine> totalsOf(WorkLine line) {
+    return reports.getOrDefault(line.position(), List.of(line));
+  }
+
+  /** The backup's additions to the key's latest hold, in order. */
+  List<KeyRecord.Addition> additionsAt(Position key) {
+    RestoreItem.OfRecord own = recordAt(key);
+    long holdMs = own == null ? 0 : own.record().decidedAtMs();
+    Map<Long, KeyRecord.Addition> byNumber = new TreeMap<>();
+    for (RestoreItem.OfRecord each : additions.getOrDefault(halfOf(key), List.of())) {
+      var added = (KeyRecord.Addition) each.record();
+      if (!added.positionFor(key).equals(each.position())) {
+        continue;
+      } else if (own == null && added.link().holdDecidedAtMs() > holdMs) {
+        holdMs = added.link().holdDecidedAtMs();
+        byNumber.clear();
+      }
+      if (added.link().holdDecidedAtMs() == holdMs) {
+        byNumber.put(added.link().number(), added);
+      }
+    }
+    return List.copyOf(byNumber.values());
+  }
+
+  boolean isReleased(WorkLine line) {
+    return releases.getOrDefault(line.workspace(), Map.of()).containsKey(line.position());
   }
 
   private Map<Position, WorkLine> releasesIn(String workspace) {
@@ -157,21 +258,22 @@ public final class WorkLog {
    */
   private boolean wasRecordedInstead(WorkLine commit, LimitSet limits) {
     Position position = recordPosition(commit);
+    // A caller records reported work only once its report is refused.
+    boolean mayBeRefused = commit.unanswered() || hasReports(commit);
     if (hasOwnLine(position)) {
-      return commit.unanswered();
+      return mayBeRefused;
     }
     KeyRecord record = billedAt(position);
     if (record == null || record.decidedAtMs() < commit.timeMs() - WorkBiller.MISDATED_MS) {
       return false;
     }
-    return commit.unanswered()
+    return mayBeRefused
         || (commit.shortfall().isEmpty() && commit.amounts().equals(amountsAt(position, limits)));
   }
 
   /** Whether the backup has a record of the line's key, or the log has its release. */
   boolean hasEnded(WorkLine line) {
-    return recordAt(line.position()) != null
-        || releases.getOrDefault(line.workspace(), Map.of()).containsKey(line.position());
+    return recordAt(line.position()) != null || isReleased(line);
   }
 
   /** Whether the line of its record key may be this same work, and nothing says. */
@@ -191,12 +293,22 @@ public final class WorkLog {
   /**
    * One line for each call that billed, in order of time.
    *
-   * @param isOpen whether the backup has an open hold there, beside which a record is an old one
+   * @param holds the backup's open hold there, if any, beside which a record is an old one
    */
-  List<WorkLine> callsOf(String workspace, LimitSet limits, Predicate<Position> isOpen) {
+  List<WorkLine> callsOf(
+      String workspace,
+      LimitSet limits,
+      Function<Position, @Nullable Hold> holds,
+      ReportedWork reported) {
     List<WorkLine> calls = new ArrayList<>();
     for (WorkLine line : byWorkspace.getOrDefault(workspace, List.of())) {
-      boolean open = isOpen.test(line.position());
+      Hold hold = holds.apply(line.position());
+      List<WorkLine> bills = reported.billsOf(line, hold);
+      if (bills != null) {
+        calls.addAll(bills);
+        continue;
+      }
+      boolean open = hold != null;
       RestoreItem.OfRecord own = open ? null : recordAt(line.position());
       Amounts committed =
           own != null && own.record() instanceof KeyRecord.Committed

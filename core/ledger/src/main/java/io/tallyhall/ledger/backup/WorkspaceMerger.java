@@ -97,8 +97,9 @@ final class WorkspaceMerger {
     holds.values().forEach(each -> budgetsOf(each.hold));
     input.work().releaseRecordedHolds(name, budgets.limitSet());
     Map<Position, Hold> released = takeReleasedHolds();
-    List<WorkLine> lines = input.work().callsOf(name, budgets.limitSet(), holds::containsKey);
-    WorkBiller biller = new WorkBiller(budgets, input, gaps, doubts);
+    ReportedWork reported = new ReportedWork(input.work(), budgets.limitSet());
+    List<WorkLine> lines = input.work().callsOf(name, budgets.limitSet(), this::holdAt, reported);
+    WorkBiller biller = new WorkBiller(budgets, input, gaps, doubts, reported);
     List<Judged> work = lines.stream().map(line -> judge(line, biller)).toList();
     ChangeKeys changeKeys = replay(changes, work, gaps);
     boolean unsure =
@@ -123,6 +124,11 @@ final class WorkspaceMerger {
       report.attempt("the workspace " + name, () -> settle(billed, biller, changeKeys, items));
     }
     return items;
+  }
+
+  private @Nullable Hold holdAt(Position key) {
+    ImagedHold open = holds.get(key);
+    return open == null ? null : open.hold;
   }
 
   private Map<Position, Hold> takeReleasedHolds() {
@@ -297,7 +303,12 @@ final class WorkspaceMerger {
     return held;
   }
 
-  private static RestoreItem expired(Hold hold, long timeMs) {
+  private RestoreItem expired(Hold hold, long timeMs) {
+    if (hold.progress() != null) {
+      Hold emptied = hold.emptiedAt(timeMs);
+      countIfItFits(emptied);
+      return new RestoreItem.OfHold(name, emptied);
+    }
     long expiresAtMs = Math.min(hold.expiresAtMs(), timeMs);
     return new RestoreItem.OfRecord(
         hold.position(),

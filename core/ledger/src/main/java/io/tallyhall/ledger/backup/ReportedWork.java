@@ -1,0 +1,180 @@
+package io.tallyhall.ledger.backup;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Position;
+import io.tallyhall.ledger.EndedHold;
+import io.tallyhall.ledger.Fit;
+import io.tallyhall.ledger.Hold;
+import io.tallyhall.ledger.KeyRecord;
+import io.tallyhall.ledger.RestoreItem;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.LimitSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One workspace's keys that have a report, in the log or in the backup. Their lines give totals, so
+ * each is turned into one line for each bill: the hold's commit, and every later addition.
+ */
+final class ReportedWork {
+  /**
+   * One bill of such a key.
+   *
+   * @param inBackup its record, if the backup has billed it
+   * @param undated whether it is an addition that has only the time of its hold
+   */
+  record Bill(KeyRecord.@Nullable Work inBackup, boolean isAddition, boolean undated) {}
+
+  private final WorkLog work;
+  private final LimitSet limits;
+  private final IdentityHashMap<WorkLine, Bill> bills = new IdentityHashMap<>();
+
+  /** With the time under which the last record of each is stored. */
+  private record Stored(EndedHold ended, long atMs) {}
+
+  private final Map<Position, Stored> stored = new HashMap<>();
+
+  /** {@code limits} are the backup's. */
+  ReportedWork(WorkLog work, LimitSet limits) {
+    this.work = work;
+    this.limits = limits;
+  }
+
+  /** Null unless {@link #billsOf} made that line. */
+  @Nullable Bill billOf(WorkLine line) {
+    return bills.get(line);
+  }
+
+  /** Null if the key has no report, or its reports were refused and its work was recorded. */
+  @Nullable List<WorkLine> billsOf(WorkLine line, @Nullable Hold open) {
+    if (line.op() == Op.CHARGE) {
+      return null;
+    } else if (open != null) {
+      return open.progress() != null || work.hasReports(line) ? ofOpenHold(line, open) : null;
+    }
+    RestoreItem.OfRecord own = work.recordAt(line.position());
+    List<KeyRecord.Addition> added = work.additionsAt(line.position());
+    if (own != null && EndedHold.takesReports(own.record())) {
+      var ended = new EndedHold((KeyRecord.HoldEnd) own.record(), last(added));
+      boolean refused = !(own.record() instanceof KeyRecord.Work) && work.isReleased(line);
+      if (!ended.hasReport() && (refused || !work.hasReports(line))) {
+        return null;
+      }
+      stored.put(line.position(), new Stored(ended, own.endedAtMs()));
+      return ofEndedHold(line, ended.end(), added);
+    } else if (own == null && !added.isEmpty()) {
+      return ofEndedHold(line, null, added);
+    }
+    return work.hasReports(line) && !work.hasEnded(line) ? ofUnknownHold(line) : null;
+  }
+
+  private List<WorkLine> ofOpenHold(WorkLine line, Hold hold) {
+    List<WorkLine> steps = work.totalsOf(line);
+    Cost known =
+        hold.progress() == null ? hold.cost().beyond(hold.cost()) : hold.progress().totals();
+    WorkLine first = steps.getFirst();
+    if (first.op() == Op.REPORT && first.timeMs() > hold.decidedAtMs()) {
+      return commitAndAdd(
+          first.billing(Op.COMMIT, limits.amountsOf(known), hold.decidedAtMs()), steps);
+    }
+    Amounts totals = first.amounts().atLeast(limits.amountsOf(known));
+    return commitAndAdd(first.billing(opOfCommit(first), totals, first.timeMs()), steps);
+  }
+
+  private List<WorkLine> ofUnknownHold(WorkLine line) {
+    List<WorkLine> steps = work.totalsOf(line);
+    WorkLine first = steps.getFirst();
+    return commitAndAdd(first.billing(Op.COMMIT, first.amounts(), first.timeMs()), steps);
+  }
+
+  private static Op opOfCommit(WorkLine line) {
+    return line.op() == Op.REPORT ? Op.COMMIT : line.op();
+  }
+
+  private List<WorkLine> commitAndAdd(WorkLine commit, List<WorkLine> steps) {
+    List<WorkLine> lines = new ArrayList<>(List.of(commit));
+    bills.put(commit, new Bill(null, false, false));
+    addExcess(steps, commit.amounts(), commit.timeMs(), commit.timeMs(), lines);
+    return lines;
+  }
+
+  /** {@code end} is null if the hold's own record has been forgotten. */
+  private List<WorkLine> ofEndedHold(
+      WorkLine line, KeyRecord.@Nullable HoldEnd end, List<KeyRecord.Addition> added) {
+    List<KeyRecord.Work> records = new ArrayList<>(added);
+    if (end instanceof KeyRecord.Work commit) {
+      records.addFirst(commit);
+    }
+    List<WorkLine> lines = new ArrayList<>();
+    Amounts billed = Amounts.NONE;
+    long lastMs = end == null ? 0 : end.decidedAtMs();
+    for (KeyRecord.Work record : records) {
+      boolean adds = record instanceof KeyRecord.Addition;
+      lastMs = record.decidedAtMs();
+      lines.add(
+          line.billing(adds ? Op.RECORD : Op.COMMIT, limits.amountsOf(record.asked()), lastMs));
+      bills.put(lines.getLast(), new Bill(record, adds, false));
+      billed =
+          limits.amountsOf(
+              record instanceof KeyRecord.Addition addition ? addition.totals() : record.asked());
+    }
+    long holdMs = end == null ? added.getFirst().link().holdDecidedAtMs() : end.decidedAtMs();
+    addExcess(work.totalsOf(line), billed, holdMs, lastMs, lines);
+    return lines;
+  }
+
+  private void addExcess(
+      List<WorkLine> steps, Amounts before, long holdMs, long beforeMs, List<WorkLine> to) {
+    Amounts billed = before;
+    long timeMs = beforeMs;
+    for (WorkLine step : steps) {
+      Amounts excess = step.amounts().beyond(billed).withoutZeros();
+      if (!excess.isEmpty()) {
+        billed = billed.atLeast(step.amounts());
+        timeMs = Math.max(timeMs, step.timeMs());
+        to.add(step.billing(Op.RECORD, excess, timeMs));
+        bills.put(to.getLast(), new Bill(null, true, step.timeMs() <= holdMs));
+      }
+    }
+  }
+
+  /** Notes the record that a key's commit is restored with. */
+  void noteCommit(RestoreItem.OfRecord commit) {
+    var ended = new EndedHold((KeyRecord.HoldEnd) commit.record(), null);
+    stored.put(commit.position(), new Stored(ended, commit.endedAtMs()));
+  }
+
+  /** In the order of a key's bills. There is none if the hold's own record is forgotten. */
+  List<RestoreItem.OfRecord> recordAddition(WorkLine line, Cost excess, Fit fit) {
+    Stored before = stored.get(line.position());
+    if (before == null) {
+      return List.of();
+    }
+    var added = new KeyRecord.Addition(line.timeMs(), before.ended.nextLink(), excess, fit);
+    long atMs = Math.max(before.atMs, line.timeMs());
+    stored.put(line.position(), new Stored(new EndedHold(before.ended.end(), added), atMs));
+    return List.of(new RestoreItem.OfRecord(added.positionFor(line.position()), atMs, added));
+  }
+
+  /**
+   * For work that is restored under the record key of an expired hold. A line that does not name
+   * its call may stand for a report, whose resend must then find the work billed.
+   */
+  List<RestoreItem.OfRecord> guardAgainstAReport(WorkLine line, Cost asked, Fit fit) {
+    RestoreItem.OfRecord own = work.recordAt(line.position());
+    if (line.namesItsCall() || own == null || !EndedHold.takesReports(own.record())) {
+      return List.of();
+    }
+    noteCommit(own);
+    return recordAddition(line, asked, fit);
+  }
+
+  private static KeyRecord.@Nullable Addition last(List<KeyRecord.Addition> added) {
+    return added.isEmpty() ? null : added.getLast();
+  }
+}
