@@ -18,7 +18,8 @@ import java.util.*;
  * <p>Compile it against a release's lib folder, and run it with node.options and a heap of 1500m,
  * touched in advance. Arguments: decisions a millisecond, seconds, workspaces, and KiB of cache to
  * evict between entries. Properties: sleep (between entries), every (entries between sleeps), leader
- * (look each key up first), holdMs, and mine and next (named pipes of a ring of rivals).
+ * (look each key up first), holdMs, limit (a small one makes denials), times (by which commits
+ * exceed their work), and mine and next (named pipes of a ring of rivals).
  */
 public final class ApplyHarness {
   static final com.sun.management.ThreadMXBean THREADS = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -32,6 +33,7 @@ public final class ApplyHarness {
   static final int EVERY = Integer.getInteger("every", 1);
   static final boolean SLEEP = Boolean.getBoolean("sleep");
   static final int HOLD_MS = Integer.getInteger("holdMs", 3000);
+  static final int TIMES = Integer.getInteger("times", 1);
   static int junkAt;
 
   public static void main(String[] args) throws Exception {
@@ -45,7 +47,7 @@ public final class ApplyHarness {
     ledger.apply(new Command.Upgrade());
     long[] hashes = new long[workspaces];
     for (int w = 0; w < workspaces; w++) {
-      var put = new Request.PutLimit("w" + w, "monthly", LimitSpec.of("tokens", PeriodKind.MONTH), 1_000_000_000_000_000L, null, 1, false, "");
+      var put = new Request.PutLimit("w" + w, "monthly", LimitSpec.of("tokens", PeriodKind.MONTH), Long.getLong("limit", 1_000_000_000_000_000L), null, 1, false, "");
       hashes[w] = put.position().workspace();
       ledger.apply(new Command.Change(put.position(), put, new Period(START - 400_000_000, START + 2_000_000_000), false));
     }
@@ -86,7 +88,7 @@ public final class ApplyHarness {
         }
         batch.add(new Command.Admit(at, 0, limits.costOf(Amounts.of("tokens", amount + 1024)), 12_000, key, "", Proof.NONE));
         int fate = random.nextInt(100), after = 1 + (int) Math.min(10_000, HOLD_MS * Math.exp(0.8 * random.nextGaussian()));
-        if (fate > 0 || HOLD_MS < 3000) CommandCodec.write(fate < 5 ? new Command.Release(at) : new Command.Commit(at, limits.costOf(Amounts.of("tokens", amount)), false, Proof.NONE), ends[(ms + after) % ends.length]);
+        if (fate > 0 || HOLD_MS < 3000) CommandCodec.write(fate < 5 ? new Command.Release(at) : new Command.Commit(at, limits.costOf(Amounts.of("tokens", amount * TIMES)), false, Proof.NONE), ends[(ms + after) % ends.length]);
       }
       Collections.shuffle(batch, random);
       out.clear();
@@ -134,7 +136,7 @@ public final class ApplyHarness {
     long overdue = System.nanoTime();
     for (int i = 0; i < 100_000; i++) found += ledger.holds().hasOverdue(new Position(hashes[0], i, i), sweptAt + Holds.GRACE_MS) ? 1 : 0;
     overdue = (System.nanoTime() - overdue) / 100_000;
-    int holds = ledger.holds().size();
+    int holds = Math.max(1, ledger.holds().size());
     long counted = ledger.holds().heapBytes();
     List<Bounds> children = new ArrayList<>();
     for (long i = 1; i < 32; i++) children.add(new Bounds(new Position(hashes[0], i << 59, 0), i == 31 ? Position.MAX : new Position(hashes[0], (i + 1) << 59, 0).previous()));

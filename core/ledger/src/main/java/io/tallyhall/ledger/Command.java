@@ -10,6 +10,7 @@ import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.HolderName;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.Units;
+import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.DenialGrounds;
 import io.tallyhall.ledger.claims.Verdict;
@@ -41,6 +42,13 @@ public sealed interface Command {
     int rank();
 
     Cost cost();
+
+    default Use use() {
+      if (this instanceof Admit admit) {
+        return admit.ttlMs == 0 ? Use.CHARGE : Use.HOLD;
+      }
+      return Use.RECORD;
+    }
   }
 
   /**

@@ -4,9 +4,13 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.LimitKind;
+import io.tallyhall.ledger.budget.Use;
+import io.tallyhall.ledger.claims.Ask;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.Verdict;
 import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.LimitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,15 +18,6 @@ import org.jspecify.annotations.Nullable;
  * made the decision alone or copies home's verdict; only who pays differs.
  */
 final class Effects {
-  /** What happens on each limit. */
-  enum Kind {
-    SPEND,
-    HOLD,
-    GROW,
-    END_HOLD
-  }
-
-  static final long[] NO_OVERAGES = {};
 
   private final Ledger ledger;
   private final Holds holds;
@@ -35,33 +30,32 @@ final class Effects {
     this.records = records;
   }
 
-  /**
-   * Pays from what is free here, in the periods of {@code timeMs}.
-   *
-   * @param held by the hold that ends
-   * @param overages in the order of {@code limits}, or empty if all fits
-   */
+  /** Pays from what is free here. */
+  void countAlone(Account account, Ask ask, Verdict granted) {
+    countAlone(account, ask.use(), ask.limits(), ask.timeMs(), ask.held(), ask.asked(), granted);
+  }
+
+  /** The same, for the commonest commands, which make no {@link Ask}. */
   void countAlone(
       Account account,
-      Kind kind,
+      Use use,
       int[] limits,
       long timeMs,
       @Nullable Cost held,
       @Nullable Cost asked,
-      long[] overages) {
+      Verdict granted) {
+    LimitSet limitSet = account.limitSet();
     for (int i = 0; i < limits.length; i++) {
-      Allotment allotment = account.touch(limits[i], timeMs);
-      long overage = overages.length == 0 ? 0 : overages[i];
-      count(
-          allotment,
-          kind,
-          held == null ? 0 : account.limitSet().amountOn(limits[i], held),
-          asked == null ? 0 : account.limitSet().amountOn(limits[i], asked),
-          overage);
+      int limit = limits[i];
+      Allotment allotment = account.touch(limit, timeMs);
+      long overage = granted.overage(i);
+      LimitKind kind = account.kind(limit);
+      kind.count(
+          allotment, use, limitSet.amountOn(limit, held), limitSet.amountOn(limit, asked), overage);
       if (overage > 0 && ledger.isUpgraded()) {
-        Debts.add(account, limits[i], timeMs, overage);
+        Debts.add(account, limit, timeMs, overage);
       }
-      if (kind == Kind.END_HOLD) {
+      if (use == Use.END_HOLD) {
         allotment.repay();
       }
     }
@@ -69,37 +63,17 @@ final class Effects {
 
   /** For a granted claim. Home's pools have paid for it, and have got back what it frees. */
   void countPaid(Account account, Claim claim, Verdict verdict) {
-    Kind kind =
-        switch (claim.kind()) {
-          case ADMISSION -> claim.isReservation() ? Kind.HOLD : Kind.SPEND;
-          case RECORD -> Kind.SPEND;
-          case SETTLEMENT -> Kind.END_HOLD;
-          case GROWTH -> Kind.GROW;
-        };
+
     for (int i = 0; i < claim.lines().size(); i++) {
       Claim.Line line = claim.lines().get(i);
       account.open(line.limit(), line.period(), claim.timeMs(), ledger.timeMs());
       Allotment allotment = account.touch(line.limit(), claim.timeMs());
-      long paid = line.need() - verdict.overage(i);
+      long paid = claim.need(account, i) - verdict.overage(i);
       allotment.payClaim(-Math.max(paid, 0));
-      count(allotment, kind, line.held(), line.asked(), verdict.overage(i));
+      account
+          .kind(line.limit())
+          .count(allotment, claim.use(), line.held(), line.asked(), verdict.overage(i));
       allotment.payClaim(Math.max(-paid, 0));
-    }
-  }
-
-  private static void count(Allotment allotment, Kind kind, long held, long asked, long overage) {
-    if (kind == Kind.HOLD) {
-      allotment.hold(asked);
-    } else if (kind == Kind.GROW) {
-      allotment.grow(asked);
-    } else {
-      allotment.charge(Math.max(0, asked - held - overage));
-      if (overage > 0) {
-        allotment.addOverage(overage);
-      }
-      if (kind == Kind.END_HOLD) {
-        allotment.settle(held, asked);
-      }
     }
   }
 

@@ -1,7 +1,10 @@
 package io.tallyhall.ledger;
 
+import io.tallyhall.ledger.claims.Needs;
+import io.tallyhall.ledger.claims.Verdict;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
 
 /**
  * How much of some reported work fitted every limit.
@@ -14,6 +17,16 @@ public record Fit(Cost charged, int passedLimit) {
 
   public static Fit of(Cost charged) {
     return new Fit(charged, NO_LIMIT);
+  }
+
+  /** What that granted verdict leaves of the work. */
+  static Fit of(Cost work, Needs needs, Verdict verdict, LimitSet limitSet) {
+    Fit fit = of(work);
+    for (int i = 0; i < verdict.overages().size(); i++) {
+      Limit limit = limitSet.limit(needs.limit(i));
+      fit = fit.within(limit, work.on(limit.meter()) - verdict.overage(i));
+    }
+    return fit;
   }
 
   /** Given that only {@code room} of the work fitted that limit. */

@@ -1,11 +1,13 @@
 package io.tallyhall.ledger;
 
-import static io.tallyhall.ledger.Effects.NO_OVERAGES;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.HoldState;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Proof;
+import io.tallyhall.ledger.budget.Use;
+import io.tallyhall.ledger.claims.Ask;
+import io.tallyhall.ledger.claims.Verdict;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Period;
 import java.util.List;
@@ -94,7 +96,7 @@ final class HoldRules {
     } else if (!hold.cost().covers(work)) {
       return commitExcess(account, hold, hold.committed(asked, form), form, proof);
     }
-    countEnd(account, hold, work, NO_OVERAGES);
+    countCoveredEnd(account, hold, work);
     if (!hold.isReportedBy(form)) {
       effects.becomeCommitted(hold, work);
       return Outcome.Plain.AS_ASKED;
@@ -109,17 +111,18 @@ final class HoldRules {
       KeyRecord.Committed wanted,
       Command.Commit.Form form,
       Proof proof) {
-    Proof usable = ledger.forExcess(account, proof);
     Cost work = wanted.asked();
     if (form == Command.Commit.Form.VERSION_1) {
-      work = Excess.of(account, hold, work, usable).fit().charged();
+      work = Version1.fitted(account, hold, work, ledger.forWork(account, proof));
     }
-    Excess excess = Excess.of(account, hold, work, usable);
-    if (!excess.isFree()) {
+    Ask ask = hold.askToEnd(work);
+    Verdict verdict = ledger.judgeAlone(account, ask, proof);
+    if (verdict.kind() == Verdict.Kind.AGAIN) {
       return Outcome.Plain.SHORT;
     }
-    countEnd(account, hold, work, excess.overages());
-    return effects.become(hold.position(), wanted.with(excess.fit()), ledger.timeMs());
+    effects.countAlone(account, ask, verdict);
+    Fit fit = Fit.of(work, ask, verdict, account.limitSet());
+    return effects.become(hold.position(), wanted.with(fit), ledger.timeMs());
   }
 
   private Outcome giveBack(HoldTerms hold, HoldState state, long timeMs) {
@@ -127,7 +130,7 @@ final class HoldRules {
     if (ClaimCommands.freesGathered(account, hold, null)) {
       return Outcome.Plain.SHORT;
     }
-    countEnd(account, hold, null, NO_OVERAGES);
+    countCoveredEnd(account, hold, null);
     KeyRecord record = effects.become(hold.position(), hold.unused(state), timeMs);
     return state == HoldState.RELEASED ? Outcome.Plain.AS_ASKED : record;
   }
@@ -135,29 +138,24 @@ final class HoldRules {
   /** All or none, on the limits and in the periods that admitted it. */
   private Outcome grow(HoldTerms hold, Cost size, Proof proof) {
     Account account = withPeriodsOf(hold);
-    Cost more = size.beyond(hold.cost());
-    int[] limits = hold.limits();
-    long timeMs = hold.decidedAtMs();
-    if (!Headroom.isFree(account, limits, more, timeMs)) {
-      return Headroom.denyingLimit(account, limits, more, timeMs, proof, ledger.blame())
-              == Headroom.NONE
-          ? Outcome.Plain.SHORT
-          : Outcome.Plain.NOT_GROWN;
+    Ask ask = hold.askToGrow(size);
+    Verdict verdict = ledger.judgeAlone(account, ask, proof);
+    if (verdict.kind() != Verdict.Kind.GRANTED) {
+      return verdict.kind() == Verdict.Kind.AGAIN ? Outcome.Plain.SHORT : Outcome.Plain.NOT_GROWN;
     }
-    effects.countAlone(account, Effects.Kind.GROW, limits, timeMs, null, more, NO_OVERAGES);
+    effects.countAlone(account, ask, verdict);
     return become(whole(hold).grownTo(size));
   }
 
-  /** A hold is settled in the period that admitted it. */
-  private void countEnd(Account account, HoldTerms hold, @Nullable Cost work, long[] overages) {
+  private void countCoveredEnd(Account account, HoldTerms hold, @Nullable Cost work) {
     effects.countAlone(
         account,
-        Effects.Kind.END_HOLD,
+        Use.END_HOLD,
         hold.limits(),
         hold.decidedAtMs(),
         hold.cost(),
         work,
-        overages);
+        Verdict.GRANTED);
   }
 
   private Account withPeriodsOf(HoldTerms hold) {

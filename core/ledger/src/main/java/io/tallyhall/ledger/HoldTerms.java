@@ -2,6 +2,8 @@ package io.tallyhall.ledger;
 
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Position;
+import io.tallyhall.ledger.budget.Use;
+import io.tallyhall.ledger.claims.Ask;
 import io.tallyhall.ledger.limits.Cost;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,15 @@ public record HoldTerms(
     Cost work = totalsWith(asked);
     return new KeyRecord.Committed(
         decidedAtMs, expiresAtMs, reserved(), work, Fit.of(work), isReportedBy(form) ? cost : null);
+  }
+
+  /** A hold is settled on the limits and in the periods that admitted it. */
+  Ask askToEnd(@Nullable Cost work) {
+    return new Ask(Use.END_HOLD, limits, decidedAtMs, cost, work);
+  }
+
+  Ask askToGrow(Cost size) {
+    return new Ask(Use.GROW, limits, decidedAtMs, null, size.beyond(cost));
   }
 
   KeyRecord.Unused unused(HoldState state) {

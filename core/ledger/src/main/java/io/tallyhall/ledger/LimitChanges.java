@@ -58,8 +58,7 @@ final class LimitChanges {
     if (recordAt != null && (!isGrant || isNewGrant(answer))) {
       PastChange past = new PastChange(changeId, changed.answer());
       if (!isGrant && (change.version1() || account.limitSet().version() != limitSetVersion)) {
-        account = accounts.edit(account);
-        account.remember(past);
+        edit().remember(past);
       }
       records.put(
           recordAt, nowMs, new KeyRecord.LimitChange(nowMs, past, changed.limitSetVersion()));
@@ -118,20 +117,9 @@ final class LimitChanges {
     }
     if (replaced != null) {
       // Holders adopt only whole limit sets, so none of them is ever without both limits.
-      define(replaced.changed(replaced.size(), false));
+      edit().define(stamped(replaced.changed(replaced.size(), false)));
     }
-    define(limit);
-    account.open(limit.id(), period, nowMs, nowMs);
-    for (Allotment allotment : account.periods(limit.id()).unpacked()) {
-      if (allotment.period().endMs() <= nowMs) {
-        continue;
-      }
-      allotment.resize(limit.size(), rule, account.limitSet().version());
-      if (account.isShared() && allotment.pool().falls()) {
-        allotment.gatherIfInArrears();
-      }
-    }
-    settleIfAlone();
+    edit().resize(stamped(limit), period, rule, nowMs);
     return limit.view();
   }
 
@@ -151,8 +139,7 @@ final class LimitChanges {
       return conflict;
     }
     Limit deleted = live.changed(live.size(), false);
-    define(deleted);
-    settleIfAlone();
+    edit().define(stamped(deleted));
     return deleted.view();
   }
 
@@ -177,28 +164,25 @@ final class LimitChanges {
     } else if (pool.grants().size() == Pool.MAX_GRANTS) {
       return invalid("key: a limit may have " + Pool.MAX_GRANTS + " grants in one period");
     }
-    define(live.changed(live.size(), true));
-    Allotment allotment = account.touch(live.id(), nowMs);
-    allotment.grant(grant.key(), grant.amount());
-    settleIfAlone();
-    return new Answer.Granted(grant.amount(), allotment.period().startMs(), false);
+    edit().grant(live.changed(live.size(), true), grant.key(), grant.amount(), nowMs);
+    return new Answer.Granted(
+        grant.amount(), account.budgetAt(live.id(), nowMs).periodStartMs(), false);
   }
 
   private static boolean isNewGrant(Answer answer) {
     return answer instanceof Answer.Granted granted && !granted.replayed();
   }
 
-  private void define(Limit limit) {
+  /** With the time, if it is being deleted or put again. */
+  private Limit stamped(Limit limit) {
     Limit before = account.limitSet().find(limit.name(), limit.spec());
     boolean switched = upgraded && before != null && before.live() != limit.live();
-    account = accounts.edit(account);
-    account.adopt(account.limitSet().with(switched ? limit.switchedAt(nowMs) : limit));
+    return switched ? limit.switchedAt(nowMs) : limit;
   }
 
-  private void settleIfAlone() {
-    if (!account.isShared()) {
-      account.settle(account.limitSet().version());
-    }
+  private Account edit() {
+    account = accounts.edit(account);
+    return account;
   }
 
   private static @Nullable Answer versionConflict(@Nullable Long wanted, @Nullable Limit live) {

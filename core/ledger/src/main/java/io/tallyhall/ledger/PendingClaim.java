@@ -5,13 +5,11 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.claims.Ask;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.Verdict;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.LimitSet;
-import io.tallyhall.ledger.limits.Period;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,23 +20,17 @@ import org.jspecify.annotations.Nullable;
 public record PendingClaim(Position position, Claim claim, KeyState wanted) implements Outcome {
   static PendingClaim of(Account account, Command.OnNewKey command, long timeMs) {
     Cost cost = command.cost();
-    int[] limits = account.limitSet().limitsOn(cost);
-    List<Claim.Line> lines = new ArrayList<>(limits.length);
-    for (int limit : limits) {
-      Period period = account.peek(limit, timeMs).period();
-      lines.add(new Claim.Line(limit, period, 0, account.limitSet().amountOn(limit, cost)));
-    }
+    Ask ask = Ask.of(account, command.use(), cost, timeMs);
     Position position = command.position();
     if (!(command instanceof Command.Admit admit)) {
       return new PendingClaim(
-          position,
-          new Claim(Claim.Kind.RECORD, timeMs, 0, lines),
-          ((Command.RecordWork) command).record(timeMs));
+          position, ask.toClaim(account, 0), ((Command.RecordWork) command).record(timeMs));
     }
     long expiresAtMs = admit.ttlMs() == 0 ? 0 : timeMs + admit.ttlMs();
+    Claim claim = ask.toClaim(account, expiresAtMs);
     return new PendingClaim(
         position,
-        new Claim(Claim.Kind.ADMISSION, timeMs, expiresAtMs, lines),
+        claim,
         expiresAtMs == 0
             ? new KeyRecord.Charged(timeMs, cost)
             : new Hold(
@@ -47,23 +39,17 @@ public record PendingClaim(Position position, Claim claim, KeyState wanted) impl
                 admit.key(),
                 admit.owner(),
                 cost,
-                limits,
-                lines.stream().map(Claim.Line::period).toList(),
+                ask.limits(),
+                claim.lines().stream().map(Claim.Line::period).toList(),
                 timeMs,
                 expiresAtMs,
                 null));
   }
 
   static PendingClaim ofGrowth(Account account, Hold hold, Cost size) {
-    Cost more = size.beyond(hold.cost());
-    List<Claim.Line> lines = new ArrayList<>(hold.limits().length);
-    for (int limit : hold.limits()) {
-      Period period = account.peek(limit, hold.decidedAtMs()).period();
-      lines.add(new Claim.Line(limit, period, 0, account.limitSet().amountOn(limit, more)));
-    }
     return new PendingClaim(
         hold.position(),
-        new Claim(Claim.Kind.GROWTH, hold.decidedAtMs(), hold.expiresAtMs(), lines),
+        hold.terms().askToGrow(size).toClaim(account, hold.expiresAtMs()),
         hold.grownTo(size));
   }
 
@@ -75,17 +61,7 @@ public record PendingClaim(Position position, Claim claim, KeyState wanted) impl
             ? hold.committed(commit.asked(), commit.form())
             : hold.unused(due ? HoldState.EXPIRED : HoldState.RELEASED);
     Cost asked = wanted instanceof KeyRecord.Committed committed ? committed.asked() : null;
-    List<Claim.Line> lines = new ArrayList<>(hold.limits().length);
-    for (int limit : hold.limits()) {
-      lines.add(
-          new Claim.Line(
-              limit,
-              account.peek(limit, hold.decidedAtMs()).period(),
-              account.limitSet().amountOn(limit, hold.cost()),
-              asked == null ? 0 : account.limitSet().amountOn(limit, asked)));
-    }
-    return new PendingClaim(
-        hold.position(), new Claim(Claim.Kind.SETTLEMENT, hold.decidedAtMs(), 0, lines), wanted);
+    return new PendingClaim(hold.position(), hold.askToEnd(asked).toClaim(account, 0), wanted);
   }
 
   /** The key's state once that verdict is copied, or null if it stays as it was. */
@@ -96,8 +72,9 @@ public record PendingClaim(Position position, Claim claim, KeyState wanted) impl
         if (claim.kind() == Claim.Kind.GROWTH) {
           yield null;
         }
-        Claim.Line line = claim.lines().get(verdict.deniedLine());
+
         Cost cost = wanted instanceof Hold hold ? hold.cost() : ((KeyRecord.Charged) wanted).cost();
+        Claim.Line line = claim.lines().get(verdict.deniedLine());
         yield new KeyRecord.Denied(
             claim.timeMs(), claim.isReservation(), cost, line.limit(), line.period().endMs());
       }
@@ -107,12 +84,7 @@ public record PendingClaim(Position position, Claim claim, KeyState wanted) impl
 
   private KeyState withShortfall(Verdict verdict, LimitSet limitSet) {
     KeyRecord.Work reported = (KeyRecord.Work) wanted;
-    Fit fit = reported.fit();
-    for (int i = 0; i < claim.lines().size(); i++) {
-      Claim.Line line = claim.lines().get(i);
-      fit = fit.within(limitSet.limit(line.limit()), line.asked() - verdict.overage(i));
-    }
-    return reported.with(fit);
+    return reported.with(Fit.of(reported.asked(), claim, verdict, limitSet));
   }
 
   void write(ByteWriter out) {

@@ -7,6 +7,7 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.budget.Account;
@@ -16,6 +17,7 @@ import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.Units;
+import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import java.util.Arrays;
@@ -100,6 +102,18 @@ public final class Version1 {
     return account;
   }
 
+  /** Version 1 cut a commit down to the least room that was known on each meter. */
+  static Cost fitted(Account account, HoldTerms hold, Cost work, Proof proof) {
+    Cost fitted = work;
+    for (int limit : hold.limits()) {
+      Allotment own = account.peek(limit, hold.decidedAtMs());
+      long room = Math.clamp(proof.room(account, limit, own), own.free(), Rules.MAX_AMOUNT);
+      int meter = account.limitSet().limit(limit).meter();
+      fitted = fitted.capped(meter, Math.min(work.on(meter), hold.cost().on(meter) + room));
+    }
+    return fitted;
+  }
+
   /** An image has its accounts before its holds. */
   Hold readHold(Ledger ledger, ByteReader in) {
     Hold hold = Hold.readWithoutPeriods(in);
@@ -176,7 +190,7 @@ public final class Version1 {
 
   private Proof local(Account account, Proof logged) {
     return new Proof(
-        logged.limitSetVersion(),
+        logged.version(),
         logged.rooms().stream()
             .filter(room -> room.budget().limit() < account.limitSet().limits().size())
             .map(room -> new Units(local(account, room.budget()), room.amount()))

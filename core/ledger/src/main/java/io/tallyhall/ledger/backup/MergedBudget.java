@@ -5,7 +5,10 @@ import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.BudgetCounters;
+import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.ledger.budget.Pool;
+import io.tallyhall.ledger.budget.Use;
+import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +37,7 @@ final class MergedBudget {
 
   final int limit;
   private final String meter;
+  private final LimitKind kind;
   final Period period;
 
   /** Whether the true usage may be more than the images have. */
@@ -64,9 +68,10 @@ final class MergedBudget {
   /** How much of the added work has been given its answer. */
   private long answered;
 
-  MergedBudget(int limit, String meter, Period period) {
-    this.limit = limit;
-    this.meter = meter;
+  MergedBudget(Limit limit, Period period) {
+    this.limit = limit.id();
+    meter = limit.spec().meter();
+    kind = LimitKind.of(limit.spec());
     this.period = period;
   }
 
@@ -99,7 +104,8 @@ final class MergedBudget {
   }
 
   boolean hasRoomForHold(long amount, PeriodLimit allowed) {
-    return amount == 0 || allowed.hasRoomForHolds(used, held + amount);
+    long need = kind.need(Use.HOLD, 0, amount);
+    return need == 0 || allowed.hasRoomForHolds(used, held + need);
   }
 
   long held() {
@@ -184,9 +190,10 @@ final class MergedBudget {
 
   /** How much of the next added line fitted, as far as the lines' order tells. */
   long answer(long amount, long cap) {
-    long fits = Math.clamp(cap - used - held - overage - answered, 0, amount);
-    answered = sum(answered, amount);
-    return fits;
+    long free = Math.max(0, cap - used - held - overage - answered);
+    long need = kind.need(Use.RECORD, 0, amount);
+    answered = sum(answered, need);
+    return amount - kind.shortfall(Use.RECORD, need, free, free);
   }
 
   BudgetCounters counters(long cap) {
@@ -216,7 +223,13 @@ final class MergedBudget {
         isCharge
             ? amount
             : Math.max(line.unanswered() ? 0 : covered, line.leastFitted(meter, amount));
-    return new Work(line.timeMs(), amount, covered, fitted, isCharge, mayHaveHeld);
+    return new Work(
+        line.timeMs(),
+        kind.billed(amount),
+        kind.billed(covered),
+        kind.billed(fitted),
+        isCharge,
+        mayHaveHeld);
   }
 
   private static long sum(long one, long other) {

@@ -265,8 +265,7 @@ final class MergedBudgets {
       return stored;
     }
     MergedBudget made =
-        new MergedBudget(
-            limit, limitSet().limit(limit).spec().meter(), period.within(gapAround(limit, timeMs)));
+        new MergedBudget(limitSet().limit(limit), period.within(gapAround(limit, timeMs)));
     periodsOf(limit).put(made.period.startMs(), made);
     return made;
   }

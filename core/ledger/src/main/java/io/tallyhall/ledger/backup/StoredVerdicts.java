@@ -52,7 +52,7 @@ final class StoredVerdicts {
 
   /** A survivor's last entries may have been replaced, and their numbers given to other claims. */
   private static boolean couldAnswer(Verdict verdict, Claim claim) {
-    boolean admission = claim.kind().isAllOrNone();
+    boolean admission = claim.use().isAdmission();
     return verdict.kind() == Verdict.Kind.DENIED
         ? admission && verdict.deniedLine() < claim.lines().size()
         : verdict.overages().isEmpty()

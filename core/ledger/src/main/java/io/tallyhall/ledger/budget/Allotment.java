@@ -107,12 +107,12 @@ public final class Allotment {
         .filter(peer -> peer.first().equals(first));
   }
 
-  public void charge(long amount) {
+  void charge(long amount) {
     take(amount);
     used += amount;
   }
 
-  public void addOverage(long amount) {
+  void addOverage(long amount) {
     overage = BudgetCounters.addOverage(overage, amount);
   }
 
@@ -144,20 +144,20 @@ public final class Allotment {
     }
   }
 
-  public void hold(long amount) {
+  void hold(long amount) {
     take(amount);
     held += amount;
     openHolds++;
   }
 
   /** Adds to a hold that is counted already. */
-  public void grow(long amount) {
+  void grow(long amount) {
     take(amount);
     held += amount;
   }
 
   /** Ends a hold of {@code amount}, of which up to {@code charged} becomes usage. */
-  public void settle(long amount, long charged) {
+  void settle(long amount, long charged) {
     long covered = Math.min(amount, charged);
     used += covered;
     held -= amount;
@@ -214,7 +214,7 @@ public final class Allotment {
   }
 
   /** At home. A cut takes what the pool has now, and the rest as it comes back. */
-  public void resize(long size, ResizeRule rule, long limitSetVersion) {
+  void resize(long size, ResizeRule rule, long limitSetVersion) {
     long target = rule.aim(pool, size);
     long cap = Math.max(target, pool.cap());
     free += cap - pool.cap();
@@ -225,7 +225,7 @@ public final class Allotment {
   }
 
   /** At home, once every holder has returned what it had at that version. */
-  public void endCut(long limitSetVersion) {
+  void endCut(long limitSetVersion) {
     if (pool.isBeingCut() && pool.cutVersion() <= limitSetVersion) {
       payCut();
       long owed = pool.falls() ? pool.owed() : 0;
@@ -233,7 +233,7 @@ public final class Allotment {
     }
   }
 
-  public void grant(String key, long amount) {
+  void grant(String key, long amount) {
     rememberGrants(Map.of(key, amount));
     free += amount;
     pool = pool.with(pool.cap() + amount, pool.owed());

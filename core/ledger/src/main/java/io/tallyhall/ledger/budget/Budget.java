@@ -6,6 +6,10 @@ import io.tallyhall.ledger.limits.LimitSet;
 
 /** Names one limit's budget for one period. */
 public record Budget(int limit, long periodStartMs) {
+  public boolean isOf(int id, Allotment allotment) {
+    return limit == id && periodStartMs == allotment.period().startMs();
+  }
+
   public void write(ByteWriter out) {
     out.varint(limit).varint(periodStartMs);
   }

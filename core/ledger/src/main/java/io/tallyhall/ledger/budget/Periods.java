@@ -2,6 +2,7 @@ package io.tallyhall.ledger.budget;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.ByteReader;
@@ -32,6 +33,8 @@ public final class Periods {
   /** Longer than any hold lives or a grant may be resent. */
   static final long SETTLING_MS = Rules.MAX_TTL_MS + 3_600_000;
 
+  final LimitKind kind;
+
   private final TreeMap<Long, Allotment> byStart = new TreeMap<>();
 
   /** Periods that are over and have no grants and no cut under way. Touching one unpacks it. */
@@ -44,10 +47,18 @@ public final class Periods {
 
   private long lastUsedBeforeMs;
 
+  public Periods(LimitSpec spec) {
+    this(LimitKind.of(spec));
+  }
+
+  private Periods(LimitKind kind) {
+    this.kind = kind;
+  }
+
   /** The stored periods of the limit that the PUT would change; none if it makes a new one. */
   public static Periods changedBy(Request.PutLimit put, @Nullable Account account) {
     Limit same = account == null ? null : account.limitSet().find(put.name(), put.spec());
-    return account == null || same == null ? new Periods() : account.periods(same.id());
+    return account == null || same == null ? new Periods(put.spec()) : account.periods(same.id());
   }
 
   /** Whether every hold of that period has long expired, so that it may be forgotten. */
@@ -189,7 +200,7 @@ public final class Periods {
   }
 
   Periods copy() {
-    Periods copy = new Periods();
+    Periods copy = new Periods(kind);
     copy.packed = packed;
     unpacked().forEach(allotment -> copy.keep(allotment.copyAs(allotment.period())));
     return copy;
@@ -221,8 +232,11 @@ public final class Periods {
   }
 
   static Periods read(
-      Supplier<ByteReader> pieces, Function<ByteReader, Allotment> readAllotment, long nowMs) {
-    Periods periods = new Periods();
+      LimitSpec spec,
+      Supplier<ByteReader> pieces,
+      Function<ByteReader, Allotment> readAllotment,
+      long nowMs) {
+    Periods periods = new Periods(spec);
     List<PackedPeriods.Entry> over = new ArrayList<>();
     for (int left = pieces.get().upTo(Integer.MAX_VALUE); left > 0; left--) {
       Allotment allotment = readAllotment.apply(pieces.get());

@@ -2,10 +2,14 @@ package io.tallyhall.ledger.claims;
 
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What home must know of a request to judge it. It has no key.
@@ -13,7 +17,7 @@ import java.util.List;
  * @param timeMs the request's {@code decided_at}, which selects the periods
  * @param expiresAtMs when a new or growing hold will expire; 0 for anything else
  */
-public record Claim(Kind kind, long timeMs, long expiresAtMs, List<Line> lines) {
+public record Claim(Kind kind, long timeMs, long expiresAtMs, List<Line> lines) implements Needs {
   /** The order is part of the disk format. */
   public enum Kind {
     /** A charge or reservation: all limits pay, or none. */
@@ -24,10 +28,6 @@ public record Claim(Kind kind, long timeMs, long expiresAtMs, List<Line> lines) 
     SETTLEMENT,
     /** More for an open hold: all limits pay, or none. From cluster format 6. */
     GROWTH;
-
-    public boolean isAllOrNone() {
-      return this == ADMISSION || this == GROWTH;
-    }
 
     /** If so, the claim has the time at which that hold was admitted. */
     public boolean isOnHold() {
@@ -40,11 +40,39 @@ public record Claim(Kind kind, long timeMs, long expiresAtMs, List<Line> lines) 
     public Budget budget() {
       return new Budget(limit, period.startMs());
     }
+  }
 
-    /** What the pool must pay; negative for what it gets back. */
-    public long need() {
-      return asked - held;
-    }
+  @Override
+  public Use use() {
+    return switch (kind) {
+      case ADMISSION -> isReservation() ? Use.HOLD : Use.CHARGE;
+      case RECORD -> Use.RECORD;
+      case SETTLEMENT -> Use.END_HOLD;
+      case GROWTH -> Use.GROW;
+    };
+  }
+
+  @Override
+  public int lineCount() {
+    return lines.size();
+  }
+
+  @Override
+  public int limit(int line) {
+    return lines.get(line).limit;
+  }
+
+  @Override
+  public @Nullable Allotment share(Account account, int index) {
+    Line line = lines.get(index);
+    Allotment own = account.periods(line.limit).find(timeMs);
+    return own != null && own.period().equals(line.period) ? own : null;
+  }
+
+  @Override
+  public long need(Account account, int index) {
+    Line line = lines.get(index);
+    return account.kind(line.limit).need(use(), line.held, line.asked);
   }
 
   public boolean isReservation() {

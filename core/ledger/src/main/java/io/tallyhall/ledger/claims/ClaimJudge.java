@@ -2,60 +2,61 @@ package io.tallyhall.ledger.claims;
 
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.Evidence;
+import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.ledger.limits.Blame;
+import io.tallyhall.ledger.limits.Period;
 import java.util.Arrays;
 import java.util.List;
 
-/** Decides one claim against home's pools, and pays it. */
+/**
+ * Decides whether a request fits all its limits, by each one's {@link LimitKind}. Home judges its
+ * holders' claims here, and every holder its own requests and checks; only the evidence differs.
+ */
 public final class ClaimJudge {
+  private static final Verdict DENIED_BY_THE_FIRST = new Verdict(Verdict.Kind.DENIED, 0, List.of());
+
   private ClaimJudge() {}
 
-  /** {@code home} must be ready to be changed. */
-  public static Verdict judge(
-      Account home, Claim claim, DenialGrounds grounds, long nowMs, Blame blame) {
-    Verdict verdict = decide(home, claim, grounds, nowMs, blame);
-    for (int i = 0; verdict.kind() == Verdict.Kind.GRANTED && i < claim.lines().size(); i++) {
-      Claim.Line line = claim.lines().get(i);
+  /** Changes nothing. */
+  public static Verdict decide(Account account, Needs needs, Evidence evidence, Blame blame) {
 
-      home.touch(line.limit(), claim.timeMs()).payClaim(line.need() - verdict.overage(i));
-    }
-    return verdict;
-  }
-
-  private static Verdict decide(
-      Account home, Claim claim, DenialGrounds grounds, long nowMs, Blame blame) {
-    List<Claim.Line> lines = claim.lines();
     Long[] overages = null;
     boolean unknown = false;
+    boolean allFree = true;
     int denying = -1;
-    for (int i = 0; i < lines.size(); i++) {
-      Claim.Line line = lines.get(i);
-      Allotment pool = home.periods(line.limit()).find(claim.timeMs());
+    Period denyingPeriod = null;
+    for (int i = 0; i < needs.lineCount(); i++) {
+      Allotment own = needs.share(account, i);
       // Home may have forgotten the period, or the holder may have its own from version 1. The next
       // census brings them into line.
-      if (pool == null || !pool.period().equals(line.period())) {
+      if (own == null) {
         return denying < 0 ? Verdict.AGAIN : deniedBy(denying);
       }
-      long free = pool.free();
-      if (line.need() <= free) {
-        continue;
-      }
-      long room = grounds.room(home, line.budget(), nowMs);
-      if (claim.kind().isAllOrNone() && room < line.need()) {
-        if (denying < 0 || blame.prefers(line.period(), lines.get(denying).period())) {
+      long need = needs.need(account, i);
+      allFree &= need <= own.free();
+      long room = evidence.room(account, needs.limit(i), own);
+      LimitKind kind = account.kind(needs.limit(i));
+      long shortfall = kind.shortfall(needs.use(), need, own.free(), room);
+      if (shortfall == LimitKind.DENIED) {
+        if (denyingPeriod == null || blame.prefers(own.period(), denyingPeriod)) {
           denying = i;
+          denyingPeriod = own.period();
         }
-      } else if (room > free) {
+      } else if (shortfall == LimitKind.UNKNOWN) {
         unknown = true;
-      } else {
+      } else if (shortfall > 0) {
         if (overages == null) {
-          overages = new Long[lines.size()];
+          overages = new Long[needs.lineCount()];
           Arrays.fill(overages, 0L);
         }
-        overages[i] = line.need() - free;
+        overages[i] = shortfall;
       }
     }
-    if (denying >= 0) {
+    if (allFree) {
+      // What is free fits, whatever older evidence says.
+      return Verdict.GRANTED;
+    } else if (denying >= 0) {
       return deniedBy(denying);
     } else if (unknown) {
       return Verdict.AGAIN;
@@ -66,6 +67,6 @@ public final class ClaimJudge {
   }
 
   private static Verdict deniedBy(int line) {
-    return new Verdict(Verdict.Kind.DENIED, line, List.of());
+    return line == 0 ? DENIED_BY_THE_FIRST : new Verdict(Verdict.Kind.DENIED, line, List.of());
   }
 }

@@ -2,9 +2,9 @@ package io.tallyhall.ledger.claims;
 
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
-import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.Evidence;
 import io.tallyhall.ledger.budget.Proof;
 import java.util.List;
 
@@ -21,14 +21,21 @@ public record DenialGrounds(Proof usage, long exactUntilMs, List<Gathering> exac
 
   public static final DenialGrounds NONE = new DenialGrounds(Proof.NONE, 0, List.of());
 
-  /**
-   * At home: the most that can fit in the whole workspace, or {@link Long#MAX_VALUE} if unknown.
-   */
-  public long room(Account account, Budget budget, long nowMs) {
-    Allotment pool = account.peek(budget);
-    return nowMs <= exactUntilMs && exact.contains(new Gathering(budget, pool.round()))
-        ? pool.free()
-        : Math.max(pool.free(), usage.room(account.limitSet(), budget));
+  /** At home. */
+  public Evidence at(long nowMs) {
+    return (account, limit, pool) ->
+        nowMs <= exactUntilMs && isExact(limit, pool)
+            ? pool.free()
+            : Math.max(pool.free(), usage.provenRoom(account, limit, pool));
+  }
+
+  private boolean isExact(int limit, Allotment pool) {
+    for (Gathering gathering : exact) {
+      if (gathering.budget.isOf(limit, pool) && gathering.round == pool.round()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public void write(ByteWriter out) {

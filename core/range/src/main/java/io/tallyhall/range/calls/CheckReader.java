@@ -4,12 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
-import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.Evidence;
+import io.tallyhall.ledger.budget.Proof;
+import io.tallyhall.ledger.budget.Standing;
+import io.tallyhall.ledger.budget.Use;
+import io.tallyhall.ledger.claims.Ask;
+import io.tallyhall.ledger.claims.ClaimJudge;
 import io.tallyhall.ledger.claims.DenialGrounds;
+import io.tallyhall.ledger.claims.Verdict;
+import io.tallyhall.ledger.limits.Blame;
 import io.tallyhall.ledger.limits.Cost;
-import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.range.escrow.Census;
 import io.tallyhall.range.escrow.CensusWaiter;
 import io.tallyhall.range.escrow.Escrow;
@@ -18,7 +24,6 @@ import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.RangeAttempt;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Answers whether amounts would fit now, from a census. */
@@ -35,14 +40,15 @@ final class CheckReader extends CensusWaiter {
   /** What is free at home certainly fits, so most checks of a split workspace need no census. */
   boolean fitsInPool(Account account, long timeMs) {
     Cost cost = account.limitSet().costOf(amounts);
-    return cost != null && Ledger.hasFree(account, cost, timeMs);
+    return cost != null
+        && account.hasFree(Use.HOLD, account.limitSet().limitsOn(cost), cost, timeMs);
   }
 
   /** An exact pool or the usage proof denies without a census. Null if neither does. */
   @Nullable Answer denialOn(DenialGrounds grounds, Account account) {
     long timeMs = term.ledger().timeMs();
     return account.limitSet().uncappedMeter(amounts) == null
-        ? denial(account, timeMs, budget -> grounds.room(account, budget, timeMs))
+        ? denial(account, timeMs, grounds.at(timeMs))
         : null;
   }
 
@@ -70,7 +76,7 @@ final class CheckReader extends CensusWaiter {
     }
     return account.isShared()
         ? denialAtOneInstant(account, census, timeMs)
-        : denial(account, timeMs, budget -> account.peek(budget).free());
+        : denial(account, timeMs, Proof.NONE);
   }
 
   /**
@@ -80,36 +86,36 @@ final class CheckReader extends CensusWaiter {
    */
   private @Nullable Answer denialAtOneInstant(Account account, Census census, long timeMs) {
     Home home = escrow.home(account);
-    Answer denial =
-        denial(
-            account,
-            timeMs,
-            budget -> {
-              Census.Total total = requireNonNull(census.total(budget));
-              return Math.clamp(total.cap() - total.work(), 0, home.roomNow(account, budget));
-            });
-    if (denial == null) {
-      for (Budget budget : budgets(account, timeMs)) {
-        long amount = amounts.get(account.limitSet().limit(budget.limit()).spec().meter());
-        if (account.peek(budget).free() < amount) {
-          home.makeExact(budget);
-        }
+    Evidence evidence =
+        (_, limit, pool) -> {
+          Budget budget = new Budget(limit, pool.period().startMs());
+          Standing standing = requireNonNull(census.total(budget)).standing();
+          return Math.clamp(standing.limit() - standing.work(), 0, home.roomNow(account, budget));
+        };
+    Answer denial = denial(account, timeMs, evidence);
+    Ask ask = ask(account, timeMs);
+    for (int i = 0; denial == null && i < ask.lineCount(); i++) {
+      if (account.peek(ask.limit(i), timeMs).free() < ask.need(account, i)) {
+        home.makeExact(account.budgetAt(ask.limit(i), timeMs));
       }
     }
     return denial;
   }
 
-  private @Nullable Answer denial(Account account, long timeMs, ToLongFunction<Budget> room) {
-    Answer.Denied denial = null;
-    for (Budget budget : budgets(account, timeMs)) {
-      Limit limit = account.limitSet().limit(budget.limit());
-      if (room.applyAsLong(budget) < amounts.get(limit.spec().meter())) {
-        long resetsAtMs = account.peek(budget).period().endMs();
-        if (denial == null || resetsAtMs > denial.resetsAtMs()) {
-          denial = new Answer.Denied(timeMs, limit.name(), resetsAtMs, false);
-        }
-      }
+  private @Nullable Answer denial(Account account, long timeMs, Evidence evidence) {
+    Ask ask = ask(account, timeMs);
+    Verdict verdict = ClaimJudge.decide(account, ask, evidence, Blame.LAST_TO_RESET);
+    if (verdict.kind() != Verdict.Kind.DENIED) {
+      return null;
     }
-    return denial;
+    int limit = ask.limit(verdict.deniedLine());
+    long resetsAtMs = account.peek(limit, timeMs).period().endMs();
+    return new Answer.Denied(timeMs, account.limitSet().limit(limit).name(), resetsAtMs, false);
+  }
+
+  /** A check is judged as a hold would be, on the limits whose periods are stored. */
+  private Ask ask(Account account, long timeMs) {
+    int[] limits = budgets(account, timeMs).stream().mapToInt(Budget::limit).toArray();
+    return new Ask(Use.HOLD, limits, timeMs, null, account.limitSet().costOf(amounts));
   }
 }

@@ -11,6 +11,7 @@ import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Periods;
+import io.tallyhall.ledger.budget.Standing;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.range.escrow.Census;
@@ -70,8 +71,9 @@ final class UsageReader extends CensusWaiter {
         return null;
       }
       Census.Total total = requireNonNull(census.total(budget));
+      Standing standing = total.standing();
       Limit limit = account.limitSet().limit(budget.limit());
-      if (!limit.isLiveIn(pool.period()) && total.work() == 0 && total.sum().openHolds() == 0) {
+      if (!limit.isLiveIn(pool.period()) && standing.work() == 0 && total.sum().openHolds() == 0) {
         continue;
       }
       Period period = pool.period();
@@ -80,15 +82,15 @@ final class UsageReader extends CensusWaiter {
           new LimitUsage(
               limit.name(),
               limit.spec().meter(),
-              total.cap(),
-              total.used(),
-              total.held(),
-              nextLimit(account, limit, pool, total.cap()),
+              standing.limit(),
+              standing.used(),
+              standing.held(),
+              nextLimit(account, limit, pool, standing.limit()),
               period.startMs(),
               period.endMs(),
               closed,
               !limit.live(),
-              total.overage()));
+              standing.overage()));
     }
     return new Answer.Usage(usage);
   }

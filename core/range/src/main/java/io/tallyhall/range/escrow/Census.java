@@ -4,6 +4,7 @@ import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.BudgetCounters;
+import io.tallyhall.ledger.budget.Standing;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,31 +19,14 @@ public record Census(long earliestMs, long latestMs, List<Total> totals) {
   /**
    * One budget over the whole workspace.
    *
-   * @param repaid how much of the holders' overage home has covered
    * @param awaitsRepayment whether budget that would cover more may still lie outside home
    */
   public record Total(
-      Budget budget, long cap, BudgetCounters sum, long repaid, boolean awaitsRepayment) {
-    /** Each of its terms only rises, so it never falls, whenever they were read. */
-    public long used() {
-      return sum.used() + Math.min(repaid, sum.overage());
-    }
-
-    public long overage() {
-      return work() - used();
-    }
-
-    public long work() {
-      return sum.used() + sum.overage();
-    }
-
-    /** A sum over several instants can count a released hold beside its successor. */
-    public long held() {
-      return Math.min(sum.held(), cap - used());
-    }
-
-    public long remaining() {
-      return Math.max(0, cap - work() - held());
+      Budget budget, Standing standing, BudgetCounters sum, boolean awaitsRepayment) {
+    static Total of(Account home, Budget budget, BudgetCounters sum, boolean awaitsRepayment) {
+      Allotment pool = home.peek(budget);
+      Standing standing = home.kind(budget.limit()).read(pool.pool().cap(), sum, pool.repaid());
+      return new Total(budget, standing, sum, awaitsRepayment);
     }
   }
 
@@ -50,10 +34,7 @@ public record Census(long earliestMs, long latestMs, List<Total> totals) {
   public static Census local(Account account, List<Budget> budgets, long timeMs) {
     List<Total> totals = new ArrayList<>();
     for (Budget budget : budgets) {
-      Allotment allotment = account.peek(budget);
-      totals.add(
-          new Total(
-              budget, allotment.pool().cap(), allotment.counters(), allotment.repaid(), false));
+      totals.add(Total.of(account, budget, account.peek(budget).counters(), false));
     }
     return new Census(timeMs, timeMs, totals);
   }

@@ -153,7 +153,7 @@ final class CensusRound {
             && account.has(budget)
             && sum.overage() > pool.repaid()
             && (sum.overage() > pool.debt() || !isWhollyAtHome(account, budget));
-    return new Census.Total(budget, pool.pool().cap(), sum, pool.repaid(), awaitsRepayment);
+    return Census.Total.of(account, budget, sum, awaitsRepayment);
   }
 
   /** Whether every holder has returned what it had, and home has credited that. */

@@ -88,7 +88,7 @@ final class KnownHolders {
     if (node.nanos() - state.grantedAtNanos < DEMAND_KEPT_NANOS) {
       for (Claim.Line line : state.lastGranted) {
         if (line.limit() == status.budget().limit()) {
-          want = Math.max(want, DemandEstimate.wantAfter((double) line.need()));
+          want = Math.max(want, DemandEstimate.wantAfter((double) (line.asked() - line.held())));
         }
       }
     }

@@ -1,0 +1,48 @@
+package io.tallyhall.ledger.budget;
+
+import io.tallyhall.api.LimitSpec;
+
+/**
+ * The rules of one kind of limit: what a request needs of it, whether that fits, how it is counted
+ * and how the totals read. Apply, claims, checks, reads and restores all ask here. Whatever the
+ * kind, a need that is no more than what is free fits.
+ */
+public interface LimitKind {
+  /** From {@link #shortfall}: an admission is known not to fit. */
+  long DENIED = -1;
+
+  /** From {@link #shortfall}: too little is free here, but there may be more elsewhere. */
+  long UNKNOWN = -2;
+
+  static LimitKind of(LimitSpec spec) {
+    return switch (spec.period()) {
+      case MINUTE, HOUR, DAY, WEEK, MONTH, YEAR, LIFETIME -> HardLimit.KIND;
+    };
+  }
+
+  /** How much of that work counts on such a limit. */
+  long billed(long work);
+
+  /**
+   * What must be paid from the budget; negative for what it gets back.
+   *
+   * @param held by the hold that ends, or else 0
+   */
+  long need(Use use, long held, long asked);
+
+  /**
+   * How much of the need is overage, or else {@link #DENIED} or {@link #UNKNOWN}.
+   *
+   * @param room the most that can fit in the whole workspace
+   */
+  long shortfall(Use use, long need, long free, long room);
+
+  /** Enters it in one holder's counters. The need, less the overage, must be free there. */
+  void count(Allotment share, Use use, long held, long asked, long overage);
+
+  /**
+   * @param sum over all holders
+   * @param repaid how much overage freed budget may have covered
+   */
+  Standing read(long cap, BudgetCounters sum, long repaid);
+}
