@@ -32,8 +32,8 @@ class Timeline:
         starts = self._starts[kinds]
         return bisect_left(starts, first) < bisect_left(starts, last)
 
-    def cuts_fall(self, time: float) -> bool:
-        """Until an upgrade from 0.5.0 has ended, a cut stops at what is taken at its moment."""
+    def is_upgraded(self, time: float) -> bool:
+        """Beside 0.5.0 a cut stops at once, and a window lists deleted limits only if asked."""
         return all(fault.ended < time for fault in self._faults if fault.fault == "upgraded")
 
     def skewed(self, time: float, margin: float = 0) -> bool:

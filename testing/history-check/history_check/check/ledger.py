@@ -116,7 +116,7 @@ class Ledger:
                     most, spendable = max(asked, last.most), max(asked, last.spendable)
                 else:
                     most = max(asked, min(last.most, self.most_taken(span)))
-                    spendable = asked if timeline.cuts_fall(span.earliest) else most
+                    spendable = asked if timeline.is_upgraded(span.earliest) else most
                 if span.latest > self.end - CLOCK_SECONDS:
                     least, most = min(least, last.least), max(most, last.most)
                     spendable = max(spendable, last.spendable)
