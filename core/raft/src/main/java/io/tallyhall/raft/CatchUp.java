@@ -14,12 +14,23 @@ final class CatchUp {
   private final Durability durability;
   private final Map<Long, LogId> firstReported = new TreeMap<>();
   private boolean over;
+  private long lastIndexAtEnd;
 
   CatchUp(ReplicaId self, RaftLog log, Durability durability, boolean needed) {
     this.self = self;
     this.log = log;
     this.durability = durability;
     over = !needed;
+  }
+
+  /** For a replica that skips the questions of a recovery. */
+  void begin() {
+    over = false;
+  }
+
+  /** Whether that entry may have been committed before the start. */
+  boolean mayPredate(long index) {
+    return !isOver() || index <= lastIndexAtEnd;
   }
 
   void ask() {
@@ -38,6 +49,7 @@ final class CatchUp {
 
   /** A leader has every commit. */
   void end() {
+    lastIndexAtEnd = over ? lastIndexAtEnd : log.lastIndex();
     over = true;
     firstReported.clear();
   }

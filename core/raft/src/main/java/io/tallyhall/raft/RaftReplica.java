@@ -262,6 +262,9 @@ final class RaftReplica implements Raft {
 
   @Override
   public void skipRecovery() {
+    if (!recovery.isDone()) {
+      role.catchUp().begin();
+    }
     recovery.skip();
   }
 

@@ -259,8 +259,8 @@ final class Role {
     Mode mode;
     if (firstLeader == self.node() && split.term() >= firstTermLed) {
       mode = Mode.LEADING;
-    } else if (firstLeader == self.node() && recovery.wasResumed()) {
-      // It may have led the child already, though with nothing synced.
+    } else if (recovery.wasResumed() && (firstLeader == self.node() || catchUp.mayPredate(split.index()))) {
+      // The child may have gone on meanwhile, even under this node, though with nothing synced here.
       mode = Mode.RESUMED;
     } else if (firstLeader == self.node() || recovery.mayHaveAppliedBefore(split.index())) {
       mode = Mode.RECOVERING;

@@ -112,6 +112,25 @@ class ResumeTest {
   }
 
   @Test
+  void thatGoesForTheChildrenOfASplitThatItMissed() {
+    cluster.add(0, 5);
+    cluster.run(500);
+    b.killLeavingItsNote();
+    cluster.split(RANGE, 100);
+    cluster.add(100, 105);
+    cluster.loses = packet -> packet.topic() == Peers.Topic.RAFT && !packet.isRaftOf(RANGE);
+    b.start();
+    for (int millis = 0; millis < 2_000; millis++) {
+      cluster.run(1);
+      assertThat(b.host().isCaughtUp()).isFalse();
+    }
+
+    cluster.heal();
+    cluster.await("catching up", b.host()::isCaughtUp);
+    cluster.assertComplete(b);
+  }
+
+  @Test
   void afterARebootItWaitsHoweverOftenItThenCrashes() {
     cluster.add(0, 5);
     c.cutPower();
