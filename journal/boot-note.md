@@ -64,7 +64,3 @@ With unsynced writes in the model, Spin also lost an entry when such a leader on
 
 What is left of it is a reboot beside a lost node, where [no rule can tell](bugs/old-disk-with-no-witness.md) an old disk from a power cut. Every `vouch` now needs `--accept-loss`.
 With five replicas some could be shown to be harmless. Telling those apart would add a round of questions to spare one flag, so it was not built.
-
-## Measured
-
-MEASURED

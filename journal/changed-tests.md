@@ -291,3 +291,9 @@ A model that wrote none of these five changes read each beside the old test:
 - `LeapingPairTest` had ignored the first ten seconds beside a starved leader since 2f0963fd. It demands its five first charges again, beside the later count.
 - Since 4e64ec04 every seed had restored with `--accept-guesses` and twice the default clock error. Seeds now run the default restore, accept guesses only after it has refused, and check that it refuses exactly when a period is undetermined. They allow the larger clock error only if the old cluster had wrong clocks.
 - Tests of known issues used to assert the wrong behaviour, so they passed when it worsened. They now assert the right one under `@ExpectedToFail`, which fails the build once they pass. Where a range must still make progress, a second, ordinary test sets that floor (`SlowLinksTest`, `StarvedFollowerTest`, `FullNodeTest`).
+- [Boot notes replace seals](boot-note.md):
+  - `CleanRestartTest`, `DiagnosisTest.aVouchThatOutwaitsASealIsNotAdvisedAgain`, four planted bugs and the model's `SEAL` rows are deleted with the seals. `ResumeTest`, `LogNoteTest`, `ResumedReplicaTest`, `BootNoteTest`, five planted bugs and the `CRASHES` rows take their place. The model no longer has a row of five voters for this rule.
+  - Where `RandomGroupRun` and `TrialFolderTest` stopped a node cleanly, they now crash it and keep its note.
+  - `RunbookTest` deletes the note of the node that it vouches for, since a mere kill needs no `vouch`. Tests and cases that vouch give `accept_loss`.
+  - The simulation puts an old or empty disk in with a reboot 6 times in 10. Otherwise the note would expose every one.
+  - The cases `old-disk-with-no-witness` and `restart-beside-expired-node` passed, and are deleted.

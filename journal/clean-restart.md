@@ -1,5 +1,7 @@
 # A clean restart without an operator
 
+Seals were deleted in 0.6.0. [The boot note](boot-note.md) replaced them.
+
 ## The problem
 
 Any restart may be a restored copy, so a replica must hear from every member. With one node dead, restarting a

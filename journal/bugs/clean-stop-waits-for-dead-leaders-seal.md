@@ -1,5 +1,7 @@
 # A clean stop just after its leader died got no seal
 
+Since 0.6.0 there are no seals, nor their tests; see [the boot note](../boot-note.md).
+
 **Found by** the simulation, in 1 of 2,000 seeds.
 
 **How it showed.** A follower was stopped cleanly half a second after its leader lost power. After its restart the range waited for the dead node.

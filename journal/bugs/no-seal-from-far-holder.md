@@ -1,5 +1,7 @@
 # A clean restart beside a dead node needed a vouch if the other node was far
 
+Since 0.6.0 there are no seals, nor their tests; see [the boot note](../boot-note.md).
+
 **Found by** a model, a tester of the fixes.
 
 **How it showed.** In 3 runs of 3 at a delay of 1.5 s, and not at 700 ms. The vouch worked, and lost nothing.

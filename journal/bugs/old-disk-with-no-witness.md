@@ -24,6 +24,8 @@ The same holds for a copy that lacks only the last 300 ms that node0 could have 
 - Refusing unless the witness was in touch to the end. It cannot know that after a power cut, so every power cut that costs a machine would end in a salvage, which recovers no more.
 - Telling a copy by its files' inode numbers or birth times. A volume snapshot keeps them, and a folder that was rescued from a dead machine does not.
 
-**Test.** `VouchTest.aPeerRemembersADiskAcrossItsOwnRestart`, and `snapshotsOfDifferentInstantsStillMakeACluster` for the other side. The known-issues case `old-disk-with-no-witness` shows what is left.
+**Test.** `VouchTest.aPeerRemembersADiskAcrossItsOwnRestart`, and `snapshotsOfDifferentInstantsStillMakeACluster` for the other side.
 
 **Checked** by a model that did not write this. It holds: no disk that is left has the charges, or any sign of them. The last 300 ms are a bound of this design, which only a wait for every replica would close.
+
+**Narrowed again in 0.6.0.** The [boot note](../boot-note.md) exposes any old copy unless the machine has rebooted, and a `vouch` needs `--accept-loss`. The case that showed the rest passed, since it had no reboot, and was deleted. The manual states the rest as a limit.

@@ -1,5 +1,7 @@
 # During an upgrade, a seal still outlived a run that was vouched for
 
+Since 0.6.0 there are no seals, nor their tests; see [the boot note](../boot-note.md).
+
 **Found by** a model, a tester of the operator's tools.
 
 **How it showed.** As [before](seal-outlives-vouch.md), with the holder still on 0.4.0. `vouch` said that it waited for the seal to expire. The copy then redeemed it, and 20 of 24 charges were gone.

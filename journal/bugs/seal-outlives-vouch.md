@@ -1,5 +1,7 @@
 # A seal outlived a run that was vouched for
 
+Since 0.6.0 there are no seals, nor their tests; see [the boot note](../boot-note.md).
+
 **Found by** a model, the tester "identity".
 
 **How it showed.** A node stopped cleanly and its disk was copied. The seal's holder was cut off, and the node was vouched for and decided with the third. Both crashed,

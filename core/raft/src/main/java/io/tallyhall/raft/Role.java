@@ -259,8 +259,10 @@ final class Role {
     Mode mode;
     if (firstLeader == self.node() && split.term() >= firstTermLed) {
       mode = Mode.LEADING;
-    } else if (recovery.wasResumed() && (firstLeader == self.node() || catchUp.mayPredate(split.index()))) {
-      // The child may have gone on meanwhile, even under this node, though with nothing synced here.
+    } else if (recovery.wasResumed()
+        && (firstLeader == self.node() || catchUp.mayPredate(split.index()))) {
+      // The child may have gone on meanwhile, even under this node, though with nothing synced
+      // here.
       mode = Mode.RESUMED;
     } else if (firstLeader == self.node() || recovery.mayHaveAppliedBefore(split.index())) {
       mode = Mode.RECOVERING;
