@@ -91,7 +91,7 @@ final class Spread {
 
   private long sharing(Function<Layout, String> place, String node, List<String> others) {
     String own = place.apply(requireNonNull(nodes.get(node)));
-    return others.stream().map(nodes::get).map(place).filter(own::equals).count();
+    return others.stream().map(name -> nodes.get(name)).map(place).filter(own::equals).count();
   }
 
   /** An even number of voters is a move or a repair under way. */
