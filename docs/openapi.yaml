@@ -1407,7 +1407,7 @@ components:
         nodes: { type: integer }
         nodes_up: { type: integer }
         ranges: { type: integer }
-        under_replicated: { type: integer, description: How many of the `ranges` are short of live replicas. }
+        under_replicated: { type: integer, description: "How many of the `ranges` are short of live replicas, or have most of them in one zone or on one host though the cluster has three." }
         directory_under_replicated: { type: boolean }
         moving: { type: integer, description: "Ranges that are being copied to a node, and the directory if it is." }
         directory_leader: { type: [string, "null"] }

@@ -287,7 +287,7 @@ A model that wrote none of these five changes read each beside the old test:
   - `RestoreChangesTest.aChargeInTheRoomThatAHoldKeptFromACutIsNoOverage` cannot be set up, and moved to `ImageMergerTest` on an image of format 5. The class's commits now log their shortfall, and one commits above its hold, since its period is otherwise determined without `period_limit`. `aHoldThatExpiredBeforeACutDoesNotStopIt` demands an exact restore where it demanded a refusal.
   - **Looser:** with full logs, `RestoreDifferentialTest` lets the restore name a limit that was cut under open holds. Rows that it does not name must still be exact.
   - `BackupTest` takes format 6 for a future one. The model's `CUT_STOPS_WITHOUT_GATHERING` became three variants.
-- [A minority of the clocks now refuses](minority-of-clocks.md), so five tests that had two nodes of five go on changed. `MajorityClockTest` demands that two of five have no time, and checks with two of four that half drop no records. `OutageReportTest` counts every range as unavailable when most nodes are dead. Two tests of `LeapingPairTest` kill the third replica instead of all three other nodes, and a new one demands the refusal in a cut.
+- [A minority of the clocks now refuses](minority-of-clocks.md), so five tests that had two nodes of five go on changed. `MajorityClockTest` demands that two of five have no time, and checks with two of four that half drop no records. `OutageReportTest` counts every range as unavailable when most nodes are dead. Two tests of `LeapingPairTest` kill the third replica instead of all three other nodes; in one, full disks keep it from being replaced. A new one demands the refusal in a cut. A stricter bound for that one, 100 charges between 20 and 29 s, passed once and then failed: after the handover the slow node is a starved follower, which is a known stall.
 - `LeapingPairTest` had ignored the first ten seconds beside a starved leader since 2f0963fd. It demands its five first charges again, beside the later count.
 - Since 4e64ec04 every seed had restored with `--accept-guesses` and twice the default clock error. Seeds now run the default restore, accept guesses only after it has refused, and check that it refuses exactly when a period is undetermined. They allow the larger clock error only if the old cluster had wrong clocks.
 - Tests of known issues used to assert the wrong behaviour, so they passed when it worsened. They now assert the right one under `@ExpectedToFail`, which fails the build once they pass. Where a range must still make progress, a second, ordinary test sets that floor (`SlowLinksTest`, `StarvedFollowerTest`, `FullNodeTest`).

@@ -11,8 +11,10 @@ A node that restarts from before a split could be ready with no replica of the c
 
 **Cost.** One round trip before the first readiness, or up to 0.9 s if a peer has just fallen silent.
 
-**A limit.** A range is not waited for once it has had no leader for 5 s, or if its leader is silent or of release 0.4.0. `status` shows such a range. This is a known issue (`expectedToFailSoDoesOneThatCannotReachSuchARangesLeader`).
-Believing followers was tried again. It keeps that node unready, but also one whose removal a follower has missed. Believing them for a while can only put the false report off.
+**Leaders alone were not enough.** In 0.5.0 a range was not waited for once it had had no leader for 5 s, or if its leader was silent. Believing followers keeps that node unready, but also one whose removal a follower has missed.
+Believing them for a while only puts the false report off. What was missing was an order between the two kinds of answer, and a descriptor's generation gives one.
+Now any peer is believed, and the directory if a peer is silent. The next round asks them, and the range's voters, for the descriptors of the groups in doubt, and the newest decides. The timer is deleted.
+`soDoesOneThatCannotReachSuchARangesLeader` and `aPeerThatMissedAMoveDoesNotKeepTheFormerVoterUnready` show both sides.
 
 **A disk that had forgotten all its groups** had nobody to ask. A model showed that such a node, cut off for its first 3 s, was ready without its range on 1 seed of 8. If it has served before, it now asks every member that it has heard (`soDoesOneThatHasForgottenThemAllAndIsReachedLate`).
 

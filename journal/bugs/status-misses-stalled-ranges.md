@@ -4,12 +4,14 @@
 
 ## Only a follower has the range
 
-**Open.** A split's leader restarted with a disk from before the split, and the third voter had not applied it. Neither has a replica to report on, so `HealthCheck` counts them as a majority.
+A split's leader restarted with a disk from before the split, and the third voter had not applied it. Neither has a replica to report on, so `HealthCheck` counts them as a majority.
 
 **Failed attempt.** Count the range if its listed leader does not name it, and a voter has no leader in that term or a later one. Its three seeds then passed, so the ranges recover.
 But `GrowthReportTest` saw an outage reported while nodes joined.
 
-**Test.** `DiagnosisTest.expectedToFailSoIsOneThatOnlyAFollowerStillHasThoughAllRun`.
+**Fix.** The reports are of different ages, so no rule over them is exact. When one says that a range has no leader, the directory now asks its voters before it answers `status` (`LeaderInquiry`), and counts the range if none of them knows one. That costs one round trip, 200 ms at most, and only while such a report stands.
+
+**Test.** `DiagnosisTest.soIsOneThatOnlyAFollowerStillHasThoughAllRun`, and the simulation's check of `status`. Two attempts to stage the case on a whole cluster failed to: the old disk's node got an empty replica, which reports for itself.
 
 ## A new leader commits nothing
 

@@ -160,7 +160,7 @@ final class MemberServices {
             reporter,
             publisher,
             availability,
-            new MissingReplicas(base.book, base.rpc, base.replicas),
+            new MissingReplicas(base.book, base.rpc, base.replicas, base.directory),
             joined.foundingRanges());
     membership =
         new MembershipRecord(

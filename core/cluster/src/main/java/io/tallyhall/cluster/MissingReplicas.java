@@ -1,93 +1,168 @@
 package io.tallyhall.cluster;
 
+import io.tallyhall.cluster.directory.DirectoryClient;
+import io.tallyhall.cluster.directory.DirectoryProtocol;
+import io.tallyhall.cluster.directory.DirectoryProtocol.Ids;
+import io.tallyhall.cluster.directory.DirectoryProtocol.Seats;
+import io.tallyhall.cluster.directory.DirectoryProtocol.SeatsOf;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.LocalReplicas;
+import io.tallyhall.cluster.routes.RangeDescriptor;
+import io.tallyhall.cluster.routes.RangePage;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.ReplicaView;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Asks peers which groups count on this node's vote. Its own disk cannot tell: it may have missed a
- * split, or be old or damaged.
+ * Finds the groups that count on this node's vote, though it has no replica of them. Its own disk
+ * cannot tell: it may have missed a split, or be old or damaged.
  *
- * <p>Only a leader knows for sure, since a follower may have missed this node's removal. A replica
- * that has no leader is believed for as long as an election may take.
+ * <p>Any peer is believed, and the directory if a peer is silent. One of them may have missed this
+ * node's removal, so the next round asks for those groups' descriptors, and the newest decides.
  */
 final class MissingReplicas {
-  private record VotesIn(List<Long> led, List<Long> leaderless) {}
+  /** Release 0.5.0 answers, and reads, only the first two. */
+  private record VotesIn(List<Long> led, List<Long> leaderless, @Nullable Seats seats) {}
 
-  private static final RpcMethod<RpcMethod.Nothing, VotesIn> VOTES_IN =
-      new RpcMethod<>("votes-in", RpcMethod.Nothing.class, VotesIn.class);
+  private static final RpcMethod<Ids, VotesIn> VOTES_IN =
+      new RpcMethod<>("votes-in", Ids.class, VotesIn.class);
   private static final long TIMEOUT_MILLIS = 900;
-
-  /** At least 5 s, at the pace at which {@link Readiness} asks. */
-  private static final int ROUNDS_FOR_ELECTIONS = 20;
 
   private final AddressBook book;
   private final RpcEndpoint rpc;
   private final LocalReplicas replicas;
-  private long rounds;
+  private final DirectoryClient directory;
 
-  MissingReplicas(AddressBook book, RpcEndpoint rpc, LocalReplicas replicas) {
+  /** Of the groups that were named, and have no replica here. */
+  private final Map<Long, RangeDescriptor> newest = new HashMap<>();
+
+  private List<Long> missing = List.of();
+
+  MissingReplicas(
+      AddressBook book, RpcEndpoint rpc, LocalReplicas replicas, DirectoryClient directory) {
     this.book = book;
     this.rpc = rpc;
     this.replicas = replicas;
-    rpc.serve(VOTES_IN, (caller, _, reply) -> reply.accept(votesOf(caller.id())));
+    this.directory = directory;
+    rpc.serve(VOTES_IN, (caller, asked, reply) -> reply.accept(votesOf(caller.id(), asked.ids())));
   }
 
   /**
-   * Gives the groups that have no replica here, though a peer has this node as their voter. A peer
-   * that is silent names none.
+   * One round of questions.
    *
    * @param returns this node has served before, so its disk may have forgotten all its peers
    */
   void find(boolean returns, Consumer<List<Long>> done) {
-    boolean awaitsElections = rounds++ < ROUNDS_FOR_ELECTIONS;
-    Set<Long> unheard = new TreeSet<>(replicas.peers());
-    if (returns && unheard.isEmpty()) {
-      book.membersHeard().forEach(member -> unheard.add(member.id()));
+    Set<Long> asked = new TreeSet<>(replicas.peers());
+    if (returns && asked.isEmpty()) {
+      book.membersHeard().forEach(member -> asked.add(member.id()));
     }
-    unheard.removeIf(peer -> !book.isReachable(peer));
-    if (unheard.isEmpty()) {
-      done.accept(List.of());
+    missing.stream()
+        .map(newest::get)
+        .filter(Objects::nonNull)
+        .forEach(range -> asked.addAll(range.voters()));
+    asked.remove(book.selfId());
+    new Round(asked, returns, done).begin();
+  }
+
+  private VotesIn votesOf(long asker, List<Long> described) {
+    List<ReplicaView> seats =
+        replicas.all().stream().filter(view -> view.voters().contains(asker)).toList();
+    List<RangeDescriptor> ranges =
+        described.stream()
+            .map(replicas::view)
+            .filter(Objects::nonNull)
+            .map(RangeDescriptor::of)
+            .filter(Objects::nonNull)
+            .toList();
+    return new VotesIn(
+        groupsOf(seats.stream().filter(view -> view.leader() == book.selfId()).toList()),
+        groupsOf(seats.stream().filter(view -> view.leader() == Peers.NOBODY).toList()),
+        new Seats(groupsOf(seats), RangePage.of(ranges, book::member)));
+  }
+
+  private static List<Long> groupsOf(List<ReplicaView> views) {
+    return views.stream().map(ReplicaView::group).toList();
+  }
+
+  private final class Round {
+    private final List<Long> doubted = missing.stream().limit(DirectoryProtocol.PAGE).toList();
+    private final Set<Long> named = new TreeSet<>();
+    private final Set<Long> unheard;
+    private final boolean returns;
+    private final Consumer<List<Long>> done;
+    private boolean someAreSilent;
+
+    Round(Set<Long> asked, boolean returns, Consumer<List<Long>> done) {
+      this.unheard = asked;
+      this.returns = returns;
+      this.done = done;
     }
-    Set<Long> named = new TreeSet<>();
-    for (long peer : List.copyOf(unheard)) {
-      rpc.call(
-          peer,
-          VOTES_IN,
-          RpcMethod.NOTHING,
-          TIMEOUT_MILLIS,
-          reply -> {
-            if (reply != null) {
-              named.addAll(reply.led());
-              named.addAll(awaitsElections ? reply.leaderless() : List.of());
-            }
-            unheard.remove(peer);
-            if (unheard.isEmpty()) {
-              done.accept(named.stream().filter(group -> replicas.view(group) == null).toList());
-            }
+
+    void begin() {
+      someAreSilent = unheard.removeIf(peer -> !book.isReachable(peer)) || unheard.isEmpty();
+      if (unheard.isEmpty()) {
+        askTheDirectory();
+      }
+      for (long peer : List.copyOf(unheard)) {
+        rpc.call(peer, VOTES_IN, new Ids(doubted), TIMEOUT_MILLIS, reply -> hear(peer, reply));
+      }
+    }
+
+    private void hear(long peer, @Nullable VotesIn reply) {
+      someAreSilent |= reply == null;
+      if (reply != null) {
+        named.addAll(reply.led());
+        note(reply.seats());
+      }
+      if (unheard.remove(peer) && unheard.isEmpty()) {
+        askTheDirectory();
+      }
+    }
+
+    /** A joiner has nothing to forget, and all of a large cluster's would swamp the directory. */
+    private void askTheDirectory() {
+      if (doubted.isEmpty() && !(returns && someAreSilent)) {
+        end();
+        return;
+      }
+      directory.call(
+          DirectoryProtocol.FIND_SEATS,
+          new SeatsOf(book.selfId(), doubted),
+          seats -> {
+            note(seats);
+            end();
           });
     }
-  }
 
-  /** A group that the asker seems to lead, though it has no replica, is about to elect. */
-  private VotesIn votesOf(long asker) {
-    return new VotesIn(
-        groupsWith(asker, leader -> leader == book.selfId()),
-        groupsWith(asker, leader -> leader == Peers.NOBODY || leader == asker));
-  }
+    private void note(@Nullable Seats seats) {
+      if (seats != null) {
+        named.addAll(seats.groups());
+        book.learn(seats.described().members());
+        for (RangeDescriptor range : seats.described().ranges()) {
+          newest.merge(range.group(), range, (old, now) -> now.isNewerThan(old) ? now : old);
+        }
+      }
+    }
 
-  private List<Long> groupsWith(long voter, LongPredicate leader) {
-    return replicas.all().stream()
-        .filter(view -> leader.test(view.leader()) && view.voters().contains(voter))
-        .map(ReplicaView::group)
-        .toList();
+    private void end() {
+      missing =
+          named.stream().filter(group -> replicas.view(group) == null && !hasLeft(group)).toList();
+      done.accept(missing);
+    }
+
+    private boolean hasLeft(long group) {
+      RangeDescriptor range = newest.get(group);
+      return range != null && !range.voters().contains(book.selfId());
+    }
   }
 }

@@ -55,9 +55,8 @@ class ReadinessTest {
     assertThat(node.host.machine(range.group())).isNotNull();
   }
 
-  /** A known issue: once it waits, this fails, and should demand that. */
   @Test
-  void expectedToFailSoDoesOneThatCannotReachSuchARangesLeader() {
+  void soDoesOneThatCannotReachSuchARangesLeader() {
     TestCluster cluster = new TestCluster();
     RangeDescriptor range = forgetTheOnlyRangeOfN4(cluster);
     TestNode node = cluster.node("n4");
@@ -65,10 +64,13 @@ class ReadinessTest {
 
     cluster.severed.add(List.of(node.address, leader.address));
     node.start();
-    cluster.await("it is ready", 20_000, node::isReady);
-
+    cluster.run(20_000);
     assertThat(leader.host.view(range.group()).voters()).contains(node.id());
-    assertThat(node.host.view(range.group())).isNull();
+    assertThat(node.isReady()).isFalse();
+
+    cluster.severed.clear();
+    cluster.await("it is ready", 20_000, node::isReady);
+    assertThat(node.host.machine(range.group())).isNotNull();
   }
 
   @Test

@@ -41,7 +41,8 @@ public sealed interface AdminReply {
    *     or {@code unavailable}
    * @param stale the directory has no leader, or a new one, so the nodes themselves were asked
    * @param partial not all of them could be asked, so more may be wrong than is counted
-   * @param underReplicated how many of the {@code ranges} have fewer live replicas than they should
+   * @param underReplicated how many of the {@code ranges} have fewer live replicas than they
+   *     should, or would stop with one zone or host
    * @param moving ranges that are being copied to a node, and the directory if it is
    * @param unavailableRanges how many of the {@code ranges} cannot decide
    * @param unavailable the first hundred of them, and the directory (range 0)

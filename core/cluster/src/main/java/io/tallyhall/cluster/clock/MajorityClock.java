@@ -129,10 +129,6 @@ public final class MajorityClock implements AgreedClock {
     return offset + clock.monotonicMillis();
   }
 
-  public boolean hasKeptATime() {
-    return kept;
-  }
-
   /** How often the time has been put forward or back by more than agreeing clocks differ. */
   public long leaps() {
     return leaps;

@@ -35,6 +35,8 @@ public final class DirectoryProtocol {
       new RpcMethod<>("directory.find-group", Group.class, RangePage.class);
   public static final RpcMethod<Ids, RangePage> FIND_MEMBERS =
       new RpcMethod<>("directory.find-members", Ids.class, RangePage.class);
+  public static final RpcMethod<SeatsOf, Seats> FIND_SEATS =
+      new RpcMethod<>("directory.find-seats", SeatsOf.class, Seats.class);
   public static final RpcMethod<Bounds, RangeListing> LIST_RANGES =
       new RpcMethod<>("directory.list-ranges", Bounds.class, RangeListing.class);
   public static final RpcMethod<NodesFrom, NodeListing> LIST_NODES =
@@ -185,6 +187,12 @@ public final class DirectoryProtocol {
   public record Group(long group) {}
 
   public record Ids(List<Long> ids) {}
+
+  /** Asks where that node votes, and for the descriptors of up to a page of groups. */
+  public record SeatsOf(long node, List<Long> described) {}
+
+  /** The groups in which a node votes, and the descriptors that it asked for. */
+  public record Seats(List<Long> groups, RangePage described) {}
 
   /**
    * @param leaderless ranges whose last known leader is down or no longer leads

@@ -7,6 +7,8 @@ import io.tallyhall.cluster.directory.DirectoryProtocol.NodeListing;
 import io.tallyhall.cluster.directory.DirectoryProtocol.NodesFrom;
 import io.tallyhall.cluster.directory.DirectoryProtocol.RangeListing;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
+import io.tallyhall.cluster.directory.DirectoryProtocol.Seats;
+import io.tallyhall.cluster.directory.DirectoryProtocol.SeatsOf;
 import io.tallyhall.cluster.directory.DirectoryState.Listed;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.RangeLoad;
@@ -21,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,8 +87,33 @@ record DirectoryQueries(
         && (directory == null || !directory.nodes().contains(node));
   }
 
-  AdminReply.Health health(ReplicationPolicy policy) {
-    HealthCheck healthCheck = new HealthCheck(this::name);
+  Seats seats(SeatsOf asked) {
+    return new Seats(
+        Stream.concat(Stream.ofNullable(directory), state.ranges().all().stream())
+            .filter(group -> group.voters().contains(asked.node()))
+            .map(RangeDescriptor::group)
+            .toList(),
+        page(asked.described().stream().limit(DirectoryProtocol.PAGE).toList()));
+  }
+
+  /** Up to a page of the listed ranges that may have no leader. */
+  List<RangeDescriptor> doubted() {
+    List<Report> reports =
+        state.members().stream()
+            .map(listed -> liveness.report(listed.member().id()))
+            .filter(Objects::nonNull)
+            .toList();
+    return LeaderInquiry.doubtedIn(reports).stream()
+        .map(state.ranges()::get)
+        .filter(Objects::nonNull)
+        .limit(DirectoryProtocol.PAGE)
+        .toList();
+  }
+
+  AdminReply.Health health(ReplicationPolicy policy, Set<Long> leaderless) {
+    List<Member> staying =
+        state.members().stream().filter(listed -> !listed.draining()).map(Listed::member).toList();
+    HealthCheck healthCheck = new HealthCheck(this::name, new FailureDomains(staying), leaderless);
     RoomCheck roomCheck = new RoomCheck();
     for (Listed listed : state.members()) {
       long node = listed.member().id();

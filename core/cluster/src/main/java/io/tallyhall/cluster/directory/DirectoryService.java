@@ -2,6 +2,7 @@ package io.tallyhall.cluster.directory;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.directory.DirectoryClient.From;
 import io.tallyhall.cluster.directory.DirectoryProtocol.MemberStatus;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Outcome;
@@ -99,7 +100,9 @@ public final class DirectoryService {
     read(DirectoryProtocol.FIND_GROUP, (view, asked) -> view.page(List.of(asked.group())));
     read(DirectoryProtocol.LIST_RANGES, DirectoryQueries::ranges);
     read(DirectoryProtocol.LIST_NODES, DirectoryQueries::nodes);
-    read(DirectoryProtocol.HEALTH, (view, _) -> view.health(policy));
+    read(DirectoryProtocol.FIND_SEATS, DirectoryQueries::seats);
+    var inquiry = new LeaderInquiry(rpc, host);
+    client.serve(DirectoryProtocol.HEALTH, From.LEADER, (_, reply) -> health(inquiry, reply));
     SpareFolderCheck.serve(rpc, client);
   }
 
@@ -124,6 +127,17 @@ public final class DirectoryService {
   public boolean hasLeft(long node) {
     DirectoryState state = state();
     return state != null && state.isGone(node);
+  }
+
+  private void health(LeaderInquiry inquiry, Consumer<AdminReply.@Nullable Health> reply) {
+    DirectoryState state = state();
+    inquiry.ask(
+        state == null ? List.of() : queries(state).doubted(),
+        liveness::isUp,
+        leaderless -> {
+          DirectoryState later = state();
+          reply.accept(later == null ? null : queries(later).health(policy, leaderless));
+        });
   }
 
   private <Q, R> void read(RpcMethod<Q, R> method, BiFunction<DirectoryQueries, Q, R> answer) {

@@ -39,6 +39,8 @@ public final class HealthCheck {
   private record StuckOn(long node, StuckReplica stuck) {}
 
   private final LongFunction<String> names;
+  private final FailureDomains domains;
+  private final Set<Long> leaderless;
   private final Set<Long> up = new HashSet<>();
   private final Map<Long, Integer> rangesLedByReporter = new HashMap<>();
   private final Set<Long> namedAsLed = new HashSet<>();
@@ -60,8 +62,11 @@ public final class HealthCheck {
     return Collections.min(pair);
   }
 
-  public HealthCheck(LongFunction<String> names) {
+  /** None of the running voters of the {@code leaderless} ranges has just known a leader. */
+  public HealthCheck(LongFunction<String> names, FailureDomains domains, Set<Long> leaderless) {
     this.names = names;
+    this.domains = domains;
+    this.leaderless = leaderless;
   }
 
   /** Notes a running node. All others count as down. */
@@ -144,7 +149,9 @@ public final class HealthCheck {
               .flatMap(List::stream)
               .distinct()
               .count();
-      boolean isShort = live - missing < Math.max(wantedReplicas, group.voters().size());
+      boolean isShort =
+          live - missing < Math.max(wantedReplicas, group.voters().size())
+              || domains.endanger(group);
       ranges += isRange ? 1 : 0;
       underReplicated += isRange && isShort ? 1 : 0;
       directoryUnderReplicated |= !isRange && isShort;
@@ -242,6 +249,8 @@ public final class HealthCheck {
       String text = "a new leader or, if its other nodes have no replica of it, for %1$s: %3$s";
       List<Long> awaited = up.contains(group.leader()) ? group.voters() : List.of(group.leader());
       return () -> waitOf(group, downAmong(awaited), text);
+    } else if (leaderless.contains(group.group())) {
+      return () -> waitOf(group, group.voters(), "an election or a copy of its data, on %s");
     }
     return null;
   }

@@ -136,12 +136,7 @@ public final class Heartbeats {
     Set<Long> counted = new TreeSet<>(chosen.voters());
     chosen.borrowed().stream().filter(agreedClock::hasVoteOf).forEach(counted::add);
     agreedClock.hearOfMembers(peerLoads.overview().members());
-    agreedClock.tally(counted, counted.size() < 2 && isAnOnlyVoter() && !isUntried(counted));
-  }
-
-  /** A move can make a joiner an only voter before it has met the third node that outvotes it. */
-  private boolean isUntried(Set<Long> counted) {
-    return !agreedClock.hasKeptATime() && !counted.isEmpty() && peerLoads.overview().members() > 2;
+    agreedClock.tally(counted, counted.size() < 2 && isAnOnlyVoter());
   }
 
   private boolean isAnOnlyVoter() {

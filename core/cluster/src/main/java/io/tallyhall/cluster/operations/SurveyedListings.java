@@ -4,7 +4,9 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.directory.DirectoryProtocol.ListedNode;
 import io.tallyhall.cluster.directory.DirectoryProtocol.NodeListing;
+import io.tallyhall.cluster.directory.FailureDomains;
 import io.tallyhall.cluster.directory.HealthCheck;
+import io.tallyhall.cluster.directory.LeaderInquiry;
 import io.tallyhall.cluster.directory.RoomCheck;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
@@ -145,7 +147,11 @@ public final class SurveyedListings {
     survey(
         members,
         survey -> {
-          HealthCheck healthCheck = new HealthCheck(book::nameOf);
+          HealthCheck healthCheck =
+              new HealthCheck(
+                  book::nameOf,
+                  new FailureDomains(members),
+                  LeaderInquiry.doubtedIn(survey.reports().values()));
           survey.reports().forEach(healthCheck::up);
           RoomCheck roomCheck = new RoomCheck();
           survey.reports().forEach(roomCheck::up);

@@ -15,7 +15,9 @@ import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.replication.Arrears;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Node 1 is down in every case. */
@@ -25,7 +27,9 @@ class DiagnosisTest {
   private static final StuckReplica LEADERLESS = stuck(ReplicaView.Wait.LEADER, false);
   private static final StuckReplica WAITS_FOR_1 = stuck(ReplicaView.Wait.PEERS, false, 1L);
 
-  private final HealthCheck healthCheck = new HealthCheck(node -> "n" + node);
+  private final Set<Long> leaderless = new HashSet<>();
+  private final HealthCheck healthCheck =
+      new HealthCheck(node -> "n" + node, new FailureDomains(List.of()), leaderless);
 
   @Test
   void aLearnerIsAdvisedWhenTheVotersElectNobody() {
@@ -207,14 +211,15 @@ class DiagnosisTest {
     assertThat(wait.nodes()).containsExactly("n1");
   }
 
-  /** A known issue: counting it on these reports raised false alarms. */
   @Test
-  void expectedToFailSoIsOneThatOnlyAFollowerStillHasThoughAllRun() {
+  void soIsOneThatOnlyAFollowerStillHasThoughAllRun() {
     leading(2, 0, NO_ARREARS);
     up(4, List.of(), List.of());
     up(3, leaderlessIn(1));
 
-    assertThat(healthLedBy2().unavailableRanges()).isZero();
+    assertThat(healthLedBy2().unavailableRanges()).as("on reports alone").isZero();
+    leaderless.add(RANGE);
+    assertThat(healthLedBy2().unavailableRanges()).isOne();
   }
 
   @Test

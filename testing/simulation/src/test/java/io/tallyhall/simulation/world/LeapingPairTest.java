@@ -105,15 +105,14 @@ class LeapingPairTest extends ShopOnThreeNodes {
 
   @Test
   void oneWhoseRoundTripOutlastsItsWakingHandsOver() {
+    // The others still tell the time, but cannot replace the third replica.
+    others().forEach(machine -> machine.disk().setCapacity(0));
     thirdReplica.kill();
     cluster.network().delay(pair.getFirst(), 100 * MILLI, 100 * MILLI);
     starve(pair.getFirst());
     world.runFor(20 * SECOND);
     leadsMs.clear();
-    // Before the third replica is replaced, while the slow one is still needed.
-    world.runFor(9 * SECOND);
-    assertNoStampWasAhead();
-    world.runFor(51 * SECOND);
+    world.runFor(60 * SECOND);
 
     assertNoStampWasAhead();
   }
