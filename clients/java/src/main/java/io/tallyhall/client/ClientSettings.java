@@ -45,7 +45,11 @@ public record ClientSettings(
 
   /** TLS to nodes whose certificates name their hosts and come from this {@code ca.pem}. */
   public ClientSettings withAuthority(Path caFile) throws IOException {
-    return withTls(((JdkSslContext) LinkSettings.trusting(caFile)).context());
+    try {
+      return withTls(((JdkSslContext) LinkSettings.trusting(caFile)).context());
+    } finally {
+      ClientThread.leaveCallersThread();
+    }
   }
 
   public ClientSettings withTimeout(Duration perCall) {

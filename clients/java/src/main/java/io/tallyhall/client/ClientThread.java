@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.FastThreadLocal;
 import io.netty.util.internal.logging.InternalLoggerFactory;
 import io.netty.util.internal.logging.JdkLoggerFactory;
 import io.tallyhall.api.Answer;
@@ -49,6 +50,12 @@ final class ClientThread {
     var tls = settings.tls() == null ? null : new HostCheckingTls(settings.tls());
     link = new LinkSettings(settings.seeds(), settings.token(), tls, maxCalls);
     run = start(link);
+    leaveCallersThread();
+  }
+
+  /** Netty's TLS leaves buffers on a thread, with which a pooled one would keep these classes. */
+  static void leaveCallersThread() {
+    FastThreadLocal.removeAll();
   }
 
   /** Never goes back. */

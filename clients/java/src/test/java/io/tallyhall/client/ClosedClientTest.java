@@ -4,6 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Amounts;
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.util.Base64;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import java.lang.ref.WeakReference;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -49,6 +56,7 @@ class ClosedClientTest {
   public static final class App implements Consumer<String> {
     @Override
     public void accept(String address) {
+      openAndCloseWithTls(address);
       var client = TallyhallClient.connect(address);
       client.withStreamReservation(
           "w",
@@ -61,6 +69,25 @@ class ClosedClientTest {
             return null;
           });
       client.close();
+    }
+
+    /** Any authority will do, since no call is made. */
+    private static void openAndCloseWithTls(String address) {
+      try {
+        var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        trust.init((KeyStore) null);
+        byte[] der =
+            ((X509TrustManager) trust.getTrustManagers()[0]).getAcceptedIssuers()[0].getEncoded();
+        Path pem = Files.createTempFile("ca", ".pem");
+        Files.writeString(
+            pem,
+            "-----BEGIN CERTIFICATE-----\n%s\n-----END CERTIFICATE-----\n"
+                .formatted(Base64.getMimeEncoder().encodeToString(der)));
+        new TallyhallClient(ClientSettings.of(List.of(address)).withAuthority(pem)).close();
+        Files.delete(pem);
+      } catch (GeneralSecurityException | IOException e) {
+        throw new AssertionError(e);
+      }
     }
   }
 }

@@ -3,6 +3,8 @@ package io.tallyhall.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBufAllocator;
+import javax.net.ssl.SSLContext;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.HoldState;
@@ -158,6 +160,13 @@ class TallyhallClientTest {
       assertThat(node.received.stream().map(r -> ((Request.Decide) r).op()))
           .containsExactly(Op.RESERVE, Op.REPORT, Op.RESERVE, Op.RELEASE);
     }
+  }
+
+  @Test
+  void aCallersOwnTlsContextChecksHostNames() throws Exception {
+    var engine =
+        new HostCheckingTls(SSLContext.getDefault()).newEngine(ByteBufAllocator.DEFAULT, "a", 1);
+    assertThat(engine.getSSLParameters().getEndpointIdentificationAlgorithm()).isEqualTo("HTTPS");
   }
 
   @Test

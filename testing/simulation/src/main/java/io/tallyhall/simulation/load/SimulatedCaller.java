@@ -94,12 +94,10 @@ public final class SimulatedCaller implements Transport, Scheduler {
   @Override
   public void send(String address, long id, long timeoutMs, Request request, Position position) {
     Connection connection = connections.computeIfAbsent(address, Connection::new);
-    Request own = request instanceof Request.Relay(Request relayed) ? relayed : request;
-    if (!preparesAnAttempt(own)) {
+    if (!preparesAnAttempt(request)) {
       callsByAttemptId.put(id, requireNonNull(callsByPosition.get(position)));
     }
-    // A simulated node has no router, so it answers a relayed request as its own.
-    byte[] body = frame(writer -> writer.request(id, timeoutMs, own));
+    byte[] body = frame(writer -> writer.request(id, timeoutMs, request));
     cluster.network().carry(() -> connection.arrive(body));
   }
 
