@@ -44,7 +44,12 @@ class Tour:
             validate(body, operation["requestBody"])
         url = path.format(workspace=self.workspace, name="daily")
         response = self.cluster.http.request(method, url, json=body, params=query)
-        code, responses = str(response.status_code), operation["responses"]
+        responses = operation["responses"]
+        if response.status_code == 428:
+            validate(response.json(), resolve(responses["4XX"]))
+            ticket = {"Tallyhall-Ticket": response.json()["ticket"]}
+            response = self.cluster.http.request(method, url, json=body, headers=ticket)
+        code = str(response.status_code)
         assert response.json()["status"] == status, response.text
         validate(response.json(), resolve(responses.get(code) or responses[f"{code[0]}XX"]))
         self.visited.add(name)
