@@ -297,3 +297,8 @@ A model that wrote none of these five changes read each beside the old test:
   - `RunbookTest` deletes the note of the node that it vouches for, since a mere kill needs no `vouch`. Tests and cases that vouch give `accept_loss`.
   - The simulation puts an old or empty disk in with a reboot 6 times in 10. Otherwise the note would expose every one.
   - The cases `old-disk-with-no-witness` and `restart-beside-expired-node` passed, and are deleted.
+- [Java scopes now report](java-scopes.md). `ReservationTest`, `ScopeLinesTest`, `ExitInOutageTest` and one case of `TallyhallClientTest` demand a final report of the totals where they demanded a commit, or a record of the rest under a derived key.
+  `waitingWorkIsLoggedAsItWillBeRecorded` and `workThatIsLoggedAsOwedIsBilledUnderThatKey` were about keys promised ahead, and became `workThatWaitsBehindARecordIsLoggedUnderTheKeyThatWillBillIt`.
+- Tests of calls to 0.4.0 went with that code: one each in `CallIdTest`, `ResenderTest` and `LateChangeTest`, and two in `ApiTest`. Two in `TicketsTest` and three in `ClusterPinTest` became one each, which demand a refusal. `RelayTest`'s case of an older node is now of a local one.
+- [Some admin changes need a ticket](tickets.md). The HTTP helpers of the command's tests, the known issues and the OpenAPI tour resend after a 428, and `SecurityTest.aCallIsJudgedWhenItRuns` takes a ticket first.
+  The known issue `late-change-behind-proxy` is deleted, since a late bare PUT is now the stated behaviour.

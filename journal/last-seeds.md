@@ -18,4 +18,5 @@ A seed replays only on its build. None of these failed for a lost charge or a wr
 | 66173594 | `7a4aac2c` | Two nodes of five were lost. A node was still ready about 5 s after its last range lost its leader, since its learner there still named that leader, which had stepped down. Inferred: the learner slept, and took that node's pulses for a leader's | Open |
 | 66166864 | `bfb6aa68` | A node was ready with no leader or no time | Not traced |
 | 66167678 | `c0cc3148` | A stall | Not traced |
-| 66176730, 66177421, 66177621 | `7a4aac2c` | Stalls | Not traced |
+| 66176730, 66177621 | `7a4aac2c` | Stalls | Not traced |
+| 66177421 | `7a4aac2c` | A stall | [The client, and fixed](routing.md#the-resenders-jobs) |

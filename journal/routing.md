@@ -86,3 +86,14 @@ A burst showed that both needed a bound on connections:
 The first guess for Python was httpx's queue of waiting requests, but queueing outside it with 32 connections gained
 nothing (5.4 s). The profile showed the pool inspecting every open connection on each request: 16 cost 3.6 s, and 4
 cost 2.0 s. Both turned out to matter: 8 connections with the queue left inside httpx cost 5.4 s again.
+
+## The resender's jobs
+
+`Resender` had 511 lines. It now decides only when to try again. `Call` works out the one answer from all attempts, `Gates` holds calls for a moving range, and `TicketWait` takes a ticket.
+
+**A rejection beside a lost attempt.** In seed 66177421 a power cut swallowed one attempt, and the next got `too_old`. The call then waited for its deadline, which late answers had stretched to 60 s.
+Ending it as soon as the other attempt is 2 s old looks right, but beside a leader 3 s away every call has such an attempt, and none would ever end `no_limit`.
+So it waits for as long as the rejected attempt took, and 2 s more. With the new classes on the build of 0.5.0, that seed passes.
+
+**A mistake.** I deleted the flag that said whether a node can relay, as code for 0.4.0. It had also kept a forwarding node from asking itself, since a local node never greets.
+The relay reached the decision thread and halted the node. Thirty seeds passed; 26 of 2,000 did not, and a real node met it too. `Transport.relays` now says it outright, and `LoopClientTest` covers it.
