@@ -384,6 +384,20 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/Ranges" } } }
         4XX: { $ref: "#/components/responses/Refused" }
         5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/admin/init:
+    post:
+      operationId: initCluster
+      tags: [admin]
+      summary: Found a cluster with this empty node in it
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Init" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Done" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
   /v1/admin/split:
     post:
       operationId: split
@@ -542,6 +556,48 @@ paths:
         "200":
           description: OK
           content: { application/json: { schema: { $ref: "#/components/schemas/RestoreStep" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/admin/backup/layout:
+    post:
+      operationId: backupLayout
+      tags: [backup]
+      summary: Where this node is, and the ranges that it leads
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/BackupInventoryCall" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/BackupLayout" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/admin/backup/cut:
+    post:
+      operationId: backupCut
+      tags: [backup]
+      summary: Split a range that is led here, during a restore
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/BackupCutCall" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Done" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/admin/backup/move:
+    post:
+      operationId: backupMove
+      tags: [backup]
+      summary: Move one replica for a restore
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/BackupMoveCall" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Done" } } }
         4XX: { $ref: "#/components/responses/Refused" }
         5XX: { $ref: "#/components/responses/Undecided" }
   /v1/admin/backup/mark:
@@ -978,6 +1034,12 @@ components:
       properties:
         node: { type: string }
         undo: { type: boolean }
+    Init:
+      type: object
+      additionalProperties: false
+      properties:
+        single: { type: boolean, description: "Found a cluster of this one node, which can never admit another." }
+        existing: { type: boolean, description: "Found nothing: this node has the newest folder of a cluster of one or two nodes from before 0.6.0." }
     Remove:
       type: object
       additionalProperties: false
@@ -1524,6 +1586,21 @@ components:
       required: [export]
       properties:
         export: { $ref: "#/components/schemas/Long" }
+    BackupCutCall:
+      type: object
+      additionalProperties: false
+      required: [range, points]
+      properties:
+        range: { $ref: "#/components/schemas/Long" }
+        points: { type: array, items: { $ref: "#/components/schemas/RawPosition" } }
+    BackupMoveCall:
+      type: object
+      additionalProperties: false
+      required: [range, from, to]
+      properties:
+        range: { $ref: "#/components/schemas/Long" }
+        from: { type: string }
+        to: { type: string }
     BackupMarkCall:
       type: object
       required: [restore, step]
@@ -1580,6 +1657,25 @@ components:
               type: array
               description: The nodes whose folders have another history than this one's.
               items: { type: string }
+    BackupLayout:
+      type: object
+      additionalProperties: false
+      required: [status, zone, host, takes_replicas, led]
+      properties:
+        status: { enum: [ok] }
+        zone: { type: string }
+        host: { type: string }
+        takes_replicas: { type: boolean }
+        led:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [range, bounds, voters]
+            properties:
+              range: { $ref: "#/components/schemas/Long" }
+              bounds: { $ref: "#/components/schemas/RawBounds" }
+              voters: { type: array, items: { type: string } }
     BackupBarrier:
       type: object
       additionalProperties: false

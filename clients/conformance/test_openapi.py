@@ -123,6 +123,7 @@ def visit_decisions(tour: Tour) -> None:
 def visit_admin(tour: Tour) -> None:
     for name in ("live", "ready", "readStatus", "listNodes"):
         tour.call(name, "ok")
+    tour.call("initCluster", "ok", {})
     tour.call("split", "ok", {"workspace": tour.workspace, "ways": 2, "pin": True})
     first = tour.call("listRanges", "ok", workspace=tour.workspace)["ranges"][0]["id"]
     tour.call("move", "not_found", {"range": first, "from": "node1", "to": "nobody"})
@@ -146,6 +147,9 @@ def visit_backup(tour: Tour) -> None:
     tour.call("backupScan", "ok", {"export": 1, "page": 1} | times)
     tour.call("backupClose", "ok", {"export": 1})
     tour.call("backupRestore", "invalid", {"command": ""})
+    tour.call("backupLayout", "ok", {})
+    tour.call("backupCut", "moving", {"range": follower["range"], "points": []})
+    tour.call("backupMove", "invalid", {"range": follower["range"], "from": "node1", "to": "node1"})
     tour.call("backupMark", "ok", {"restore": 1, "step": "CANCELLED"})
     tour.call("backupToken", "invalid", {"name": "daily", "stored": "1"})
 
