@@ -8,6 +8,7 @@ import contextlib
 import itertools
 import shutil
 import signal
+import subprocess
 import sys
 import tempfile
 import threading
@@ -21,6 +22,7 @@ from .record.cluster import Cluster, NotRecovered, stop
 
 _WORKSPACES = [f"customer{number}" for number in range(24)]
 _CALLERS = 12
+_FEWEST_REPLICATED = 3
 _LAUNCHER = Path(__file__).parents[3] / "tallyhall"
 
 
@@ -51,6 +53,15 @@ def _send(caller: Caller, name: int, done: threading.Event) -> int:
     return sum(_count(answers, status="allowed") for answers in batches)
 
 
+def _init_existing(cluster: Cluster) -> None:
+    for node in cluster.nodes:
+        command = [str(_LAUNCHER), "init", "--existing", f"--url=http://{node.address}"]
+        command.append("--timeout=60")
+        run = subprocess.run(command, capture_output=True, text=True, check=False)
+        if run.returncode != 0:
+            raise NotRecovered(run.stderr)
+
+
 def _reopen(cluster: Cluster, caller: Caller) -> int:
     """One node is killed and the others stop cleanly, so that both kinds of folder are opened."""
     _fill(caller)
@@ -64,6 +75,8 @@ def _reopen(cluster: Cluster, caller: Caller) -> int:
                 arguments = node.command[node.command.index("node") :]
                 node.command = [str(_LAUNCHER), *arguments, "--warm-up-seconds=0"]
                 node.start()
+            if len(cluster.nodes) < _FEWEST_REPLICATED:
+                _init_existing(cluster)
             cluster.await_health(caller)
             time.sleep(2)
         finally:
@@ -84,12 +97,14 @@ def main() -> int:
     parser.add_argument("--port", type=int, help="the first of 9 ports (any that are free)")
     options, _ = parser.parse_known_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    for launcher in options.launchers:
-        release = launcher.parents[1].name
+    threes = [(launcher, _FEWEST_REPLICATED) for launcher in options.launchers]
+    first, last = options.launchers[0], options.launchers[-1]
+    for launcher, size in [*threes, (first, 2), (last, 2), (last, 1)]:
+        release = f"{launcher.parents[1].name} on {size} nodes"
         folder = Path(tempfile.mkdtemp(prefix="reopen-"))
         with (
             contextlib.closing(
-                Cluster(launcher, folder / "cluster", 3, options.port, plain=True)
+                Cluster(launcher, folder / "cluster", size, options.port, plain=True)
             ) as cluster,
             contextlib.closing(Journal(folder / "history.jsonl")) as journal,
         ):

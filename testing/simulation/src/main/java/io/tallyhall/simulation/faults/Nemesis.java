@@ -154,16 +154,18 @@ public final class Nemesis {
     if (folderCopies.runOneOf(allFaults, diskLoss.victim(anyMachine()), startLoad)) {
       return true;
     }
+    if (cluster.replicas() == 3
+        && allFaults.contains(Fault.DISK_FROM_WHEN_ALONE)
+        && random.chance(OUTAGE_CHANCE)) {
+      new Outage(world, cluster, runbook, startLoad).diskFromWhenAlone();
+      return true;
+    }
     if (cluster.replicas() != 3 || !random.chance(OUTAGE_CHANCE)) {
       return allFaults.contains(Fault.OLD_DISK_AT_A_HANDOVER)
           && random.chance(0.6)
           && forgetHandoverByElection(startLoad);
     }
     Outage outage = new Outage(world, cluster, runbook, startLoad);
-    if (allFaults.contains(Fault.DISK_FROM_WHEN_ALONE) && random.chance(0.4)) {
-      outage.diskFromWhenAlone();
-      return true;
-    }
     if (allFaults.contains(Fault.OLD_DISK) && random.chance(0.5)) {
       outage.besideAnOldDisk(diskLoss.victim(anyMachine()));
       return true;

@@ -125,7 +125,12 @@ final class Outage {
     }
     random.pick(running()).cutPower();
     world.runUntil(() -> followerOfAPair().isPresent(), 20 * SECOND);
-    followerOfAPair().ifPresent(Machine::cutPower);
+    Machine second = followerOfAPair().orElse(null);
+    if (second == null) {
+      return;
+    }
+    world.reached("a second voter died during a repair");
+    second.cutPower();
     runbook.follow(running());
     world.runUntil(() -> onlyVoter().isPresent(), 15 * SECOND);
     Machine alone = onlyVoter().orElse(null);
