@@ -1,11 +1,12 @@
 package io.tallyhall.cluster.placement;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * Which peers are dead: silent for a long time, or silent and no longer members. When many fall
+ * Which peers are dead: silent for a long time, or silent and no longer members. One whose folder has another history counts as silent. When many fall
  * silent together, as a zone does, they are likely to return, and copying all that they have would
  * overload the rest. So those are waited for much longer; see journal/repair.md.
  */
@@ -22,6 +23,7 @@ public final class FailureDetector {
   private final Site site;
   private final long deadAfterMillis;
   private final Map<Long, Long> watchedSinceMillis = new HashMap<>();
+  private final Map<Long, Long> rivalSinceMillis = new HashMap<>();
   private long tickedMillis;
   private long backMillis;
   private long wideSinceMillis;
@@ -44,6 +46,9 @@ public final class FailureDetector {
     site.peerLoads().outageBeganMillis().ifPresent(this::noteOutage);
     watchedSinceMillis.keySet().retainAll(peers);
     peers.forEach(id -> watchedSinceMillis.putIfAbsent(id, site.nowMillis()));
+    List<Long> rivals = site.host().peersOfAnotherHistory();
+    rivalSinceMillis.keySet().retainAll(rivals);
+    rivals.forEach(id -> rivalSinceMillis.putIfAbsent(id, site.nowMillis()));
   }
 
   private void noteOutage(long beganMillis) {
@@ -72,8 +77,9 @@ public final class FailureDetector {
     if (now - tickedMillis > AWAY_MILLIS) {
       return false;
     }
+    long unheard = Math.max(site.book().silenceMillis(id), now - rivalSinceMillis.getOrDefault(id, now));
     long silence =
-        Math.min(site.book().silenceMillis(id), now - watchedSinceMillis.getOrDefault(id, now));
+        Math.min(unheard, now - watchedSinceMillis.getOrDefault(id, now));
     long back = now - backMillis;
     return (silence > afterMillis && back > Math.min(GRACE_MILLIS, deadAfterMillis))
         || (Math.min(silence, back) > GONE_SILENCE_MILLIS

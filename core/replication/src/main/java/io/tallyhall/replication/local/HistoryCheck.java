@@ -187,9 +187,8 @@ public final class HistoryCheck {
     peer.heardTick = tick;
     switch (HistoryMessage.decode(bytes)) {
       case Question question -> {
-        Answer answer = answer(question);
-        send(from, answer);
-        if (!accepts(peer) || !answer.refuted().isEmpty()) {
+        send(from, answer(question));
+        if (!accepts(peer) || question.accuses()) {
           ask(from, peer, 1);
         }
       }
@@ -213,7 +212,7 @@ public final class HistoryCheck {
     }
     peer.askedTick = tick;
     ticksPerQuestion = Math.max(TICKS_PER_QUESTION, claims.size() / CLAIMS_PER_TICK);
-    send(node, new Question(run(), ++questions, claims));
+    send(node, new Question(run(), ++questions, peer.isRival(), claims));
   }
 
   private Answer answer(Question question) {

@@ -20,9 +20,10 @@ sealed interface HistoryMessage {
 
   /**
    * @param number rises with each question of the asker's run
+   * @param accuses the asker takes the receiver for a rival, which may not know of that
    * @param claims each replica's last commit, and the signatures after it
    */
-  record Question(long askerRun, long number, List<Claim> claims) implements HistoryMessage {}
+  record Question(long askerRun, long number, boolean accuses, List<Claim> claims) implements HistoryMessage {}
 
   /**
    * @param run the sender's
@@ -36,7 +37,7 @@ sealed interface HistoryMessage {
     var out = new ByteWriter();
     switch (this) {
       case Question m ->
-          out.bool(false).fixed64(m.askerRun()).varint(m.number()).list(m.claims(), Claim::write);
+          out.bool(false).fixed64(m.askerRun()).varint(m.number()).bool(m.accuses()).list(m.claims(), Claim::write);
       case Answer m -> {
         out.bool(true).fixed64(m.askerRun()).varint(m.number()).fixed64(m.run());
         out.list(m.refuted(), Claim::write).list(m.earlier(), Claim::write);
@@ -50,6 +51,6 @@ sealed interface HistoryMessage {
     return in.bool()
         ? new Answer(
             in.fixed64(), in.varint(), in.fixed64(), in.list(Claim::read), in.list(Claim::read))
-        : new Question(in.fixed64(), in.varint(), in.list(Claim::read));
+        : new Question(in.fixed64(), in.varint(), in.bool(), in.list(Claim::read));
   }
 }

@@ -62,6 +62,8 @@ final class FolderCopies {
     if (faults.contains(Fault.JOIN) && cluster.isSingle()) {
       applyToASingleCluster();
     } else if (copies && random.chance(CHANCE)) {
+      new TrialCopy(world, cluster, load, victim).run();
+    } else if (copies && random.chance(CHANCE)) {
       if (running.size() > 2 && random.chance(CHANCE)) {
         startCopiesBehindAPartition(victim);
       } else {

@@ -79,6 +79,9 @@ public final class ReplicaWatch {
 
   /** Returns whether this replica is the first to take the step. */
   boolean stepped(Machine host, String lineage, int step, int digest) {
+    if (host.isFromATrial()) {
+      return false;
+    }
     List<Integer> digests = lineage(lineage).digests;
     if (step == digests.size()) {
       return digests.add(digest);

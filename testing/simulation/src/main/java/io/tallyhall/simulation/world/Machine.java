@@ -12,6 +12,7 @@ import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.fake.FailingReads;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.platform.fake.MemoryNotes;
+import io.tallyhall.replication.ReplicaProgress;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.storage.DamagedException;
 import java.io.IOException;
@@ -53,6 +54,8 @@ public final class Machine {
   private double failingReads;
   private long indexMemoryBytes = Long.MAX_VALUE;
 
+  boolean fromATrial;
+
   /** For attempts under way in its next process, which otherwise may draw room for only two. */
   int leastRoom;
 
@@ -93,8 +96,18 @@ public final class Machine {
     return replicas.values();
   }
 
+  /** Null unless a process runs here and has that replica. */
+  public @Nullable ReplicaProgress progress(long group) {
+    return process == null || !process.hasOpened() ? null : process.node().progress(group);
+  }
+
   public boolean isReady() {
     return process != null && process.node().isReady();
+  }
+
+  /** It runs a folder of another history, which the checks of this one must not follow. */
+  public boolean isFromATrial() {
+    return fromATrial;
   }
 
   public boolean isRetired() {

@@ -6,6 +6,7 @@ import io.tallyhall.cluster.routes.ClusterKind;
 import io.tallyhall.node.NodeSettings;
 import io.tallyhall.node.Tuning;
 import io.tallyhall.platform.Network;
+import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.replication.ReplicaListener;
 import io.tallyhall.replication.ReplicaView;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
@@ -21,6 +23,7 @@ import java.util.stream.IntStream;
 /** Machines that run the production {@link Node}, and the network between them. */
 public final class SimulatedCluster {
   private static final int MAX_SEEDS = 3;
+  private static final long TRIAL_LATENCY_NANOS = 200 * World.MICRO;
 
   private final World world;
   private final SimulatedNetwork network;
@@ -30,7 +33,7 @@ public final class SimulatedCluster {
   private final ForkCheck forkCheck = new ForkCheck();
   private final RangeMessages rangeMessages = new RangeMessages();
   private final List<Machine> machines = new ArrayList<>();
-  private final Map<String, Machine> byAddress = new HashMap<>();
+  private final Map<String, Machine> byAddress = new TreeMap<>();
   private BiConsumer<FaultPoint, Machine> onFaultPoint = (_, _) -> {};
   Runnable beforeAProcessEnds = () -> {};
 
@@ -102,6 +105,39 @@ public final class SimulatedCluster {
     copy.disk().setCapacity(Long.MAX_VALUE);
     listen(copy);
     return copy;
+  }
+
+  /** The same addresses in another world, with snapshots of the disks that are in service. */
+  public SimulatedCluster copyInto(World apart) {
+    var trial = new SimulatedCluster(apart, 0, replicas, TRIAL_LATENCY_NANOS, tuner);
+    byAddress.forEach((address, it) -> trial.byAddress.put(address, trial.twinOf(it)));
+    for (Machine original : machinesInService()) {
+      Machine copy = trial.twinOf(original);
+      copy.replaceDisk(original.disk().copy());
+      copy.disk().setCapacity(Long.MAX_VALUE);
+      trial.machines.add(copy);
+      trial.listen(copy);
+    }
+    return trial;
+  }
+
+  /** A machine outside the cluster, not yet started, at the addresses of one that has stopped. */
+  public Machine standInFor(Machine original, MemoryDisk fromATrial) {
+    Machine stranger = twinOf(original);
+    stranger.replaceDisk(fromATrial);
+    listen(stranger);
+    return stranger;
+  }
+
+  public void endStandIn(Machine stranger, Machine original) {
+    stranger.dismiss();
+    listen(original);
+  }
+
+  private Machine twinOf(Machine original) {
+    Machine twin = new Machine(this, world, original.name() + "-tried", original.settings());
+    twin.fromATrial = true;
+    return twin;
   }
 
   /** Gives stopped machines new peer addresses. The old ones refuse connections, or are silent. */
@@ -260,7 +296,9 @@ public final class SimulatedCluster {
           @Override
           public void changed(ReplicaView replica) {
             machine.replicaChanged(replica);
-            forkCheck.check(machine, replica);
+            if (!machine.isFromATrial()) {
+              forkCheck.check(machine, replica);
+            }
           }
 
           @Override
