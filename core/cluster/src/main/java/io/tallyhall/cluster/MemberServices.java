@@ -229,6 +229,7 @@ final class MemberServices {
 
   void start() {
     base.settings.withholdWhile(host::mayBeFromATrial);
+    base.routes.withholdWhile(host::mayBeFromATrial);
     base.routes.learn(joined.contacts());
     base.directory.useRelays(joined.relays());
     for (RangeDescriptor group : joined.founded()) {

@@ -81,7 +81,7 @@ public final class DirectoryService {
     client.serve(
         DirectoryProtocol.FIND_RANGES,
         From.ANY_REPLICA,
-        reading((view, bounds) -> view.page(bounds)),
+        reading((view, bounds) -> withholdsRanges() ? null : view.page(bounds)),
         relay::findRanges);
     client.serve(
         DirectoryProtocol.FIND_MEMBERS,
@@ -93,7 +93,7 @@ public final class DirectoryService {
         (_, cursor, reply) -> {
           DirectoryState state = state();
           reply.accept(
-              state == null
+              state == null || withholdsRanges()
                   ? relay.changes(cursor)
                   : state.feed().after(cursor, random, queries(state)::page));
         });
@@ -145,11 +145,15 @@ public final class DirectoryService {
   }
 
   private <Q, R> BiConsumer<Q, Consumer<@Nullable R>> reading(
-      BiFunction<DirectoryQueries, Q, R> answer) {
+      BiFunction<DirectoryQueries, Q, @Nullable R> answer) {
     return (question, reply) -> {
       DirectoryState state = state();
       reply.accept(state == null ? null : answer.apply(queries(state), question));
     };
+  }
+
+  private boolean withholdsRanges() {
+    return routes.isWithheld() && leader == Peers.NOBODY;
   }
 
   private @Nullable DirectoryState state() {
@@ -200,7 +204,9 @@ public final class DirectoryService {
     }
     settings.adopt(state.settings());
     List<Long> groups = new ArrayList<>(List.of(Groups.DIRECTORY));
-    report.stuck().forEach(stuck -> groups.add(stuck.group()));
+    if (!withholdsRanges()) {
+      report.stuck().forEach(stuck -> groups.add(stuck.group()));
+    }
     groups.removeAll(unprovenRemovals(state, report));
     wasWhole = wasWhole || state.ranges().isWhole();
     return new ReportReply(

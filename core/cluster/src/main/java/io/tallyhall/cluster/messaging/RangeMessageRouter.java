@@ -165,6 +165,7 @@ public final class RangeMessageRouter implements RangeMessenger {
   private void correct(Envelope envelope) {
     RangeDescriptor owner = routes.owner(envelope.to());
     if (owner == null
+        || routes.isWithheld()
         || envelope.origin() == peers.self()
         || book.member(envelope.origin()) == null) {
       return;

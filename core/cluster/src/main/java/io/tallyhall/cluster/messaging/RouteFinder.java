@@ -70,14 +70,14 @@ public final class RouteFinder {
     this.routes = routes;
     this.replicas = replicas;
     this.directory = directory;
-    rpc.serve(ASK_NODE, bounds -> routes.page(routes.within(bounds, DirectoryProtocol.PAGE)));
+    rpc.serve(ASK_NODE, bounds -> routes.page(routes.offered(bounds, DirectoryProtocol.PAGE)));
   }
 
   /** The best route known now. If it is old or missing, a better one is fetched for next time. */
   public @Nullable Route route(Position position) {
     freshen(position);
     RangeDescriptor owner = routes.owner(position);
-    return owner == null ? null : routes.route(owner);
+    return owner == null || routes.isWithheld() ? null : routes.route(owner);
   }
 
   /**
@@ -89,7 +89,7 @@ public final class RouteFinder {
         () -> {
           if (!unanswered.isEmpty()) {
             List<RangeDescriptor> ranges =
-                routes.within(new Bounds(position, Position.MAX), DirectoryProtocol.PAGE);
+                routes.offered(new Bounds(position, Position.MAX), DirectoryProtocol.PAGE);
             unanswered
                 .remove()
                 .accept(new Answer.Routes(ranges.stream().map(routes::route).toList()));

@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,11 +42,29 @@ public final class RouteCache {
   private final RangeIndex index = new RangeIndex();
   private final Map<Long, Hint> hints = new HashMap<>();
   private final SequencedSet<Long> forgettable = new LinkedHashSet<>();
+  private BooleanSupplier isWithheld = () -> false;
 
   public RouteCache(Clock clock, AddressBook book, LocalReplicas replicas) {
     this.clock = clock;
     this.book = book;
     this.replicas = replicas;
+  }
+
+  public void withholdWhile(BooleanSupplier condition) {
+    isWithheld = condition;
+  }
+
+  /**
+   * Whether this node must tell others of no range. They keep whichever descriptor has the latest
+   * generation and term, even one of another history.
+   */
+  public boolean isWithheld() {
+    return isWithheld.getAsBoolean();
+  }
+
+  /** As {@link #within}, for others. */
+  public List<RangeDescriptor> offered(Bounds bounds, int max) {
+    return isWithheld() ? List.of() : within(bounds, max);
   }
 
   /** Within its term, a local replica's view of the leader wins, even if it knows of none. */
