@@ -228,6 +228,11 @@ public interface Raft {
   /** Recovered voters, if a quorum of them lacks a commit of this disk. Its recovery then waits. */
   List<Long> disownedBy();
 
+  /**
+   * That node has turned out to have another history, so recovery counts no answer that it gave.
+   */
+  void forget(long node);
+
   /** The last commit, and then each signature after it. None for an empty replica. */
   List<History.Mark> marks();
 

@@ -285,6 +285,12 @@ final class RaftReplica implements Raft {
   }
 
   @Override
+  public void forget(long node) {
+    recovery.forget(node);
+    role.askSoon();
+  }
+
+  @Override
   public List<History.Mark> marks() {
     return log.marks();
   }

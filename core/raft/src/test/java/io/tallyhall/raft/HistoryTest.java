@@ -83,9 +83,7 @@ class HistoryTest {
     trial.isolate(3);
     List<Envelope> sent = trial.record();
 
-    real.stream()
-        .filter(one -> one.from() == 2 && one.to() == 3)
-        .forEach(trial::deliver);
+    real.stream().filter(one -> one.from() == 2 && one.to() == 3).forEach(trial::deliver);
     trial.run(20);
 
     assertThat(sent).noneMatch(one -> one.from() == 3 && one.message() instanceof Accepted);
@@ -118,8 +116,7 @@ class HistoryTest {
   private static TestGroup trial(boolean commits) {
     var trial = new TestGroup(3, 2);
     trial.node(1).act(raft -> raft.transferTo(2));
-    trial.blocked =
-        one -> !commits && one.message() instanceof Accepted reply && reply.term() > 1;
+    trial.blocked = one -> !commits && one.message() instanceof Accepted reply && reply.term() > 1;
     trial.await(trial.node(2)::isServing);
     trial.node(2).propose("tried");
     trial.run(100);

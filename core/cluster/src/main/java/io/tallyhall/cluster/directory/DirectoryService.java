@@ -97,8 +97,8 @@ public final class DirectoryService {
                   ? relay.changes(cursor)
                   : state.feed().after(cursor, random, queries(state)::page));
         });
-    read(DirectoryProtocol.FIND_GROUP, (view, asked) -> view.page(List.of(asked.group())));
-    read(DirectoryProtocol.LIST_RANGES, DirectoryQueries::ranges);
+    readRanges(DirectoryProtocol.FIND_GROUP, (view, asked) -> view.page(List.of(asked.group())));
+    readRanges(DirectoryProtocol.LIST_RANGES, DirectoryQueries::ranges);
     read(DirectoryProtocol.LIST_NODES, DirectoryQueries::nodes);
     read(DirectoryProtocol.FIND_SEATS, DirectoryQueries::seats);
     var inquiry = new LeaderInquiry(rpc, host);
@@ -142,6 +142,14 @@ public final class DirectoryService {
 
   private <Q, R> void read(RpcMethod<Q, R> method, BiFunction<DirectoryQueries, Q, R> answer) {
     client.serve(method, From.LEADER, reading(answer));
+  }
+
+  private <Q, R> void readRanges(
+      RpcMethod<Q, R> method, BiFunction<DirectoryQueries, Q, R> answer) {
+    client.serve(
+        method,
+        From.LEADER,
+        reading((view, question) -> withholdsRanges() ? null : answer.apply(view, question)));
   }
 
   private <Q, R> BiConsumer<Q, Consumer<@Nullable R>> reading(

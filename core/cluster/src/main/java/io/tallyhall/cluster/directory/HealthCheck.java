@@ -412,16 +412,21 @@ public final class HealthCheck {
 
   /** It advises no vouch, since only the operator knows which folder ran in a trial. */
   private Optional<AdminReply.Wait> waitForAChoice(RangeDescriptor group, List<StuckOn> stuck) {
-    List<Long> sides =
-        stuck.stream()
-            .filter(each -> each.stuck().waitsFor() == ReplicaView.Wait.RIVALS)
-            .flatMap(each -> Stream.concat(Stream.of(each.node()), each.stuck().unheard().stream()))
-            .distinct()
-            .sorted()
-            .toList();
+    return stuck.stream()
+        .filter(each -> each.stuck().waitsFor() == ReplicaView.Wait.RIVALS)
+        .max(Comparator.comparingInt(each -> each.stuck().unheard().size()))
+        .map(each -> waitForAChoice(group, each.node(), each.stuck().unheard()));
+  }
+
+  private AdminReply.Wait waitForAChoice(RangeDescriptor group, long node, List<Long> rivals) {
     String text =
-        "a choice between the folders of %s, which have different histories: stop the node whose folder ran in a trial, set that aside, and vouch for any other that still waits";
-    return sides.isEmpty() ? Optional.empty() : Optional.of(waitOf(group, sides, text));
+        "a choice between the folders of %s on one side and %s on the other, which have different histories: stop the side that ran in a trial, keep its folders, and vouch for any node that still waits"
+            .formatted(
+                names.apply(node),
+                rivals.stream().map(names::apply).sorted().collect(joining(", ")));
+    List<String> both =
+        Stream.concat(Stream.of(node), rivals.stream()).map(names::apply).sorted().toList();
+    return new AdminReply.Wait(group.group(), text, both, null);
   }
 
   /** Such a node runs and has its disk, so neither a vouch nor a salvage is called for. */

@@ -6,9 +6,10 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Which peers are dead: silent for a long time, or silent and no longer members. One whose folder has another history counts as silent. When many fall
- * silent together, as a zone does, they are likely to return, and copying all that they have would
- * overload the rest. So those are waited for much longer; see journal/repair.md.
+ * Which peers are dead: silent for a long time, or silent and no longer members. One whose folder
+ * has another history counts as silent. When many fall silent together, as a zone does, they are
+ * likely to return, and copying all that they have would overload the rest. So those are waited for
+ * much longer; see journal/repair.md.
  */
 public final class FailureDetector {
   private static final long GONE_SILENCE_MILLIS = 500;
@@ -77,9 +78,9 @@ public final class FailureDetector {
     if (now - tickedMillis > AWAY_MILLIS) {
       return false;
     }
-    long unheard = Math.max(site.book().silenceMillis(id), now - rivalSinceMillis.getOrDefault(id, now));
-    long silence =
-        Math.min(unheard, now - watchedSinceMillis.getOrDefault(id, now));
+    long unheard =
+        Math.max(site.book().silenceMillis(id), now - rivalSinceMillis.getOrDefault(id, now));
+    long silence = Math.min(unheard, now - watchedSinceMillis.getOrDefault(id, now));
     long back = now - backMillis;
     return (silence > afterMillis && back > Math.min(GRACE_MILLIS, deadAfterMillis))
         || (Math.min(silence, back) > GONE_SILENCE_MILLIS

@@ -50,7 +50,8 @@ class DiagnosisTest {
     Wait wait = health(List.of(1L, 2L, 3L), List.of()).unavailable().getFirst();
 
     assertThat(wait.vouch()).isNull();
-    assertThat(wait.waitsFor()).startsWith("a choice between the folders of n1, n2");
+    assertThat(wait.waitsFor())
+        .startsWith("a choice between the folders of n2 on one side and n1 on the other");
   }
 
   @Test

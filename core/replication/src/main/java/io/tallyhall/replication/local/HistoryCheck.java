@@ -1,5 +1,7 @@
 package io.tallyhall.replication.local;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.platform.Peers;
 import io.tallyhall.raft.Raft;
 import io.tallyhall.replication.local.HistoryMessage.Answer;
@@ -171,6 +173,7 @@ public final class HistoryCheck {
   /** Takes the nodes that now share a group with this one. */
   void keepOnly(Set<Long> nodes) {
     members = nodes;
+    compareBesideRecoveries();
     peers
         .entrySet()
         .removeIf(
@@ -180,6 +183,19 @@ public final class HistoryCheck {
     if (rivals.retainAll(peers.keySet())) {
       replicas.stepAll();
     }
+  }
+
+  /** A replica that came after the last comparison may be waiting on the word of a rival. */
+  private void compareBesideRecoveries() {
+    Set<Long> nodes = new TreeSet<>();
+    for (LocalReplica replica : replicas.all()) {
+      if (replica.state() != null && !replica.raft().hasRecovered()) {
+        nodes.addAll(replica.raft().membership().nodes());
+        nodes.addAll(requireNonNull(replica.raft().recoveryWait()).nodes());
+      }
+    }
+    nodes.remove(host.self());
+    nodes.forEach(node -> ask(node, peer(node), PATIENCE));
   }
 
   public void receive(long from, byte[] bytes) {
@@ -271,6 +287,9 @@ public final class HistoryCheck {
     if (peer.isRival() ? rivals.add(node) : rivals.remove(node)) {
       replicas.stepAll();
       if (peer.isRival()) {
+        replicas.all().stream()
+            .filter(replica -> !replica.raft().hasRecovered())
+            .forEach(replica -> replica.drive().forget(node));
         LOG.warn(
             "This data folder and that of {} have different histories, so one of them has run in a copy of the cluster. The two nodes stay apart; keep both folders",
             host.peers().nameOf(node));

@@ -23,7 +23,8 @@ sealed interface HistoryMessage {
    * @param accuses the asker takes the receiver for a rival, which may not know of that
    * @param claims each replica's last commit, and the signatures after it
    */
-  record Question(long askerRun, long number, boolean accuses, List<Claim> claims) implements HistoryMessage {}
+  record Question(long askerRun, long number, boolean accuses, List<Claim> claims)
+      implements HistoryMessage {}
 
   /**
    * @param run the sender's
@@ -37,7 +38,11 @@ sealed interface HistoryMessage {
     var out = new ByteWriter();
     switch (this) {
       case Question m ->
-          out.bool(false).fixed64(m.askerRun()).varint(m.number()).bool(m.accuses()).list(m.claims(), Claim::write);
+          out.bool(false)
+              .fixed64(m.askerRun())
+              .varint(m.number())
+              .bool(m.accuses())
+              .list(m.claims(), Claim::write);
       case Answer m -> {
         out.bool(true).fixed64(m.askerRun()).varint(m.number()).fixed64(m.run());
         out.list(m.refuted(), Claim::write).list(m.earlier(), Claim::write);

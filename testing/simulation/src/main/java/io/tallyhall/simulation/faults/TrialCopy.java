@@ -63,7 +63,8 @@ final class TrialCopy {
     startLoad.accept(SECOND);
     world.runFor(random.between(0, 2 * SECOND));
     for (Machine machine : cluster.machinesInService()) {
-      progressOf(machine).forEach((group, it) -> copiedThrough.merge(group, it.lastIndex(), Math::max));
+      progressOf(machine)
+          .forEach((group, it) -> copiedThrough.merge(group, it.lastIndex(), Math::max));
     }
     world.branch(world.epochMillis(), _ -> false, this::runTrial);
     if (random.chance(0.4)) {
@@ -93,7 +94,8 @@ final class TrialCopy {
     long duration = random.scaleBetween(100 * MILLI, 4 * SECOND);
     for (long key = random.scaleBetween(1, MOST_KEYS); key > 0; key--) {
       Request charge = Request.Decide.charge(WORKSPACE, "k" + key, Amounts.of(METER, 1));
-      apart.after(random.between(0, duration), () -> caller.call(charge, true, TIMEOUT_MS, _ -> {}));
+      apart.after(
+          random.between(0, duration), () -> caller.call(charge, true, TIMEOUT_MS, _ -> {}));
     }
     apart.runFor(duration / 2);
     Machine copy = trial.at(victim.settings().peer());
@@ -152,7 +154,10 @@ final class TrialCopy {
         .anyMatch(
             copied -> {
               ReplicaProgress now = real.get(copied.getKey());
-              long both = Math.min(now == null ? 0 : now.applied(), triedThrough.getOrDefault(copied.getKey(), 0L));
+              long both =
+                  Math.min(
+                      now == null ? 0 : now.applied(),
+                      triedThrough.getOrDefault(copied.getKey(), 0L));
               return both > copied.getValue();
             });
   }
