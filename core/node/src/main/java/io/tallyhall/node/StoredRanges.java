@@ -38,7 +38,7 @@ record StoredRanges(
 
   @Override
   public long latestStampMs() {
-    return ranges.latestStampMs();
+    return ranges.machines().latestStampMs();
   }
 
   @Override

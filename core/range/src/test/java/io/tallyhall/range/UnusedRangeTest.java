@@ -10,10 +10,10 @@ class UnusedRangeTest {
   void hasNoTimeUntilItsFirstCallAndIsUpgradedAheadOfThat() {
     Rig rig = new Rig();
     rig.pass(5_000);
-    assertThat(rig.service.latestStampMs()).isZero();
+    assertThat(rig.service.machines().latestStampMs()).isZero();
 
     rig.put("tokens", 10);
-    assertThat(rig.service.latestStampMs()).isPositive();
+    assertThat(rig.service.machines().latestStampMs()).isPositive();
     assertThat(((RangeMachine) rig.ranges.getFirst().machine).ledger().isUpgraded()).isTrue();
   }
 }

@@ -194,7 +194,7 @@ public final class BackupService {
       exports.put(request.export(), export);
       closeOnceIdle(request.export(), export);
       List<byte[]> tail = request.salvage() ? log.unapplied() : List.of();
-      export.open(ledger, tail, ranges.version1(), environment.workers(), reply);
+      export.open(ledger, tail, ranges.machines().version1(), environment.workers(), reply);
     }
   }
 
@@ -246,7 +246,7 @@ public final class BackupService {
     if (leader == null) {
       reply.accept(notLeader());
     } else {
-      leader.pipeline().afterTimeIsCurrent(() -> restore(leader, command, reply));
+      leader.time().whenCurrent(() -> restore(leader, command, reply));
     }
   }
 
@@ -255,9 +255,9 @@ public final class BackupService {
       reply.accept(notLeader());
     } else if (!leader.node().usesFormat6()) {
       reply.accept(busy("not every node is known to run release 0.6.0 or later"));
-    } else if (!leader.pipeline().knowsTime()) {
+    } else if (!leader.time().isKnown()) {
       reply.accept(busy(NO_TIME));
-    } else if (command.timeMs() > leader.pipeline().nowMs() + MAX_CLOCK_LAG_MS) {
+    } else if (command.timeMs() > leader.time().nowMs() + MAX_CLOCK_LAG_MS) {
       reply.accept(
           new BackupReply.Failed(
               Status.CONFLICT, "the cluster's time is before the backup's; put the clocks right"));
@@ -337,8 +337,7 @@ public final class BackupService {
 
               @Override
               public void shed() {
-                reply.accept(
-                    busy(leader.pipeline().knowsTime() ? "the range's log is behind" : NO_TIME));
+                reply.accept(busy(leader.time().isKnown() ? "the range's log is behind" : NO_TIME));
               }
 
               @Override

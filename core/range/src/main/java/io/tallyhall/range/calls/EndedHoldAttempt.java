@@ -52,7 +52,7 @@ final class EndedHoldAttempt extends KeyAttempt {
     ended = found;
     if (reports() && attempt.knownRecord() != null) {
       // It passed the time gate as a mere replay.
-      term.pipeline().afterTimeIsCurrent(this::decide);
+      term.time().whenCurrent(this::decide);
     } else {
       decide();
     }
@@ -88,7 +88,7 @@ final class EndedHoldAttempt extends KeyAttempt {
       replyInTurn(ADDITIONS_LOST);
     } else if (uncapped != null) {
       replyInTurn(Replies.noLimit(uncapped));
-    } else if (!term.pipeline().knowsTime()) {
+    } else if (!term.time().isKnown()) {
       refuse(RangeRefusals.NO_TIME);
     } else {
       calls.refreshFacts();

@@ -14,7 +14,9 @@ import io.tallyhall.range.escrow.Claimant;
 import io.tallyhall.range.escrow.Escrow;
 import io.tallyhall.range.leader.LeaderContext;
 import io.tallyhall.range.leader.LeaderTerm;
+import io.tallyhall.range.leader.OverdueHolds;
 import io.tallyhall.range.leader.ProposalPipeline;
+import io.tallyhall.range.leader.RangeTime;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -31,6 +33,8 @@ public final class HoldSweeper {
   private static final long LONGEST_REST_MS = Holds.GRACE_MS * 2 / 5;
 
   private final ProposalPipeline pipeline;
+  private final OverdueHolds overdue;
+  private final RangeTime time;
   private final Ledger ledger;
   private final LeaderContext node;
   private final Escrow escrow;
@@ -46,6 +50,8 @@ public final class HoldSweeper {
   /** A hold whose commit or report is under way is left to it, since that may have come in time. */
   public HoldSweeper(LeaderTerm term, Escrow escrow, Predicate<Position> isCommitting) {
     pipeline = term.pipeline();
+    overdue = term.overdue();
+    time = term.time();
     ledger = term.ledger();
     node = term.node();
     this.escrow = escrow;
@@ -53,7 +59,7 @@ public final class HoldSweeper {
   }
 
   public void sweep() {
-    long nowMs = pipeline.nowMs();
+    long nowMs = time.nowMs();
     if (behind || isResting(nowMs) || !pipeline.owns(ledger.bounds().first())) {
       return;
     }
@@ -61,7 +67,7 @@ public final class HoldSweeper {
     skippedAny = false;
     ledger.holds().scanDue(nowMs, this::expire);
     if (!behind && !skippedAny && claimedEnds == 0) {
-      pipeline.noteSwept();
+      overdue.noteSwept();
     }
     long restMs = Math.min(LONGEST_REST_MS, ledger.holds().size() / HOLDS_PER_MS_OF_REST);
     nextSweepMs = behind ? 0 : nowMs + SWEEP_EVERY_MS + restMs;

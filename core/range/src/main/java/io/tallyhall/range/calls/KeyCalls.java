@@ -25,6 +25,7 @@ import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.LogStep;
 import io.tallyhall.range.leader.ProposalPipeline;
 import io.tallyhall.range.leader.RangeAttempt;
+import io.tallyhall.range.leader.RangeTime;
 import io.tallyhall.range.leader.ReadStep;
 import io.tallyhall.storage.KeyRecords;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ public final class KeyCalls implements CallRows {
 
   private final Ledger ledger;
   private final ProposalPipeline pipeline;
+  private final RangeTime time;
   private final KeyRecords records;
   private final Allowances allowances = new Allowances();
   private @Nullable WorkspaceFacts facts;
@@ -58,6 +60,7 @@ public final class KeyCalls implements CallRows {
     this.escrow = escrow;
     ledger = term.ledger();
     pipeline = term.pipeline();
+    time = term.time();
     records = term.node().records();
     keys = new KeysInFlight(term);
     pipeline.endRowsBy(this);
@@ -88,9 +91,7 @@ public final class KeyCalls implements CallRows {
       attempt.reply(Replies.RETAKEN);
       return;
     }
-    if (hold != null
-        && !request.settles()
-        && isOpen(position, hold.expiresAtMs(), pipeline.nowMs())) {
+    if (hold != null && !request.settles() && isOpen(position, hold.expiresAtMs(), time.nowMs())) {
       ReadStep.submit(term, attempt, () -> lookAtHold(attempt, request));
       return;
     }
@@ -235,7 +236,7 @@ public final class KeyCalls implements CallRows {
     Op op = request.op();
     boolean reports = op == Op.REPORT || (op == Op.COMMIT && hold.progress() != null);
     Cost asked = reports || op == Op.COMMIT ? askedOf(request, hold.cost(), limitSet) : null;
-    long nowMs = pipeline.nowMs();
+    long nowMs = time.nowMs();
     boolean due = hold.expiresAtMs() <= nowMs;
     if (reports && (due || asked == null || (op == Op.REPORT && !request.isFinal()))) {
       new ReportAttempt(this, attempt, asked).begin(due);
@@ -296,7 +297,7 @@ public final class KeyCalls implements CallRows {
     return request.fromMs() == 0 || !term.node().usesFormat6()
         ? new Command.Extend(position, request.ttlMs())
         : new Command.ExtendUntil(
-            position, Math.min(request.fromMs(), pipeline.nowMs()) + request.ttlMs());
+            position, Math.min(request.fromMs(), time.nowMs()) + request.ttlMs());
   }
 
   /** Only a logged time is witnessed. One that a suspended leader gave would shorten the hold. */

@@ -31,7 +31,7 @@ final class WorkspaceFacts {
     this.name = name;
     hash = position.workspace();
     account = term.ledger().accounts().find(position, name);
-    proof = term.pipeline().initialProof(position);
+    proof = term.overdue().initialProof(position);
     hasRoomForRecord = term.hasRoomFor(position);
   }
 

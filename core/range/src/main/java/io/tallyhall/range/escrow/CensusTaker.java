@@ -14,6 +14,7 @@ import io.tallyhall.range.leader.LeaderContext;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.PeriodOpener;
 import io.tallyhall.range.leader.ProposalPipeline;
+import io.tallyhall.range.leader.RangeTime;
 import io.tallyhall.range.leader.Waits;
 import io.tallyhall.range.leader.Waits.Wait;
 import java.util.ArrayList;
@@ -47,6 +48,7 @@ final class CensusTaker {
   private static final long READ_BURST_NANOS = 16 * READ_EVERY_NANOS;
 
   private final ProposalPipeline pipeline;
+  private final RangeTime time;
   private final Ledger ledger;
   private final LeaderContext node;
   private final Waits waits;
@@ -82,6 +84,7 @@ final class CensusTaker {
 
   CensusTaker(LeaderTerm term, KnownHolders holders, GatherPolicy gathering, Exactness exactness) {
     pipeline = term.pipeline();
+    time = term.time();
     ledger = term.ledger();
     node = term.node();
     waits = term.waits();
@@ -238,7 +241,7 @@ final class CensusTaker {
   /** Gives up any round that is under way. */
   void begin(Account account) {
     endRound();
-    long nowMs = pipeline.nowMs();
+    long nowMs = time.nowMs();
     askedAtNanos = node.nanos();
     if (!waiting.isEmpty()) {
       readsPaidUntilNanos =

@@ -24,7 +24,7 @@ public abstract class CensusWaiter {
     this.term = term;
     this.attempt = attempt;
     this.sinceNanos = term.node().nanos();
-    this.sinceMs = term.pipeline().nowMs();
+    this.sinceMs = term.time().nowMs();
   }
 
   /** What must be counted, if the call is answered at {@code timeMs}. */
@@ -43,7 +43,7 @@ public abstract class CensusWaiter {
 
   /** Logs the periods that the answer needs, so that they never change. False if it has refused. */
   public boolean openPeriods(Account account) {
-    for (PeriodRef periodRef : periodRefs(account, term.pipeline().nowMs())) {
+    for (PeriodRef periodRef : periodRefs(account, term.time().nowMs())) {
       String unknownZone = term.periods().open(account, periodRef.limit(), periodRef.timeMs());
       if (unknownZone != null) {
         term.refusals().busy(attempt, unknownZone);
@@ -71,7 +71,7 @@ public abstract class CensusWaiter {
    * the call has been refused instead.
    */
   public @Nullable Answer answerLocally(Account account) {
-    if (term.pipeline().hasOverdueHolds(attempt.position())) {
+    if (term.overdue().areApplied(attempt.position())) {
       term.refusals().busy(attempt, RangeRefusals.EXPIRING);
       return null;
     }

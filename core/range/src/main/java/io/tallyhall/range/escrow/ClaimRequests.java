@@ -15,6 +15,7 @@ import io.tallyhall.range.leader.LeaderContext;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.LogStep;
 import io.tallyhall.range.leader.ProposalPipeline;
+import io.tallyhall.range.leader.RangeTime;
 import io.tallyhall.range.leader.Waits;
 import io.tallyhall.range.leader.Waits.Wait;
 import java.util.ArrayDeque;
@@ -40,6 +41,7 @@ final class ClaimRequests {
   private static final int MAX_PARKED_WITH_WORK = 4_096;
 
   private final ProposalPipeline pipeline;
+  private final RangeTime time;
   private final Ledger ledger;
   private final LeaderContext node;
   private final Waits waits;
@@ -61,6 +63,7 @@ final class ClaimRequests {
 
   ClaimRequests(LeaderTerm term, Holder holder, ClaimSender sender) {
     pipeline = term.pipeline();
+    time = term.time();
     ledger = term.ledger();
     node = term.node();
     waits = term.waits();
@@ -191,9 +194,9 @@ final class ClaimRequests {
       WaitingCommits.Kept kept = ledger.holds().waitingCommits().get(key);
       return kept != null
           ? kept.sinceMs()
-          : Math.min(pipeline.nowMs(), requireNonNull(ledger.holds().terms(key)).expiresAtMs());
+          : Math.min(time.nowMs(), requireNonNull(ledger.holds().terms(key)).expiresAtMs());
     }
-    return command instanceof Command.RecordWork ? pipeline.nowMs() : 0;
+    return command instanceof Command.RecordWork ? time.nowMs() : 0;
   }
 
   private final class Waiting implements LogStep {
@@ -280,7 +283,7 @@ final class ClaimRequests {
     boolean lacksPeriod(Account account) {
       return !account.isHome()
           && command instanceof Command.OnNewKey onNewKey
-          && !account.hasPeriods(account.limitSet().limitsOn(onNewKey.cost()), pipeline.nowMs());
+          && !account.hasPeriods(account.limitSet().limitsOn(onNewKey.cost()), time.nowMs());
     }
 
     boolean hasWaited(Wait wait) {

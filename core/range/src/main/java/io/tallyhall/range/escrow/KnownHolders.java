@@ -10,7 +10,7 @@ import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.Verdict;
 import io.tallyhall.range.leader.LeaderContext;
 import io.tallyhall.range.leader.LeaderTerm;
-import io.tallyhall.range.leader.ProposalPipeline;
+import io.tallyhall.range.leader.RangeTime;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -35,14 +35,14 @@ final class KnownHolders {
     }
   }
 
-  private final ProposalPipeline pipeline;
+  private final RangeTime time;
   private final LeaderContext node;
 
   /** The newest holder at each position. */
   private final Map<Position, HolderState> holders = new TreeMap<>();
 
   KnownHolders(LeaderTerm term, Position home) {
-    pipeline = term.pipeline();
+    time = term.time();
     node = term.node();
     add(HolderName.of(home, 0));
   }
@@ -134,7 +134,7 @@ final class KnownHolders {
             account.name(),
             account.limitSet().version(),
             hasLimitSet ? null : account.limitSet(),
-            pipeline.loggedMs(),
+            time.loggedMs(),
             census,
             fundings,
             usage,

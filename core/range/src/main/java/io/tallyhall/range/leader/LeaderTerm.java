@@ -10,18 +10,27 @@ public record LeaderTerm(
     Ledger ledger,
     LeaderContext node,
     ProposalPipeline pipeline,
+    RangeTime time,
+    OverdueHolds overdue,
+    PromisedMemory promised,
     PeriodOpener periods,
     RangeRefusals refusals,
     Waits waits,
     long firstTicket) {
   public static LeaderTerm begin(Ledger ledger, Replica replica, LeaderContext node) {
-    ProposalPipeline pipeline = new ProposalPipeline(ledger, replica, node);
-    PeriodOpener periods = new PeriodOpener(pipeline, node.calendar());
+    var time = new RangeTime(ledger, replica, node);
+    var overdue = new OverdueHolds(ledger, time);
+    var promised = new PromisedMemory();
+    var pipeline = new ProposalPipeline(ledger, replica, node, time, overdue, promised);
+    PeriodOpener periods = new PeriodOpener(pipeline, time, node.calendar());
     return new LeaderTerm(
         replica.group(),
         ledger,
         node,
         pipeline,
+        time,
+        overdue,
+        promised,
         periods,
         new RangeRefusals(node),
         new Waits(),

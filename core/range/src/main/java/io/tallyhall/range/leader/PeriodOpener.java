@@ -21,12 +21,14 @@ public final class PeriodOpener {
   public static final long AHEAD_MS = 2 * ProposalPipeline.MAX_WAIT_NANOS / 1_000_000;
 
   private final ProposalPipeline pipeline;
+  private final RangeTime time;
   private final NodeCalendar calendar;
   private final Set<Command.Open> inFlight = new HashSet<>();
 
-  PeriodOpener(ProposalPipeline pipeline, NodeCalendar calendar) {
+  PeriodOpener(ProposalPipeline pipeline, RangeTime time, NodeCalendar calendar) {
     this.calendar = calendar;
     this.pipeline = pipeline;
+    this.time = time;
   }
 
   public static String unknownZone(LimitSpec spec) {
@@ -46,7 +48,7 @@ public final class PeriodOpener {
 
   /** The current period, and the next if it starts within {@code aheadMs}. */
   public @Nullable String openCurrent(Account account, int limit, long aheadMs) {
-    long nowMs = pipeline.nowMs();
+    long nowMs = time.nowMs();
     String refusal = open(account, limit, nowMs);
     open(account, limit, nowMs + aheadMs);
     return refusal;
@@ -84,6 +86,6 @@ public final class PeriodOpener {
 
   /** The current period of the limit that the PUT changes or makes, as {@link #find} gives it. */
   public @Nullable Period find(@Nullable Account account, Request.PutLimit put) {
-    return calendar.periodAt(put.spec(), Periods.changedBy(put, account), pipeline.nowMs());
+    return calendar.periodAt(put.spec(), Periods.changedBy(put, account), time.nowMs());
   }
 }

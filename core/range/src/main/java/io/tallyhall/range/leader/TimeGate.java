@@ -20,6 +20,7 @@ public final class TimeGate {
   private static final int MAX_MESSAGE_BYTES = 4 << 20;
 
   private final ProposalPipeline pipeline;
+  private final RangeTime time;
   private final Ledger ledger;
   private final LeaderContext node;
   private final RangeRefusals refusals;
@@ -31,6 +32,7 @@ public final class TimeGate {
 
   public TimeGate(LeaderTerm term, Replica replica) {
     pipeline = term.pipeline();
+    time = term.time();
     ledger = term.ledger();
     node = term.node();
     refusals = term.refusals();
@@ -89,7 +91,7 @@ public final class TimeGate {
       resume(attempt, start);
       return;
     }
-    if (!pipeline.knowsTime() || attempts == MAX_CALLS) {
+    if (!time.isKnown() || attempts == MAX_CALLS) {
       refusals.busy(attempt, RangeRefusals.NO_TIME);
       return;
     }
@@ -120,7 +122,7 @@ public final class TimeGate {
     }
     if (!isClosed()) {
       start.accept(to, message);
-    } else if (pipeline.knowsTime() && messageBytes < MAX_MESSAGE_BYTES) {
+    } else if (time.isKnown() && messageBytes < MAX_MESSAGE_BYTES) {
       messageBytes += message.length;
       afterTimeIsConfirmed(
           _ -> {
