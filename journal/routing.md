@@ -94,6 +94,7 @@ cost 2.0 s. Both turned out to matter: 8 connections with the queue left inside 
 **A rejection beside a lost attempt.** In seed 66177421 a power cut swallowed one attempt, and the next got `too_old`. The call then waited for its deadline, which late answers had stretched to 60 s.
 Ending it as soon as the other attempt is 2 s old looks right, but beside a leader 3 s away every call has such an attempt, and none would ever end `no_limit`.
 So it waits for as long as the rejected attempt took, and 2 s more. With the new classes on the build of 0.5.0, that seed passes.
+At first I counted from the first rejection. But a leader serves one key's attempts in turn, so over a slow link the last came too late every time (1 seed in 3,000). Each later answer now adds a wait of its own. Counting only rejections was not enough, since `busy` answers come between them.
 
 **A mistake.** I deleted the flag that said whether a node can relay, as code for 0.4.0. It had also kept a forwarding node from asking itself, since a local node never greets.
 The relay reached the decision thread and halted the node. Thirty seeds passed; 26 of 2,000 did not, and a real node met it too. `Transport.relays` now says it outright, and `LoopClientTest` covers it.

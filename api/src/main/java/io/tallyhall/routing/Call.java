@@ -33,6 +33,9 @@ final class Call {
   boolean resentInDoubt;
   int pauses;
 
+  /** After a rejection: each answer starts a wait for the rest, and the last wait ends the call. */
+  int waits;
+
   private final Resender.Listener listener;
   private final Counts counts;
   private Answer.@Nullable Retry lastRefusal;

@@ -197,19 +197,19 @@ public final class Resender {
     public void answered(Answer given) {
       Answer answer = Refusals.temporaryIfFromAnOlderNode(given);
       call.answered(answer);
+      awaitTheOthersIfRejected();
       goOnAfter(answer);
     }
 
     @Override
     public void endUnsent(Answer why) {
       call.heard(why);
+      awaitTheOthersIfRejected();
       goOnAfter(why);
     }
 
     private void goOnAfter(Answer answer) {
-      if (!call.hasEnded() && !(answer instanceof Answer.Retry)) {
-        awaitTheOthers();
-      } else if (!call.hasEnded() && !call.isRejected() && !replaced) {
+      if (!call.hasEnded() && !call.isRejected() && !replaced) {
         resend(call, (Answer.Retry) answer);
       }
       if (from != null && !replaced) {
@@ -218,13 +218,23 @@ public final class Resender {
     }
 
     /**
-     * After a rejection. The other attempts began before now, so one is overdue once it has had a
-     * timeout more than this one took. It may be lost for good, and the deadline may be a minute
-     * away.
+     * A node serves a key's attempts in turn, so the next answer is overdue once it has had a
+     * timeout more than this one took. It may be lost for good, and the deadline a minute away.
      */
-    private void awaitTheOthers() {
+    private void awaitTheOthersIfRejected() {
+      if (call.hasEnded() || !call.isRejected()) {
+        return;
+      }
       long tookMs = remainingAtStartMs - remainingMs(call);
-      byTheDeadline(call, MILLISECONDS.toNanos(tookMs + ATTEMPT_TIMEOUT_MS), call::giveUp);
+      call.waits++;
+      byTheDeadline(
+          call,
+          MILLISECONDS.toNanos(tookMs + ATTEMPT_TIMEOUT_MS),
+          () -> {
+            if (--call.waits == 0) {
+              call.giveUp();
+            }
+          });
     }
   }
 }

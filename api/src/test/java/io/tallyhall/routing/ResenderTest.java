@@ -273,6 +273,17 @@ class ResenderTest {
   }
 
   @Test
+  void soDoesThatOfALeaderThatServesAKeysAttemptsOneAfterAnother() {
+    stage.call("k", 60_000);
+    stage.pass(5_000);
+    for (Answer answer : List.of(NO_LIMIT, busy(1), NO_LIMIT)) {
+      stage.answerNext(answer);
+      stage.pass(5_000);
+    }
+    assertThat(stage.statuses()).containsExactly(Status.NO_LIMIT);
+  }
+
+  @Test
   void aForwardedCallSaysWhetherAnotherAttemptIsInDoubt() {
     List<Boolean> flags = new ArrayList<>();
     Request request = RoutingFixture.charge("k");
