@@ -303,6 +303,15 @@ test("follows an expired hold to the record of its work", async () => {
   await see(/^Charged once: 42 tokens\.$/);
 });
 
+test("shows work that was reported after a hold had expired", async () => {
+  const call = { workspace: "shop", key: "slow stream", amounts: { tokens: 50 } };
+  await api("POST", "reserve", { ...call, ttl_ms: 1 });
+  await open("key?workspace=shop&key=slow+stream");
+  await see("Not charged under this key");
+  await api("POST", "report", { ...call, amounts: { tokens: 7 } });
+  await see("Charged once: 7 tokens, reported after the hold of 50 tokens expired.");
+});
+
 test("puts the hold that blocks the budget first among 1,200, and finds any other", async () => {
   await putLimit("stuck");
   await api("PUT", "workspaces/stuck/limits/bytes", { limit: 1e12, period: "lifetime" });

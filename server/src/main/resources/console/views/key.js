@@ -4,7 +4,6 @@ import { patch } from "../patch.js";
 import {
   address,
   addressForm,
-  amountOf,
   amounts,
   count,
   element,
@@ -171,13 +170,15 @@ function outcome(found) {
     case "allowed":
       return `Charged once: ${asked}.${excess(found)}`;
     case "committed":
-      return `Charged once: ${amounts(billed(found))}, on a hold of ${asked}.${excess(found)}`;
+      return `Charged once: ${amounts(found.billed)}, on a hold of ${asked}.${excess(found)}`;
     case "open":
       return `Not charged yet: ${asked} are held.`;
     case "released":
       return `Not charged under this key: the hold of ${asked} was released.`;
     case "expired":
-      return `Not charged under this key: the hold of ${asked} expired.`;
+      return found.committed
+        ? `Charged once: ${amounts(found.billed)}, reported after the hold of ${asked} expired.${excess(found)}`
+        : `Not charged under this key: the hold of ${asked} expired.`;
     case "denied":
       return `Not charged: ${asked} did not fit the limit “${found.limit}”.`;
     case "voided":
@@ -185,19 +186,6 @@ function outcome(found) {
     default:
       return `Recorded as ${found.hold ?? found.decision}.`;
   }
-}
-
-/**
- * All the work of a commit. `committed` is only the part that fitted the tightest limit.
- * @param {any} found
- */
-function billed({ committed, shortfall = {} }) {
-  return Object.fromEntries(
-    Object.entries(committed).map(([meter, fitted]) => [
-      meter,
-      fitted + amountOf(shortfall, meter),
-    ]),
-  );
 }
 
 /** @param {any} found */
@@ -220,7 +208,11 @@ function evidence(found) {
       Hold: (it) => it.hold ?? "none",
     }),
     ...(found.hold === "committed"
-      ? [note("The commit's own time is not kept. It is billed in the period of the reservation.")]
+      ? [
+          note(
+            "The commit's own time is not kept. It is billed in the period of the reservation, and work that was reported later in the period of its report.",
+          ),
+        ]
       : []),
     note(
       "A key has one record, however often it is sent. Two charges for one job mean that the caller used two keys: look up the other one.",

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Route;
@@ -150,7 +151,12 @@ public final class Router {
     int roundTrips = request instanceof Request.LimitChange ? 2 : 1;
     long lateMs = nodes.at(leader).lateAnswers.longestMs(scheduler.nanos());
     // A read may meet a census that is under way, and then takes twice as long as the last.
-    return roundTrips * nodes.slowRoundTripMs(leader) + Math.min(2 * lateMs, LATE_ANSWER_MS);
+    long allowanceMs =
+        roundTrips * nodes.slowRoundTripMs(leader) + Math.min(2 * lateMs, LATE_ANSWER_MS);
+    // An extension passes the log twice, since it reads the time first.
+    return request instanceof Request.Decide decide && decide.op() == Op.EXTEND
+        ? 2 * allowanceMs + lateMs
+        : allowanceMs;
   }
 
   /** For a change of cluster: the old one's routes may outrank the new one's for good. */

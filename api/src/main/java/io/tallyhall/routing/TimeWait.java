@@ -8,10 +8,21 @@ import io.tallyhall.api.Status;
  * The first half of an extension. It reads the leader's time once for the whole call, so that all
  * attempts ask for the same expiry and a late one changes nothing.
  */
-record TimeWait(Call call, Scheduler scheduler, TicketWait.Sender attempt)
-    implements AttemptListener {
+final class TimeWait implements AttemptListener {
+  private final Call call;
+  private final Scheduler scheduler;
+  private final TicketWait.Sender attempt;
+  private boolean replaced;
+
+  TimeWait(Call call, Scheduler scheduler, TicketWait.Sender attempt) {
+    this.call = call;
+    this.scheduler = scheduler;
+    this.attempt = attempt;
+  }
+
   @Override
   public void overdue() {
+    replaced = true;
     attempt.overdue();
   }
 
@@ -27,7 +38,8 @@ record TimeWait(Call call, Scheduler scheduler, TicketWait.Sender attempt)
     }
     call.hasReadTime = true;
     long remainingMs = call.remainingMs(scheduler.nanos());
-    if (call.hasEnded() || call.isRejected() || remainingMs <= 0) {
+    // Copies of an extension take turns at its key, so over slow links more would only delay it.
+    if (replaced || call.hasEnded() || call.isRejected() || remainingMs <= 0) {
       attempt.endUnsent(Router.NEVER_SENT);
     } else {
       attempt.send(call.request, remainingMs);

@@ -27,6 +27,17 @@ class TimeWaitTest {
   }
 
   @Test
+  void anOverdueReadGivesItsTimeToTheAttemptThatReplacedIt() {
+    call();
+    stage.pass(2_100);
+    answer(new Answer.Time(5));
+    assertThat(answer(new Answer.Time(6))).isEqualTo(EXTEND.askingTime());
+    assertThat(stage.sent)
+        .extracting(RoutingFixture.Sent::request)
+        .containsExactly(EXTEND.countingFrom(5));
+  }
+
+  @Test
   void aLostReadLeavesNothingInDoubt() {
     call();
     stage.keepAnswering(Router.unknown("lost"), 10_100);

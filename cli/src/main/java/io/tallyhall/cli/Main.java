@@ -42,6 +42,7 @@ import picocli.CommandLine.ScopeType;
       KeyCommands.RecordWork.class,
       KeyCommands.Reserve.class,
       KeyCommands.Commit.class,
+      KeyCommands.Report.class,
       KeyCommands.Release.class,
       WorkspaceCommands.Holds.class,
       WorkspaceCommands.Workspaces.class,

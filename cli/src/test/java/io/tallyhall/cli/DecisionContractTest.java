@@ -133,7 +133,8 @@ class DecisionContractTest {
         .with("/limit", "'requests'");
     first
         .decide("charge", workspace, "b", ",'amounts':{'tokens':5,'typo':1}")
-        .expect(404, "no_limit");
+        .expect(404, "no_limit")
+        .with("/meter", "'typo'");
     first.usage(workspace).with("/usage/0/used", "0").with("/usage/1/used", "0");
   }
 
@@ -155,6 +156,52 @@ class DecisionContractTest {
         .decide("release", workspace, "k", "")
         .expect(409, "conflict")
         .with("/hold", "'committed'");
+  }
+
+  @Test
+  void reportsAreBilledOnceAtTheirHighestTotals() {
+    reserve("k", 20, "");
+    first
+        .decide("report", workspace, "k", ",'amounts':{'tokens':15},'hold':{'tokens':40}")
+        .expect(200, "reported")
+        .with("/hold", "'open'")
+        .with("/grown", "true");
+    second
+        .decide("report", workspace, "k", ",'amounts':{'tokens':5},'hold':{'tokens':101}")
+        .with("/amounts", "{'tokens':15}")
+        .with("/grown", "false");
+    second.usage(workspace).with("/usage/0/held", "40").with("/usage/0/used", "0");
+    first
+        .decide("report", workspace, "k", ",'amounts':{'tokens':10},'final':true")
+        .expect(200, "committed")
+        .with("/billed", "{'tokens':15}");
+    second
+        .decide("commit", workspace, "k", ",'amounts':{'tokens':130}")
+        .with("/billed", "{'tokens':130}")
+        .with("/shortfall", "{'tokens':30}");
+    first.decide("lookup", workspace, "k", "").with("/billed", "{'tokens':130}");
+    second.usage(workspace).with("/usage/0/used", "100").with("/usage/0/overage", "30");
+  }
+
+  @Test
+  void aBadReportChangesNothing() {
+    reserve("k", 20, "");
+    String totals = ",'amounts':{'tokens':5}";
+    for (String fields :
+        List.of(
+            "",
+            totals + ",'ttl_ms':0",
+            totals + ",'hold':{}",
+            totals + ",'hold':{'images':1}",
+            totals + ",'hold':{'tokens':30},'final':true",
+            totals + ",'finish_only':true")) {
+      first.decide("report", workspace, "k", fields).expect(400, "invalid");
+    }
+    first.decide("report", workspace, "k", ",'amounts':{'images':5}").expect(422, "mismatch");
+    first.decide("report", workspace, "unseen", totals).expect(404, "not_found");
+    first
+        .decide("report", workspace, "k", ",'amounts':{'tokens':0}")
+        .with("/amounts", "{'tokens':0}");
   }
 
   @Test

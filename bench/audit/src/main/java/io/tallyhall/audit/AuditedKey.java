@@ -3,6 +3,7 @@ package io.tallyhall.audit;
 import static io.tallyhall.audit.history.AuditSettings.NEVER;
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
@@ -37,6 +38,7 @@ public final class AuditedKey {
   private boolean reported;
   private boolean lookedUp;
   private boolean abandoned;
+  private boolean streaming;
 
   AuditedKey(HistoryRecorder recorder, AuditedWorkspace workspace, long number) {
     this.number = number;
@@ -68,8 +70,24 @@ public final class AuditedKey {
     if (attempt.wasTurnedAway()) {
       forgetOtherRefusal(attempt);
     } else if (answer.status() == Status.NO_LIMIT) {
-      recorder.effects.noLimit(workspace, request.amounts(), sentAt, now);
+      recorder.effects.noLimit(workspace, request.amounts(), answer, sentAt, now);
     }
+    if (!streaming) {
+      judge();
+    }
+  }
+
+  /** Reports are to come, whatever becomes of the hold. The key is judged once they have ended. */
+  public void beginStream() {
+    streaming = true;
+  }
+
+  public void endStream() {
+    streaming = false;
+    judge();
+  }
+
+  private void judge() {
     KeyOutcome outcome = outcome();
     reported = reported || recorder.report(KeyRules.check(outcome));
     if (!finished && outcome.isKnown()) {
@@ -106,6 +124,11 @@ public final class AuditedKey {
     // A record has no finish-only resend, but a release closes its key too.
     if (outcome.decision == null && !outcome.isRecord()) {
       return admission.asFinishOnly();
+    }
+    if (outcome.reports != null && outcome.ending != null) {
+      // Only a report's answer says when late work was billed, and this one leaves none in doubt.
+      Amounts highest = outcome.reports.mostAsked(_ -> true);
+      return Request.Decide.finalReport(admission.workspace(), admission.key(), highest);
     }
     // A look-up changes nothing, so it goes first. A release then ends a hold that is still open.
     lookedUp = !lookedUp;

@@ -56,7 +56,8 @@ public final class CompleteHistory {
         case Request.Decide check when check.op() == Op.CHECK ->
             recorder.checked(workspace, check.amounts(), answer, attempt.start(), attempt.end());
         case Request.Decide decide when answer.status() == Status.NO_LIMIT ->
-            recorder.effects.noLimit(workspace, decide.amounts(), attempt.start(), attempt.end());
+            recorder.effects.noLimit(
+                workspace, decide.amounts(), answer, attempt.start(), attempt.end());
         case Request.ReadUsage _, Request.ListLimits _ ->
             recorder.read(workspace, attempt.request(), answer, attempt.start(), attempt.end());
         case Request.ListHolds _ when answer instanceof Answer.Holds page ->

@@ -28,14 +28,16 @@ public final class KeyCommands {
     String key = "";
 
     ObjectNode body(List<String> amounts) {
-      ObjectNode body = Api.body().put("workspace", workspace).put("key", key);
+      return with(Api.body().put("workspace", workspace).put("key", key), "amounts", amounts);
+    }
+
+    static ObjectNode with(ObjectNode body, String field, List<String> amounts) {
       for (String amount : amounts) {
         String[] parts = amount.split("=", 2);
-        if (parts.length < 2 || body.withObjectProperty("amounts").has(parts[0])) {
+        if (parts.length < 2 || body.withObjectProperty(field).has(parts[0])) {
           throw new IllegalArgumentException(amount + " must be " + AMOUNT + ", each meter once");
         }
-        body.withObjectProperty("amounts")
-            .put(parts[0], WrittenAmount.parse(parts[0], parts[1], ""));
+        body.withObjectProperty(field).put(parts[0], WrittenAmount.parse(parts[0], parts[1], ""));
       }
       return body;
     }
@@ -43,27 +45,7 @@ public final class KeyCommands {
     @Override
     void show(JsonNode answer, PrintWriter out) {
       TextTable.print(
-          out,
-          List.of(withBilled(answer, "amounts")),
-          "status",
-          "billed",
-          "shortfall",
-          "hold",
-          "expires_at",
-          "replayed");
-    }
-
-    /** Adds all the work reported. {@code fitted} names the part that fitted the tightest limit. */
-    static ObjectNode withBilled(JsonNode answer, String fitted) {
-      ObjectNode row = answer.deepCopy();
-      ObjectNode billed = row.putObject("billed");
-      answer
-          .path(fitted)
-          .forEachEntry(
-              (meter, amount) ->
-                  billed.put(
-                      meter, amount.asLong() + answer.path("shortfall").path(meter).asLong()));
-      return row;
+          out, List.of(answer), "status", "billed", "shortfall", "hold", "expires_at", "replayed");
     }
   }
 
@@ -119,12 +101,15 @@ public final class KeyCommands {
         answer.path("grants").forEach(grant -> ((ObjectNode) grant).put("decision", "granted"));
         TextTable.print(out, answer.path("grants"), "decision", "name", "amount", "period_start");
         return;
-      } else if (answer.path("hold").asText().equals("expired")) {
-        err().println("Work that outlasted this hold is under \"record:\" and the key's SHA-256.");
+      } else if (answer.path("hold").asText().equals("expired")
+          && answer.path("billed").isEmpty()) {
+        err()
+            .println(
+                "Work that outlasted this hold may be under \"record:\" and the key's SHA-256.");
       }
       TextTable.print(
           out,
-          List.of(withBilled(answer, "committed")),
+          List.of(answer),
           "decision",
           "billed",
           "amounts",
@@ -187,6 +172,47 @@ public final class KeyCommands {
     @Override
     JsonNode ask(Api api) throws IOException {
       return api.decide("commit", body(amounts));
+    }
+  }
+
+  @Command(
+      name = "report",
+      description = "Gives a reserved key's total work so far. Its highest totals are billed once.")
+  public static final class Report extends OnKey {
+    @Parameters(index = "2..*", arity = "1..*", paramLabel = AMOUNT)
+    List<String> amounts = new ArrayList<>();
+
+    @Option(names = "--final", description = "Commit the hold, if it is open.")
+    boolean isFinal;
+
+    @Option(names = "--ttl-ms", paramLabel = "N", description = "Keep it open this long (60000).")
+    @Nullable Long ttlMs;
+
+    @Option(
+        names = "--hold",
+        paramLabel = AMOUNT,
+        description = "Grow it to this size; repeatable.")
+    List<String> sizes = new ArrayList<>();
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      ObjectNode body = with(body(amounts), "hold", sizes).put("final", isFinal);
+      return api.decide("report", ttlMs == null ? body : body.put("ttl_ms", ttlMs));
+    }
+
+    @Override
+    void show(JsonNode answer, PrintWriter out) {
+      if (isFinal) {
+        super.show(answer, out);
+      } else {
+        TextTable.print(out, List.of(answer), "status", "amounts", "hold", "expires_at", "grown");
+      }
+    }
+
+    /** A hold that did not grow must not let a script go on to more work. */
+    @Override
+    boolean succeeded(JsonNode answer) {
+      return answer.path("grown").asBoolean(true);
     }
   }
 

@@ -68,6 +68,19 @@ class ReportTest {
   }
 
   @Test
+  void noDenialCountsAnExpiredHoldWhoseTotalsWait() {
+    rig = Rig.withLimit(100, 1, 6);
+    rig.put("images", 10);
+    rig.ask(Decide.reserve(SHOP, "k", both(10, 100), 1_000));
+    rig.ask(Decide.report(SHOP, "k", both(0, 200), 1));
+    rig.skipTo(rig.millis() + 2_000);
+    Decide charge = Decide.charge(SHOP, "next", Amounts.of("images", 10));
+    assertThat(rig.ask(charge).status()).isIn(Status.BUSY, Status.ALLOWED);
+    rig.pass(100);
+    assertThat(rig.ask(charge).status()).isEqualTo(Status.ALLOWED);
+  }
+
+  @Test
   void anExpiryWaitsForASilentHome() {
     reserve(100, 4, 100, 1_000);
     rig.ask(report(130));
@@ -161,10 +174,12 @@ class ReportTest {
   @Test
   void aReportIsNotRefusedOnceItsTotalsAreStored() {
     reserve(1_000, 4, 100, 60_000);
-    grow(1_001);
-    rig.ranges.getFirst().frozen = true;
-    Answer answer = rig.ask(report(30).growingTo(tokens(900)));
-    assertThat(answer.status()).isIn(Status.REPORTED, Status.UNKNOWN);
+    // Home puts the claim off for as long as it cannot gather another holder's budget.
+    rig.charge(rig.keyIn(1), 1);
+    rig.ranges.get(1).frozen = true;
+    var answer = (Answer.Reported) rig.ask(report(30).growingTo(tokens(1_001)));
+    assertThat(answer.amounts()).isEqualTo(tokens(30));
+    assertThat(answer.grown()).isFalse();
   }
 
   private Boolean grow(long size) {

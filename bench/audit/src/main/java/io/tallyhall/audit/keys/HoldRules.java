@@ -46,6 +46,11 @@ public final class HoldRules {
   private static void endingHasACause(KeyOutcome key) {
     if (key.ending == HoldState.EXPIRED) {
       key.require(key.earliestExpiry() <= key.endingSeenAt, Promise.P2, "the hold expired early");
+    } else if (key.ending == HoldState.COMMITTED && key.reports != null) {
+      key.require(
+          new ReportRules(key, key.reports).mayHaveBeenCommitted(),
+          Promise.P6,
+          "nothing can have committed the hold");
     } else if (key.ending != null) {
       Op cause = key.ending == HoldState.COMMITTED ? Op.COMMIT : Op.RELEASE;
       long askedAt = key.firstStart(attempt -> attempt.op() == cause);
@@ -67,7 +72,9 @@ public final class HoldRules {
       key.require(expiresAtMs >= key.promisedExpiryMs(attempt.start()), Promise.P2, attempt);
       long askedUntil = key.extendsFrom(attempt) + attempt.decide().ttlMs() * MILLI;
       key.require(
-          attempt.op() != Op.EXTEND || key.settings.latestAt(expiresAtMs) >= askedUntil,
+          !KeyOutcome.extendsTheHold(attempt)
+              || Revealed.hold(attempt) != HoldState.OPEN
+              || key.settings.latestAt(expiresAtMs) >= askedUntil,
           Promise.P2,
           attempt);
     }

@@ -52,11 +52,17 @@ public final class KeyOutcome {
 
   public final long endingSeenAt;
 
-  final AuditSettings settings;
+  /** Null unless it is a hold on which a report was tried. {@link #committed} is then null. */
+  public final @Nullable Reports reports;
+
+  public final AuditSettings settings;
+
+  private final boolean triedAReport;
 
   public KeyOutcome(List<Exchange> attempts, AuditSettings settings) {
     this.attempts = attempts;
     this.settings = settings;
+    triedAReport = hasAReport(attempts);
     Request.Decide firstAdmission = null;
     Request.Decide firstCommit = null;
     Status firstDecision = null;
@@ -73,20 +79,21 @@ public final class KeyOutcome {
       Exchange attempt = attempts.get(i);
       Op op = attempt.op();
       Status shownDecision = Revealed.decision(attempt);
-      HoldState shownEnding = Revealed.ending(attempt);
+      HoldState shownEnding = endingShownBy(attempt);
       firstAdmission = either(firstAdmission, usesAKey(op) ? attempt.decide() : null);
       firstCommit = either(firstCommit, op == Op.COMMIT ? attempt.decide() : null);
       firstDecision = either(firstDecision, shownDecision);
       firstDecidedAtMs = either(firstDecidedAtMs, Revealed.decidedAtMs(attempt));
       firstEnding = either(firstEnding, shownEnding);
-      firstCommitted = either(firstCommitted, Revealed.committed(attempt));
+      firstCommitted = either(firstCommitted, committedShownBy(attempt));
       long actedFrom = mayHaveActed(attempt) ? attempt.start() : NEVER;
       plainAt = Math.min(plainAt, isPlain(attempt) ? actedFrom : NEVER);
       voidingAt = Math.min(voidingAt, voids(attempt) ? actedFrom : NEVER);
-      commitAt = Math.min(commitAt, op == Op.COMMIT ? actedFrom : NEVER);
+      commitAt = Math.min(commitAt, commits(attempt) ? actedFrom : NEVER);
       boolean released = attempt.status() == Status.RELEASED;
       decisionAt = Math.min(decisionAt, released || shownDecision != null ? attempt.end() : NEVER);
-      endingAt = Math.min(endingAt, released || shownEnding != null ? attempt.end() : NEVER);
+      endingAt =
+          Math.min(endingAt, released || Revealed.ending(attempt) != null ? attempt.end() : NEVER);
     }
     admission = firstAdmission;
     commit = firstCommit;
@@ -98,6 +105,42 @@ public final class KeyOutcome {
     commitAskedAt = commitAt;
     decisionSeenAt = decisionAt;
     endingSeenAt = endingAt;
+    reports = triedAReport && isHold() ? new Reports(this) : null;
+  }
+
+  private static boolean hasAReport(List<Exchange> attempts) {
+    for (int i = 0; i < attempts.size(); i++) {
+      if (attempts.get(i).op() == Op.REPORT) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** With reports, {@code committed} also answers for a hold that had expired. */
+  @Nullable HoldState endingShownBy(Exchange attempt) {
+    return triedAReport
+            && attempt.op() != Op.RECORD
+            && attempt.answer() instanceof Answer.Committed it
+            && (it.decidedAtMs() != null || it.billed().isZero())
+        ? null
+        : Revealed.ending(attempt);
+  }
+
+  /** With reports, a hold's bill can rise. */
+  @Nullable Amounts committedShownBy(Exchange attempt) {
+    boolean ofARecord =
+        attempt.op() == Op.RECORD || (attempt.op() == Op.LOOKUP && Revealed.view(attempt) == null);
+    return triedAReport && !ofARecord ? null : Revealed.committed(attempt);
+  }
+
+  /** Whether it asks to end the hold with a bill. */
+  static boolean commits(Exchange attempt) {
+    return attempt.op() == Op.COMMIT || attempt.decide().isFinal();
+  }
+
+  static boolean extendsTheHold(Exchange attempt) {
+    return attempt.op() == Op.EXTEND || (attempt.op() == Op.REPORT && !attempt.decide().isFinal());
   }
 
   /** Whether the call can be the first under a key, and take budget. */
@@ -118,6 +161,9 @@ public final class KeyOutcome {
     if (decision != Status.ALLOWED) {
       return decision != null;
     }
+    if (reports != null) {
+      return decidedAtMs != null && reports.areKnown();
+    }
     return decidedAtMs != null && (!isHold() || committed != null || wasGivenBack());
   }
 
@@ -137,12 +183,12 @@ public final class KeyOutcome {
     if (committed != null) {
       return commitAskedAt;
     }
-    return Math.min(firstStart(a -> a.op() == Op.COMMIT || a.op() == Op.RELEASE), earliestExpiry());
+    return Math.min(firstStart(a -> commits(a) || a.op() == Op.RELEASE), earliestExpiry());
   }
 
   /** From then on the hold no longer counts against a request that starts. */
   public long possiblyOpenUntil() {
-    if (ending == HoldState.COMMITTED) {
+    if (ending == HoldState.COMMITTED && commitAskedAt != NEVER) {
       return endingSeenAt;
     }
     return Math.min(endingSeenAt, latestExpiry(NEVER));
@@ -159,9 +205,9 @@ public final class KeyOutcome {
       lastExpiryShown |= Revealed.ending(attempt) != null && Revealed.view(attempt) != null;
     }
     for (Exchange attempt : attempts) {
-      if (attempt.op() == Op.COMMIT && attempt.start() < commitsBefore) {
+      if (commits(attempt) && attempt.start() < commitsBefore) {
         commitWaitedUntil = Math.max(commitWaitedUntil, attempt.end());
-      } else if (attempt.op() == Op.EXTEND && mayHaveActed(attempt)) {
+      } else if (extendsTheHold(attempt) && mayHaveActed(attempt)) {
         // A second delivery could still arrive, and extend from a later time.
         long until = settings.singleDelivery() ? attempt.end() + ttl(attempt.decide()) : NEVER;
         byTtl = Math.max(byTtl, until);
@@ -177,7 +223,7 @@ public final class KeyOutcome {
   long earliestExpiry() {
     long byTtl = askedAt + ttl(requireNonNull(admission));
     for (Exchange attempt : attempts) {
-      if (attempt.status() == Status.EXTENDED) {
+      if (extendsTheHold(attempt) && Revealed.hold(attempt) == HoldState.OPEN) {
         byTtl = Math.max(byTtl, extendsFrom(attempt) + ttl(attempt.decide()));
       }
     }
@@ -242,7 +288,7 @@ public final class KeyOutcome {
         .collect(Collectors.joining());
   }
 
-  private boolean mayHaveActed(Exchange attempt) {
+  boolean mayHaveActed(Exchange attempt) {
     boolean changedNothing =
         attempt.answer() instanceof Answer.Refused
             || attempt.status() == Status.CONFLICT

@@ -36,6 +36,9 @@ public final class KeyRules {
       if (key.isHold()) {
         HoldRules.check(key);
       }
+      if (key.reports != null) {
+        new ReportRules(key, key.reports).check();
+      }
       return null;
     } catch (BrokenKeyRule broken) {
       return new Finding(
@@ -68,11 +71,11 @@ public final class KeyRules {
       boolean voided = decision == Status.VOIDED || key.decision == Status.VOIDED;
       agree(decision, key.decision, voided ? Promise.P4 : Promise.P3, "one key has two decisions");
       agree(Revealed.decidedAtMs(attempt), key.decidedAtMs, once, "one key has two decision times");
-      agree(Revealed.ending(attempt), key.ending, Promise.P2, "one hold has two endings");
-      agree(Revealed.committed(attempt), key.committed, Promise.P1, "one key has two commits");
+      agree(key.endingShownBy(attempt), key.ending, Promise.P2, "one hold has two endings");
+      agree(key.committedShownBy(attempt), key.committed, Promise.P1, "one key has two commits");
       int first = Revealed.isReplay(attempt) ? 0 : 1;
       if (attempt.status() == Status.COMMITTED) {
-        firstCommits += first;
+        firstCommits += key.reports == null ? first : 0;
       } else if (attempt.status() == Status.ALLOWED || attempt.status() == Status.DENIED) {
         firstDecisions += first;
         key.require(
@@ -118,8 +121,12 @@ public final class KeyRules {
   }
 
   private void answerFitsItsRequest(Exchange attempt) {
+    if (key.reports != null && ReportRules.judges(attempt)) {
+      key.require(new ReportRules(key, key.reports).fits(attempt), Promise.P3, attempt);
+      return;
+    }
     Op op = attempt.op();
-    boolean needsHold = op == Op.COMMIT || op == Op.EXTEND;
+    boolean needsHold = op == Op.COMMIT || op == Op.EXTEND || op == Op.REPORT;
     boolean clashes = clashes(attempt.decide());
     switch (attempt.status()) {
       case MOVING, BUSY, UNKNOWN -> {}
@@ -151,7 +158,10 @@ public final class KeyRules {
       case MISMATCH -> key.require(clashes, Promise.P3, attempt);
       case FOUND -> lookupShowsTheOutcome(attempt, (Answer.Found) requireNonNull(attempt.answer()));
       case NO_LIMIT ->
-          key.require(KeyOutcome.usesAKey(op) && mayBeUnknown(attempt), Promise.P3, attempt);
+          key.require(
+              (KeyOutcome.usesAKey(op) || op == Op.REPORT) && mayBeUnknown(attempt),
+              Promise.P3,
+              attempt);
       case NOT_FOUND ->
           key.require((needsHold || op == Op.LOOKUP) && mayBeUnknown(attempt), Promise.P2, attempt);
       case TOO_OLD -> {
@@ -185,7 +195,7 @@ public final class KeyRules {
               && !clashes(attempt.decide())
               && key.firstStart(a -> a.op() == Op.RESERVE && !a.decide().owner().equals(owner))
                   <= attempt.end();
-      case COMMIT -> neverGranted || key.ending == HoldState.RELEASED;
+      case COMMIT, REPORT -> neverGranted || key.ending == HoldState.RELEASED;
       case RELEASE -> key.ending == HoldState.COMMITTED;
       case EXTEND ->
           neverGranted || key.ending == HoldState.RELEASED || key.ending == HoldState.COMMITTED;
@@ -215,7 +225,14 @@ public final class KeyRules {
                             || denied.limit().equals(found.limit())),
         Promise.P3,
         attempt);
-    if (!found.committed().isEmpty()) {
+    if (key.reports != null) {
+      key.require(
+          found.committed().isEmpty()
+              || Revealed.hold(attempt) == HoldState.COMMITTED
+              || Revealed.hold(attempt) == HoldState.EXPIRED,
+          Promise.P1,
+          attempt);
+    } else if (!found.committed().isEmpty()) {
       commitAddsUp(found.committed(), found.shortfall());
     }
   }

@@ -3,6 +3,7 @@ package io.tallyhall.audit.keys;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.HoldState;
+import io.tallyhall.api.Op;
 import io.tallyhall.api.Status;
 import io.tallyhall.audit.history.Exchange;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ final class Revealed {
       case Answer.Allowed allowed -> Long.valueOf(allowed.decidedAtMs());
       case Answer.Denied denied -> Long.valueOf(denied.decidedAtMs());
       case Answer.Found found -> Long.valueOf(found.decidedAtMs());
-      case Answer.Committed committed -> committed.decidedAtMs();
+      case Answer.Committed committed when attempt.op() == Op.RECORD -> committed.decidedAtMs();
       case null, default -> null;
     };
   }
@@ -87,6 +88,7 @@ final class Revealed {
     return switch (attempt.answer()) {
       case Answer.Allowed allowed -> allowed.hold();
       case Answer.Found found -> found.hold();
+      case Answer.Reported reported -> reported.hold();
       case null, default -> null;
     };
   }

@@ -14,6 +14,7 @@ import io.tallyhall.audit.keys.KeyOutcome;
 import io.tallyhall.audit.limits.FactLog.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** Turns one thread's finished keys and checks into facts about the limits that applied to them. */
 public final class BudgetEffects {
@@ -51,7 +52,12 @@ public final class BudgetEffects {
   public void decided(AuditedWorkspace workspace, KeyOutcome key) {
     if (key.decision == Status.ALLOWED && key.admission != null && key.decidedAtMs != null) {
       for (int i = 0; i < key.admission.amounts().size(); i++) {
-        took(workspace, key, key.admission.amounts().meter(i), key.decidedAtMs);
+        String meter = key.admission.amounts().meter(i);
+        if (key.reports == null) {
+          took(workspace, key, meter, key.decidedAtMs);
+        } else {
+          new ReportEffects(this, workspace, key, key.reports, meter, key.decidedAtMs).note();
+        }
       }
     } else if (key.decision == Status.DENIED) {
       for (Exchange attempt : key.attempts) {
@@ -72,7 +78,10 @@ public final class BudgetEffects {
     if (key.decidedAtMs == null) {
       anyPeriod(Kind.IN_DOUBT, workspace, key.admission.amounts(), 0, -NEVER);
     }
-    if (key.commitAskedAt != NEVER) {
+    if (key.reports != null) {
+      Amounts most = key.reports.mostAsked(_ -> key.decidedAtMs == null);
+      anyPeriod(Kind.IN_DOUBT, workspace, most, 0, -NEVER);
+    } else if (key.commitAskedAt != NEVER) {
       anyPeriod(Kind.IN_DOUBT, workspace, key.reported(), 0, -NEVER);
     }
   }
@@ -99,12 +108,14 @@ public final class BudgetEffects {
         }
       }
     } else if (answer.status() == Status.NO_LIMIT) {
-      noLimit(workspace, amounts, from, to);
+      noLimit(workspace, amounts, answer, from, to);
     }
   }
 
-  public void noLimit(AuditedWorkspace workspace, Amounts amounts, long from, long to) {
-    for (String meter : amounts.toMap().keySet()) {
+  public void noLimit(
+      AuditedWorkspace workspace, Amounts amounts, Answer answer, long from, long to) {
+    String named = ((Answer.Refused) answer).meter();
+    for (String meter : named == null ? amounts.toMap().keySet() : Set.of(named)) {
       if (workspace.limits.stream()
           .noneMatch(
               limit ->
@@ -224,7 +235,7 @@ public final class BudgetEffects {
     }
   }
 
-  private void note(
+  void note(
       Kind kind,
       AuditedWorkspace workspace,
       AuditedLimit limit,
@@ -238,7 +249,7 @@ public final class BudgetEffects {
     }
   }
 
-  private void report(Promise promise, AuditedWorkspace workspace, String detail) {
+  void report(Promise promise, AuditedWorkspace workspace, String detail) {
     findings.report(promise, workspace.name(), detail);
   }
 }

@@ -62,6 +62,7 @@ final class HttpJson {
       @Nullable List<Usage> usage,
       @Nullable String name,
       @Nullable PeriodKind period,
+      @Nullable Boolean grown,
       long version,
       long retryAfterMs,
       boolean replayed) {}
@@ -150,6 +151,12 @@ final class HttpJson {
               amounts(reply.shortfall()),
               replayed,
               reply.decidedAt() == null ? null : millis(reply.decidedAt()));
+      case REPORTED ->
+          new Answer.Reported(
+              amounts(reply.amounts()),
+              requireNonNull(hold(reply)),
+              reply.grown(),
+              reply.decidedAt() == null ? null : millis(reply.decidedAt()));
       case VOIDED, RELEASED, EXPIRED -> new Answer.Closed(status, replayed);
       case CONFLICT -> new Answer.Conflict(message, reply.hold());
       case FOUND ->
@@ -172,13 +179,10 @@ final class HttpJson {
     if (!request.key().isEmpty()) {
       json.writeStringField("key", request.key());
     }
-    Amounts amounts = request.amounts();
-    if (!amounts.isEmpty()) {
-      json.writeObjectFieldStart("amounts");
-      for (int i = 0; i < amounts.size(); i++) {
-        json.writeNumberField(amounts.meter(i), amounts.value(i));
-      }
-      json.writeEndObject();
+    writeIfAny("amounts", request.amounts(), json);
+    writeIfAny("hold", request.growTo(), json);
+    if (request.isFinal()) {
+      json.writeBooleanField("final", true);
     }
     if (request.ttlMs() > 0) {
       json.writeNumberField("ttl_ms", request.ttlMs());
@@ -188,6 +192,17 @@ final class HttpJson {
     }
     if (request.firstSentAtMs() != 0) {
       json.writeStringField("first_sent_at", text(request.firstSentAtMs()));
+    }
+  }
+
+  private static void writeIfAny(String name, Amounts amounts, JsonGenerator json)
+      throws IOException {
+    if (!amounts.isEmpty()) {
+      json.writeObjectFieldStart(name);
+      for (int i = 0; i < amounts.size(); i++) {
+        json.writeNumberField(amounts.meter(i), amounts.value(i));
+      }
+      json.writeEndObject();
     }
   }
 

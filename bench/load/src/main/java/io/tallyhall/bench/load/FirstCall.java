@@ -25,6 +25,7 @@ final class FirstCall extends KeyedCall {
 
   private List<FollowUp> followUps = List.of();
   private @Nullable Settlement settlement;
+  private @Nullable ReportStream stream;
   private boolean resentEvenIfUndecided;
 
   private FirstCall(GroupLoad load, Decide request, AuditedKey auditedKey, long startAt) {
@@ -36,12 +37,13 @@ final class FirstCall extends KeyedCall {
     Group.Holds holds = load.holdsOf(op);
     RandomGenerator draws = load.draws;
     long amount = load.plan.group.amount().draw(draws);
-    long asked = holds == null ? amount : amount + holds.extra().draw(draws);
+    long size = holds == null ? amount : amount + holds.extra().draw(draws);
+    long asked = holds != null && holds.grow() ? size / 2 : size;
     Decide request = load.newRequest(tenant, op, asked, startAt);
     AuditedKey auditedKey = load.lane.recorder.newKey(tenant.audited);
     FirstCall call = new FirstCall(load, request, auditedKey, startAt);
     if (holds != null) {
-      call.planSettlement(holds, amount);
+      call.planSettlement(holds, amount, size);
     }
     List<Client.Resend> resends = load.client.resendList();
     for (int i = 0; i < resends.size(); i++) {
@@ -56,6 +58,9 @@ final class FirstCall extends KeyedCall {
 
   @Override
   void gaveUp() {
+    if (stream != null) {
+      auditedKey.endStream();
+    }
     if (!resentEvenIfUndecided) {
       auditedKey.abandon();
     }
@@ -77,19 +82,28 @@ final class FirstCall extends KeyedCall {
     }
     if (settlement != null && answer.status() == Status.ALLOWED) {
       settlement.holdGranted(now);
+    } else if (stream != null && answer.status() == Status.ALLOWED) {
+      stream.holdGranted(now);
+    } else if (stream != null) {
+      auditedKey.endStream();
     }
     for (int i = 0; i < followUps.size(); i++) {
       resendAt(now + followUps.get(i).delayNanos(), followUps.get(i).request());
     }
   }
 
-  private void planSettlement(Group.Holds holds, long amount) {
+  private void planSettlement(Group.Holds holds, long amount, long size) {
     double fate = load.draws.nextDouble();
     long delayNanos = Lane.nanos((double) holds.holdMs().draw(load.draws));
-    if (fate < holds.commit()) {
-      settlement = new Settlement(this, Op.COMMIT, amount, delayNanos);
-    } else if (fate < holds.commit() + holds.release()) {
-      settlement = new Settlement(this, Op.RELEASE, 0, delayNanos);
+    Op end =
+        fate < holds.commit()
+            ? Op.COMMIT
+            : fate < holds.commit() + holds.release() ? Op.RELEASE : null;
+    if (holds.reportMs() != null) {
+      long everyNanos = Lane.nanos(holds.reportMs());
+      stream = new ReportStream(this, end, amount, holds.grow() ? size : 0, delayNanos, everyNanos);
+    } else if (end != null) {
+      settlement = new Settlement(this, end, amount, delayNanos);
     }
   }
 

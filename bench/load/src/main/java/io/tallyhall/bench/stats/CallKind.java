@@ -8,7 +8,7 @@ public enum CallKind {
   READS,
   /** Resends of every kind, and replays of history. */
   RESENDS,
-  /** Commits and releases. */
+  /** Commits, reports and releases. */
   SETTLEMENTS,
   /** Limits put on new workspaces. */
   NEW_LIMITS;

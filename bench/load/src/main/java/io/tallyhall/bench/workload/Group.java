@@ -80,8 +80,12 @@ public record Group(
       @JsonProperty(required = true) double ttlS,
       double commit,
       double release,
-      double abandon) {
+      double abandon,
+      @Nullable Double reportMs,
+      boolean grow) {
     public Holds {
+      Checks.within("report_ms", reportMs == null ? 1 : reportMs, 1, Checks.MAX_MILLIS);
+      Checks.that(reportMs != null || !grow, "grow needs report_ms");
       Checks.within("ttl_s", ttlS, 0.001, Checks.MAX_SECONDS);
       Checks.shares("commit, release and abandon", commit, release, abandon);
     }

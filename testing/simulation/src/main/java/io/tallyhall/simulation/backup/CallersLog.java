@@ -1,6 +1,7 @@
 package io.tallyhall.simulation.backup;
 
 import static io.tallyhall.simulation.world.World.MILLI;
+import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
@@ -9,6 +10,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.audit.history.Exchange;
 import io.tallyhall.audit.keys.KeyOutcome;
+import io.tallyhall.audit.keys.Reports;
 import io.tallyhall.audit.limits.AuditedPeriod;
 import io.tallyhall.ledger.backup.ChangeLine;
 import io.tallyhall.ledger.backup.LoggedChange;
@@ -20,7 +22,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the old cluster had acknowledged when it was lost, logged as docs/backup.md says. */
@@ -35,6 +37,9 @@ public final class CallersLog {
    * The runbook asks for these where it has no {@code period_limit}, since a cut stops at holds.
    */
   private final Map<KeyOutcome, WorkLine> releases = new LinkedHashMap<>();
+
+  /** Those of a key with reports, which {@link #lines} sums up. */
+  private final Map<KeyOutcome, List<WorkLine>> reports = new LinkedHashMap<>();
 
   private final List<LoggedChange> changes = new ArrayList<>();
   private boolean hasChanges;
@@ -80,17 +85,40 @@ public final class CallersLog {
       if (admission != null
           && timeMs != null
           && key.decisionSeenAt < unloggedFrom(workspace, admission.amounts())) {
-        String name = admission.key();
-        if (wasFinished(key)) {
+        if (key.reports != null) {
+          addReports(key, key.reports, unloggedFrom(workspace, admission.amounts()));
+        } else if (wasFinished(key)) {
           Op op = key.isHold() ? Op.COMMIT : admission.op();
-          lines.put(key, new WorkLine(name, workspace.name(), name, key.reported(), timeMs, op));
+          lines.put(key, line(key, key.reported(), timeMs, op));
         } else if (billedNothing(key)) {
-          releases.put(
-              key,
-              new WorkLine(name, workspace.name(), name, admission.amounts(), timeMs, Op.RELEASE));
+          releases.put(key, line(key, admission.amounts(), timeMs, Op.RELEASE));
         }
       }
     }
+  }
+
+  /** A scope logs its answers once it has heard that its hold has ended. */
+  private void addReports(KeyOutcome key, Reports known, long unloggedFrom) {
+    long heldAtMs = requireNonNull(key.decidedAtMs);
+    Predicate<Reports.Shown> heard =
+        it -> it.addedAtMs() != null && it.attempt().end() < unloggedFrom;
+    if (known.shown.stream().anyMatch(heard.and(Reports.Shown::billed))) {
+      List<WorkLine> ofKey = new ArrayList<>();
+      for (Reports.Shown each : known.shown.stream().filter(heard).toList()) {
+        long addedAtMs = requireNonNull(each.addedAtMs());
+        ofKey.add(line(key, each.totals(), addedAtMs == 0 ? heldAtMs : addedAtMs, Op.REPORT));
+      }
+      reports.put(key, ofKey);
+      lines.put(key, line(key, known.mostShown(heard), heldAtMs, Op.REPORT));
+    } else if (known.billedNothingWithItsHold() && key.possiblyOpenUntil() < lostAt) {
+      releases.put(key, line(key, requireNonNull(key.admission).amounts(), heldAtMs, Op.RELEASE));
+    }
+  }
+
+  private static WorkLine line(KeyOutcome key, Amounts amounts, long timeMs, Op op) {
+    Request.Decide admission = requireNonNull(key.admission);
+    return new WorkLine(
+        admission.key(), admission.workspace(), admission.key(), amounts, timeMs, op);
   }
 
   /** When the first such change was sent to a limit on one of these meters. */
@@ -108,7 +136,10 @@ public final class CallersLog {
   }
 
   public List<WorkLine> lines() {
-    return Stream.concat(lines.values().stream(), releases.values().stream()).toList();
+    List<WorkLine> all = new ArrayList<>();
+    lines.forEach((key, line) -> all.addAll(reports.getOrDefault(key, List.of(line))));
+    all.addAll(releases.values());
+    return all;
   }
 
   public List<LoggedChange> changes() {

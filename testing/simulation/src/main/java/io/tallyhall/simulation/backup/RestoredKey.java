@@ -22,27 +22,27 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One key of the old cluster's history, and what the restored cluster says of it. */
-final class RestoredKey {
+sealed class RestoredKey permits RestoredStream {
   /** The least retention, less the time that a restore and its check may take. */
   static final long REMEMBERED_MS = Duration.ofMinutes(23 * 60 + 30).toMillis();
 
   /** A stamp and a sweep may each be off by a second. */
-  private static final long EXPIRY_SLACK_MS = 2_000;
+  static final long EXPIRY_SLACK_MS = 2_000;
 
-  private final KeyOutcome old;
-  private final Request.Decide admission;
-  private final SavedBackup backup;
-  private final @Nullable WorkLine line;
-  private final boolean releasedByALine;
-  private final boolean salvaged;
-  private final long completeUntil;
+  final KeyOutcome old;
+  final Request.Decide admission;
+  final SavedBackup backup;
+  final @Nullable WorkLine line;
+  final boolean releasedByALine;
+  final boolean salvaged;
+  final long completeUntil;
 
-  private final boolean remembered;
+  final boolean remembered;
 
   /** A hold that was open in an earlier image, and whose end usage may have with no record. */
   private final boolean endMayBeLost;
 
-  private Answer.@Nullable Found found;
+  Answer.@Nullable Found found;
 
   RestoredKey(KeyOutcome old, Request.Decide admission, Origin origin, long nowMs) {
     this.old = old;
@@ -84,13 +84,17 @@ final class RestoredKey {
             checkHold(found, holdsWereEnded, untilMs);
           }
           inquiry.ask(resend(), this::checkResend);
-          if (line != null && line.op() == Op.COMMIT) {
-            inquiry.ask(
-                Request.Decide.commit(line.workspace(), line.key(), line.amounts())
-                    .firstSentAt(admission.firstSentAtMs()),
-                this::checkCommit);
-          }
+          billAgain(inquiry);
         });
+  }
+
+  void billAgain(Inquiry inquiry) {
+    if (line != null && line.op() == Op.COMMIT) {
+      inquiry.ask(
+          Request.Decide.commit(line.workspace(), line.key(), line.amounts())
+              .firstSentAt(admission.firstSentAtMs()),
+          this::checkCommit);
+    }
   }
 
   /** The instant whose periods it counts in, if it was allowed in either cluster. */
@@ -99,6 +103,21 @@ final class RestoredKey {
       return found.decidedAtMs();
     }
     return old.decision == Status.ALLOWED ? old.decidedAtMs : null;
+  }
+
+  /** None of its work counts in a later period than this instant's. */
+  @Nullable Long lastTimeMs() {
+    return timeMs();
+  }
+
+  /** Whether its hold may expire in that time and bill more than it holds. */
+  boolean mayOverrunBetween(long fromMs, long toMs) {
+    return false;
+  }
+
+  /** The most that it may hold. */
+  Amounts mostHeld() {
+    return heldAfter(0);
   }
 
   Amounts loggedWork() {
@@ -170,7 +189,7 @@ final class RestoredKey {
   }
 
   /** And so under the limits that the logs give for its time. */
-  private boolean mayBeBilledByItsLine() {
+  boolean mayBeBilledByItsLine() {
     return line != null && !wasDoneBy(completeUntil);
   }
 
@@ -182,12 +201,12 @@ final class RestoredKey {
     return old.decision != null && old.decisionSeenAt < instant;
   }
 
-  private boolean wasDoneBy(long instant) {
+  boolean wasDoneBy(long instant) {
     return wasDecidedBy(instant) && (!old.isHold() || old.endingSeenAt < instant);
   }
 
   /** Or what it may have been, if the old cluster never said. */
-  private Amounts oldWork() {
+  Amounts oldWork() {
     boolean allowed = old.decision == null || old.decision == Status.ALLOWED;
     boolean unused = admission.op() == Op.RESERVE && (old.commit == null || old.wasGivenBack());
     return allowed && !unused ? old.reported() : Amounts.NONE;
@@ -225,15 +244,25 @@ final class RestoredKey {
         line != null || releasedByALine || firstSentAt() < backup.copiedAt(),
         "was first sent after the backup");
     require(old.decision == null || old.decision == found.decision(), "has another decision");
-    require(old.decidedAtMs == null || old.decidedAtMs == found.decidedAtMs(), "has another time");
+    require(
+        old.decidedAtMs == null || mayHaveBeenDecidedAt(found.decidedAtMs()), "has another time");
     require(
         found.decision() == Status.VOIDED
             || found.amounts().equals(admission.amounts())
-            || (mayBeBilledByItsLine() && found.amounts().equals(loggedWork())),
+            || (mayBeBilledByItsLine() && mayBeHeldByItsLine(found.amounts())),
         "has other amounts");
   }
 
-  private void checkHold(Answer.Found found, boolean holdsWereEnded, long untilMs) {
+  boolean mayHaveBeenDecidedAt(long timeMs) {
+    return Objects.equals(old.decidedAtMs, timeMs);
+  }
+
+  /** A line does not say what was reserved. */
+  boolean mayBeHeldByItsLine(Amounts amounts) {
+    return amounts.equals(loggedWork());
+  }
+
+  void checkHold(Answer.Found found, boolean holdsWereEnded, long untilMs) {
     Answer.HoldView hold = found.hold();
     if (hold == null) {
       require(!old.isHold(), "is no longer a hold");
@@ -319,7 +348,7 @@ final class RestoredKey {
     return hold != null && hold.state() == HoldState.OPEN;
   }
 
-  private void checkCommit(Answer answer) {
+  void checkCommit(Answer answer) {
     require(!isNewDecision(answer), "was committed again: " + answer);
     require(
         salvaged || !remembered || answer instanceof Answer.Committed,
@@ -354,7 +383,7 @@ final class RestoredKey {
         admission.owner());
   }
 
-  private void require(boolean condition, String complaint) {
+  void require(boolean condition, String complaint) {
     if (!condition) {
       throw new Violation(
           "restore",

@@ -56,8 +56,11 @@ final class RestoredUsage {
       Map<AuditedPeriod, Long> byPeriod = new HashMap<>();
       for (RestoredKey key : keys) {
         Long timeMs = key.timeMs();
-        if (timeMs != null) {
+        Long lastMs = key.lastTimeMs();
+        if (timeMs != null && lastMs != null) {
           byPeriod.putIfAbsent(periodAt(limit, timeMs), timeMs);
+          long laterMs = Math.max(timeMs, Math.min(lastMs, world.epochMillis() - 1_000));
+          byPeriod.putIfAbsent(periodAt(limit, laterMs), laterMs);
         }
       }
       instants.addAll(byPeriod.values());
@@ -139,7 +142,7 @@ final class RestoredUsage {
       world.reached("restored usage checked " + (least == most ? "exactly" : "within bounds"));
     }
     long leastHeld = sum(limit, period, true, key -> key.heldAfter(world.epochMillis()));
-    long mostHeld = sum(limit, period, false, key -> key.heldAfter(0));
+    long mostHeld = sum(limit, period, false, RestoredKey::mostHeld);
     require(
         leastHeld <= held && held <= mostHeld, where, "its holds are", leastHeld, mostHeld, row);
     if (row != null) {
@@ -202,10 +205,7 @@ final class RestoredUsage {
     SentChanges changes = old.changesOf(limit);
     long sum = 0;
     for (RestoredKey key : keys) {
-      Long timeMs = key.timeMs();
-      boolean within =
-          timeMs == null ? !surely : period.startMs() <= timeMs && timeMs < period.endMs();
-      if (within
+      if (isWithin(key, period, surely)
           && (surely
               ? changes.mustExist(key.askedAt(), key.admittedBy())
               : changes.mayExist(key.askedAt(), key.admittedBy()))) {
@@ -213,6 +213,17 @@ final class RestoredUsage {
       }
     }
     return sum;
+  }
+
+  private static boolean isWithin(RestoredKey key, AuditedPeriod period, boolean surely) {
+    Long firstMs = key.timeMs();
+    Long lastMs = key.lastTimeMs();
+    if (firstMs == null || lastMs == null) {
+      return !surely;
+    } else if (surely) {
+      return period.startMs() <= firstMs && lastMs < period.endMs();
+    }
+    return period.startMs() <= lastMs && firstMs < period.endMs();
   }
 
   private static void require(

@@ -48,7 +48,10 @@ public final class RestoredWorkspace {
     log = origin.log();
     for (KeyOutcome key : old.keys()) {
       if (key.admission != null && key.attempts.getFirst().start() < origin.log().lostAt()) {
-        keys.add(new RestoredKey(key, key.admission, origin, world.epochMillis()));
+        keys.add(
+            RestoredStream.isOne(key, key.admission)
+                ? new RestoredStream(key, key.admission, origin, world.epochMillis())
+                : new RestoredKey(key, key.admission, origin, world.epochMillis()));
       }
     }
     usage = new RestoredUsage(world, old, keys, origin);
@@ -79,16 +82,17 @@ public final class RestoredWorkspace {
 
   /** What remains must be spendable, and no more. */
   public void spendTheRest() {
+    long readAtMs = world.epochMillis();
     inquiry.ask(
         new Request.ReadUsage(old.name(), null),
         read -> {
           if (read instanceof Answer.Usage now && !now.limits().isEmpty()) {
-            spend(now);
+            spend(now, readAtMs);
           }
         });
   }
 
-  private void spend(Answer.Usage now) {
+  private void spend(Answer.Usage now, long readAtMs) {
     Map<String, Long> rest = new TreeMap<>();
     now.limits().forEach(row -> rest.merge(row.meter(), row.remaining(), Math::min));
     inquiry.ask(
@@ -98,8 +102,10 @@ public final class RestoredWorkspace {
           boolean periodEnded =
               answer instanceof Answer.Denied denied
                   && now.limits().stream().anyMatch(u -> u.periodEndMs() <= denied.decidedAtMs());
+          boolean overrun =
+              keys.stream().anyMatch(key -> key.mayOverrunBetween(readAtMs, world.epochMillis()));
           require(
-              answer.status() == Status.ALLOWED || periodEnded,
+              answer.status() == Status.ALLOWED || periodEnded || overrun,
               "charging what remained of " + now + " gave " + answer);
         });
   }

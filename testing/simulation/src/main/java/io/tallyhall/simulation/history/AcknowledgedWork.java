@@ -3,6 +3,7 @@ package io.tallyhall.simulation.history;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Status;
+import io.tallyhall.audit.history.AuditSettings;
 import io.tallyhall.audit.keys.KeyOutcome;
 import io.tallyhall.audit.limits.AuditedPeriod;
 import io.tallyhall.audit.limits.SentChanges;
@@ -52,6 +53,10 @@ public final class AcknowledgedWork {
         && key.admission != null
         && key.admission.op() == Op.CHARGE) {
       return key.admission.amounts();
+    }
+    if (key.reports != null) {
+      Amounts size = key.reports.sureSize(AuditSettings.NEVER);
+      return key.reports.leastCommitted().map((meter, work) -> Math.min(work, size.get(meter)));
     }
     return Objects.requireNonNullElse(key.committed, Amounts.NONE);
   }

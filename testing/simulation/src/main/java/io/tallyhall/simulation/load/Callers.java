@@ -3,6 +3,7 @@ package io.tallyhall.simulation.load;
 import static io.tallyhall.simulation.world.World.MILLI;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Request;
 import io.tallyhall.simulation.history.History;
 import io.tallyhall.simulation.world.SeededRandom;
@@ -147,6 +148,11 @@ final class Callers {
             : "answer " + call + " " + answer.status());
     if (answer instanceof Answer.Committed committed && !committed.shortfall().isEmpty()) {
       world.reached("answer " + call + " with a shortfall");
+    } else if (answer instanceof Answer.Reported reported) {
+      world.reached("report on a hold that is " + reported.hold().state());
+      if (reported.grown() != null && reported.hold().state() == HoldState.OPEN) {
+        world.reached(reported.grown() ? "hold grown" : "hold not grown");
+      }
     } else if (request instanceof Request.PutLimit put
         && put.replace()
         && answer instanceof Answer.Limit) {

@@ -1,5 +1,7 @@
 package io.tallyhall.simulation.load;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
@@ -7,6 +9,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.simulation.world.SeededRandom;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One key, and the calls that can be made about it at any time, in any order. */
 final class Key {
@@ -19,6 +22,9 @@ final class Key {
   private boolean decided;
   private boolean commitSent;
   private boolean committed;
+
+  /** Null unless it is a stream, whose work is reported. Then the highest totals sent. */
+  private @Nullable Amounts totals;
 
   Key(Callers callers, SeededRandom random, Request.Decide admission, Amounts commitAmounts) {
     this.callers = callers;
@@ -53,14 +59,46 @@ final class Key {
     }
   }
 
+  /** Makes a reservation a stream. */
+  void stream() {
+    totals = admission.amounts().map((_, _) -> 0);
+  }
+
+  /** Mostly higher totals than before, but sometimes an old report that was overtaken. */
+  void report(long ttlMs) {
+    Amounts before = requireNonNull(totals);
+    Amounts held = admission.amounts();
+    Amounts sent =
+        random.chance(0.2)
+            ? before.map((_, total) -> random.between(0, total))
+            : before.map((meter, total) -> total + random.between(0, held.get(meter) / 2 + 1));
+    totals = before.atLeast(sent);
+    Request.Decide report = call(Op.REPORT, sent, ttlMs);
+    if (random.chance(0.15)) {
+      send(report.asFinal());
+    } else if (random.chance(0.3)) {
+      send(report.growingTo(held.map((_, size) -> random.between(0, 3 * size + 1))));
+    } else {
+      send(report);
+    }
+  }
+
+  /** And leaves it to the expiry. */
+  void reportAllItsWork() {
+    totals = commitAmounts;
+    send(call(Op.REPORT, commitAmounts, 1));
+  }
+
   void followUp() {
-    if (admission.op() == Op.RESERVE && random.chance(0.7)) {
+    if (totals != null && random.chance(0.7)) {
+      report(random.scaleBetween(1, 3_000));
+    } else if (admission.op() == Op.RESERVE && random.chance(0.7)) {
       switch (random.pick(List.of(Op.COMMIT, Op.COMMIT, Op.COMMIT, Op.RELEASE, Op.EXTEND))) {
         case COMMIT -> commit();
         case RELEASE -> send(call(Op.RELEASE, Amounts.NONE, 0));
         default -> send(call(Op.EXTEND, Amounts.NONE, random.scaleBetween(1, 5_000)));
       }
-    } else if (decided && random.chance(0.15)) {
+    } else if (decided && totals == null && random.chance(0.15)) {
       send(mismatchedCall());
     } else {
       askAgain();
@@ -85,12 +123,24 @@ final class Key {
     callers.askUntilDecided(
         admission.asFinishOnly(),
         answer -> {
-          if (admission.op() == Op.RESERVE && (commitSent || random.chance(0.5))) {
+          if (totals != null) {
+            endStream(totals);
+          } else if (admission.op() == Op.RESERVE && (commitSent || random.chance(0.5))) {
             releaseAndLookUp();
           } else if (answer instanceof Answer.Conflict) {
             callers.askUntilDecided(lookup(), _ -> {});
           }
         });
+  }
+
+  /** The look-up shows what was billed, and a report of nothing when. */
+  private void endStream(Amounts highest) {
+    Request.Decide nothing = call(Op.REPORT, highest.map((_, _) -> 0), 1);
+    Request.Decide end =
+        random.chance(0.5)
+            ? call(Op.RELEASE, Amounts.NONE, 0)
+            : call(Op.REPORT, highest, 1).asFinal();
+    askInTurn(List.of(end, lookup(), nothing), () -> {});
   }
 
   /** A release also closes the key of a record that never arrived. */

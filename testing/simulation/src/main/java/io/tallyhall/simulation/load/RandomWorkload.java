@@ -39,6 +39,7 @@ public final class RandomWorkload {
   private final List<Key> keys = new ArrayList<>();
   private final double reserveShare;
   private final double recordShare;
+  private final double streamShare;
   private final double changeShare;
   private final double grantShare;
   private int settledKeys;
@@ -57,6 +58,7 @@ public final class RandomWorkload {
     recordShare = random.pickInt(0, 10, 50) / 100.0;
     changeShare = random.pickInt(0, 1, 5) / 100.0;
     grantShare = random.pickInt(0, 1, 5) / 100.0;
+    streamShare = random.pickInt(0, 20, 70) / 100.0;
   }
 
   public List<String> workspaces() {
@@ -278,12 +280,15 @@ public final class RandomWorkload {
                 .ownedBy(random.chance(0.3) ? "first" : "")
             : admission(workspace, random.chance(recordShare) ? Op.RECORD : Op.CHARGE, amounts, 0);
     Key key = new Key(callers, random, admission, commitOf(amounts));
-    if (reserves && random.chance(recordShare / 5)) {
+    boolean streams = reserves && random.chance(streamShare);
+    if (streams) {
+      key.stream();
+    } else if (reserves && random.chance(recordShare / 5)) {
       later(random.scaleBetween(MILLI, 3 * SECOND), () -> recordTheRest(workspace, admission));
     }
     keys.add(key);
     key.admit();
-    while (random.chance(reserves ? 0.65 : 0.3)) {
+    while (random.chance(streams ? 0.8 : reserves ? 0.65 : 0.3)) {
       boolean racesExpiry = reserves && ttlMs < 10_000 && random.chance(0.2);
       later(
           racesExpiry

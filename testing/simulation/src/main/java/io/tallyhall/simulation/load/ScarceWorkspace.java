@@ -51,8 +51,8 @@ public final class ScarceWorkspace {
   }
 
   /**
-   * Takes the whole limit. The holds end one after the other, each just after a commit that is a
-   * little more, and so fits only if an earlier hold has expired unused.
+   * Takes the whole limit. The holds end one after the other, each just after a commit or report
+   * that is a little more, and so fits only if an earlier hold has expired unused.
    */
   public void overrunHolds(long withinMs) {
     long holds = random.between(20, 80);
@@ -60,7 +60,12 @@ public final class ScarceWorkspace {
     for (long left = holds; left > 0; left--) {
       long ttlMs = random.between(800, withinMs);
       Key key = reserve(SMALL_HOLD, ttlMs, tokens(SMALL_HOLD + 1));
-      world.after((ttlMs - random.between(10, 100)) * MILLI, key::commit);
+      boolean streams = random.chance(0.3);
+      if (streams) {
+        key.stream();
+      }
+      world.after(
+          (ttlMs - random.between(10, 100)) * MILLI, streams ? key::reportAllItsWork : key::commit);
     }
   }
 
