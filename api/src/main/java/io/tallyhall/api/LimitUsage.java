@@ -10,6 +10,7 @@ package io.tallyhall.api;
  * @param deleted true only in the answer to a read that asked for deleted limits
  * @param overage work reported in this period that does not fit this limit; room that is freed
  *     turns it into {@code used}
+ * @param falling how much of {@code limit} a cut will take as holds give it back; not in JSON
  */
 public record LimitUsage(
     String name,
@@ -21,8 +22,11 @@ public record LimitUsage(
     long periodStartMs,
     long periodEndMs,
     boolean closed,
-    boolean deleted,
-    long overage) {
+    boolean deleted, long overage, long falling) {
+  public LimitUsage(String name, String meter, long limit, long used, long held, long nextLimit, long periodStartMs, long periodEndMs, boolean closed, boolean deleted, long overage) {
+    this(name, meter, limit, used, held, nextLimit, periodStartMs, periodEndMs, closed, deleted, overage, 0);
+  }
+
   public LimitUsage(
       String name,
       String meter,
@@ -52,6 +56,11 @@ public record LimitUsage(
   }
 
   public long remaining() {
-    return Math.max(0, limit - used - held - overage);
+    return Math.max(0, room());
+  }
+
+  /** Negative by what holds must give back before anything fits: a cut and overage come first. */
+  public long room() {
+    return limit - falling - used - held - overage;
   }
 }

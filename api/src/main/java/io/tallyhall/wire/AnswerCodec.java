@@ -41,6 +41,7 @@ public final class AnswerCodec {
   private static final int REPORTED = 22;
   private static final int NO_LIMIT_ON_METER = 23;
   private static final int TIME = 24;
+ private static final int USAGE_UNDER_A_CUT = 25;
 
   /** The frame's last {@code Retry} again, with another delay. Only within a frame. */
   static final int SAME_RETRY = 18;
@@ -98,12 +99,14 @@ public final class AnswerCodec {
     } else if (answer instanceof Answer.Granted a) {
       out.u8(GRANTED).varint(a.amount()).varint(a.periodStartMs()).bool(a.replayed());
     } else {
-      writeRead(answer, out);
+      writeRead(answer, version, out);
     }
   }
 
-  private static void writeRead(Answer answer, ByteWriter out) {
-    if (answer instanceof Answer.Usage a) {
+  private static void writeRead(Answer answer, int version, ByteWriter out) {
+    if (answer instanceof Answer.Usage a && version > Hello.OLDEST_VERSION && a.limits().stream().anyMatch(row -> row.falling() > 0)) {
+      out.u8(USAGE_UNDER_A_CUT).list(a.limits(), (row, to) -> writeUsage(row, to).varint(row.falling()));
+    } else if (answer instanceof Answer.Usage a) {
       out.u8(USAGE).list(a.limits(), AnswerCodec::writeUsage);
     } else if (answer instanceof Answer.Limit a) {
       writeLimit(a, out.u8(LIMIT));
@@ -175,7 +178,7 @@ public final class AnswerCodec {
               Fields.readOptional(in, AnswerCodec::readRoute));
       case REFUSED -> new Answer.Refused(in.oneOf(STATUSES), in.string());
       case GRANTED -> new Answer.Granted(in.varint(), in.varint(), in.bool());
-      case USAGE -> new Answer.Usage(in.list(AnswerCodec::readUsage));
+      case USAGE, USAGE_UNDER_A_CUT -> new Answer.Usage(in.list(row -> readUsage(row, tag != USAGE)));
       case LIMIT -> readLimit(in);
       case LIMITS -> new Answer.Limits(in.list(AnswerCodec::readLimit));
       case HOLDS -> readHolds(in, false);
@@ -243,15 +246,15 @@ public final class AnswerCodec {
     return new Answer.Grant(in.string(), in.string(), in.varint(), in.varint());
   }
 
-  private static void writeUsage(LimitUsage usage, ByteWriter out) {
+  private static ByteWriter writeUsage(LimitUsage usage, ByteWriter out) {
     out.string(usage.name()).string(usage.meter());
     out.varint(usage.limit()).varint(usage.used()).varint(usage.held()).varint(usage.nextLimit());
     out.varint(usage.periodStartMs()).varint(usage.periodEndMs()).bool(usage.closed());
     out.bool(usage.deleted());
-    out.varint(usage.overage());
+    return out.varint(usage.overage());
   }
 
-  private static LimitUsage readUsage(ByteReader in) {
+  private static LimitUsage readUsage(ByteReader in, boolean underACut) {
     return new LimitUsage(
         in.string(),
         in.string(),
@@ -261,9 +264,7 @@ public final class AnswerCodec {
         in.varint(),
         in.varint(),
         in.varint(),
-        in.bool(),
-        in.bool(),
-        in.varint());
+        in.bool(), in.bool(), in.varint(), underACut ? in.varint() : 0);
   }
 
   private static void writeRoute(Route route, ByteWriter out) {

@@ -1,4 +1,7 @@
 package io.tallyhall.wire;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import java.util.function.LongFunction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -325,6 +328,17 @@ class FramesTest {
               Amounts.of(amounts.get(i % amounts.size()))));
     }
     assertThat(read(requestBodies(requests)).values()).containsExactlyElementsOf(requests);
+  }
+
+  @Test
+  void onlyVersion3SaysWhatACutWillTake() {
+    LongFunction<Answer> usage =
+        falling -> new Answer.Usage(List.of(new LimitUsage("a", "b", 9, 2, 7, 4, 5, 6, false, false, 0, falling)));
+    for (int version : new int[] {2, 3}) {
+      ByteWriter out = new ByteWriter();
+      AnswerCodec.write(usage.apply(5), version, out);
+      assertThat(AnswerCodec.read(new ByteReader(out.toArray()))).isEqualTo(usage.apply(version == 3 ? 5 : 0));
+    }
   }
 
   @Test

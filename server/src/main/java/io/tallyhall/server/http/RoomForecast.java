@@ -24,7 +24,7 @@ record RoomForecast(List<LimitUsage> usage, Amounts amounts) {
   long fitsAtMs(List<Answer.OpenHold> holds, long nowMs) {
     long atMs =
         usage.stream().mapToLong(it -> fitsFromMs(it, holds, nowMs)).reduce(nowMs, Math::max);
-    // Room that a grant gave, or that a cut will take, may be gone by the time the others have
+    // Room that a grant gave may be gone by the time the others have
     // some.
     return usage.stream().anyMatch(it -> atMs >= it.periodEndMs() && !fitsNextPeriod(it))
         ? Answer.NEVER
@@ -58,10 +58,9 @@ record RoomForecast(List<LimitUsage> usage, Amounts amounts) {
     return atMs;
   }
 
-  /** Room that is freed goes to the overage first. */
+  
   private long missing(LimitUsage limit) {
-    long taken = limit.used() + limit.held() + limit.overage();
-    return amounts.get(limit.meter()) - (limit.limit() - taken);
+    return amounts.get(limit.meter()) - limit.room();
   }
 
   private boolean fitsNextPeriod(LimitUsage limit) {
