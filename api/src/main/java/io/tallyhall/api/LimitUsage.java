@@ -22,9 +22,34 @@ public record LimitUsage(
     long periodStartMs,
     long periodEndMs,
     boolean closed,
-    boolean deleted, long overage, long falling) {
-  public LimitUsage(String name, String meter, long limit, long used, long held, long nextLimit, long periodStartMs, long periodEndMs, boolean closed, boolean deleted, long overage) {
-    this(name, meter, limit, used, held, nextLimit, periodStartMs, periodEndMs, closed, deleted, overage, 0);
+    boolean deleted,
+    long overage,
+    long falling) {
+  public LimitUsage(
+      String name,
+      String meter,
+      long limit,
+      long used,
+      long held,
+      long nextLimit,
+      long periodStartMs,
+      long periodEndMs,
+      boolean closed,
+      boolean deleted,
+      long overage) {
+    this(
+        name,
+        meter,
+        limit,
+        used,
+        held,
+        nextLimit,
+        periodStartMs,
+        periodEndMs,
+        closed,
+        deleted,
+        overage,
+        0);
   }
 
   public LimitUsage(

@@ -8,5 +8,10 @@ public enum PeriodKind {
   WEEK,
   MONTH,
   YEAR,
-  LIFETIME
+  LIFETIME;
+
+  /** Whether such a limit has a single period. */
+  public boolean isEndless() {
+    return this == LIFETIME;
+  }
 }

@@ -41,7 +41,7 @@ public final class AnswerCodec {
   private static final int REPORTED = 22;
   private static final int NO_LIMIT_ON_METER = 23;
   private static final int TIME = 24;
- private static final int USAGE_UNDER_A_CUT = 25;
+  private static final int USAGE_UNDER_A_CUT = 25;
 
   /** The frame's last {@code Retry} again, with another delay. Only within a frame. */
   static final int SAME_RETRY = 18;
@@ -104,8 +104,11 @@ public final class AnswerCodec {
   }
 
   private static void writeRead(Answer answer, int version, ByteWriter out) {
-    if (answer instanceof Answer.Usage a && version > Hello.OLDEST_VERSION && a.limits().stream().anyMatch(row -> row.falling() > 0)) {
-      out.u8(USAGE_UNDER_A_CUT).list(a.limits(), (row, to) -> writeUsage(row, to).varint(row.falling()));
+    if (answer instanceof Answer.Usage a
+        && version > Hello.OLDEST_VERSION
+        && a.limits().stream().anyMatch(row -> row.falling() > 0)) {
+      out.u8(USAGE_UNDER_A_CUT)
+          .list(a.limits(), (row, to) -> writeUsage(row, to).varint(row.falling()));
     } else if (answer instanceof Answer.Usage a) {
       out.u8(USAGE).list(a.limits(), AnswerCodec::writeUsage);
     } else if (answer instanceof Answer.Limit a) {
@@ -178,7 +181,8 @@ public final class AnswerCodec {
               Fields.readOptional(in, AnswerCodec::readRoute));
       case REFUSED -> new Answer.Refused(in.oneOf(STATUSES), in.string());
       case GRANTED -> new Answer.Granted(in.varint(), in.varint(), in.bool());
-      case USAGE, USAGE_UNDER_A_CUT -> new Answer.Usage(in.list(row -> readUsage(row, tag != USAGE)));
+      case USAGE, USAGE_UNDER_A_CUT ->
+          new Answer.Usage(in.list(row -> readUsage(row, tag != USAGE)));
       case LIMIT -> readLimit(in);
       case LIMITS -> new Answer.Limits(in.list(AnswerCodec::readLimit));
       case HOLDS -> readHolds(in, false);
@@ -264,7 +268,10 @@ public final class AnswerCodec {
         in.varint(),
         in.varint(),
         in.varint(),
-        in.bool(), in.bool(), in.varint(), underACut ? in.varint() : 0);
+        in.bool(),
+        in.bool(),
+        in.varint(),
+        underACut ? in.varint() : 0);
   }
 
   private static void writeRoute(Route route, ByteWriter out) {

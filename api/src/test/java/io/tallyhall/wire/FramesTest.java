@@ -1,7 +1,4 @@
 package io.tallyhall.wire;
-import io.tallyhall.api.bytes.ByteReader;
-import io.tallyhall.api.bytes.ByteWriter;
-import java.util.function.LongFunction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,6 +17,8 @@ import io.tallyhall.api.Route;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.UsageWindow;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -34,6 +33,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -333,11 +333,14 @@ class FramesTest {
   @Test
   void onlyVersion3SaysWhatACutWillTake() {
     LongFunction<Answer> usage =
-        falling -> new Answer.Usage(List.of(new LimitUsage("a", "b", 9, 2, 7, 4, 5, 6, false, false, 0, falling)));
+        falling ->
+            new Answer.Usage(
+                List.of(new LimitUsage("a", "b", 9, 2, 7, 4, 5, 6, false, false, 0, falling)));
     for (int version : new int[] {2, 3}) {
       ByteWriter out = new ByteWriter();
       AnswerCodec.write(usage.apply(5), version, out);
-      assertThat(AnswerCodec.read(new ByteReader(out.toArray()))).isEqualTo(usage.apply(version == 3 ? 5 : 0));
+      assertThat(AnswerCodec.read(new ByteReader(out.toArray())))
+          .isEqualTo(usage.apply(version == 3 ? 5 : 0));
     }
   }
 

@@ -1,25 +1,29 @@
 package io.tallyhall.ledger;
 
+import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.LedgerImage.Item;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.HolderName;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.NumberedQueue;
 import io.tallyhall.ledger.claims.Verdict;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 
 /**
  * A range's claims that wait for a verdict, and at home the verdicts that holders may not have
  * copied. Only the workspace at a range's lower end has the first, and that at its upper end the
  * second.
  */
-public final class Claims {
+public final class Claims implements LedgerPart<Claims> {
   /** By the account's slot. An empty queue stays, because it knows the next number. */
   private final TreeMap<Position, NumberedQueue<PendingClaim>> pending = new TreeMap<>();
 
@@ -83,8 +87,10 @@ public final class Claims {
         .computeIfAbsent(holder, _ -> new NumberedQueue<>());
   }
 
-  /** Hands over the verdicts of the homes from {@code first} on. */
-  Claims cutAt(Position first) {
+  /** Hands over the verdicts of the homes that lie there. */
+  @Override
+  public Claims cut(Ledger ledger, Bounds bounds, long generation) {
+    Position first = bounds.first();
     if (anyPending()) {
       throw new AssertionError(
           "a split was logged while " + claimedKeys.size() + " claims were pending");
@@ -95,48 +101,54 @@ public final class Claims {
     return upper;
   }
 
-  /** A copy for {@link #write}. */
-  Claims freeze() {
-    Claims copy = new Claims();
-    pending.forEach((slot, queue) -> copy.pending.put(slot, queue.copy()));
-    verdicts.forEach(
-        (slot, byHolder) -> {
-          TreeMap<HolderName, NumberedQueue<Verdict>> copies = new TreeMap<>();
-          byHolder.forEach((holder, queue) -> copies.put(holder, queue.copy()));
-          copy.verdicts.put(slot, copies);
-        });
-    return copy;
+  /** Not counted, since each holder's are bounded. */
+  @Override
+  public long heapBytes() {
+    return 0;
   }
 
-  /** Each supplier begins an item of its kind. */
-  void write(Supplier<ByteWriter> pendingItem, Supplier<ByteWriter> verdictsItem) {
+  @Override
+  public Consumer<LedgerImage.Writer> freeze() {
+    List<Consumer<LedgerImage.Writer>> items = new ArrayList<>();
     pending.forEach(
         (slot, queue) -> {
-          ByteWriter out = pendingItem.get();
-          slot.write(out);
-          queue.write(out, PendingClaim::write);
+          NumberedQueue<PendingClaim> frozen = queue.copy();
+          items.add(
+              image -> frozen.write(begin(Item.PENDING_CLAIMS, slot, image), PendingClaim::write));
         });
     verdicts.forEach(
         (slot, byHolder) ->
             byHolder.forEach(
                 (holder, queue) -> {
-                  ByteWriter out = verdictsItem.get();
-                  slot.write(out);
-                  holder.write(out);
-                  queue.write(out, Verdict::write);
+                  NumberedQueue<Verdict> frozen = queue.copy();
+                  items.add(
+                      image -> {
+                        ByteWriter out = begin(Item.VERDICTS, slot, image);
+                        holder.write(out);
+                        frozen.write(out, Verdict::write);
+                      });
                 }));
+    return image -> items.forEach(item -> item.accept(image));
   }
 
-  void readPending(ByteReader in) {
+  private static ByteWriter begin(Item item, Position slot, LedgerImage.Writer image) {
+    ByteWriter out = image.begin(item);
+    slot.write(out);
+    return out;
+  }
+
+  @Override
+  public void join(Item item, LedgerImage.Reader image) {
+    ByteReader in = image.get();
     Position slot = Position.read(in);
-    NumberedQueue<PendingClaim> queue = NumberedQueue.read(in, PendingClaim::read);
-    pending.put(slot, queue);
-    queue.from(0).forEach(claim -> claimedKeys.add(claim.position()));
-  }
-
-  void readVerdicts(ByteReader in) {
-    verdicts
-        .computeIfAbsent(Position.read(in), _ -> new TreeMap<>())
-        .put(HolderName.read(in), NumberedQueue.read(in, Verdict::read));
+    if (item == Item.VERDICTS) {
+      verdicts
+          .computeIfAbsent(slot, _ -> new TreeMap<>())
+          .put(HolderName.read(in), NumberedQueue.read(in, Verdict::read));
+    } else {
+      NumberedQueue<PendingClaim> queue = NumberedQueue.read(in, PendingClaim::read);
+      pending.put(slot, queue);
+      queue.from(0).forEach(claim -> claimedKeys.add(claim.position()));
+    }
   }
 }

@@ -4,6 +4,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -24,6 +25,18 @@ final class Debts {
     pool.raiseDebtTo(total);
     if (home.isShared()) {
       pool.gatherIfInArrears();
+    }
+  }
+
+  /** Gathers a restored budget that is in arrears, at any of its holders. */
+  static void restore(Account account, int limit, Period period, long nowMs) {
+    account.open(limit, period, nowMs);
+    Allotment share = account.touch(limit, period.middleMs());
+    if (account.isHome()) {
+      raiseTo(account, limit, period.middleMs(), share.counters().overage());
+    } else {
+      // Home's first round, which its arrears have begun.
+      share.enterRound(1);
     }
   }
 

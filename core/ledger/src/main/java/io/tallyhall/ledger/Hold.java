@@ -10,6 +10,7 @@ import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,15 @@ public record Hold(
   private Hold with(Cost newCost, long untilMs, @Nullable Progress newProgress) {
     return new Hold(
         position, rank, key, owner, newCost, limits, periods, decidedAtMs, untilMs, newProgress);
+  }
+
+  /** Whether it names only limits and meters of that set, and agrees with itself. */
+  boolean isReadableBy(LimitSet limitSet) {
+    return limitSet.hasMetersOf(cost)
+        && (progress == null
+            || (progress.totals().hasMetersOf(cost) && progress.reserved().hasMetersOf(cost)))
+        && periods.stream().allMatch(period -> period.contains(decidedAtMs))
+        && Arrays.stream(limits).allMatch(id -> id < limitSet.limits().size());
   }
 
   /** In another cluster, which may rank its account otherwise. */

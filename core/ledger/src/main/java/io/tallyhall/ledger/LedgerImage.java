@@ -1,16 +1,14 @@
 package io.tallyhall.ledger;
 
 import io.tallyhall.api.Bounds;
-import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
-import io.tallyhall.ledger.budget.Account;
-import io.tallyhall.ledger.table.FrozenTable;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A ledger at one instant, for checkpoints and snapshots. Any one thread may encode it, once. */
 public final class LedgerImage {
@@ -25,130 +23,114 @@ public final class LedgerImage {
   private static final int PIECE_BYTES = 128 << 10;
 
   /** The order is part of the disk format. */
-  private enum Item {
+  enum Item {
     ACCOUNT,
     HOLD,
     PENDING_CLAIMS,
     VERDICTS,
-    WAITING_COMMIT
+    WAITING_COMMIT;
+
+    private LedgerPart<?> partOf(Ledger ledger) {
+      return switch (this) {
+        case ACCOUNT -> ledger.accounts();
+        case HOLD, WAITING_COMMIT -> ledger.holds();
+        case PENDING_CLAIMS, VERDICTS -> ledger.claims();
+      };
+    }
   }
 
-  private final long timeMs;
-  private final boolean upgraded;
-  private final long generation;
-  private final RestoreState restoreState;
-  private final Accounts accounts;
-  private final FrozenTable holds;
-  private final List<WaitingCommits.Kept> waitingCommits;
-  private final Claims claims;
+  private final ByteWriter head = new ByteWriter();
+  private final List<Consumer<Writer>> parts;
 
-  LedgerImage(
-      long timeMs,
-      boolean upgraded,
-      long generation,
-      RestoreState restoreState,
-      Accounts accounts,
-      FrozenTable holds,
-      List<WaitingCommits.Kept> waitingCommits,
-      Claims claims) {
-    this.timeMs = timeMs;
-    this.upgraded = upgraded;
-    this.generation = generation;
-    this.restoreState = restoreState;
-    this.accounts = accounts;
-    this.holds = holds;
-    this.waitingCommits = waitingCommits;
-    this.claims = claims;
+  LedgerImage(Ledger ledger) {
+    if (ledger.usesFormat6()) {
+      head.u8(FORMAT).varint(ledger.timeMs()).varint(ledger.generation());
+    } else {
+      head.u8(ledger.isUpgraded() ? FORMAT_WITH_DEBTS : FORMAT_WITHOUT_DEBTS)
+          .varint(ledger.timeMs());
+    }
+    if (!ledger.restoreState().equals(RestoreState.NONE)) {
+      ledger.restoreState().write(head);
+    }
+    parts = ledger.parts().stream().<Consumer<Writer>>map(LedgerPart::freeze).toList();
   }
 
   /** Equal ledgers give equal bytes. */
   public void encode(Consumer<byte[]> pieces) {
-    int earlierFormat = upgraded ? FORMAT_WITH_DEBTS : FORMAT_WITHOUT_DEBTS;
-    ByteWriter head = new ByteWriter().u8(generation > 0 ? FORMAT : earlierFormat).varint(timeMs);
-    if (generation > 0) {
-      head.varint(generation);
-    }
-    if (!restoreState.equals(RestoreState.NONE)) {
-      restoreState.write(head);
-    }
     pieces.accept(head.toArray());
-    ByteWriter out = new ByteWriter();
-    accounts.scan(
-        Position.MIN,
-        account -> {
-          startItem(Item.ACCOUNT, out, pieces);
-          account.write(() -> cutIfFull(out, pieces));
-          return true;
-        });
-    holds.read(hold -> hold.copyRestTo(startItem(Item.HOLD, out, pieces)));
-    waitingCommits.forEach(commit -> commit.write(startItem(Item.WAITING_COMMIT, out, pieces)));
-    claims.write(
-        () -> startItem(Item.PENDING_CLAIMS, out, pieces),
-        () -> startItem(Item.VERDICTS, out, pieces));
-    if (out.size() > 0) {
-      pieces.accept(out.toArray());
+    Writer writer = new Writer(pieces);
+    parts.forEach(part -> part.accept(writer));
+    if (writer.out.size() > 0) {
+      pieces.accept(writer.out.toArray());
     }
   }
 
   /** {@code version1} is used only for an image of that version. */
   public static Ledger restore(
       Bounds bounds, Ledger.RecordSink records, Version1 version1, Iterator<byte[]> pieces) {
+    Ledger ledger = new Ledger(bounds, records);
+    join(ledger, bounds, version1, pieces);
+    return ledger;
+  }
+
+  /**
+   * Adds the image of the range at the ledger's upper end. The two must share no workspace, and be
+   * of one format.
+   */
+  static void join(Ledger ledger, Bounds upper, Version1 version1, Iterator<byte[]> pieces) {
     ByteReader head = new ByteReader(pieces.hasNext() ? pieces.next() : new byte[0]);
     int format = head.u8();
     if (format < Version1.FORMAT || format > FORMAT) {
       throw new MalformedException("ledger format " + format + " is unknown to this release");
     }
-    Ledger ledger = new Ledger(bounds, records);
     ledger.advanceTo(head.varint());
-    if (format == FORMAT_WITH_DEBTS) {
-      ledger.markUpgraded();
-    } else if (format == FORMAT) {
-      ledger.markUpgraded();
-      ledger.setGeneration(head.varint());
-    }
+    ledger.extend(upper, format >= FORMAT_WITH_DEBTS, format == FORMAT ? head.varint() : 0);
     if (head.remaining() > 0) {
-      ledger.setRestoreState(RestoreState.read(head));
+      ledger.setRestoreState(ledger.restoreState().joined(RestoreState.read(head)));
     }
-    Pieces items = new Pieces(pieces);
-    for (ByteReader in = items.get(); in.remaining() > 0; in = items.get()) {
-      switch (in.oneOf(Item.values())) {
-        case ACCOUNT ->
-            ledger
-                .accounts()
-                .put(
-                    format == Version1.FORMAT
-                        ? version1.readAccount(items, records, ledger.timeMs())
-                        : Account.read(items, ledger.timeMs()));
-        case PENDING_CLAIMS -> ledger.claims().readPending(in);
-        case VERDICTS -> ledger.claims().readVerdicts(in);
-        case WAITING_COMMIT -> ledger.holds().waitingCommits().keep(WaitingCommits.Kept.read(in));
-        case HOLD ->
-            ledger
-                .holds()
-                .put(format == Version1.FORMAT ? version1.readHold(ledger, in) : Hold.read(in));
+    Reader image = new Reader(ledger, format == Version1.FORMAT ? version1 : null, pieces);
+    for (ByteReader in = image.get(); in.remaining() > 0; in = image.get()) {
+      Item item = in.oneOf(Item.values());
+      item.partOf(ledger).join(item, image);
+    }
+  }
+
+  /** Gives the piece to go on in, which need not be the last that it gave. */
+  static final class Writer implements Supplier<ByteWriter> {
+    private final ByteWriter out = new ByteWriter();
+    private final Consumer<byte[]> pieces;
+
+    private Writer(Consumer<byte[]> pieces) {
+      this.pieces = pieces;
+    }
+
+    ByteWriter begin(Item item) {
+      return get().u8(item.ordinal());
+    }
+
+    @Override
+    public ByteWriter get() {
+      if (out.size() >= PIECE_BYTES) {
+        pieces.accept(out.toArray());
+        out.clear();
       }
+      return out;
     }
-    return ledger;
-  }
-
-  private static ByteWriter startItem(Item item, ByteWriter out, Consumer<byte[]> pieces) {
-    return cutIfFull(out, pieces).u8(item.ordinal());
-  }
-
-  private static ByteWriter cutIfFull(ByteWriter out, Consumer<byte[]> pieces) {
-    if (out.size() >= PIECE_BYTES) {
-      pieces.accept(out.toArray());
-      out.clear();
-    }
-    return out;
   }
 
   /** Gives the piece that has the next byte. */
-  private static final class Pieces implements Supplier<ByteReader> {
+  static final class Reader implements Supplier<ByteReader> {
+    final Ledger into;
+
+    /** Null unless the image is of that version. */
+    final @Nullable Version1 version1;
+
     private final Iterator<byte[]> rest;
     private ByteReader current = new ByteReader(new byte[0]);
 
-    Pieces(Iterator<byte[]> rest) {
+    private Reader(Ledger into, @Nullable Version1 version1, Iterator<byte[]> rest) {
+      this.into = into;
+      this.version1 = version1;
       this.rest = rest;
     }
 

@@ -25,11 +25,12 @@ final class LimitChanges {
   private final ResizeRule rule;
   private Account account;
 
-  LimitChanges(Ledger ledger, Account account, Ledger.RecordSink records, Command.Change change) {
+  LimitChanges(Ledger ledger, Account account, Command.Change change) {
     this.account = account;
-    this.records = records;
+
     this.change = change;
     accounts = ledger.accounts();
+    records = ledger.records();
     nowMs = ledger.timeMs();
     upgraded = ledger.isUpgraded();
     ResizeRule current = ledger.usesFormat6() ? ResizeRule.CUT_FALLS : ResizeRule.CUT_STOPS;

@@ -47,6 +47,16 @@ public record RestoreState(Phase phase, long backup, long finishedAtMs, List<Los
         && lostKeys.stream().anyMatch(loss -> loss.bounds().contains(key));
   }
 
+  /** For two ranges as one. */
+  RestoreState joined(RestoreState other) {
+    boolean isLater = phase == Phase.NONE || other.finishedAtMs > finishedAtMs;
+    RestoreState joined = isLater ? other : this;
+    for (LostKeys loss : (isLater ? this : other).lostKeys) {
+      joined = joined.with(loss);
+    }
+    return joined;
+  }
+
   RestoreState finishedAt(long timeMs) {
     return new RestoreState(Phase.FINISHED, backup, timeMs, lostKeys);
   }

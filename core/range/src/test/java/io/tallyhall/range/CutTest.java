@@ -61,7 +61,7 @@ class CutTest {
     rig.ask(new Request.Grant(SHOP, "tokens", "paid", 200));
     rig.put("tokens", 150);
     assertFigures(rig, 500, 0, 500, 0);
- assertThat(rig.usage().falling()).isEqualTo(150);
+    assertThat(rig.usage().falling()).isEqualTo(150);
     assertThat(rig.charge(rig.keyIn(ways - 1), 1).status()).isEqualTo(Status.DENIED);
 
     rig.ask(Request.Decide.release(SHOP, held));

@@ -58,7 +58,6 @@ record RoomForecast(List<LimitUsage> usage, Amounts amounts) {
     return atMs;
   }
 
-  
   private long missing(LimitUsage limit) {
     return amounts.get(limit.meter()) - limit.room();
   }

@@ -25,7 +25,6 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The callers' finished work, one line for each key, and the backup's records of those keys. */
@@ -368,9 +367,7 @@ public final class WorkLog {
       return null;
     }
     Cost cost = reported.asked();
-    boolean named =
-        IntStream.range(0, cost.size()).allMatch(i -> cost.meter(i) < limits.meterCount());
-    return named ? limits.amountsOf(cost) : null;
+    return limits.hasMetersOf(cost) ? limits.amountsOf(cost) : null;
   }
 
   private boolean hasOwnLine(Position position) {

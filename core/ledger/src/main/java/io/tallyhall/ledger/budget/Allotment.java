@@ -20,6 +20,10 @@ public final class Allotment {
   private final Period period;
   private final TreeMap<HolderName, TransferTotals> links = new TreeMap<>();
   private Pool pool;
+
+  /** The pool's, so that the end of a hold reads no other object. */
+  private boolean falls;
+
   private long free;
   private long used;
   private long held;
@@ -41,6 +45,7 @@ public final class Allotment {
   Allotment(Period period, Pool pool, BudgetCounters counters) {
     this.period = period;
     this.pool = pool;
+    falls = pool.falls();
     free = counters.free();
     used = counters.used();
     held = counters.held();
@@ -86,7 +91,7 @@ public final class Allotment {
 
   /** What freed budget must pay before any of it is free again. Unless 0, nothing is free here. */
   public long arrears() {
-    return debt - repaid + (pool.falls() ? pool.owed() : 0);
+    return debt - repaid + (falls ? pool.owed() : 0);
   }
 
   public BudgetCounters counters() {
@@ -127,7 +132,7 @@ public final class Allotment {
    * with a cut pays no overage.
    */
   public void repay() {
-    if (pool.falls()) {
+    if (falls) {
       payCut();
     }
     if (debt > repaid) {
@@ -218,8 +223,8 @@ public final class Allotment {
     long target = rule.aim(pool, size);
     long cap = Math.max(target, pool.cap());
     free += cap - pool.cap();
-    boolean falls = rule == ResizeRule.CUT_FALLS;
-    pool = new Pool(size, cap, cap - target, limitSetVersion, falls, pool.grants());
+    boolean fallsOn = rule == ResizeRule.CUT_FALLS;
+    setPool(new Pool(size, cap, cap - target, limitSetVersion, fallsOn, pool.grants()));
     repay();
     payCut();
   }
@@ -229,14 +234,14 @@ public final class Allotment {
     if (pool.isBeingCut() && pool.cutVersion() <= limitSetVersion) {
       payCut();
       long owed = pool.falls() ? pool.owed() : 0;
-      pool = new Pool(pool.size(), pool.cap(), owed, 0, pool.falls(), pool.grants());
+      setPool(new Pool(pool.size(), pool.cap(), owed, 0, pool.falls(), pool.grants()));
     }
   }
 
   void grant(String key, long amount) {
     rememberGrants(Map.of(key, amount));
     free += amount;
-    pool = pool.with(pool.cap() + amount, pool.owed());
+    setPool(pool.with(pool.cap() + amount, pool.owed()));
     repay();
   }
 
@@ -244,7 +249,7 @@ public final class Allotment {
   void rememberGrants(Map<String, Long> more) {
     Map<String, Long> grants = new TreeMap<>(pool.grants());
     grants.putAll(more);
-    pool = pool.withGrants(grants);
+    setPool(pool.withGrants(grants));
   }
 
   /** Moves a fraction of what is free into the allotment of a holder that a split is making. */
@@ -308,11 +313,16 @@ public final class Allotment {
     return allotment;
   }
 
+  private void setPool(Pool changed) {
+    pool = changed;
+    falls = changed.falls();
+  }
+
   private void payCut() {
     long paid = Math.min(free, pool.owed());
     if (paid > 0) {
       take(paid);
-      pool = pool.with(pool.cap() - paid, pool.owed() - paid);
+      setPool(pool.with(pool.cap() - paid, pool.owed() - paid));
     }
   }
 

@@ -40,7 +40,7 @@ public record Footprint(
         shared && kind == PeriodKind.MINUTE
             ? Periods.SETTLING_MS / MINUTE_MS
             : Periods.READABLE - 1;
-    return kind == PeriodKind.LIFETIME
+    return kind.isEndless()
         ? open
         : 2 * open + past * (PACKED_PERIOD_BYTES + (shared ? PACKED_LINK_BYTES : 0));
   }

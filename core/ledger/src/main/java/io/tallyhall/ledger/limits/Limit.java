@@ -2,7 +2,6 @@ package io.tallyhall.ledger.limits;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
-import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +34,7 @@ public record Limit(
   /** The one period of a lifetime limit; null for every other kind. */
   public @Nullable Period lifetime() {
     Long anchorMs = spec.anchorMs();
-    return spec.period() == PeriodKind.LIFETIME
+    return spec.period().isEndless()
         ? new Period(anchorMs == null ? createdAtMs : anchorMs, Answer.NEVER)
         : null;
   }

@@ -90,7 +90,8 @@ final class UsageReader extends CensusWaiter {
               period.endMs(),
               closed,
               !limit.live(),
-              standing.overage(), pool.pool().falls() ? pool.pool().owed() : 0));
+              standing.overage(),
+              pool.pool().falls() ? pool.pool().owed() : 0));
     }
     return new Answer.Usage(usage);
   }
