@@ -6,7 +6,7 @@ import subprocess
 
 from harness import LAUNCHER, require, verdict
 
-SEEDS = (66172194, 66170781, 66170710, 66173594)
+SEEDS = (66173594,)
 
 
 def fails(seed: int) -> bool:

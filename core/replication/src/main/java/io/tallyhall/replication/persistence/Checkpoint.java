@@ -122,7 +122,7 @@ public record Checkpoint(
               new LogPosition(contents.fixed64(), logStart),
               StoreVersion.read(contents));
     }
-    // Release 0.4.0 writes and reads no more.
+    // Release 0.4.0 wrote no more.
     boolean onlyRecalled = contents.remaining() > 0 && contents.bool();
     Testimony testimony = contents.remaining() > 0 ? Testimony.read(contents) : new Testimony();
     List<Bounds> givenUp = contents.remaining() > 0 ? contents.list(Bounds::read) : List.of();
