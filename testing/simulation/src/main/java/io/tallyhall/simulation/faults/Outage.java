@@ -1,5 +1,6 @@
 package io.tallyhall.simulation.faults;
 
+import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +14,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Outages so long that the operator takes machines for lost which later return. Each runs the world
@@ -123,17 +127,23 @@ final class Outage {
     if (running().size() <= cluster.replicas() || !cluster.isReady() || !cluster.isWhole()) {
       return;
     }
-    random.pick(running()).cutPower();
-    world.runUntil(() -> followerOfAPair().isPresent(), 20 * SECOND);
-    Machine second = followerOfAPair().orElse(null);
-    if (second == null) {
+    Machine first = random.pick(running());
+    long dead = idOf(first);
+    first.cutPower();
+    ReplicaView repair =
+        watchFor(view -> view.voters().contains(dead) && !view.learners().isEmpty(), 20 * SECOND);
+    List<Machine> members = repair == null ? List.of() : runningBesideTheLeaderOf(repair);
+    if (repair == null || members.size() != 2) {
       return;
     }
-    world.reached("a second voter died during a repair");
-    second.cutPower();
+    // The learner is not promoted until it has heard from the other voter.
+    Runnable heal = cluster.network().cut(members.getFirst(), members.getLast());
+    watchFor(view -> view.group() == repair.group() && view.voters().size() == 2, 5 * SECOND);
+    members.getFirst().cutPower();
+    heal.run();
     runbook.follow(running());
-    world.runUntil(() -> onlyVoter().isPresent(), 15 * SECOND);
-    Machine alone = onlyVoter().orElse(null);
+    ReplicaView left = watchFor(view -> view.voters().size() == 1, 15 * SECOND);
+    Machine alone = left == null ? null : runningAmong(left.voters()).getFirst();
     MemoryDisk diskFromThen = alone == null ? null : alone.disk().copy();
     runbook.stop();
     cluster.machines().forEach(Machine::start);
@@ -154,10 +164,32 @@ final class Outage {
     return cluster.isReady() && cluster.isWhole();
   }
 
-  private Optional<Machine> onlyVoter() {
-    return running().stream()
-        .filter(m -> m.replicas().stream().anyMatch(v -> v.voters().equals(List.of(idOf(m)))))
-        .findFirst();
+  /** Such a leader's view. It looks every millisecond, since these states are brief. */
+  private @Nullable ReplicaView watchFor(Predicate<ReplicaView> test, long nanos) {
+    for (long passed = 0; passed < nanos; passed += MILLI) {
+      Optional<ReplicaView> found =
+          running().stream()
+              .flatMap(machine -> machine.replicas().stream())
+              .filter(view -> view.serving() && test.test(view))
+              .findFirst();
+      if (found.isPresent()) {
+        return found.get();
+      }
+      world.runFor(MILLI);
+    }
+    return null;
+  }
+
+  /** Voters first. */
+  private List<Machine> runningBesideTheLeaderOf(ReplicaView group) {
+    return Stream.of(group.voters(), group.learners())
+        .flatMap(ids -> runningAmong(ids).stream())
+        .filter(machine -> idOf(machine) != group.leader())
+        .toList();
+  }
+
+  private List<Machine> runningAmong(List<Long> ids) {
+    return running().stream().filter(machine -> ids.contains(idOf(machine))).toList();
   }
 
   private void followRunbook(List<Machine> reachable) {
