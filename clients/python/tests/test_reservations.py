@@ -240,3 +240,14 @@ def test_a_bill_is_as_old_as_a_hold_that_expired_long_ago(
     with script.client().reservation("w", NINE) as hold:
         hold.use("tokens", 4)
     assert (script.bodies()[1]["first_sent_at"] == expired) == is_dated_back
+
+
+def test_a_bill_that_was_given_up_on_meanwhile_does_not_become_a_record() -> None:
+    def node(_: Any) -> object:
+        hold._scope.give_up("another thread's try had no answer")
+        return refusal("not_found")
+
+    script = Script(ALLOWED, node)
+    with pytest.raises(Refused), script.client().reservation("w", NINE) as hold:
+        pass
+    assert script.calls() == ["reserve", "report"]

@@ -3,7 +3,7 @@ import { Calls } from "./calls.js";
 import type { ClientOptions, ScopeOptions } from "./options.js";
 import { flatten } from "./request.js";
 import { Resender } from "./resender.js";
-import { RefusedError, type Reservation } from "./reservation.js";
+import { RefusedError, type Work } from "./reservation.js";
 import { Scope } from "./scope.js";
 import { RECORD_PREFIX } from "./tally.js";
 import { UnbilledError, unsettled } from "./unbilled.js";
@@ -36,7 +36,7 @@ export class Client extends Calls {
     workspace: string,
     amounts: Amounts,
     options: ScopeOptions = {},
-    work: (hold: Reservation) => T | Promise<T>,
+    work: Work<T>,
   ): Promise<T> {
     this.#checkNotClosed();
     if (typeof options !== "object" || typeof work !== "function") {
@@ -57,7 +57,7 @@ export class Client extends Calls {
     workspace: string,
     amounts: Amounts,
     options: ScopeOptions = {},
-    work: (hold: Reservation) => T | Promise<T>,
+    work: Work<T>,
   ): Promise<T> {
     if (typeof work !== "function") {
       throw new TypeError("withStreamReservation takes a workspace, amounts, options and the work");
@@ -78,7 +78,7 @@ export class Client extends Calls {
   async close(): Promise<void> {
     this.#closed = true;
     const scopes = [...unsettled].filter((scope) => scope.calls === this.#scopeCalls);
-    const isSettling = (scope: Scope) => unsettled.has(scope) && scope.delayed.size === 0;
+    const isSettling = (scope: Scope) => unsettled.has(scope) && !scope.delayed;
     for (const scope of scopes) {
       scope.unbilled = [];
     }

@@ -1,6 +1,7 @@
 import type { Decision, Extension, Recording, Report, Settlement, Usage } from "./answers.js";
 
 export type Settled = Settlement | Recording | Report;
+export type Work<T> = (hold: Reservation) => T | Promise<T>;
 
 /** A scoped reservation could not start, be extended or be settled. */
 export class RefusedError extends Error {

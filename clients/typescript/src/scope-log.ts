@@ -1,45 +1,35 @@
-import { isBilled, isUndecided } from "./replies.js";
-import type { Settled } from "./reservation.js";
 import { type Bill, sumOf } from "./unbilled.js";
 
 const MAX_LINES = 1_000;
 
-type Line = Omit<Bill, "call"> & { op: string; decided_at: Date; shortfall?: object };
+type Billed = { status: string; decided_at?: string; shortfall?: object };
 
 /** A scope's bills as `tallyhall restore --work` reads them: a line for each key and time. */
 export class ScopeLog {
   admittedAt = new Date(0);
-  readonly lines = new Map<string, Line & { answered?: false }>();
+  lines = new Map<string, ReturnType<ScopeLog["lineOf"]>>();
 
   /** The hold is gone, and its reports billed nothing. */
   released(hold: Bill): void {
-    this.lines.clear();
-    this.lines.set("release", { ...this.#line(hold), op: "release" });
+    this.lines = new Map([["", { ...this.lineOf(hold, { status: "released" }), op: "release" }]]);
   }
 
-  unanswered(bill: Bill): void {
-    const at = bill.call === "record" ? Date.now() : undefined;
-    this.lines.set(`unanswered ${bill.key}`, { ...this.#line(bill, at), answered: false });
-  }
-
-  /** Answers may come in any order. A refusal leaves no line. */
-  answered(bill: Bill, answer: Settled): void {
-    const covers = (place: string) => sumOf(bill) >= sumOf(this.lines.get(place) ?? bill);
-    if (!isUndecided(answer) && covers(`unanswered ${bill.key}`)) {
-      this.lines.delete(`unanswered ${bill.key}`);
-    }
-    if (isBilled(answer) && "amounts" in answer && covers(`${answer.decided_at} ${bill.key}`)) {
+  /** Answers may come in any order. Without one, the bill may have been made. */
+  add(bill: Bill, answer?: Billed): void {
+    const place = `${answer ? answer.decided_at : "unanswered"} ${bill.key}`;
+    const old = this.lines.get(place);
+    if (sumOf(bill) >= sumOf(old ?? bill)) {
       if (this.lines.size >= MAX_LINES) {
         this.lines.delete([...this.lines.keys()].at(-1) as string);
       }
-      const place = `${answer.decided_at} ${bill.key}`;
-      const ending = answer.status === "committed" && { shortfall: answer.shortfall ?? {} };
-      const line = this.#line(bill, answer.decided_at);
-      this.lines.set(place, { ...this.lines.get(place), ...line, ...ending });
+      this.lines.set(place, { ...old, ...this.lineOf(bill, answer) });
     }
   }
 
-  #line({ call: op, workspace, key, amounts }: Bill, at?: string | number): Line {
-    return { workspace, key, op, amounts, decided_at: new Date(at ?? this.admittedAt) };
+  lineOf({ call, workspace, key, amounts }: Bill, answer?: Billed) {
+    const at = new Date(answer?.decided_at ?? (call === "record" ? Date.now() : this.admittedAt));
+    const ending = answer?.status === "committed" && { shortfall: answer.shortfall ?? {} };
+    const line = { workspace, key, op: call as string, amounts, decided_at: at };
+    return { ...line, ...(answer ? ending : { answered: false }) };
   }
 }

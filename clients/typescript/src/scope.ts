@@ -4,7 +4,7 @@ import type { ReserveOptions } from "./options.js";
 import { isBilled, isUndecided, undecided } from "./replies.js";
 import { flatten } from "./request.js";
 import { resendInRounds } from "./resend-round.js";
-import { RefusedError, type Reservation, type Settled } from "./reservation.js";
+import { RefusedError, type Reservation, type Settled, type Work } from "./reservation.js";
 import { unlessAborted, unrefTimer } from "./runtime.js";
 import { ScopeLog } from "./scope-log.js";
 import { exceeds, recordKey, Tally, withoutMeter } from "./tally.js";
@@ -24,8 +24,8 @@ export class Scope implements Reservation {
   readonly key: string;
   usage?: Usage[];
   settlement?: Settled;
-  /** The bills that are being resent, as they were logged. */
-  readonly delayed = new Set<string>();
+  /** The bill that is being resent, as it was logged. */
+  delayed?: DatedBill;
   unbilled: DatedBill[] = [];
   readonly #tally: Tally;
   readonly #log = new ScopeLog();
@@ -62,10 +62,9 @@ export class Scope implements Reservation {
   }
 
   get logLines(): string[] {
-    for (const bill of this.#tally.releases() ? [] : this.#due()) {
-      this.#log.unanswered(bill);
-    }
-    return [...this.#log.lines.values()].map((line) => JSON.stringify(line));
+    const due = !this.#tally.releases() && this.#due();
+    const unanswered = due ? [this.#log.lineOf(this.#tally.toSend(due))] : [];
+    return [...this.#log.lines.values(), ...unanswered].map((line) => JSON.stringify(line));
   }
 
   use(meter: string, amount: number): void {
@@ -88,18 +87,14 @@ export class Scope implements Reservation {
   }
 
   async extend(ttlMs: number): Promise<void> {
-    const answer = await this.#extend(ttlMs);
+    const answer = await this.#extend(undefined, ttlMs);
     if (answer.status !== "extended") {
       throw new RefusedError("the hold was not extended", answer);
     }
     this.#stillWorking(ttlMs);
   }
 
-  async run<T>(
-    amounts: Amounts,
-    work: (hold: Scope) => T | Promise<T>,
-    signal?: AbortSignal,
-  ): Promise<T> {
+  async run<T>(amounts: Amounts, work: Work<T>, signal?: AbortSignal): Promise<T> {
     const reserving = this.#reserve(amounts);
     try {
       const reserved = await unlessAborted(reserving, signal);
@@ -108,28 +103,24 @@ export class Scope implements Reservation {
         throw new RefusedError(problem, reserved);
       }
     } catch (failure) {
-      void reserving.then(
-        (reserved) => this.#leaveUnused(reserved),
-        () => unsettled.delete(this),
-      );
+      reserving.then((answer) => this.#leaveUnused(answer)).catch(() => unsettled.delete(this));
       throw failure;
     }
     this.#phase = "held";
     this.#stillWorking();
-    let [result, succeeded]: [T?, boolean?] = [];
+    let result: T;
     try {
-      [result, succeeded] = [await work(this), true];
+      result = await work(this);
+      this.#tally.succeeded = true;
     } finally {
-      this.#tally.succeeded = succeeded ?? false;
+      this.#tally.succeeded ??= false;
       clearTimeout(this.#timer);
-      if (!(await this.settle())) {
-        void this.#resend(3_600_000);
-      }
+      await this.#settleOrResend();
     }
     if (!isBilled(this.settlement)) {
       throw new RefusedError("the hold was not settled", this.settlement as Settled);
     }
-    return result as T;
+    return result;
   }
 
   /** Ends the hold and bills all that is counted. False if an answer did not come in time. */
@@ -144,38 +135,31 @@ export class Scope implements Reservation {
       }
       this.#phase = isOpen(answer) ? "held" : "none";
     }
-    let isAnswered = true;
-    for (const bill of this.#due()) {
-      const [answer, sent] = await this.#send(bill);
-      const key = bill.call === "report" && this.#findsGone(answer) && (await recordKey(this.key));
-      if (key && tally.isDue(bill)) {
-        tally.turnToRecords(bill, key);
-        this.#log.released({ ...bill, amounts: tally.reserved });
-      } else if (tally.isDue(bill) && isUndecided(answer) && !isLastTry) {
-        isAnswered = false;
-        this.#delay(bill, answer.message);
-      } else if (tally.isDue(bill)) {
-        this.#conclude(bill, answer, sent);
+    const bill = this.#due();
+    const outcome = bill && (await this.#make(bill));
+    if (outcome && tally.isDue(bill.amounts)) {
+      if (isUndecided(outcome[0]) && !isLastTry) {
+        this.#delay(tally.toLog(bill), outcome[0].message);
+        return false;
       }
-      if (bill.call === "report" && tally.recordKey) {
-        return this.settle(isLastTry);
-      }
+      this.#conclude(bill, ...outcome);
     }
-    if (this.#due().length === 0 && (tally.succeeded !== undefined || !this.#timer)) {
+    if (!this.#due() && (tally.succeeded !== undefined || !this.#timer)) {
       unsettled.delete(this);
     }
-    return isAnswered;
+    return true;
   }
 
   /** Logs all that is counted and not known to be billed. */
   giveUp(why: string): void {
-    for (const bill of this.#due()) {
-      this.#conclude(bill, { ...undecided("unknown", why), key: bill.key }, bill);
+    const bill = this.#due();
+    if (bill) {
+      this.#conclude(bill, { ...undecided("unknown", why), key: bill.key });
     }
   }
 
-  #due(): DatedBill[] {
-    return this.#phase === "held" ? this.#tally.due() : [];
+  #due(): DatedBill | undefined {
+    return this.#phase === "held" && this.#tally.isDue() ? this.#tally.bill() : undefined;
   }
 
   async #reserve(amounts: Amounts): Promise<Decision> {
@@ -197,7 +181,7 @@ export class Scope implements Reservation {
     const isLate = () => performance.now() - sentAt >= (this.#ttlMs * 2) / 3;
     for (let tries = 0; tries < MAX_CONFIRMATIONS && isOpen(answer) && isLate(); tries++) {
       sentAt = performance.now();
-      answer = asOf(answer, await this.#extend(this.#ttlMs));
+      answer = asOf(answer, await this.#extend());
     }
     this.#extendAt = sentAt + this.#ttlMs / 3;
     return answer;
@@ -208,9 +192,7 @@ export class Scope implements Reservation {
     const followsUp = reserved.status === "unknown" && unsettled.size <= MAX_SCOPES_FOR_FOLLOW_UP;
     const phase = isOpen(reserved) ? "held" : followsUp ? "in doubt" : "none";
     [this.#phase, this.#tally.succeeded] = [this.#isResumable ? "none" : phase, false];
-    if (!(await this.settle())) {
-      await this.#resend(this.#ttlMs);
-    }
+    await this.#settleOrResend(this.#ttlMs);
   }
 
   /** The work is not abandoned, nor will it be within `forMs`. */
@@ -235,29 +217,29 @@ export class Scope implements Reservation {
     const [tally, now] = [this.#tally, performance.now()];
     if (tally.used.size > 0 && now >= this.#idleAt) {
       [this.#timer, this.#extendAt] = [undefined, Number.POSITIVE_INFINITY];
-      return (await this.settle()) ? undefined : this.#resend(3_600_000);
+      return this.#settleOrResend();
     }
     const hasNews = exceeds(tally.totals(), this.#reported) && !tally.recordKey;
     if (hasNews || now >= this.#extendAt) {
       // A silent node must leave time to ask another before the hold expires.
       const withinMs = Math.max(this.#ttlMs / 3, 250);
-      const { status } = await (hasNews
-        ? this.#report(withinMs)
-        : this.#extend(this.#ttlMs, withinMs));
+      const { status } = await (hasNews ? this.#report(withinMs) : this.#extend(withinMs));
       const hasEnded = status === "expired" || status === "conflict";
       this.#extendAt = hasEnded ? Number.POSITIVE_INFINITY : now + this.#ttlMs / 3;
     }
     this.#lookAt(now + REPORT_MS);
   }
 
-  #resend(forMs: number): Promise<void> {
-    return resendInRounds(forMs, (isLastTry) => this.settle(isLastTry));
+  /** It waits for one timeout, and then leaves the bill to the background. */
+  async #settleOrResend(forMs = 3_600_000): Promise<void> {
+    if (!(await this.settle())) {
+      void resendInRounds(forMs, (isLastTry) => this.settle(isLastTry));
+    }
   }
 
-  async #extend(ttlMs: number, withinMs?: number): Promise<Extension> {
-    return this.#extended(
-      await this.calls(withinMs).extend(this.#tally.workspace, this.key, ttlMs),
-    );
+  async #extend(withinMs?: number, ttlMs = this.#ttlMs): Promise<Extension> {
+    const { workspace, key } = this.#tally;
+    return this.#extended(await this.calls(withinMs).extend(workspace, key, ttlMs));
   }
 
   #extended<Answer extends object>(answer: Answer): Answer {
@@ -274,15 +256,15 @@ export class Scope implements Reservation {
   }
 
   /** Also gives the bill as it was last sent, without meters that have lost their limit. */
-  async #send(bill: Bill, withinMs?: number): Promise<[Settled, Bill]> {
+  async #send<B extends Bill>(bill: B, withinMs?: number): Promise<[Settled, B]> {
     const releases = bill.firstSentAt && this.#tally.releases();
-    let [answer, sent] = [causeOf(await this.#call(this.calls(withinMs), bill)), bill];
-    const capped = answer.status === "no_limit" && withoutMeter(bill, answer.meter);
-    [answer, sent] = capped ? await this.#send(capped, withinMs) : [this.#extended(answer), sent];
+    const first = this.#extended(causeOf(await this.#call(this.calls(withinMs), bill)));
+    const capped = first.status === "no_limit" && withoutMeter(bill, first.meter);
+    const [answer, sent] = capped ? await this.#send(capped, withinMs) : [first, bill];
     if (releases && (isBilled(answer) || isUndecided(answer))) {
       this.#log.released({ ...bill, amounts: this.#tally.reserved });
-    } else if (bill.call === "record" || !this.#tally.recordKey) {
-      this.#log.answered(sent, answer);
+    } else if (isBilled(answer) && (bill.call === "record" || !this.#tally.recordKey)) {
+      this.#log.add(sent, answer);
     }
     this.#reported = isUndecided(answer) ? this.#reported : bill.amounts;
     return [answer, sent];
@@ -293,10 +275,8 @@ export class Scope implements Reservation {
     if (firstSentAt === undefined) {
       return calls.report(workspace, key, amounts, { ttlMs: this.#ttlMs });
     }
-    const options = {
-      includeUsage: this.#options.includeUsage,
-      firstSentAt: new Date(firstSentAt),
-    };
+    const { includeUsage } = this.#options;
+    const options = { includeUsage, firstSentAt: new Date(firstSentAt) };
     if (this.#tally.releases()) {
       return calls.release(workspace, key, options);
     }
@@ -305,29 +285,39 @@ export class Scope implements Reservation {
       : calls.report(workspace, key, amounts, { ...options, final: true });
   }
 
-  /** A restored cluster may lack the hold. But a try that timed out may be in its backup. */
-  #findsGone(answer: Settled): boolean {
+  async #make(bill: DatedBill): Promise<[Settled, DatedBill]> {
+    const tally = this.#tally;
+    const [answer, sent] = await this.#send(tally.toSend(bill));
+    // A restored cluster may lack the hold. But a try that timed out may be in its backup.
     const isRefused = answer.status === "not_found" || answer.status === "conflict";
-    const isGone = isRefused && (answer.hold ? answer.hold === "released" : !this.delayed.size);
-    return isGone && !this.#tally.releases();
+    const isGone = isRefused && (answer.hold ? answer.hold === "released" : !this.delayed);
+    if (!isGone || sent.call === "record" || tally.releases() || !tally.isDue(bill.amounts)) {
+      return [answer, sent];
+    }
+    const key = await recordKey(this.key);
+    if (tally.recordKey === undefined) {
+      tally.recordKey = key;
+      this.#log.released({ ...bill, amounts: tally.reserved });
+    }
+    return this.#send(tally.toSend(bill));
   }
 
   /** Logs it at once, since a process can end unannounced. */
   #delay(bill: DatedBill, cause: string): void {
-    const isNews = !this.delayed.size || this.#tally.succeeded !== undefined;
-    if (isNews && !this.delayed.has(JSON.stringify(bill))) {
-      this.delayed.add(JSON.stringify(bill));
-      sumOf(bill) > 0 && logUnbilled("resending", this.#tally.forCaller(bill), cause);
+    const hasEnded = this.#tally.succeeded !== undefined;
+    if (!this.delayed || (hasEnded && sumOf(bill) !== sumOf(this.delayed))) {
+      this.delayed = bill;
+      logUnbilled("resending", bill, cause);
     }
     const message = `the bill is resent for an hour or until the client closes: ${cause}`;
     this.settlement = { ...undecided("unknown", message), key: bill.key };
   }
 
-  #conclude(bill: DatedBill, answer: Settled, sent: Bill): void {
+  #conclude(bill: DatedBill, answer: Settled, sent = this.#tally.toSend(bill)): void {
     if (isUndecided(answer) && !this.#tally.releases()) {
-      this.#log.unanswered(sent);
+      this.#log.add(sent);
     }
-    this.delayed.clear();
+    this.delayed = undefined;
     this.settlement = isUndecided(answer) ? { ...answer, status: "unknown" } : answer;
     this.usage = answer.usage;
     const lost = this.#tally.conclude(bill, isBilled(answer) ? sent.amounts : undefined);
@@ -344,13 +334,10 @@ function isOpen(reserved: Decision): boolean {
 }
 
 function asOf(reserved: Decision, later: Extension | Settled): Decision {
-  const hold = {
-    extended: "open",
-    expired: "expired",
-    reported: (later as { hold?: string }).hold,
-  };
-  const now = hold[later.status as keyof typeof hold];
-  return (now ? { ...reserved, hold: now } : { ...later, allowed: false }) as Decision;
+  if (later.status === "reported" || later.status === "expired") {
+    return { ...reserved, hold: "hold" in later ? later.hold : "expired" } as Decision;
+  }
+  return later.status === "extended" ? reserved : ({ ...later, allowed: false } as Decision);
 }
 
 /** These calls bill once however often they are sent, so an unseen copy hides nothing. */

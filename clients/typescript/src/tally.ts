@@ -9,7 +9,7 @@ export async function recordKey(key: string): Promise<string> {
   return RECORD_PREFIX + Array.from(hash, (byte) => byte.toString(16).padStart(2, "0")).join("");
 }
 
-/** What a scope's work has used. Its bill is a final report, or records once the hold is gone. */
+/** What a scope's work has used. Its bill is a final report, or a record if the hold is gone. */
 export class Tally {
   /** Empty unless the work counts. */
   readonly used = new Map<string, number>();
@@ -20,9 +20,9 @@ export class Tally {
   expiresAt = new Date(0);
   /** Set once the hold is found gone. */
   recordKey?: string;
-  /** The totals that have been billed or given up on, or that `#records` will bill. */
+  /** The totals that have been billed or given up on, and those that records have billed. */
   #covered?: Amounts;
-  #records: DatedBill[] = [];
+  #recorded?: Amounts;
   #firstSentAt?: string;
 
   constructor(
@@ -40,54 +40,44 @@ export class Tally {
   }
 
   releases(): boolean {
-    const hasWork =
-      this.used.size > 0 || this.recordKey || [...this.earlier.values()].some(Boolean);
-    return this.succeeded === false && !hasWork;
+    const hasWork = this.used.size > 0 || [...this.earlier.values()].some(Boolean);
+    return this.succeeded === false && !hasWork && !this.recordKey;
   }
 
-  due(): DatedBill[] {
-    const [totals, covered] = [this.totals(), this.#covered];
-    if (exceeds(totals, covered)) {
-      if (!this.recordKey) {
-        return [this.#bill("report", this.key, totals)];
-      }
-      const rest = mapAmounts(totals, (total, meter) => total - (covered?.[meter] ?? 0));
-      this.#records = [...this.#records, this.#bill("record", crypto.randomUUID(), rest)];
-      this.#covered = totals;
-    }
-    return this.#records;
+  isDue(totals = this.totals()): boolean {
+    return exceeds(totals, this.#covered);
   }
 
-  isDue(bill: DatedBill): boolean {
-    return this.recordKey ? this.#records.includes(bill) : exceeds(bill.amounts, this.#covered);
+  bill(): DatedBill {
+    // After a long suspension, the key may have been billed at its expiry and forgotten.
+    const isStale = this.used.size > 0 && Date.now() - +this.expiresAt > 3_600_000;
+    this.#firstSentAt ??= (isStale ? this.expiresAt : new Date()).toISOString();
+    const [{ workspace, key }, firstSentAt] = [this, this.#firstSentAt];
+    return { call: "report", workspace, key, amounts: this.totals(), firstSentAt };
   }
 
-  turnToRecords({ amounts }: DatedBill, key: string): void {
-    this.#records = [this.#bill("record", key, amounts)];
-    [this.recordKey, this.#covered] = [key, amounts];
+  toSend(bill: DatedBill): DatedBill {
+    const amounts = mapAmounts(bill.amounts, (n, meter) => n - (this.#recorded?.[meter] ?? 0));
+    return this.recordKey ? { ...bill, call: "record", key: this.recordKey, amounts } : bill;
+  }
+
+  /** A hold that seemed missing may come back with a restore, so it must be asked first. */
+  toLog(bill: DatedBill): DatedBill {
+    return this.#recorded ? this.toSend(bill) : bill;
   }
 
   /** Gives the bill for whatever was not billed. */
   conclude(bill: DatedBill, billed?: Amounts): DatedBill | undefined {
-    this.#records = this.#records.filter((each) => each !== bill);
-    this.#covered = this.recordKey ? this.#covered : bill.amounts;
-    const rest = Object.entries(bill.amounts).filter(([meter, n]) => n && n !== billed?.[meter]);
-    if (rest.length > 0 && billed && this.recordKey) {
-      return { ...bill, key: crypto.randomUUID(), amounts: Object.fromEntries(rest) };
+    const lost = this.toLog(bill);
+    const rest = Object.entries(lost.amounts).filter(([meter, n]) => n && n !== billed?.[meter]);
+    this.#covered = bill.amounts;
+    if (this.recordKey && (billed || this.#recorded)) {
+      [this.#recorded, this.recordKey] = [bill.amounts, crypto.randomUUID()];
     }
-    return rest.length > 0 ? this.forCaller(bill) : undefined;
-  }
-
-  /** A hold that seemed missing may come back with a restore, so it must be asked first. */
-  forCaller(bill: DatedBill): DatedBill {
-    return bill.key === this.recordKey ? { ...bill, call: "report", key: this.key } : bill;
-  }
-
-  #bill(call: DatedBill["call"], key: string, amounts: Amounts): DatedBill {
-    // After a long suspension, the key may have been billed at its expiry and forgotten.
-    const isStale = this.used.size > 0 && Date.now() - +this.expiresAt > 3_600_000;
-    this.#firstSentAt ??= (isStale ? this.expiresAt : new Date()).toISOString();
-    return { call, workspace: this.workspace, key, amounts, firstSentAt: this.#firstSentAt };
+    if (rest.length > 0 && this.recordKey && billed) {
+      return { ...this.toSend(bill), key: crypto.randomUUID(), amounts: Object.fromEntries(rest) };
+    }
+    return rest.length > 0 ? lost : undefined;
   }
 }
 

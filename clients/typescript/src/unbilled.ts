@@ -39,6 +39,9 @@ export function sumOf({ amounts }: { amounts: Amounts }): number {
 }
 
 export function logUnbilled(what: "resending" | "gave up on", work: Bill, cause: unknown): void {
+  if (sumOf(work) === 0) {
+    return;
+  }
   const details = `${JSON.stringify(work)}, after ${JSON.stringify(cause)}`;
   const line = `tallyhall: ${what} work that may be unbilled: ${details}`;
   console.error(line);
@@ -77,7 +80,7 @@ export const unsettled = new Set<Scope>();
 if (node?.versions?.node) {
   // Node.js has nothing left to run, so this work will never end.
   node.on("beforeExit", () => {
-    for (const scope of [...unsettled].filter(({ delayed }) => delayed.size === 0)) {
+    for (const scope of [...unsettled].filter(({ delayed }) => !delayed)) {
       void scope.settle(true);
     }
   });

@@ -55,10 +55,9 @@ def after_use(scope: Scope, amount: int) -> None:
 
 
 def after_end(scope: Scope) -> None:
-    if scope.pid in _sealed and threading.current_thread().daemon:
-        for bill in scope.due():
-            if any(bill.amounts.values()):
-                LOG.error("work may be unbilled: %r, since it ended after the last bills", bill)
+    is_at_risk = scope.pid in _sealed and threading.current_thread().daemon
+    if is_at_risk and (bill := scope.due()) and any(bill.amounts.values()):
+        LOG.error("work may be unbilled: %r, since it ended after the last bills", bill)
 
 
 @atexit.register

@@ -30,16 +30,17 @@ class _Hold(Generic[Result]):
     def decided_at(self) -> datetime | None:
         """Names the period of the last bill: the hold's admission, unless the work outlasted it."""
         with self._scope.lock:
-            return self._scope.tally.log.decided_at
+            times = [line["decided_at"] for line in self._scope.log.lines.values()]
+        return times[-1] if times else self._scope.log.admitted_at
 
     @property
     def log_lines(self) -> list[str]:
         """After the block: lines of JSON, to keep for `tallyhall restore --work`."""
         with self._scope.lock:
-            tally = self._scope.tally
-            for bill in [] if tally.releases() else self._scope.due():
-                tally.log.unanswered(bill)
-            return tally.log.lines()
+            due, tally = self._scope.due(), self._scope.tally
+            return self._scope.log.text(
+                tally.to_send(due) if due and not tally.releases() else None
+            )
 
     @property
     def expires_at(self) -> datetime | None:

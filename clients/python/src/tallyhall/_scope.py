@@ -17,6 +17,7 @@ from tallyhall._call import Call
 from tallyhall._calls import BUILD
 from tallyhall._resending import Resender, Steps
 from tallyhall._runner import Send, background
+from tallyhall._scope_log import ScopeLog
 from tallyhall._tally import Tally, without_uncapped_meter
 
 # Work that has counted and then falls silent for this long, or a time to live, is abandoned.
@@ -41,14 +42,15 @@ class Scope:
         self.resender, self.send, self.pid = resender, send, os.getpid()
         self.workspace, self.key = reserve.body["workspace"], reserve.body["key"]
         self.tally = Tally(self.workspace, self.key, reserve.body["amounts"])
+        self.log = ScopeLog()
         # Reentrant, since the garbage collector can end a generator's scope on any thread.
         self.lock = threading.RLock()
         self.reserved: Answer | None = None
         self.settlement: Answer | None = None
         self.usage: list[Usage] | None = None
         self.unbilled: list[Bill] = []
-        # The bills that are being resent, and have been logged as such.
-        self.delayed: list[Bill] = []
+        # The bill that is being resent, as it was logged.
+        self.delayed: Bill | None = None
         self.needs_loop = self._has_begun = self._is_kept = False
         self._reserve, self._ttl = reserve, reserve.body["ttl_ms"] / 1000
         # The caller's next try, as the same owner, may already be working under an unused hold.
@@ -70,7 +72,7 @@ class Scope:
             # The hold may have expired while its answer was on the way.
             sent = time.monotonic()
             answer = _as_of(answer, (yield from self._extend(math.inf)))
-        self.tally.log.admitted_at, self.tally.expires_at = answer.decided_at, answer.expires_at
+        self.log.admitted_at, self.tally.expires_at = answer.decided_at, answer.expires_at
         self.reserved, self.usage, self._extend_at = answer, answer.usage, sent + self._ttl / 3
         if _is_open(answer):
             self.still_working()
@@ -105,32 +107,28 @@ class Scope:
             if (answer := (yield from self.resender.steps(call))).status in UNDECIDED:
                 return False
             self.reserved = answer
-        is_answered = True
-        for bill in self.due():
-            answer, sent = yield from self._send(bill)
+        if bill := self.due():
+            answer, sent = yield from self._send(self.tally.to_send(bill))
+            if sent.call == "report" and self._finds_hold_gone(bill, answer):
+                answer, sent = yield from self._send(self.tally.to_send(bill))
             with self.lock:
-                if not self.tally.is_due(bill):
-                    pass
-                elif answer.status in UNDECIDED and not is_last_try:
-                    is_answered = False
-                    self._delay(bill, answer)
-                # A try that timed out may be in a backup that is yet to be restored.
-                elif not self.tally.turn_to_records(bill, answer, if_missing=not self.delayed):
+                if self.tally.is_due(bill.amounts):
+                    if answer.status in UNDECIDED and not is_last_try:
+                        self._delay(self.tally.to_log(bill), answer)
+                        return False
                     self._conclude(bill, answer, sent)
-            if bill.call == "report" and self.tally.is_recorded:
-                return (yield from self.settle(is_last_try=is_last_try))
         self._leave_if_settled()
-        return is_answered
+        return True
 
-    def due(self) -> list[Bill]:
+    def due(self) -> Bill | None:
         with self.lock:
-            return self.tally.due() if self._owes() and not self._is_reserve_in_doubt() else []
+            return self.tally.bill() if self._owes() and not self._is_reserve_in_doubt() else None
 
     def give_up(self, why: str) -> None:
         """Logs all that is counted and not known to be billed."""
         with self.lock:
-            for bill in self.due():
-                self._conclude(bill, Answer("unknown", bill.key, why), bill)
+            if bill := self.due():
+                self._conclude(bill, Answer("unknown", bill.key, why), self.tally.to_send(bill))
             self._leaves_unused_hold |= self.tally.succeeded is not None
             self._leave_if_settled()
 
@@ -143,7 +141,7 @@ class Scope:
                 return False
             if self.reserved is None or not _is_open(self.reserved):
                 return self._is_reserve_in_doubt() and len(unsettled) <= _MAX_SCOPES_FOR_FOLLOW_UP
-        return self.tally.owes()
+        return self.tally.is_due(self.tally.totals())
 
     def _leave_if_settled(self) -> None:
         with self.lock:
@@ -160,7 +158,7 @@ class Scope:
             if tally.succeeded is not None:
                 return
             look_at = (now := time.monotonic()) + REPORT_SECONDS
-            has_news = tally.totals() != self._reported and not tally.is_recorded
+            has_news = tally.totals() != self._reported and not tally.is_gone
             if tally.used and now >= self._idle_at:
                 yield from self._resend()
                 with self.lock:
@@ -198,9 +196,9 @@ class Scope:
         with self.lock:
             self.tally.extended(answer)
             if call.op == "release" and (answer or answer.status in UNDECIDED):
-                self.tally.log.released(replace(bill, amounts=self.tally.reserved))
-            elif bill.call == "record" or not self.tally.is_recorded:
-                self.tally.log.answered(sent, answer)
+                self.log.released(replace(bill, amounts=self.tally.reserved))
+            elif answer and (bill.call == "record" or not self.tally.is_gone):
+                self.log.add(sent, answer)
             if answer.status not in UNDECIDED:
                 self._reported = bill.amounts
         return answer, sent
@@ -217,13 +215,23 @@ class Scope:
             return BUILD.record(self.workspace, bill.amounts, key=bill.key, **options)
         return BUILD.report(self.workspace, self.key, bill.amounts, final=True, **options)
 
+    def _finds_hold_gone(self, bill: Bill, answer: Answer) -> bool:
+        """A restored cluster may lack the hold. But a try that timed out may be in its backup."""
+        is_missing = answer.status in ("not_found", "conflict") and not answer.hold
+        is_gone = answer.hold == "released" or (is_missing and not self.delayed)
+        with self.lock:
+            is_gone &= self.tally.is_due(bill.amounts) and not self.tally.releases()
+            if is_gone and not self.tally.is_gone:
+                self.tally.is_gone = True
+                self.log.released(replace(bill, amounts=self.tally.reserved))
+        return is_gone
+
     def _delay(self, bill: Bill, answer: Answer) -> None:
         """Logs it at once, since a process can end unannounced, as a task queue's workers do."""
-        is_news = not self.delayed or self.tally.succeeded is not None
-        if is_news and bill not in self.delayed:
-            self.delayed.append(bill)
-            if any((shown := self.tally.for_caller(bill)).amounts.values()):
-                LOG.warning("resending work that may be unbilled: %r, after %r", shown, answer)
+        if not self.delayed or (self.tally.succeeded is not None and bill != self.delayed):
+            self.delayed = bill
+            if any(bill.amounts.values()):
+                LOG.warning("resending work that may be unbilled: %r, after %r", bill, answer)
         message = f"the bill is resent for an hour or until the client closes: {answer.message}"
         self.settlement = Answer("unknown", bill.key, message)
 
@@ -231,8 +239,8 @@ class Scope:
         if answer.status in UNDECIDED:
             answer = Answer("unknown", bill.key, answer.message)
             if not self.tally.releases():
-                self.tally.log.unanswered(sent)
-        self.delayed, self.settlement, self.usage = [], answer, answer.usage
+                self.log.add(sent, None)
+        self.delayed, self.settlement, self.usage = None, answer, answer.usage
         if lost := self.tally.conclude(bill, sent.amounts if answer else {}):
             self.unbilled.append(lost)
             cause = "a meter had lost its limit" if answer else repr(answer)

@@ -4,7 +4,7 @@ import json
 from datetime import UTC, datetime
 from typing import Any
 
-from tallyhall._answers import UNDECIDED, Answer, Bill
+from tallyhall._answers import Answer, Bill
 
 _MAX_LINES = 1_000
 
@@ -14,40 +14,30 @@ class ScopeLog:
 
     def __init__(self) -> None:
         self.admitted_at: datetime | None = None
-        self._lines: dict[tuple[str, object], dict[str, Any]] = {}
+        self.lines: dict[object, dict[str, Any]] = {}
 
-    @property
-    def decided_at(self) -> datetime | None:
-        times = [line["decided_at"] for line in self._lines.values()]
-        return times[-1] if times else self.admitted_at
-
-    def lines(self) -> list[str]:
-        return [json.dumps(line, default=datetime.isoformat) for line in self._lines.values()]
+    def text(self, due: Bill | None) -> list[str]:
+        lines = [*self.lines.values(), *([self._line(due, None)] if due else [])]
+        return [json.dumps(line, default=datetime.isoformat) for line in lines]
 
     def released(self, hold: Bill) -> None:
         """The hold is gone, and its reports billed nothing."""
-        self._lines = {(hold.key, None): self._line(hold, None) | {"op": "release"}}
+        self.lines = {None: self._line(hold, Answer("released")) | {"op": "release"}}
 
-    def unanswered(self, bill: Bill) -> None:
-        at = datetime.now(UTC) if bill.call == "record" else None
-        self._lines[bill.key, "unanswered"] = self._line(bill, at) | {"answered": False}
+    def add(self, bill: Bill, answer: Answer | None) -> None:
+        """Answers may come in any order. Without one, the bill may have been made."""
+        place = (bill.key, answer.decided_at if answer else "unanswered")
+        old = self.lines.get(place, {"amounts": {}})
+        if sum(bill.amounts.values()) >= sum(old["amounts"].values()):
+            if len(self.lines) >= _MAX_LINES:
+                self.lines.popitem()
+            self.lines[place] = old | self._line(bill, answer)
 
-    def answered(self, bill: Bill, answer: Answer) -> None:
-        """Answers may come in any order. A refusal leaves no line."""
-        line, place = self._line(bill, answer.decided_at), (bill.key, answer.decided_at)
-        line |= {"shortfall": answer.shortfall} if answer.status == "committed" else {}
-        waiting = self._lines.get((bill.key, "unanswered"))
-        if waiting and answer.status not in UNDECIDED and _rank(line)[0] >= _rank(waiting)[0]:
-            del self._lines[bill.key, "unanswered"]
-        if answer and _rank(line) >= _rank(self._lines.get(place, line)):
-            if len(self._lines) >= _MAX_LINES:
-                self._lines.popitem()
-            self._lines[place] = line
-
-    def _line(self, bill: Bill, at: datetime | None) -> dict[str, Any]:
-        call = {"workspace": bill.workspace, "key": bill.key, "op": bill.call}
-        return {**call, "amounts": bill.amounts, "decided_at": at or self.admitted_at}
-
-
-def _rank(line: dict[str, Any]) -> tuple[int, bool]:
-    return sum(line["amounts"].values()), "shortfall" in line
+    def _line(self, bill: Bill, answer: Answer | None) -> dict[str, Any]:
+        line: dict[str, Any] = {"workspace": bill.workspace, "key": bill.key, "op": bill.call}
+        line["amounts"] = bill.amounts
+        if answer is None:
+            at = datetime.now(UTC) if bill.call == "record" else self.admitted_at
+            return line | {"decided_at": at, "answered": False}
+        line["decided_at"] = answer.decided_at or self.admitted_at
+        return line | ({"shortfall": answer.shortfall} if answer.status == "committed" else {})

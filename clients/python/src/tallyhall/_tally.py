@@ -1,13 +1,11 @@
-"""What a scope's work has used, and which bills are due for it. The scope's lock guards it."""
+"""What a scope's work has used, and which bill is due for it. The scope's lock guards it."""
 
 import hashlib
 import uuid
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
-from typing import Literal
 
 from tallyhall._answers import Amounts, Answer, Bill
-from tallyhall._scope_log import ScopeLog
 
 RECORD_PREFIX = "record:"
 
@@ -18,7 +16,7 @@ def record_key(key: str) -> str:
 
 
 class Tally:
-    """The bill is a final report. Once the hold is found gone, the bills are records."""
+    """The bill is a final report. If the hold is gone, a record stands in for it."""
 
     def __init__(self, workspace: str, key: str, reserved: Amounts) -> None:
         self.workspace, self.key, self.reserved = workspace, key, reserved
@@ -28,12 +26,11 @@ class Tally:
         self.earlier: Amounts = dict.fromkeys(reserved, 0)
         self.succeeded: bool | None = None
         self.expires_at: datetime | None = None
-        self.is_recorded = False
-        self.log = ScopeLog()
-        # The totals that have been billed or given up on, or that `_records` will bill.
+        self.is_gone = False
+        # The totals that have been billed or given up on, and those that records have billed.
         self._covered: Amounts | None = None
-        self._records: list[Bill] = []
-        self._first_sent_at: str | None = None
+        self._recorded: Amounts = {}
+        self._record_key = self._first_sent_at = ""
 
     def totals(self) -> Amounts:
         used, earlier = self.used, self.earlier
@@ -41,70 +38,47 @@ class Tally:
             return {meter: max(held, earlier[meter]) for meter, held in self.reserved.items()}
         return {meter: earlier[meter] + used.get(meter, 0) for meter in self.reserved}
 
-    def owes(self) -> bool:
-        return bool(self._records) or self.totals() != self._covered
+    def is_due(self, totals: Amounts) -> bool:
+        return self._covered is None or any(n > self._covered[m] for m, n in totals.items())
 
-    def due(self) -> list[Bill]:
-        totals = self.totals()
-        if totals != self._covered:
-            if not self.is_recorded:
-                return [self._bill("report", self.key, totals)]
-            rest = {meter: n - (self._covered or {})[meter] for meter, n in totals.items()}
-            self._record(str(uuid.uuid4()), rest, totals)
-        return self._records
+    def bill(self) -> Bill:
+        if not self._first_sent_at:
+            at = datetime.now(UTC)
+            # After a long suspension, the key may have been billed at its expiry and forgotten.
+            if self.used and self.expires_at and at - self.expires_at > timedelta(hours=1):
+                at = self.expires_at
+            self._first_sent_at = at.isoformat()
+        return Bill("report", self.workspace, self.key, self.totals(), self._first_sent_at)
 
-    def is_due(self, bill: Bill) -> bool:
-        if self.is_recorded or bill.call == "record":
-            return bill in self._records
-        return self._covered is None or any(n > self._covered[m] for m, n in bill.amounts.items())
+    def to_send(self, bill: Bill) -> Bill:
+        if not self.is_gone:
+            return bill
+        rest = {meter: n - self._recorded.get(meter, 0) for meter, n in bill.amounts.items()}
+        return replace(
+            bill, call="record", key=self._record_key or record_key(self.key), amounts=rest
+        )
 
-    def turn_to_records(self, bill: Bill, answer: Answer, *, if_missing: bool) -> bool:
-        """True if the answer says that the hold is gone, and with it all that was reported."""
-        # A restored cluster may lack the hold, and may since have voided or denied its key.
-        is_missing = answer.status in ("not_found", "conflict") and not answer.hold
-        is_gone = answer.hold == "released" or (is_missing and if_missing)
-        if bill.call != "report" or not is_gone or self.releases():
-            return False
-        self._record(record_key(self.key), bill.amounts, bill.amounts)
-        self.is_recorded = True
-        self.log.released(replace(bill, amounts=self.reserved))
-        return True
+    def to_log(self, bill: Bill) -> Bill:
+        """A hold that seemed missing may come back with a restore, so it must be asked first."""
+        return self.to_send(bill) if self._recorded else bill
 
     def conclude(self, bill: Bill, billed: Amounts) -> Bill | None:
         """Gives the bill for whatever was not billed."""
-        if bill.call == "record":
-            self._records = [each for each in self._records if each != bill]
-        else:
-            self._covered = bill.amounts
-        rest = {m: n for m, n in bill.amounts.items() if n > billed.get(m, 0)}
-        if rest and billed and bill.call == "record":
-            return replace(bill, key=str(uuid.uuid4()), amounts=rest)
-        return self.for_caller(bill) if rest else None
-
-    def for_caller(self, bill: Bill) -> Bill:
-        """A hold that seemed missing may come back with a restore, so it must be asked first."""
-        is_first_record = bill.key == record_key(self.key)
-        return replace(bill, call="report", key=self.key) if is_first_record else bill
+        self._covered, lost = bill.amounts, self.to_log(bill)
+        rest = {m: n for m, n in lost.amounts.items() if n > billed.get(m, 0)}
+        if self.is_gone and (billed or self._recorded):
+            self._recorded, self._record_key = bill.amounts, str(uuid.uuid4())
+        if self.is_gone and billed:
+            lost = replace(bill, call="record", key=str(uuid.uuid4()), amounts=rest)
+        return lost if rest else None
 
     def extended(self, answer: Answer) -> None:
         if answer.expires_at and self.expires_at:
             self.expires_at = max(self.expires_at, answer.expires_at)
 
     def releases(self) -> bool:
-        has_work = self.used or self.is_recorded or any(self.earlier.values())
+        has_work = self.used or self.is_gone or any(self.earlier.values())
         return self.succeeded is False and not has_work
-
-    def _record(self, key: str, amounts: Amounts, totals: Amounts) -> None:
-        self._records, self._covered = [*self._records, self._bill("record", key, amounts)], totals
-
-    def _bill(self, call: Literal["report", "record"], key: str, amounts: Amounts) -> Bill:
-        if self._first_sent_at is None:
-            at = datetime.now(UTC)
-            # After a long suspension, the key may have been billed at its expiry and forgotten.
-            if self.used and self.expires_at and at - self.expires_at > timedelta(hours=1):
-                at = self.expires_at
-            self._first_sent_at = at.isoformat()
-        return Bill(call, self.workspace, key, amounts, self._first_sent_at)
 
 
 def without_uncapped_meter(bill: Bill, answer: Answer) -> Bill | None:
