@@ -27,6 +27,7 @@ SERVERS = {
     "gevent": f"{GUNICORN} -k gevent".split(),
     "gevent after a fork": f"{GUNICORN} --preload -k gevent".split(),
     "gevent in place": ["-c", GEVENT],
+    "gevent with real threads": ["-c", GEVENT.replace("patch_all()", "patch_all(thread=False)")],
     "eventlet": ["-c", EVENTLET],
 }
 

@@ -93,6 +93,18 @@ assert finish(client.charge("parent", {ONE}))
     assert before == after != child
 
 
+@pytest.mark.parametrize("ending", ["client.close()", "del client"])
+def test_a_client_that_is_closed_or_dropped_keeps_no_thread(node: Node, ending: str) -> None:
+    node.run(f"""
+tallyhall._http.blocking_sender._IDLE_THREAD_SECONDS = 600
+client = tallyhall.Client(url)
+assert client.charge("w", {ONE}) and threading.active_count() > 1
+{ending}
+for thread in set(threading.enumerate()) - {{threading.main_thread()}}:
+    thread.join()
+""")
+
+
 def test_a_forked_process_leaves_a_hold_to_its_parent(node: Node) -> None:
     node.run(f"""
 with tallyhall.Client(url).reservation("w", {ONE}):

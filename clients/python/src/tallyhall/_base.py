@@ -3,6 +3,7 @@
 import os
 import ssl
 import uuid
+import weakref
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
@@ -89,6 +90,8 @@ class BaseClient(Calls[Result]):
             new_client = partial(httpx.Client, transport=transport, **self._httpx_settings())
             batcher, is_shared = Batcher(self._nodes), transport is not None
             senders = {place: BlockingSender(batcher, new_client, shares_transport=is_shared)}
+            ending = weakref.finalize(self, senders[place].end_threads)
+            ending.atexit = False  # type: ignore[misc]
             self._blocking_senders = senders
         return senders[place]
 

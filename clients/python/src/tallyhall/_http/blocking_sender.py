@@ -16,7 +16,8 @@ from tallyhall._batching.entry import Attempt
 from tallyhall._http.httpx_request import begin_response, httpx_request
 from tallyhall._threads import Inbox, start_daemon
 
-_IDLE_THREAD_SECONDS = 5.0
+# Below the 60 s after which common load balancers drop an idle connection.
+_IDLE_THREAD_SECONDS = 30.0
 _THREAD_NAME = "tallyhall-send"
 
 
@@ -45,6 +46,7 @@ class BlockingSender:
     """A caller only queues its attempt and waits, so it ends in time and holds no lock.
 
     One thread at a time owns the batcher. Each batch has a thread and an httpx client to itself.
+    The two stay together, since gevent's sockets cannot change threads.
     The callers and the windows bound the queue.
     """
 
@@ -54,7 +56,8 @@ class BlockingSender:
         self._batcher = batcher
         self._new_client = new_client
         self._shares_transport = shares_transport
-        self._idle: list[httpx.Client] = []
+        # A thread that is given None closes its connection and ends.
+        self._idle: list[Inbox[Batch | None]] = []
         self._events: Inbox[Callable[[], object]] = Inbox()
         self._dispatching = threading.Lock()
         self._closed = False
@@ -72,9 +75,15 @@ class BlockingSender:
         self._post(partial(self._add, attempts))
 
     def close(self) -> None:
+        self.end_threads()
+        if self._shares_transport:
+            self._new_client().close()
+
+    def end_threads(self) -> None:
         """Calls and blocks that began before still finish, each on a connection of its own."""
         self._closed = True
         self._close_idle()
+        self._events.put(lambda: None)
 
     def _add(self, attempts: list[Attempt]) -> None:
         for attempt in attempts:
@@ -88,7 +97,7 @@ class BlockingSender:
     def _dispatch(self, idle_seconds: float = _IDLE_THREAD_SECONDS) -> None:
         while self._events.items and self._dispatching.acquire(blocking=False):
             try:
-                while self._take_turn(idle_seconds):
+                while self._take_turn(0 if self._closed else idle_seconds):
                     pass
             finally:
                 self._dispatching.release()
@@ -101,28 +110,40 @@ class BlockingSender:
         for event in self._events.drain():
             event()
         while batch := self._batcher.take():
-            if not start_daemon(_THREAD_NAME, partial(self._transmit, batch)):
-                self._transmit(batch)
+            try:
+                self._idle.pop().put(batch)
+            except IndexError:
+                if not start_daemon(_THREAD_NAME, partial(self._serve, batch, stays=True)):
+                    self._serve(batch, stays=False)
         return True
 
-    def _transmit(self, batch: Batch) -> None:
-        error = None
-        try:
+    def _serve(self, batch: Batch | None, *, stays: bool) -> None:
+        client, inbox = None, Inbox[Batch | None]()
+        while batch:
+            error = None
             try:
-                client = self._idle.pop()
-            except IndexError:
-                client = self._new_client()
-            try:
+                client = client or self._new_client()
                 self._exchange(client, batch)
-            finally:
-                self._idle.append(client)
-        except Exception as failure:
-            error = failure
-        # What silenced one connection has probably silenced the idle ones too.
-        is_stale = isinstance(error, httpx.TimeoutException) and not self._shares_transport
-        if is_stale or (self._closed and not self._shares_transport):
-            self._close_idle()
-        self._post(partial(self._batcher.ended, batch, error))
+            except Exception as failure:
+                error = failure
+            # What silenced one connection has probably silenced the idle ones too.
+            if isinstance(error, httpx.TimeoutException):
+                self._close_idle()
+            if stays := stays and not self._closed:
+                self._idle.append(inbox)
+            self._post(partial(self._batcher.ended, batch, error))
+            batch = self._next_batch(inbox) if stays else None
+        if client and not self._shares_transport:
+            client.close()
+
+    def _next_batch(self, inbox: Inbox[Batch | None]) -> Batch | None:
+        if not inbox.wait(_IDLE_THREAD_SECONDS):
+            # If it is no longer listed, it is about to be given something.
+            with suppress(ValueError):
+                self._idle.remove(inbox)
+                return None
+            inbox.wait(math.inf)
+        return inbox.items.popleft()
 
     def _exchange(self, client: httpx.Client, batch: Batch) -> None:
         def check_time(step: str, _: object = None) -> None:
@@ -139,4 +160,4 @@ class BlockingSender:
     def _close_idle(self) -> None:
         with suppress(IndexError):
             while True:
-                self._idle.pop().close()
+                self._idle.pop().put(None)
