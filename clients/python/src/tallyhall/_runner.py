@@ -26,12 +26,15 @@ class Runner:
         self._timers: list[tuple[float, int, Callable[[], object]]] = []
         self._order = itertools.count()
         self._unsent: dict[Send, list[Attempt]] = defaultdict(list)
-        self._unfinished = 0
+        self._unfinished, self._wakes_at = 0, math.inf
         self._has_thread = threading.Lock()
 
-    def start(self, steps: Steps[object], send: Send) -> None:
-        """On a daemon thread, or the process could not begin to exit while a hold is open."""
-        self._inbox.put(partial(self._step, steps, send, None))
+    def start(self, steps: Steps[object], send: Send, by: float = 0) -> None:
+        """Begins them by that time on a daemon thread, which does not hold up an exit."""
+        self._inbox.items.append(partial(self._step, steps, send, None))
+        # Most scopes have ended when the thread next wakes, and then need no timer.
+        if self._wakes_at > by:
+            self._inbox.put(lambda: None)
         if not self._has_thread.locked():
             start_daemon("tallyhall-scopes", self._run_for_ever)
 
@@ -52,7 +55,8 @@ class Runner:
                 self._has_thread.release()
 
     def _take_turn(self) -> None:
-        self._inbox.wait(self._timers[0][0] - time.monotonic() if self._timers else math.inf)
+        self._wakes_at = self._timers[0][0] if self._timers else math.inf
+        self._inbox.wait(self._wakes_at - time.monotonic())
         for event in self._inbox.drain():
             event()
         now = time.monotonic()

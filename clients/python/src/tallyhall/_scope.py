@@ -86,7 +86,8 @@ class Scope:
             self._idle_at = max(self._idle_at, idle_at)
             if not self._is_kept:
                 unsettled.add(self)
-                background().start(self._keep(time.monotonic() + FIRST_REPORT_SECONDS), self.send)
+                look_at = time.monotonic() + FIRST_REPORT_SECONDS
+                background().start(self._keep(look_at), self.send, min(look_at, self._extend_at))
                 self._is_kept = True
 
     def end(self, *, succeeded: bool) -> None:
@@ -153,7 +154,7 @@ class Scope:
         tally = self.tally
         # A silent node must leave time to ask another before the hold expires.
         at_most = max(self._ttl / 3, _MIN_EXTENSION_SECONDS)
-        while True:
+        while tally.succeeded is None:
             yield min(look_at, self._extend_at) - time.monotonic()
             if tally.succeeded is not None:
                 return
