@@ -6,6 +6,7 @@ from it before it is needed.
 
 import os
 import signal
+import socket
 import sys
 import threading
 import time
@@ -17,9 +18,9 @@ from typing import Generic, TypeVar
 Item = TypeVar("Item")
 
 
-def runtime() -> tuple[int, object]:
+def runtime() -> tuple[object, ...]:
     """Changes with a fork or a patch for green threads, which spoil threads and sockets."""
-    return os.getpid(), threading.Lock
+    return os.getpid(), threading.Lock, socket.socket
 
 
 def are_green() -> bool:
