@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.api.Position;
 import io.tallyhall.cluster.admin.AdminReply.RangeInfo;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a hot range's leader must keep it, and when it must get help. */
 class HotLeaderTest {
   private static final Position HOME = Position.home(BusyFleet.HOT);
 
-  @Test
-  void aSmallDifferenceOrABriefOneMovesNothing() {
-    BusyFleet fleet = new BusyFleet(12, 1).rampUp().run(10);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8, 12})
+  void aSmallDifferenceOrABriefOneMovesNothing(int seed) {
+    BusyFleet fleet = new BusyFleet(12, seed).rampUp().run(10);
     TestNode leader = leader(fleet);
     fleet.capacity(aFollower(fleet)).slowness = 0.84;
     assertLedFor(10, leader, fleet);

@@ -46,8 +46,12 @@ final class Price {
     double[] all = sortedLatest(samples.size());
     double median = latest[latest.length / 2];
     double usual = all[all.length / 2];
-    if (!measured || latest[latest.length / 4] > STEP * price) {
+    double lasting = latest[latest.length / 4];
+    if (!measured) {
       price = median;
+    } else if (lasting > STEP * price) {
+      // A brief stall may have tipped it over the step, and must not set its height too.
+      price = lasting;
     } else if (STEP * Math.max(median, usual) < price || usual > STEP * price) {
       price = Math.max(median, usual);
     }
