@@ -41,7 +41,7 @@ public record Hello(int version, String token, @Nullable ClusterName cluster) {
     out.fixed64(MAGIC).varint(version).string(token);
     if (cluster != null) {
       // Without the flag, 0.5.0 would take a node that names no cluster for one of this cluster.
-      out.u8(CLUSTER_FOLLOWS).fixed64(cluster.id()).bool(true);
+      out.u8(CLUSTER_FOLLOWS).fixed64(cluster.id()).bool(true).varint(cluster.epoch());
     }
     Frames.end(out, start);
     return out.toArray();
@@ -63,7 +63,14 @@ public record Hello(int version, String token, @Nullable ClusterName cluster) {
       throw new MalformedException("the token is longer than " + MAX_TOKEN_LENGTH);
     }
     boolean named = in.remaining() > 1 + Long.BYTES && in.u8() == CLUSTER_FOLLOWS;
-    return new Hello(version, token, named ? new ClusterName(in.fixed64()) : null);
+    return new Hello(version, token, named ? readName(in) : null);
+  }
+
+  /** A node of 0.5.0 names no epoch. */
+  private static ClusterName readName(ByteReader in) {
+    long id = in.fixed64();
+    in.u8();
+    return new ClusterName(id, in.remaining() > 0 ? in.varint() : 0);
   }
 
   @Override

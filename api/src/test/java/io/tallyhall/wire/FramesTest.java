@@ -259,7 +259,7 @@ class FramesTest {
 
   @Test
   void aNodesHelloNamesItsCluster() {
-    Hello hello = new Hello(2, "", null).answerFrom(new ClusterName(0x1234));
+    Hello hello = new Hello(2, "", null).answerFrom(new ClusterName(0x1234, 0));
     byte[] frame = hello.toFrame();
     assertThat(HexFormat.of().formatHex(frame)).endsWith("020001000000000000123401");
     assertThat(Hello.read(frame, 4, frame.length - 4)).isEqualTo(hello);

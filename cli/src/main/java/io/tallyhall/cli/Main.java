@@ -34,6 +34,7 @@ import picocli.CommandLine.ScopeType;
       DevCommand.class,
       NodeCommand.class,
       InitCommand.class,
+      AdoptCommand.class,
       CredentialsCommand.class,
       LimitsCommand.class,
       WorkspaceCommands.Grant.class,

@@ -117,7 +117,8 @@ class BackupCommandsTest {
           .with("/usage/0/used", Integer.toString(replayed.size()))
           .with("/usage/0/limit", Long.toString(LIMIT));
       app.charge("hot", "rest", LIMIT - replayed.size()).expect(200, "allowed");
-      app.charge("hot", "more", 1).expect(429, "denied");
+      var denial = app.charge("hot", "more", 1).expect(429, "denied");
+      assertThat(denial.headers().firstValueAsLong("Tallyhall-Epoch").orElse(0)).isPositive();
       assertThat(run(fresh, "fresh", "backup " + backup).err()).contains("another cluster");
     }
   }

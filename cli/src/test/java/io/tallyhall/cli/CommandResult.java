@@ -11,13 +11,17 @@ import java.io.StringWriter;
 /** What one run of the command line came to. */
 record CommandResult(int code, String out, String err) {
   static CommandResult against(String url, String line) {
+    return of(line + " --url " + url);
+  }
+
+  static CommandResult of(String line) {
     StringWriter out = new StringWriter();
     StringWriter err = new StringWriter();
     int code =
         Main.commandLine()
             .setOut(new PrintWriter(out, true))
             .setErr(new PrintWriter(err, true))
-            .execute((line + " --url " + url).split(" "));
+            .execute(line.split(" "));
     return new CommandResult(code, out.toString(), err.toString());
   }
 

@@ -9,11 +9,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a client in one cluster, since an address that it has learned may pass to another. The
  * cluster is that of the first seed to name one. It changes only once every seed names the same
- * other one, as after a restore at the same addresses.
+ * other one, as after a restore at the same addresses. It never goes back to an earlier epoch.
  */
 final class ClusterPin {
   private final List<String> seeds;
-  private final Map<String, ClusterName> lastNamedBySeed = new HashMap<>();
+  private final Map<String, Long> lastNamedBySeed = new HashMap<>();
   private ClusterName pinned = ClusterName.NONE;
 
   ClusterPin(List<String> seeds) {
@@ -21,19 +21,22 @@ final class ClusterPin {
   }
 
   boolean isSet() {
-    return !pinned.equals(ClusterName.NONE);
+    return pinned.id() != 0;
   }
 
   /** Notes a node's hello, and says whether that has changed the cluster. */
   boolean hear(String address, @Nullable ClusterName named) {
-    if (named == null || named.equals(ClusterName.NONE) || !seeds.contains(address)) {
+    if (named == null || named.id() == 0) {
       return false;
     }
-    lastNamedBySeed.put(address, named);
+    if (seeds.contains(address)) {
+      lastNamedBySeed.put(address, named.id());
+    }
     boolean changes =
-        !named.equals(pinned)
-            && (!isSet() || seeds.stream().map(lastNamedBySeed::get).allMatch(named::equals));
-    if (changes) {
+        named.id() != pinned.id() && seeds.contains(address) && (!isSet() || allSeedsName(named));
+    if (named.epoch() < pinned.epoch()) {
+      return false;
+    } else if (changes || named.id() == pinned.id()) {
       pinned = named;
     }
     return changes;
@@ -43,11 +46,17 @@ final class ClusterPin {
   @Nullable String objectionTo(@Nullable ClusterName named) {
     if (named == null) {
       return "it runs a release before 0.5.0";
-    } else if (named.equals(ClusterName.NONE)) {
+    } else if (named.id() == 0) {
       return "it has not joined a cluster yet";
+    } else if (!isSet() || named.id() == pinned.id()) {
+      return null;
     }
-    return isSet() && !named.equals(pinned)
-        ? "it belongs to another cluster than this client first reached"
-        : null;
+    return named.epoch() < pinned.epoch()
+        ? "its cluster has an earlier epoch than this client has seen"
+        : "it belongs to another cluster than this client first reached";
+  }
+
+  private boolean allSeedsName(ClusterName named) {
+    return seeds.stream().map(lastNamedBySeed::get).allMatch(Long.valueOf(named.id())::equals);
   }
 }

@@ -7,8 +7,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ClusterPinTest {
-  private static final ClusterName LIVE = new ClusterName(1);
-  private static final ClusterName TRIAL = new ClusterName(2);
+  private static final ClusterName LIVE = new ClusterName(1, 0);
+  private static final ClusterName TRIAL = new ClusterName(2, 0);
 
   private final ClusterPin pin = new ClusterPin(List.of("a:1", "b:1"));
 
@@ -22,6 +22,19 @@ class ClusterPinTest {
     assertThat(pin.hear("a:1", TRIAL)).isTrue();
     assertThat(pin.objectionTo(LIVE)).contains("another cluster");
     assertThat(pin.objectionTo(TRIAL)).isNull();
+  }
+
+  @Test
+  void notEvenAllTheSeedsLeadBackToAnEarlierEpoch() {
+    var restored = new ClusterName(3, 0);
+    pin.hear("a:1", restored);
+    pin.hear("learned:1", new ClusterName(restored.id(), 7));
+
+    assertThat(pin.hear("a:1", LIVE) || pin.hear("b:1", LIVE)).isFalse();
+    assertThat(pin.objectionTo(LIVE)).contains("earlier epoch");
+    assertThat(pin.objectionTo(restored)).isNull();
+    var adopted = new ClusterName(4, 8);
+    assertThat(pin.hear("a:1", adopted) || pin.hear("b:1", adopted)).isTrue();
   }
 
   @Test

@@ -39,7 +39,7 @@ final class ScriptedNode implements Closeable {
   final AtomicBoolean forgetsConnection = new AtomicBoolean();
 
   private final Queue<Socket> forgotten = new ConcurrentLinkedQueue<>();
-  volatile ClusterName cluster = new ClusterName(1);
+  volatile ClusterName cluster = new ClusterName(1, 0);
 
   /** The leader that its routes name; itself if null. */
   volatile @Nullable ScriptedNode leader;

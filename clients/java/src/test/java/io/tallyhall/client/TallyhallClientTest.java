@@ -89,9 +89,9 @@ class TallyhallClientTest {
     try (var seed = new ScriptedNode(r -> ALLOWED);
         var stranger = new ScriptedNode(r -> ALLOWED);
         var client = new TallyhallClient(seed.settings())) {
-      seed.cluster = new ClusterName(1);
+      seed.cluster = new ClusterName(1, 0);
       seed.leader = stranger;
-      stranger.cluster = new ClusterName(2);
+      stranger.cluster = new ClusterName(2, 0);
       assertThat(client.charge("w", ONE).allowed()).isTrue();
       assertThat(stranger.frames).hasValue(0);
     }
@@ -103,9 +103,9 @@ class TallyhallClientTest {
     try (var seed = new ScriptedNode(r -> seen.incrementAndGet() == 2 ? null : ALLOWED);
         var added = new ScriptedNode(r -> ALLOWED);
         var client = new TallyhallClient(seed.settings())) {
-      seed.cluster = new ClusterName(1);
+      seed.cluster = new ClusterName(1, 0);
       assertThat(client.charge("w", ONE).allowed()).isTrue();
-      seed.cluster = new ClusterName(2);
+      seed.cluster = new ClusterName(2, 0);
       added.cluster = seed.cluster;
       seed.leader = added;
       assertThat(client.charge("w", ONE).allowed()).as("across a new hello").isTrue();

@@ -9,7 +9,7 @@ import io.tallyhall.cluster.clock.MajorityClock;
 import io.tallyhall.cluster.directory.KnownSettings;
 import io.tallyhall.cluster.directory.RestoreMark;
 import io.tallyhall.cluster.directory.SharedSettings;
-import io.tallyhall.cluster.identity.IdentityGuard;
+import io.tallyhall.cluster.identity.Identity;
 import io.tallyhall.cluster.identity.OnlyVoters;
 import io.tallyhall.cluster.load.ComingTraffic;
 import io.tallyhall.cluster.load.Load;
@@ -49,7 +49,7 @@ public final class Cluster implements ReplicaListener {
   private final ClusterSettings settings;
   private final NodeFile file;
   private final BaseServices base;
-  private final IdentityGuard identity;
+  private final Identity identity;
   private final OnlyVoters onlyVoters;
   private final JoinService joinService;
   private final InitCommand init;
@@ -57,16 +57,18 @@ public final class Cluster implements ReplicaListener {
   private final ComingTraffic coming;
   private Consumer<List<Route>> routeListener = _ -> {};
   private @Nullable MemberServices member;
+  private volatile long restoredAtMs;
 
   /** Blocks to read or make the node's identity. */
   public Cluster(ClusterSettings settings, Environment environment) throws IOException {
     this.settings = settings;
     this.file = NodeFile.open(environment, settings.profile());
     this.base = new BaseServices(environment, file.content().self(), file.content().settings());
+    restoredAtMs = RestoreMark.finishedAtMs(sharedSettings().values());
+    base.settings.watch(changed -> restoredAtMs = RestoreMark.finishedAtMs(changed.values()));
     List<String> seeds = settings.bootstrap().seeds();
     this.identity =
-        new IdentityGuard(
-            environment, base.book, base.transport, base.rpc, base.replicas, file, seeds);
+        new Identity(environment, base.book, base.transport, base.rpc, base.replicas, file, seeds);
     this.onlyVoters =
         new OnlyVoters(base.book, base.rpc, base.replicas, base.routes, file, identity::isMember);
     base.transport.confirmOnlyVotersBy(onlyVoters::confirms);
@@ -86,6 +88,12 @@ public final class Cluster implements ReplicaListener {
   public long id() {
     JoinResponse joined = file.content().admission();
     return joined == null ? 0 : joined.cluster();
+  }
+
+  /** Rises when the cluster is restored or adopted. Any thread may ask. */
+  public long epoch() {
+    JoinResponse joined = file.content().admission();
+    return restoredAtMs + (joined == null ? 0 : joined.adoptions().size());
   }
 
   public long selfId() {
@@ -142,6 +150,7 @@ public final class Cluster implements ReplicaListener {
   /** Founds, joins or resumes. The host must report to this listener. */
   public void start(ReplicaHost host, LocalRanges ranges) {
     base.agreedClock.limitJumps(new JumpLimit(settings.maxClockJumpMs(), ranges::latestStampMs));
+    base.transport.orderLivesBy(identity.begin(host, base.replicas));
     if (settings.moveIsVouchedFor()) {
       identity.vouchForMove();
     }
@@ -198,9 +207,6 @@ public final class Cluster implements ReplicaListener {
   /** A connection to a peer address was closed or could not be made. */
   public void connectionLost(ReplicaHost host, Network.Loss loss) {
     String peerAddress = loss.address();
-    if (loss.refused()) {
-      identity.connectionRefused(peerAddress);
-    }
     for (long peer : base.book.idsAt(peerAddress)) {
       base.book.suspect(peer);
       if (loss.expired()) {

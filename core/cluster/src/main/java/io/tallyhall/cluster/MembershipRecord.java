@@ -77,7 +77,8 @@ final class MembershipRecord {
             List.of(),
             contacts(List.of(book.selfId())),
             0,
-            large ? List.of(book.self()) : List.of())
+            large ? List.of(book.self()) : List.of(),
+            joined.adoptions())
         : null;
   }
 
@@ -100,7 +101,8 @@ final class MembershipRecord {
             toFound,
             contacts(alone ? peersAndEarlierContacts() : replicas.peers()),
             readiness.isFounded() ? 0 : joined.foundingRanges(),
-            book.members(directory.relays())),
+            book.members(directory.relays()),
+            joined.adoptions()),
         readiness.hasStarted() || file.content().settled(),
         alone,
         sharedSettings.current(),

@@ -320,9 +320,11 @@ class BootstrapTest {
     TestCluster cluster = TestCluster.ready(6);
     cluster.run(2_000);
     cluster.nodes.forEach(TestNode::kill);
+    cluster.node("n1").start();
     for (TestNode node : cluster.nodes.subList(1, 6)) {
       node.address = node.name + ":9";
       node.start();
+      cluster.run(1_000);
       cluster.admin(node, new AdminRequest.Vouch(node.name), AdminReply.Vouched.class);
     }
 

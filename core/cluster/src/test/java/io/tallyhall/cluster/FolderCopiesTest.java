@@ -83,9 +83,8 @@ class FolderCopiesTest {
   void copiesThatRanAsAClusterNeverEnterTheOriginalOne() {
     List<TestNode> copies = copiesOfANewCluster(3, 3, true);
     cluster.cutOff.addAll(copies);
-    copies.forEach(TestNode::start);
     cluster.run(15_000);
-    copies.forEach(this::vouchFor);
+    adopt(copies, "trial");
     cluster.await("the copies run", 60_000, () -> copies.stream().allMatch(TestNode::isReady));
     cluster.run(3_000);
     copies.forEach(TestNode::kill);
@@ -146,8 +145,6 @@ class FolderCopiesTest {
     TestNode copy = copiesOfANewCluster(3, 1, false).getFirst();
     cluster.cutOff.add(cluster.node("n1"));
     copy.start();
-    cluster.run(25_000);
-    assertThat(copy.isReady()).isFalse();
     cluster.await("the copy has moved in", 20_000, copy::isReady);
     copy.kill();
     for (String name : List.of("n2", "n3")) {
@@ -189,7 +186,8 @@ class FolderCopiesTest {
       cluster.nodes.forEach(TestNode::start);
       cluster.run(120_000);
       assertThat(cluster.groups()).isEmpty();
-      cluster.nodes.forEach(this::vouchFor);
+      assertThat(refusalOfVouchFor(cluster.node("n1"))).contains("tallyhall adopt");
+      adopt(cluster.nodes, "move" + port.substring(1));
       cluster.startAll().await("it is whole", 10_000, () -> cluster.isWhole(size < 3 ? 1 : 3));
     }
     cluster.run(3_000);
@@ -223,7 +221,7 @@ class FolderCopiesTest {
             cluster
                 .admin(copies.getFirst(), new AdminRequest.ReadStatus(), AdminReply.Failed.class)
                 .message())
-        .contains("tallyhall vouch n1");
+        .contains(copied >= Math.min(size, 3) ? "tallyhall adopt" : "tallyhall vouch n1");
     cluster.cutOff.clear();
     cluster.run(15_000);
     assertOnlyTheOriginalsCount(copies);
@@ -288,7 +286,7 @@ class FolderCopiesTest {
     cluster.silent.add(first.address);
     first.address = "n1-moved:1";
     first.start();
-    cluster.run(15_000);
+    cluster.run(2_000);
     second.kill();
     second.address = "n2-moved:1";
     useAsSeeds(cluster.nodes, cluster.nodes);
@@ -401,9 +399,8 @@ class FolderCopiesTest {
   void aTrialGivesWayOnceItCanReachTheLiveCluster() {
     List<TestNode> copies = copiesOfANewCluster(3, 3, true);
     cluster.cutOff.addAll(copies);
-    copies.forEach(TestNode::start);
     cluster.run(15_000);
-    copies.forEach(this::vouchFor);
+    adopt(copies, "trial");
     cluster.await("the copies run", 60_000, () -> copies.stream().allMatch(TestNode::isReady));
     cluster.run(3_000);
     cluster.cutOff.clear();
@@ -446,19 +443,21 @@ class FolderCopiesTest {
   void aVouchForAMoveOutlivesARestart() {
     cluster = TestCluster.ready(3);
     cluster.run(3_000);
-    for (TestNode node : cluster.nodes) {
+    List<TestNode> moving = cluster.nodes.subList(0, 2);
+    for (TestNode node : moving) {
       node.kill();
       cluster.silent.add(node.address);
       node.address = node.name + "-moved:1";
     }
     useAsSeeds(cluster.nodes, cluster.nodes);
-    cluster.nodes.forEach(TestNode::start);
+    moving.forEach(TestNode::start);
     cluster.run(20_000);
-    cluster.nodes.forEach(this::vouchFor);
+    vouchFor(moving.getFirst());
     cluster.run(2_000);
-    assertThat(cluster.nodes).noneMatch(TestNode::isReady);
+    assertThat(moving).noneMatch(TestNode::isReady);
 
-    cluster.nodes.forEach(TestNode::kill);
+    moving.getFirst().kill();
+    vouchFor(moving.getLast());
     cluster.startAll();
   }
 
@@ -467,6 +466,7 @@ class FolderCopiesTest {
   void originalsThatWereLeftBehindGainNothingFromSilence(boolean meetTheirSuccessors) {
     List<TestNode> moved = moveTheFirst(2, 3);
     List<TestNode> originals = cluster.nodes.subList(0, 2);
+    originals.forEach(old -> old.supervised = true);
     if (!meetTheirSuccessors) {
       originals.forEach(
           old -> moved.forEach(node -> cluster.severed.add(List.of(old.address, node.address))));
@@ -493,6 +493,10 @@ class FolderCopiesTest {
     cluster.run(60_000);
     assertThat(originals).noneMatch(TestNode::isReady);
 
+    // Or it would know that most of the disks are old, and wait for a salvage.
+    cluster.node("n3").kill();
+    cluster.node("n3").start();
+    cluster.run(5_000);
     originals.forEach(this::vouchFor);
     cluster.startAll().run(3_000);
     assertOnlyTheOriginalsCount(List.of());
@@ -533,11 +537,7 @@ class FolderCopiesTest {
     cluster.node("n1").start();
     cluster.run(10_000);
 
-    assertThat(
-            cluster
-                .admin(cluster.node("n1"), new AdminRequest.Vouch("n1"), AdminReply.Failed.class)
-                .message())
-        .contains("n1-copy:1");
+    assertThat(refusalOfVouchFor(cluster.node("n1"))).contains("n1-copy:1");
   }
 
   @ParameterizedTest
@@ -573,13 +573,29 @@ class FolderCopiesTest {
   }
 
   private void moveTo(List<TestNode> moved, boolean vouched) {
-    moved.forEach(TestNode::start);
-    if (vouched) {
-      cluster.run(1_000);
-      moved.forEach(this::vouchFor);
+    if (moved.size() == cluster.nodes.size()) {
+      adopt(moved, "move");
+    } else {
+      moved.forEach(TestNode::start);
+      if (vouched) {
+        cluster.run(5_000);
+        moved.forEach(this::vouchFor);
+      }
     }
     cluster.await("they have moved", 60_000, () -> moved.stream().allMatch(TestNode::isReady));
     cluster.run(3_000);
+  }
+
+  private static void adopt(List<TestNode> nodes, String name) {
+    nodes.forEach(TestNode::kill);
+    nodes.forEach(node -> node.adoptAs(name));
+    nodes.forEach(TestNode::start);
+  }
+
+  private String refusalOfVouchFor(TestNode node) {
+    return cluster
+        .admin(node, new AdminRequest.Vouch(node.name), AdminReply.Failed.class)
+        .message();
   }
 
   private void vouchFor(TestNode node) {

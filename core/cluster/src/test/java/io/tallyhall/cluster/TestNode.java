@@ -6,6 +6,8 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
 import io.tallyhall.cluster.directory.DirectoryState;
+import io.tallyhall.cluster.identity.DisplacedException;
+import io.tallyhall.cluster.membership.Adoption;
 import io.tallyhall.cluster.membership.BootstrapSettings;
 import io.tallyhall.cluster.messaging.RouteFinder;
 import io.tallyhall.cluster.net.CallNames;
@@ -18,6 +20,7 @@ import io.tallyhall.platform.Network;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.platform.fake.MemoryDisk;
+import io.tallyhall.platform.fake.MemoryNotes;
 import io.tallyhall.raft.RaftClock;
 import io.tallyhall.replication.ReplicationSettings;
 import io.tallyhall.replication.host.ReplicaHost;
@@ -42,6 +45,10 @@ final class TestNode implements Clock {
   String machine = "machine";
   BootstrapSettings bootstrap;
   MemoryDisk disk;
+
+  /** Null for a machine on which no start finds a boot note. */
+  MemoryNotes notes;
+
   long skewMillis;
   long bootNanos;
   long sendDelayNanos;
@@ -67,6 +74,8 @@ final class TestNode implements Clock {
 
   long handshakes;
   boolean unplugged;
+  boolean supervised;
+  int exits;
   long bytes;
   long cpuNanos;
 
@@ -116,6 +125,9 @@ final class TestNode implements Clock {
     Environment environment =
         new Environment(
             this, new Timers(this), world.random.split(), network, disk, workers(++run));
+    if (notes != null) {
+      environment = environment.withBootNotes(notes.at(address));
+    }
     Member profile =
         new Member(
             0, 0, name, name + ":3", name + ":2", address, zone, machine, format, retentionMs);
@@ -211,6 +223,14 @@ final class TestNode implements Clock {
     }
   }
 
+  void adoptAs(String move) {
+    try {
+      Adoption.of(disk, move);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   void wipe() {
     kill();
     disk = new MemoryDisk(world.random.split());
@@ -220,9 +240,27 @@ final class TestNode implements Clock {
   void input(Runnable action) {
     if (isUp()) {
       long before = world.cpuClock.getAsLong();
-      action.run();
+      if (!survives(action)) {
+        return;
+      }
       cpuNanos += world.cpuClock.getAsLong() - before;
       wakeAt(world.nanos() + 10_000);
+    }
+  }
+
+  /** A supervisor starts a displaced process again. */
+  private boolean survives(Runnable work) {
+    try {
+      work.run();
+      return true;
+    } catch (DisplacedException e) {
+      if (!supervised) {
+        throw e;
+      }
+      exits++;
+      kill();
+      start();
+      return false;
     }
   }
 
@@ -238,7 +276,9 @@ final class TestNode implements Clock {
       wakeNanos = Long.MAX_VALUE;
       long before = world.cpuClock.getAsLong();
       Timers timers = cluster.base().timers;
-      timers.runDue();
+      if (!survives(timers::runDue)) {
+        return;
+      }
       cluster.deliverLocally();
       host.flush();
       cluster.flush();

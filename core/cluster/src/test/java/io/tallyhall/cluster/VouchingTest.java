@@ -16,7 +16,6 @@ import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.admin.AdminRequest.FromCaller;
 import io.tallyhall.cluster.admin.AdminRequest.Vouch;
 import io.tallyhall.cluster.admin.AdminRequest.VouchAlone;
-import io.tallyhall.cluster.membership.BootstrapSettings;
 import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.platform.fake.MemoryDisk;
@@ -71,11 +70,12 @@ class VouchingTest {
 
   @Test
   void aVouchForAMoveThatWasHeldUpMissesALaterRun() {
-    TestCluster cluster = TestCluster.ready(1);
+    TestCluster cluster = TestCluster.ready(2);
+    cluster.run(2_000);
     TestNode moved = cluster.node("n1");
     moved.kill();
+    cluster.run(5_000);
     moved.address = "moved:1";
-    moved.bootstrap = new BootstrapSettings(List.of(), 0, 3, 4);
     moved.start();
     Vouch vouch = new Vouch("n1");
     AdminCaller heldUp = Callers.withTicket(cluster, moved, vouch);

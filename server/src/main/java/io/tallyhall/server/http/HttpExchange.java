@@ -278,6 +278,10 @@ final class HttpExchange implements Responder {
         if (refusal != null && !isUnconfirmed) {
           yield Responses.of(refusal);
         }
+        FullHttpResponse leftBehind = EpochHeader.refuse(head.headers(), epoch());
+        if (leftBehind != null) {
+          yield leftBehind;
+        }
         yield HttpUtil.getContentLength(head, 0L) > MAX_BODY_BYTES ? tooLarge() : null;
       }
     };
@@ -296,6 +300,7 @@ final class HttpExchange implements Responder {
       HttpUtil.setKeepAlive(start, keepsAlive());
       // Or nginx would hold every part back until the last.
       start.headers().set("x-accel-buffering", "no");
+      EpochHeader.tell(start.headers(), epoch());
       channel.write(start, channel.voidPromise());
     }
     channel.writeAndFlush(new DefaultHttpContent(part.content()), channel.voidPromise());
@@ -347,6 +352,7 @@ final class HttpExchange implements Responder {
         && !headers.contains(HttpHeaderNames.CONNECTION)) {
       headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
     }
+    EpochHeader.tell(headers, epoch());
     String resent = forwarded.resentMask();
     if (resent != null) {
       headers.set(RESENT_HEADER, resent);
@@ -358,6 +364,10 @@ final class HttpExchange implements Responder {
       response = first;
     }
     canGoOn.run();
+  }
+
+  private long epoch() {
+    return api.node.cluster().epoch();
   }
 
   /** HTTP/1.0, which nginx speaks by default, has none. */

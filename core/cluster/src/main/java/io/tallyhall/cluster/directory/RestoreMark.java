@@ -2,6 +2,7 @@ package io.tallyhall.cluster.directory;
 
 import java.util.HexFormat;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The shared settings that tell every node of a restore, even one without replicas. Each step has a
@@ -23,6 +24,19 @@ public enum RestoreMark {
   public static boolean isUnfinished(Map<String, String> settings) {
     return !settings.containsKey(FINISHED_KEY)
         && settings.keySet().stream().anyMatch(key -> key.startsWith(BEGUN_PREFIX));
+  }
+
+  /**
+   * When the cluster's restore finished, which is later than any epoch of the cluster that it
+   * replaces; 0 if there was none, or a node of 0.5.0 marked it.
+   */
+  public static long finishedAtMs(Map<String, String> settings) {
+    String value = settings.get(FINISHED_KEY);
+    return value == null || value.equals("yes") ? 0 : Long.parseLong(value);
+  }
+
+  public @Nullable String valueAt(long nowMs) {
+    return this == CANCELLED ? null : Long.toString(nowMs);
   }
 
   public String keyFor(long restore) {

@@ -1,7 +1,5 @@
 package io.tallyhall.cluster.identity;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.tallyhall.cluster.identity.RollCall.Answer;
 import io.tallyhall.cluster.identity.RollCall.Standing;
 import io.tallyhall.cluster.membership.NodeFile;
@@ -10,11 +8,7 @@ import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.PeerTransport;
 import io.tallyhall.cluster.net.Retry;
 import io.tallyhall.cluster.routes.LocalReplicas;
-import io.tallyhall.platform.Environment;
-import io.tallyhall.platform.Workers;
-import io.tallyhall.storage.DiskFailures;
-import io.tallyhall.storage.PieceFile;
-import java.io.IOException;
+import io.tallyhall.platform.Timers;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,139 +18,180 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells a folder that has moved from a copy of one. A node at a new address keeps out of its
- * cluster while it looks for its original, and goes on looking until it is ready. A copy marks its
- * folder, so that it cannot slip in later, while the original restarts.
+ * Lets a node take its identity's place from another address: after a move, or back from the node
+ * that displaced it. It goes in three steps.
  *
- * <p>An original that is not found may be running, since a firewall can refuse connections for it.
- * So the node enters only if the original is outvoted ({@link SettledVoters}), or on an operator's
- * word.
+ * <ol>
+ *   <li>It keeps out, and looks for the other process. A moved folder that finds it is a copy, and
+ *       is marked, so that it cannot slip in later, while the original restarts.
+ *   <li>If nobody hears the other, and enough voters that stay in place answer, it claims the
+ *       place.
+ *   <li>Once enough of those have taken the claim, and so no longer hear the other, it counts.
+ * </ol>
+ *
+ * Only the last step is needed for safety. An operator's word can stand in for the voters.
  */
 final class CopyCheck {
   private static final Logger LOG = LoggerFactory.getLogger(CopyCheck.class);
-  private static final String MARK = "copy";
-  private static final int ROUND_MILLIS = 1_000;
-  private static final int ROUNDS = 3;
+  private static final int ROUND_MILLIS = 500;
+  private static final int ROUNDS = 6;
 
   /** A silent seed may be a copy that is still starting. */
-  private static final int ROUNDS_WITH_A_SILENT_SEED = 10;
+  private static final int ROUNDS_WITH_A_SILENT_SEED = 20;
 
-  private static final long REMINDER_MILLIS = 30_000;
-  private static final int ROUNDS_PER_REMINDER = (int) (REMINDER_MILLIS / ROUND_MILLIS);
+  private static final int ROUNDS_PER_REMINDER = 60;
 
-  private static final Retry.Policy SAVE_POLL = Retry.Policy.every(10).within(1_000);
+  /** How long word of the other process stays fresh. */
+  private static final int ROUNDS_OF_WORD = 3;
 
-  private final Environment environment;
+  private final Timers timers;
   private final AddressBook book;
   private final PeerTransport transport;
   private final RollCall rollCall;
   private final NodeFile file;
+  private final CopyMark mark;
+  private final OwnLife life;
   private final LocalReplicas replicas;
-  private final SettledVoters settledVoters;
+  private final StayingVoters staying;
   private final List<String> seeds;
-  private final boolean marked;
-  private final Set<String> addresses = new TreeSet<>();
+
+  /** Where the other process may run. */
   private final Set<String> homes = new TreeSet<>();
+
   private final Set<String> answered = new HashSet<>();
   private Standing standing = Standing.EMPTY;
   private long cluster;
+  private long placeToClaim;
   private int rounds;
+  private int otherRunsUntilRound;
+  private int otherFoundInRound;
+  private boolean inRounds;
+  private boolean displaced;
   private boolean vouched;
-  private boolean accepted;
-  private int originalSeenInRound;
+  private boolean counts;
+  private boolean ending;
 
-  /** Blocks to look for the mark. */
   CopyCheck(
-      Environment environment,
+      Timers timers,
       AddressBook book,
       PeerTransport transport,
       RollCall rollCall,
       NodeFile file,
+      CopyMark mark,
+      OwnLife life,
       LocalReplicas replicas,
-      SettledVoters settledVoters,
-      List<String> seeds)
-      throws IOException {
-    this.environment = environment;
+      StayingVoters staying,
+      List<String> seeds) {
+    this.timers = timers;
     this.book = book;
     this.transport = transport;
     this.rollCall = rollCall;
     this.file = file;
-    this.vouched = file.content().vouched();
+    this.mark = mark;
+    this.life = life;
     this.replicas = replicas;
-    this.settledVoters = settledVoters;
+    this.staying = staying;
     this.seeds = seeds.stream().filter(seed -> !seed.equals(book.self().peer())).toList();
-    this.marked = environment.disk().list().contains(MARK);
-    if (marked && !file.content().hasMoved()) {
-      // In its original's place, it is an old disk like any other.
-      environment.disk().delete(MARK);
-    }
+    this.vouched = file.content().vouched();
+    this.displaced = file.content().displaced();
+    this.placeToClaim = book.self().place();
   }
 
   Standing standing() {
     return standing;
   }
 
+  /** Whether this node's replicas take part. */
+  boolean counts() {
+    return counts;
+  }
+
   long cluster() {
     return cluster;
   }
 
-  /** Enters the cluster, at once unless the node has moved. */
+  /** Enters the cluster, at once if the node is in its place. */
   void enter(long admittedTo) {
     cluster = admittedTo;
-    List<Member> others = file.content().others();
-    if (!file.content().hasMoved()) {
-      becomeMember();
-    } else if (marked) {
+    if (isInPlace()) {
+      standing = Standing.MEMBER;
+      beginToCount();
+    } else if (mark.wasFound()) {
       standDown("an earlier run found its original running");
     } else {
-      standing = Standing.CHECKING;
-      lookForOriginalAt(file.content().home());
-      addresses.addAll(seeds);
-      others.forEach(other -> addresses.add(other.peer()));
-      addresses.remove(book.self().peer());
-      round();
+      check();
     }
   }
 
   RollCall.@Nullable Move move() {
-    return file.content().holdsItsPlace() ? null : new RollCall.Move(vouched, needsVouchToReturn());
-  }
-
-  /** A peer judges the groups that it shares with this node, so none judges an only replica. */
-  private boolean needsVouchToReturn() {
-    return file.content().displaced()
-        && !vouched
-        && replicas.all().stream().anyMatch(view -> view.electors().equals(List.of(book.selfId())));
+    return isInPlace() ? null : new RollCall.Move(vouched);
   }
 
   /** The node is ready, so its move or return is over. */
   void settle() {
     vouched = false;
+    displaced = false;
     file.saveAsHome();
   }
 
-  boolean isVouchedFor() {
-    return vouched;
+  /** Whether a {@code vouch} for this node is about its place. */
+  boolean seeksItsPlace() {
+    return !counts && (standing == Standing.CHECKING || standing == Standing.MEMBER);
   }
 
-  /** Why the move waits for an operator to say that the original is gone; null if it does not. */
+  /** Why the node waits for an operator; null if it does not. */
   @Nullable String doubt() {
-    if (standing == Standing.COPY
-        || !file.content().hasMoved()
-        || rounds <= roundsNeeded()
-        || isOriginalRuledOut()) {
+    if (!seeksItsPlace() || rounds <= roundsNeeded() || (!otherRuns() && hasEnoughVoters())) {
       return null;
     }
-    return ("%1$s has moved from %2$s, and may still be running there behind a firewall. It waits until the"
-            + " directory and each of its ranges have a majority of running nodes that have not moved. If the"
-            + " original is gone for good, run `tallyhall vouch %1$s --url %3$s`")
-        .formatted(book.self().name(), String.join(" or ", homes), book.self().http());
+    String objection = objectionToVouch();
+    return objection != null
+        ? objection
+        : ("%1$s may be running at %2$s too. This one waits until the directory and each of its"
+                + " ranges have a majority of running nodes that have not moved. If the other is gone"
+                + " for good, run `tallyhall vouch %1$s --accept-loss --url %3$s`")
+            .formatted(book.self().name(), otherAddresses(), book.self().http());
   }
 
-  /** An operator states that the other run is gone for good. */
+  @Nullable String objectionToVouch() {
+    String name = book.self().name();
+    if (otherRuns()) {
+      return "%s still runs at %s; stop one of the two".formatted(name, otherAddresses());
+    } else if (!displaced && !vouched && !staying.anyAnswers()) {
+      return ("%s has moved from %s, and hears no node that has stayed in place. If one has, name it"
+              + " among this node's seeds. If all have moved, stop them, and run `tallyhall adopt` on each data folder")
+          .formatted(name, otherAddresses());
+    }
+    return null;
+  }
+
+  /** An operator states that the other process is gone for good. */
   void vouch() {
-    vouched = !file.content().holdsItsPlace();
+    vouched = !isInPlace();
     file.saveVouch();
+  }
+
+  void displacedBy(Member successor) {
+    homes.add(successor.peer());
+    displacedTo(successor.place());
+  }
+
+  /** A peer has this identity at that later place. */
+  void displacedTo(long place) {
+    mustReach(place);
+    if (standing != Standing.MEMBER || place <= book.self().place()) {
+      return;
+    }
+    boolean mustRestart = life.counts() || !life.isOrdered();
+    displaced = true;
+    vouched = false;
+    check();
+    if (mustRestart) {
+      restart();
+    } else {
+      LOG.error("Another node has taken this one's place, which waits until that has stopped");
+      file.saveAsDisplaced();
+    }
   }
 
   /** Makes this folder a copy of the one that runs as its identity at another address. */
@@ -165,136 +200,212 @@ final class CopyCheck {
       return;
     }
     // An only replica needs no peer to go on deciding.
-    boolean mayDecide = standing == Standing.MEMBER && replicas.anyHasOneVoter();
+    boolean mayDecide = counts && replicas.anyHasOneVoter();
     standDown(proof);
-    Runnable stopDeciding =
+    mark.write(
+        address,
+        proof,
         () -> {
           if (mayDecide) {
-            throw new DisplacedException(proof);
+            throw new DisplacedException(
+                "this data folder is a copy, and must decide nothing more: " + proof);
           }
-        };
-    Retry.run(
-        environment.timers(),
-        SAVE_POLL,
-        retry -> {
-          if (file.content().hasMoved()) {
-            mark(proof, stopDeciding);
-          } else {
-            file.saveHome(address);
-            retry.again();
-          }
-        },
-        stopDeciding);
+        });
+  }
+
+  private boolean isInPlace() {
+    return !displaced && !file.content().hasMoved();
+  }
+
+  private void check() {
+    keepOut(Standing.CHECKING);
+    rounds = 0;
+    otherRunsUntilRound = 0;
+    otherFoundInRound = 0;
+    staying.forgetAnswers();
+    if (file.content().hasMoved()) {
+      homes.add(file.content().home());
+    }
+    if (!inRounds) {
+      inRounds = true;
+      timers.after(0, this::round);
+    }
+  }
+
+  private void round() {
+    if (standing == Standing.COPY || isInPlace() || ending) {
+      inRounds = false;
+      return;
+    }
+    if (vouched) {
+      file.saveVouch();
+    } else if (displaced) {
+      file.saveAsDisplaced();
+    }
+    if (rounds++ >= roundsNeeded()
+        && standing == Standing.CHECKING
+        && !otherRuns()
+        && hasEnoughVoters()) {
+      claim();
+    }
+    countIfTaken();
+    if (rounds % ROUNDS_PER_REMINDER == ROUNDS_WITH_A_SILENT_SEED + 1 && doubt() != null) {
+      LOG.error("{}", doubt());
+    }
+    Set<String> addresses = new TreeSet<>(homes);
+    addresses.addAll(seeds);
+    file.content().others().forEach(other -> addresses.add(other.peer()));
+    staying.members().forEach(voter -> addresses.add(voter.peer()));
+    addresses.remove(book.self().peer());
+    for (String address : addresses) {
+      rollCall.ask(address, List.of(book.selfId()), null, answer -> hear(address, answer));
+    }
+    timers.after(ROUND_MILLIS, this::round);
   }
 
   private int roundsNeeded() {
     return answered.containsAll(seeds) ? ROUNDS : ROUNDS_WITH_A_SILENT_SEED;
   }
 
-  private void round() {
-    if (standing == Standing.COPY || (standing == Standing.MEMBER && !file.content().hasMoved())) {
-      return;
-    }
-    if (vouched) {
-      file.saveVouch();
-    }
-    if (rounds++ >= roundsNeeded() && standing == Standing.CHECKING && isOriginalRuledOut()) {
-      becomeMember();
-    }
-    if (rounds % ROUNDS_PER_REMINDER == ROUNDS_WITH_A_SILENT_SEED + 1 && doubt() != null) {
-      LOG.error("{}", doubt());
-    }
-    // Also after entering: each peer needs the majority when it comes to judge.
-    settledVoters.ask(book.selfId());
-    for (String address : addresses) {
-      rollCall.ask(
-          address,
-          List.of(book.selfId()),
-          null,
-          answer -> hear(address, answer),
-          () -> answered.add(address));
-    }
-    environment.timers().after(ROUND_MILLIS, this::round);
+  private boolean hasEnoughVoters() {
+    return vouched || staying.haveAnswered();
+  }
+
+  private boolean otherRuns() {
+    return rounds < otherRunsUntilRound;
   }
 
   private void hear(String address, Answer answer) {
     answered.add(address);
     Member there = answer.self();
-    if (standing == Standing.COPY || !file.content().hasMoved()) {
-      return;
-    }
-    boolean isOriginal = there.id() == book.selfId() && !there.peer().equals(book.self().peer());
-    if (answer.cluster() != cluster) {
+    if (standing == Standing.COPY || isInPlace()) {
       return;
     }
     if (answer.standing() == Standing.COPY) {
-      if (seeds.contains(address) && !address.equals(file.content().home())) {
+      if (!displaced
+          && answer.cluster() == cluster
+          && seeds.contains(address)
+          && !homes.contains(address)) {
         giveWayTo(address, "its seed %s is a copy too".formatted(address));
       }
-    } else if (isOriginal) {
-      originalAnswered(there);
+    } else if (there.id() == book.selfId()) {
+      if (!there.peer().equals(book.self().peer())) {
+        otherAnswered(answer);
+      }
+    } else if (answer.cluster() == cluster) {
+      hearWitness(address, answer);
+    }
+  }
+
+  private void hearWitness(String address, Answer witness) {
+    staying.hear(address, witness);
+    if (witness.hearsRival()) {
+      otherRunsUntilRound = rounds + ROUNDS_OF_WORD;
+    }
+    for (Member known : witness.known()) {
+      if (!known.peer().equals(book.self().peer())) {
+        // The other may have moved since this folder last ran.
+        homes.add(known.peer());
+      }
+      mustReach(known.place());
+    }
+    countIfTaken();
+  }
+
+  /** Once this node has claimed, a peer may have taken the claim. It gets some rounds to say so. */
+  private void otherAnswered(Answer other) {
+    String address = other.self().peer();
+    otherFoundInRound = otherFoundInRound == 0 ? rounds : otherFoundInRound;
+    if (displaced) {
+      if (other.standing() == Standing.MEMBER && other.cluster() == cluster) {
+        otherRunsUntilRound = rounds + ROUNDS_OF_WORD;
+      }
+    } else if (standing == Standing.CHECKING
+        || (!staying.anyHasTakenTheClaim() && rounds > otherFoundInRound + ROUNDS_OF_WORD)) {
+      giveWayTo(address, "its original runs at " + address);
+    }
+  }
+
+  private void mustReach(long place) {
+    placeToClaim = Math.max(placeToClaim, book.self().reaching(place).place());
+  }
+
+  private void claim() {
+    Member claimant = book.self().reaching(placeToClaim);
+    if (claimant.equals(book.self())) {
+      approach();
+    } else if (life.counts()) {
+      restart();
     } else {
-      settledVoters.learnFrom(address, answer);
-      accepted |= answer.isFromASettledMember() && answer.known().contains(book.self());
-      // The original may have moved since the copy was made.
-      answer.known().stream()
-          .map(Member::peer)
-          .filter(peer -> !peer.equals(book.self().peer()))
-          .forEach(this::lookForOriginalAt);
+      file.saveSelf(
+          claimant,
+          () -> {
+            book.revise(claimant);
+            life.update();
+            approach();
+          });
     }
   }
 
-  private void lookForOriginalAt(String address) {
-    homes.add(address);
-    addresses.add(address);
-  }
-
-  /**
-   * Once this node has entered, a peer may have accepted it, and the original then gives way. So
-   * the peers get a whole round to say so.
-   */
-  private void originalAnswered(Member original) {
-    originalSeenInRound = originalSeenInRound == 0 ? rounds : originalSeenInRound;
-    if (standing == Standing.CHECKING || (!accepted && rounds > originalSeenInRound + 1)) {
-      giveWayTo(original.peer(), "its original runs at " + original.peer());
+  private void approach() {
+    if (standing == Standing.CHECKING) {
+      standing = Standing.MEMBER;
+      transport.approach(cluster);
     }
   }
 
-  private boolean isOriginalRuledOut() {
-    return vouched || settledVoters.outvote(book.selfId());
+  private void countIfTaken() {
+    if (standing == Standing.MEMBER && !counts && (vouched || staying.haveTakenTheClaim())) {
+      beginToCount();
+    }
   }
 
-  private void becomeMember() {
-    standing = Standing.MEMBER;
+  private void beginToCount() {
+    counts = true;
     transport.enter(cluster);
   }
 
-  private void mark(String proof, Runnable done) {
-    environment
-        .workers()
-        .submit(
-            Workers.Lane.FLUSH,
-            () -> {
-              PieceFile.write(environment.disk(), MARK, proof.getBytes(UTF_8));
-              return proof;
-            },
-            _ -> done.run(),
-            failure -> {
-              DiskFailures.stopUnlessFull(failure);
-              LOG.warn("Could not mark this folder as a copy: {}", failure.toString());
-              done.run();
-            });
+  private void restart() {
+    ending = true;
+    life.end();
+    Runnable exit =
+        () -> {
+          throw new DisplacedException(
+              "another node has taken the place of %s; stop that one, and start this one again"
+                  .formatted(book.self().name()));
+        };
+    Retry.run(
+        timers,
+        CopyMark.SAVE_POLL,
+        retry -> {
+          if (file.content().displaced()) {
+            exit.run();
+          } else {
+            file.saveAsDisplaced();
+            retry.again();
+          }
+        },
+        exit);
+  }
+
+  private void keepOut(Standing as) {
+    standing = as;
+    counts = false;
+    transport.leave();
   }
 
   private void standDown(String proof) {
-    standing = Standing.COPY;
-    transport.enter(0);
+    keepOut(Standing.COPY);
     LOG.error(
         "This data folder is a copy of {}'s, and takes no part in the cluster: {}. To let it"
             + " replace an original that is gone for good, delete its file named {} and restart",
         book.self().name(),
         proof,
-        MARK);
-    environment.timers().after(REMINDER_MILLIS, () -> standDown(proof));
+        CopyMark.FILE);
+    timers.after(ROUNDS_PER_REMINDER * ROUND_MILLIS, () -> standDown(proof));
+  }
+
+  private String otherAddresses() {
+    return homes.isEmpty() ? "another address" : String.join(" or ", homes);
   }
 }

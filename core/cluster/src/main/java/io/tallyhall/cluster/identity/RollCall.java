@@ -4,7 +4,6 @@ import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
-import io.tallyhall.platform.Timers;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -27,6 +26,7 @@ final class RollCall {
    * @param move null if it has been ready since it last moved or was displaced
    * @param askersGroups if the asker asked about itself, the voters of each group here in which it
    *     votes
+   * @param hearsRival it hears the asker's identity at another address
    */
   record Answer(
       long cluster,
@@ -34,13 +34,10 @@ final class RollCall {
       Standing standing,
       List<Member> known,
       @Nullable Move move,
-      List<List<Long>> askersGroups) {
+      List<List<Long>> askersGroups,
+      boolean hearsRival) {
     boolean isFromASettledMember() {
       return standing == Standing.MEMBER && move == null;
-    }
-
-    boolean needsVouch() {
-      return move != null && move.needsVouch();
     }
   }
 
@@ -48,14 +45,13 @@ final class RollCall {
    * What a node that has moved knows of its original, or a displaced one of its successor.
    *
    * @param vouched an operator has said that the other is gone for good
-   * @param needsVouch it knows that the other cannot be outvoted, which its peers may not see
    */
-  record Move(boolean vouched, boolean needsVouch) {}
+  record Move(boolean vouched) {}
 
   enum Standing {
     /** It has not joined a cluster. */
     EMPTY,
-    /** It has moved, and is looking for its original. */
+    /** It has moved or was displaced, and is looking for the other process. */
     CHECKING,
     COPY,
     MEMBER
@@ -64,12 +60,10 @@ final class RollCall {
   private static final RpcMethod<Question, Answer> METHOD =
       new RpcMethod<>("roll-call", Question.class, Answer.class);
 
-  private final Timers timers;
   private final AddressBook book;
   private final RpcEndpoint rpc;
 
-  RollCall(Timers timers, AddressBook book, RpcEndpoint rpc) {
-    this.timers = timers;
+  RollCall(AddressBook book, RpcEndpoint rpc) {
     this.book = book;
     this.rpc = rpc;
   }
@@ -78,14 +72,8 @@ final class RollCall {
     rpc.serveGuests(METHOD, (_, question, reply) -> reply.accept(answer.apply(question)));
   }
 
-  /** Runs neither callback if the address is silent. Release 0.3.0 declines. */
-  void ask(
-      String address,
-      List<Long> ids,
-      @Nullable Member holder,
-      Consumer<Answer> answered,
-      Runnable declined) {
-    long deadline = timers.nowMillis() + TIMEOUT_MILLIS;
+  /** Does not run the callback if the address is silent. */
+  void ask(String address, List<Long> ids, @Nullable Member holder, Consumer<Answer> answered) {
     rpc.callAddress(
         address,
         METHOD,
@@ -94,8 +82,6 @@ final class RollCall {
         answer -> {
           if (answer != null) {
             answered.accept(answer);
-          } else if (timers.nowMillis() < deadline) {
-            declined.run();
           }
         });
   }

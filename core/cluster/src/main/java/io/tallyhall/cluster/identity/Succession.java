@@ -1,6 +1,5 @@
 package io.tallyhall.cluster.identity;
 
-import io.tallyhall.cluster.identity.RollCall.Standing;
 import io.tallyhall.cluster.membership.NodeFile;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
@@ -10,7 +9,6 @@ import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.platform.Timers;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a folder that a move has left behind. Its peers would refuse it, but not if they were left
@@ -49,12 +47,7 @@ final class Succession {
   private final LocalReplicas replicas;
   private final NodeFile file;
   private final CopyCheck own;
-
-  /** Its revision may rise later, when it hears of the successor from a peer. */
-  private final Member startedAs;
-
   private BooleanSupplier isReady = () -> false;
-  private @Nullable String successorHeardAt;
   private long watchedMillis;
   private long readyForMillis;
 
@@ -71,7 +64,6 @@ final class Succession {
     this.replicas = replicas;
     this.file = file;
     this.own = own;
-    this.startedAs = book.self();
     rpc.serveGuests(NOTIFY, (_, notice, reply) -> reply.accept(new Reply(goesOnDespite(notice))));
   }
 
@@ -81,11 +73,6 @@ final class Succession {
     if (!file.content().formerAddresses().isEmpty()) {
       timers.every(CALL_MILLIS, this::callFormerAddresses);
     }
-  }
-
-  /** Where a ready successor has last called this run from. */
-  @Nullable String successorHeardAt() {
-    return successorHeardAt;
   }
 
   private void watchReadiness() {
@@ -102,7 +89,7 @@ final class Succession {
       return;
     }
     for (String address : file.content().formerAddresses()) {
-      rpc.callAddress(
+      rpc.callAnyCluster(
           address,
           NOTIFY,
           new Notice(book.self(), file.content().others()),
@@ -117,10 +104,9 @@ final class Succession {
 
   private boolean goesOnDespite(Notice notice) {
     Member successor = notice.successor();
-    if (own.standing() != Standing.MEMBER || !isSucceededBy(successor)) {
+    if (!own.counts() || !successor.supersedes(book.self())) {
       return false;
     }
-    successorHeardAt = successor.peer();
     boolean sharesNoPeer = file.content().others().stream().noneMatch(notice::showsInPlace);
     if (readyForMillis >= ESTABLISHED_MILLIS && !wasFrozen()) {
       return sharesNoPeer;
@@ -130,12 +116,6 @@ final class Succession {
       own.giveWayTo(successor.peer(), "it was left behind by a move to " + successor.peer());
     }
     return false;
-  }
-
-  /** A displaced folder's revision may have risen in an earlier run. */
-  private boolean isSucceededBy(Member other) {
-    return other.supersedes(
-        file.content().displaced() ? startedAs.as(startedAs.id(), 0) : startedAs);
   }
 
   /** An only voter is held back by {@link OnlyVoters}. */

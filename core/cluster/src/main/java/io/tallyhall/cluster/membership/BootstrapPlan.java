@@ -111,7 +111,8 @@ record BootstrapPlan(
         founded,
         new RangePage(List.of(directory), members),
         ranges(),
-        large ? List.of(relay) : List.of());
+        large ? List.of(relay) : List.of(),
+        List.of());
   }
 
   private int ranges() {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param contacts the directory's descriptor, and the members that the node must be able to reach
  * @param foundingRanges how many ranges the directory lists once the founding is complete
  * @param relays the nodes to call the directory through, until it names others
+ * @param adoptions the name of each {@link Adoption} that has led to this cluster
  */
 public record JoinResponse(
     long cluster,
@@ -24,10 +25,16 @@ public record JoinResponse(
     List<RangeDescriptor> founded,
     RangePage contacts,
     int foundingRanges,
-    List<Member> relays) {
+    List<Member> relays,
+    List<String> adoptions) {
 
   JoinResponse withKind(ClusterKind settled) {
-    return new JoinResponse(cluster, settled, replicas, founded, contacts, foundingRanges, relays);
+    return new JoinResponse(
+        cluster, settled, replicas, founded, contacts, foundingRanges, relays, adoptions);
+  }
+
+  JoinResponse adoptedAs(long id, List<String> names) {
+    return new JoinResponse(id, kind, replicas, founded, contacts, foundingRanges, relays, names);
   }
 
   JoinResponse withContact(Member member) {
@@ -35,6 +42,6 @@ public record JoinResponse(
         members -> members.stream().map(old -> old.id() == member.id() ? member : old).toList();
     RangePage page = new RangePage(contacts.ranges(), replace.apply(contacts.members()));
     return new JoinResponse(
-        cluster, kind, replicas, founded, page, foundingRanges, replace.apply(relays));
+        cluster, kind, replicas, founded, page, foundingRanges, replace.apply(relays), adoptions);
   }
 }

@@ -38,7 +38,8 @@ public final class NodeFile {
    * @param alone whether it has the only replica of some group
    * @param home the peer address at which it was last ready, if it has another now; else empty
    * @param formerAddresses the last few peer addresses that it has left, oldest first
-   * @param vouched an operator has said, of this move, that the original is gone
+   * @param vouched an operator has said that the original is gone: of this move, or by an {@link
+   *     Adoption} of the next
    * @param displaced a peer has had a later run for this identity, and this one has not been ready
    *     since
    */
@@ -88,8 +89,12 @@ public final class NodeFile {
           settings,
           newHome,
           formerAddresses,
-          vouched && newHome.equals(home) && newSelf.peer().equals(self.peer()),
+          vouched && (!hasMoved() || (newHome.equals(home) && newSelf.peer().equals(self.peer()))),
           displaced);
+    }
+
+    Content adoptedBy(JoinResponse newAdmission) {
+      return with(self, newAdmission, home).withDoubts(true, false);
     }
 
     private Content withDoubts(boolean isVouched, boolean isDisplaced) {
@@ -187,6 +192,16 @@ public final class NodeFile {
     return file;
   }
 
+  /** Blocks. Null if the folder has no data. */
+  static @Nullable Content readAnyNode(Disk disk) throws IOException {
+    List<Content> copies = readCopies(disk);
+    if (copies.stream().map(copy -> copy.self().name()).distinct().count() > 1) {
+      throw new DamagedException("node-1 and node-2 name different nodes");
+    }
+    return NodeFileChoice.choose(
+        disk, copies, copies.isEmpty() ? "" : copies.getFirst().self().name());
+  }
+
   /** What is durable. */
   public Content content() {
     return content;
@@ -223,7 +238,7 @@ public final class NodeFile {
 
   /** Notes that the node is ready at its present address. Call it again, as with those below. */
   public void saveAsHome() {
-    if (!content.holdsItsPlace()) {
+    if (!content.holdsItsPlace() || content.vouched()) {
       save(
           content.with(content.self(), content.admission(), "").withDoubts(false, false), () -> {});
     }
@@ -250,14 +265,16 @@ public final class NodeFile {
     }
   }
 
-  /**
-   * Notes that a later run has this node's place, and the revision at which it asks for it back.
-   */
-  public void saveAsDisplaced(long revision, Runnable done) {
-    Member self = content.self().as(content.self().id(), revision);
-    save(
-        content.with(self, content.admission(), content.home()).withDoubts(content.vouched(), true),
-        done);
+  /** Notes that another process has taken this node's place. */
+  public void saveAsDisplaced() {
+    if (!content.displaced()) {
+      save(content.withDoubts(false, true), () -> {});
+    }
+  }
+
+  /** Takes a higher revision of this node's own details. */
+  public void saveSelf(Member self, Runnable done) {
+    save(content.with(self, content.admission(), content.home()), done);
   }
 
   /** Replaces a member's details, if the file has them. */
@@ -313,7 +330,7 @@ public final class NodeFile {
     return intact;
   }
 
-  private static Content write(Disk disk, Content content) throws IOException {
+  static Content write(Disk disk, Content content) throws IOException {
     for (String copy : COPIES) {
       PieceFile.write(disk, copy, RecordJson.write(content));
     }

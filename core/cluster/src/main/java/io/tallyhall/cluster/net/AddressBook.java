@@ -31,7 +31,6 @@ public final class AddressBook {
     long heardMillis = NEVER;
     long greetedMillis = NEVER;
     long seenExpiredMillis = NEVER;
-    long ownRevisionWhenFirstHeard;
     boolean suspect;
 
     Contact(Member member) {
@@ -81,12 +80,6 @@ public final class AddressBook {
 
   public void relocate(Member member) {
     put(member);
-  }
-
-  /** The revision that this node had when that one first addressed it; 0 if it has not yet. */
-  public long revisionWhenFirstHeard(long id) {
-    Contact contact = contacts.get(id);
-    return contact == null ? 0 : contact.ownRevisionWhenFirstHeard;
   }
 
   public boolean hasHeardAnybody() {
@@ -139,12 +132,13 @@ public final class AddressBook {
   public void learn(Collection<Member> members) {
     for (Member member : members) {
       Member known = member(member.id());
-      if (member.id() == self.id() || (known != null && known.revision() >= member.revision())) {
+      if (member.id() == self.id()) {
         continue;
       }
-      if (known == null || known.peer().equals(member.peer())) {
+      if (known == null
+          || (known.peer().equals(member.peer()) && known.revision() < member.revision())) {
         put(member);
-      } else {
+      } else if (member.supersedes(known)) {
         reported.accept(known, member);
       }
     }
@@ -193,9 +187,6 @@ public final class AddressBook {
     Contact contact = contacts.get(id);
     if (contact != null) {
       contact.heardMillis = clock.monotonicMillis();
-      if (contact.ownRevisionWhenFirstHeard == 0) {
-        contact.ownRevisionWhenFirstHeard = self.revision();
-      }
       contact.suspect = false;
     }
   }
@@ -230,7 +221,8 @@ public final class AddressBook {
       claimed.accept(known, sender);
       return false;
     }
-    put(sender);
+    // On an old disk it may not know of its own moves, which must still outrank its old addresses.
+    put(known == null ? sender : sender.reaching(known.place()));
     return true;
   }
 

@@ -31,6 +31,7 @@ public final class ClusterFormat {
 
   private final int newest;
   private final SequencedSet<Long> refused = new LinkedHashSet<>();
+  private Runnable risen = () -> {};
   private volatile int inUse = RELEASE_0_5;
 
   ClusterFormat(int newest) {
@@ -46,7 +47,14 @@ public final class ClusterFormat {
     if (version > inUse && version <= newest) {
       inUse = version;
       LOG.info("Every node reads format {}, so it is in use from now on", version);
+      risen.run();
     }
+  }
+
+  /** The listener runs now, and at each rise before anything is sent in the new format. */
+  public void watch(Runnable listener) {
+    risen = listener;
+    listener.run();
   }
 
   /** For a frame that does not introduce its sender. */

@@ -34,11 +34,20 @@ public record Member(
     return member == null ? "gone-" + Long.toHexString(id) : member.name();
   }
 
-  /**
-   * Whether this is the same identity at another address, which it did not have before that one.
-   */
+  /** Orders an identity's addresses: by the moves that led there, and then arbitrarily. */
+  public long place() {
+    return revision / REVISIONS_PER_MOVE << Integer.SIZE | PeerFrame.checksumOf(peer);
+  }
+
+  /** Whether this is the same identity at a later address. */
   public boolean supersedes(Member other) {
-    return id == other.id && !peer.equals(other.peer) && revision >= other.revision;
+    return id == other.id && !peer.equals(other.peer) && place() > other.place();
+  }
+
+  /** This node at a place that is no earlier than that one, and later unless it has its address. */
+  public Member reaching(long place) {
+    long moves = (place >> Integer.SIZE) + ((int) place == (int) place() ? 0 : 1);
+    return as(id, Math.max(revision, moves * REVISIONS_PER_MOVE + revision % REVISIONS_PER_MOVE));
   }
 
   public Member as(long newId, long newRevision) {

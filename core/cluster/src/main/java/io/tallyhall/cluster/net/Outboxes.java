@@ -41,6 +41,11 @@ final class Outboxes {
     PeerFrame.addPart(parts, topic, message, length);
   }
 
+  /** The node gets a frame in this turn, even one with no message. */
+  void touch(long node) {
+    byNode.computeIfAbsent(node, _ -> takeBuffer());
+  }
+
   void flush() {
     while (!byNode.isEmpty()) {
       long node = byNode.firstLongKey();

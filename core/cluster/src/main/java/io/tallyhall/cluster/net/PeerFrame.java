@@ -6,12 +6,13 @@ import io.tallyhall.platform.Peers;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The head of all that one node sends another on one lane in one turn. The messages follow it.
  *
  * <pre>
- * version:1 cluster:8 from:8 to:8 length:4 greeting (topic:1 length:4 message)*
+ * version:1 cluster:8 from:8 to:8 length:4 greeting stamp (topic:1 length:4 message)*
  * </pre>
  *
  * @param version the {@link ClusterFormat} in use; every version keeps the layout up to the
@@ -20,8 +21,10 @@ import java.util.zip.CRC32C;
  * @param to {@link Peers#NOBODY} for whoever has the address
  * @param greeting the sender's {@link Member}, or else the {@link #markOf mark} of its address;
  *     empty in place of that from a node of 0.5.0 that has yet to hear of format 5
+ * @param stamp from format 6, unless the frame is for whoever has the address
  */
-record PeerFrame(int version, long cluster, long from, long to, byte[] greeting) {
+record PeerFrame(
+    int version, long cluster, long from, long to, byte[] greeting, @Nullable LifeStamp stamp) {
   static final int PART_HEADER_BYTES = 1 + Integer.BYTES;
   private static final byte[] NO_GREETING = {};
 
@@ -35,9 +38,14 @@ record PeerFrame(int version, long cluster, long from, long to, byte[] greeting)
 
   /** Tells two runs of one identity apart. No member's JSON is this short. */
   static byte[] markOf(String peerAddress) {
+    return ByteBuffer.allocate(Integer.BYTES).putInt((int) checksumOf(peerAddress)).array();
+  }
+
+  /** It has 32 bits. */
+  static long checksumOf(String peerAddress) {
     var checksum = new CRC32C();
     checksum.update(peerAddress.getBytes(StandardCharsets.UTF_8));
-    return ByteBuffer.allocate(Integer.BYTES).putInt((int) checksum.getValue()).array();
+    return checksum.getValue();
   }
 
   boolean introducesSender() {
@@ -52,32 +60,42 @@ record PeerFrame(int version, long cluster, long from, long to, byte[] greeting)
     parts.raw(message, 0, length);
   }
 
+  static boolean hasStamp(int version, long to) {
+    return version >= ClusterFormat.RELEASE_0_6 && to != Peers.NOBODY;
+  }
+
   byte[] encode(ByteWriter parts) {
-    return ByteBuffer.allocate(HEADER_BYTES + greeting.length + parts.size())
-        .put((byte) version)
-        .putLong(cluster)
-        .putLong(from)
-        .putLong(to)
-        .putInt(greeting.length)
-        .put(greeting)
-        .put(parts.array(), 0, parts.size())
-        .array();
+    ByteBuffer out = ByteBuffer.allocate(partsOffset() + parts.size());
+    out.put((byte) version).putLong(cluster).putLong(from).putLong(to);
+    out.putInt(greeting.length).put(greeting);
+    if (stamp != null) {
+      stamp.write(out);
+    }
+    return out.put(parts.array(), 0, parts.size()).array();
+  }
+
+  int partsOffset() {
+    return HEADER_BYTES + greeting.length + (stamp == null ? 0 : stamp.bytes());
   }
 
   /** Also checks the parts' bounds, so that none is acted on unless all are whole. */
   static PeerFrame decode(byte[] bytes) {
     check(bytes.length >= HEADER_BYTES, "a frame is shorter than its header");
     ByteBuffer in = ByteBuffer.wrap(bytes);
-    PeerFrame frame =
-        new PeerFrame(
-            Byte.toUnsignedInt(in.get()), in.getLong(), in.getLong(), in.getLong(), greeting(in));
+    int version = Byte.toUnsignedInt(in.get());
+    long cluster = in.getLong();
+    long from = in.getLong();
+    long to = in.getLong();
+    byte[] greeting = greeting(in);
+    LifeStamp stamp = hasStamp(version, to) ? LifeStamp.read(in) : null;
+    var frame = new PeerFrame(version, cluster, from, to, greeting, stamp);
     frame.readParts(bytes, (_, _, _) -> {});
     return frame;
   }
 
   /** {@code bytes} are those that this was decoded from. */
   void readParts(byte[] bytes, PartReader reader) {
-    ByteBuffer in = ByteBuffer.wrap(bytes).position(HEADER_BYTES + greeting.length);
+    ByteBuffer in = ByteBuffer.wrap(bytes).position(partsOffset());
     while (in.hasRemaining()) {
       int topic = in.get();
       check(topic >= 0 && topic < TOPICS.length, "a frame has an unknown topic");

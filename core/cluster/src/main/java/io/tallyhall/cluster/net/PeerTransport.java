@@ -1,7 +1,10 @@
 package io.tallyhall.cluster.net;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.cluster.net.LifeOrder.Trust;
 import io.tallyhall.platform.Network;
 import io.tallyhall.platform.Peers;
 import java.util.ArrayDeque;
@@ -11,6 +14,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,7 +22,8 @@ import org.slf4j.LoggerFactory;
  * {@link Peers} over a {@link Network}. A frame names its cluster and its addressee, so a new
  * identity at an old address, or a node of another cluster, never acts on it. About once a second a
  * frame also introduces its sender, which is how addresses spread; the others carry a mark of its
- * address. A sender at another address than the known one is only a guest.
+ * address. A sender at another address than the known one is only a guest, and one of an earlier
+ * life is not heard ({@link LifeOrder}).
  */
 public final class PeerTransport implements Peers {
   private static final long NO_CLUSTER = 0;
@@ -30,7 +35,7 @@ public final class PeerTransport implements Peers {
 
   /** Takes what was sent to this address and not to an identity. */
   interface GuestListener {
-    void receive(Member sender, byte[] message);
+    void receive(Member sender, byte[] message, boolean ofAnotherCluster);
   }
 
   private final Network network;
@@ -43,12 +48,14 @@ public final class PeerTransport implements Peers {
   private final Outboxes bulk =
       new Outboxes((node, parts) -> transmit(node, Network.Lane.BULK, parts));
   private final Queue<Runnable> toSelf = new ArrayDeque<>();
-  private GuestListener guests = (_, _) -> {};
+  private GuestListener guests = (_, _, _) -> {};
+  private @Nullable LifeOrder lives;
   private ObjLongConsumer<Member> sightings = (_, _) -> {};
   private Member introduced;
   private byte[] greeting;
   private LongPredicate onlyVoters = _ -> true;
   private long cluster;
+  private boolean replicates;
   private long dropped;
 
   public PeerTransport(Network network, AddressBook book) {
@@ -79,9 +86,26 @@ public final class PeerTransport implements Peers {
     return book.nameOf(node);
   }
 
-  /** With 0, it is out again: it sends and takes only guests' frames. */
+  /** Call before the first frame. */
+  public void orderLivesBy(LifeOrder order) {
+    lives = order;
+  }
+
+  /** From now on this node's replicas hear their peers too. */
   public void enter(long admittedTo) {
     cluster = admittedTo;
+    replicates = true;
+  }
+
+  /** The node's peers hear it and may accept its address, but its replicas hear nothing yet. */
+  public void approach(long admittedTo) {
+    cluster = admittedTo;
+    replicates = false;
+  }
+
+  /** From now on it sends and takes only guests' frames. */
+  public void leave() {
+    approach(NO_CLUSTER);
   }
 
   @Override
@@ -127,16 +151,18 @@ public final class PeerTransport implements Peers {
     (bulky ? bulk : urgent).add(node, topic, buffer, length);
   }
 
-  void sendAsGuest(String address, byte[] message) {
+  /** A node of any cluster takes a stranger's frame. */
+  void sendAsGuest(String address, byte[] message, boolean asAStranger) {
     if (address.equals(book.self().peer())) {
-      toSelf.add(() -> guests.receive(book.self(), message));
+      toSelf.add(() -> guests.receive(book.self(), message, false));
     } else {
       var parts = new ByteWriter();
       PeerFrame.addPart(parts, Topic.CLUSTER, message, message.length);
+      long from = asAStranger ? NO_CLUSTER : cluster;
       network.send(
           address,
           Network.Lane.URGENT,
-          new PeerFrame(format.inUse(), cluster, self(), NOBODY, greeting()).encode(parts));
+          new PeerFrame(format.inUse(), from, self(), NOBODY, greeting(), null).encode(parts));
     }
   }
 
@@ -170,7 +196,11 @@ public final class PeerTransport implements Peers {
         frame.introducesSender() ? RecordJson.read(frame.greeting(), Member.class) : null;
     boolean ours = cluster != NO_CLUSTER && frame.cluster() == cluster;
     if (!ours && cluster != NO_CLUSTER && frame.cluster() != NO_CLUSTER) {
-      drop("it comes from another cluster");
+      if (sender != null && frame.to() == NOBODY) {
+        receiveAsGuest(sender, frame, bytes, true);
+      } else {
+        drop("it comes from another cluster");
+      }
       return;
     }
     if (sender == null
@@ -189,15 +219,40 @@ public final class PeerTransport implements Peers {
       sightings.accept(sender, frame.to());
     }
     if (fromAMember && frame.to() == self()) {
-      book.heard(frame.from());
-      frame.readParts(
-          bytes, (topic, offset, length) -> deliver(frame.from(), topic, bytes, offset, length));
+      receiveFromMember(frame, bytes);
     } else if (sender != null && frame.to() == NOBODY) {
-      frame.readParts(
-          bytes,
-          (_, offset, length) ->
-              guests.receive(sender, Arrays.copyOfRange(bytes, offset, offset + length)));
+      receiveAsGuest(sender, frame, bytes, false);
     }
+  }
+
+  private void receiveFromMember(PeerFrame frame, byte[] bytes) {
+    long from = frame.from();
+    Trust trust = requireNonNull(lives).judge(from, frame.stamp());
+    boolean inStep = trust == Trust.CALLS || trust == Trust.EVERYTHING;
+    if (inStep) {
+      book.heard(from);
+    } else if (frame.partsOffset() < bytes.length) {
+      urgent.touch(from);
+    }
+    if (trust == Trust.NOTHING) {
+      drop("it may come from an earlier life of " + nameOf(from));
+      return;
+    }
+    boolean takesAll = replicates && trust == Trust.EVERYTHING;
+    frame.readParts(
+        bytes,
+        (topic, offset, length) -> {
+          if (takesAll || topic == Topic.CLUSTER || topic == Topic.RANGE_MESSAGE) {
+            deliver(from, topic, bytes, offset, length);
+          }
+        });
+  }
+
+  private void receiveAsGuest(Member sender, PeerFrame frame, byte[] bytes, boolean isForeign) {
+    frame.readParts(
+        bytes,
+        (_, offset, length) ->
+            guests.receive(sender, Arrays.copyOfRange(bytes, offset, offset + length), isForeign));
   }
 
   private byte[] greeting() {
@@ -219,10 +274,13 @@ public final class PeerTransport implements Peers {
     Member to = book.member(node);
     if (to != null && cluster != NO_CLUSTER) {
       byte[] hello = book.takeGreetingTurn(node, GREETING_MILLIS) ? greeting() : addressMark;
+      int version = format.inUse();
+      LifeStamp stamp =
+          PeerFrame.hasStamp(version, node) ? requireNonNull(lives).stampFor(node) : null;
       network.send(
           to.peer(),
           lane,
-          new PeerFrame(format.inUse(), cluster, self(), node, hello).encode(parts));
+          new PeerFrame(version, cluster, self(), node, hello, stamp).encode(parts));
     }
   }
 

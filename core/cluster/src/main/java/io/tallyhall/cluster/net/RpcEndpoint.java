@@ -28,6 +28,13 @@ public final class RpcEndpoint {
     void handle(Caller caller, Q question, Consumer<@Nullable R> reply);
   }
 
+  private enum Standing {
+    MEMBER,
+    GUEST,
+    /** It may only reply. */
+    FOREIGN
+  }
+
   private static final RpcMethod<RpcMethod.Nothing, RpcMethod.Nothing> PING =
       new RpcMethod<>("ping", RpcMethod.Nothing.class, RpcMethod.Nothing.class);
   private static final byte[] NO_REPLY = {};
@@ -54,11 +61,17 @@ public final class RpcEndpoint {
         Peers.Topic.CLUSTER,
         (from, message) ->
             receive(
-                from, message, false, reply -> transport.send(from, Peers.Topic.CLUSTER, reply)));
+                from,
+                message,
+                Standing.MEMBER,
+                reply -> transport.send(from, Peers.Topic.CLUSTER, reply)));
     transport.listenToGuests(
-        (sender, message) ->
+        (sender, message, ofAnotherCluster) ->
             receive(
-                sender.id(), message, true, reply -> transport.sendAsGuest(sender.peer(), reply)));
+                sender.id(),
+                message,
+                ofAnotherCluster ? Standing.FOREIGN : Standing.GUEST,
+                reply -> transport.sendAsGuest(sender.peer(), reply, false)));
     serve(PING, Function.identity());
   }
 
@@ -116,7 +129,18 @@ public final class RpcEndpoint {
       long timeoutMillis,
       Consumer<@Nullable R> done) {
     long id = await(Peers.NOBODY, method, timeoutMillis, done);
-    transport.sendAsGuest(address, encode(id, method.name(), 0, RecordJson.write(question)));
+    transport.sendAsGuest(address, encode(id, method.name(), 0, RecordJson.write(question)), false);
+  }
+
+  /** As {@link #callAddress}, and a node of another cluster answers too. */
+  public <Q, R> void callAnyCluster(
+      String address,
+      RpcMethod<Q, R> method,
+      Q question,
+      long timeoutMillis,
+      Consumer<@Nullable R> done) {
+    long id = await(Peers.NOBODY, method, timeoutMillis, done);
+    transport.sendAsGuest(address, encode(id, method.name(), 0, RecordJson.write(question)), true);
   }
 
   /** A wait that includes a round trip to that node, given as for a near one. */
@@ -179,7 +203,7 @@ public final class RpcEndpoint {
     return id;
   }
 
-  private void receive(long from, byte[] message, boolean guest, Consumer<byte[]> sendBack) {
+  private void receive(long from, byte[] message, Standing standing, Consumer<byte[]> sendBack) {
     ByteReader in = new ByteReader(message);
     long id = in.fixed64();
     String name = in.string();
@@ -188,10 +212,12 @@ public final class RpcEndpoint {
     if (name.equals(REPLY)) {
       waiting.getOrDefault(id, _ -> {}).accept(body);
       return;
+    } else if (standing == Standing.FOREIGN) {
+      return;
     }
     Consumer<byte[]> reply = answer -> sendBack.accept(encode(id, REPLY, 0, answer));
     Handler<byte[], byte[]> handler = handlers.get(name);
-    if (handler == null || (guest && !openToGuests.contains(name))) {
+    if (handler == null || (standing == Standing.GUEST && !openToGuests.contains(name))) {
       reply.accept(NO_REPLY);
     } else {
       handler.handle(new Caller(from, hops), body, reply);

@@ -16,7 +16,7 @@ class NodeFileSyncTest {
     NodeFile file = NodeFile.open(machine.environment(), profile);
 
     machine.disk().failNextSync();
-    file.saveAsDisplaced(2, () -> {});
+    file.saveAsDisplaced();
 
     assertThatThrownBy(machine.workers()::runAll).isInstanceOf(UncheckedIOException.class);
   }

@@ -8,6 +8,8 @@ import io.tallyhall.platform.inmemory.ManualClock;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class PeerTransportTest {
@@ -97,7 +99,16 @@ class PeerTransportTest {
     assertThat(received).hasSize(1);
     lastBook.relocate(
         new Member(
-            1, 2, "n1", "http", "binary", "elsewhere", "zone", "host", ClusterFormat.NEWEST, 0));
+            1,
+            1 << 17,
+            "n1",
+            "http",
+            "binary",
+            "elsewhere",
+            "zone",
+            "host",
+            ClusterFormat.NEWEST,
+            0));
     receiver.receive(ungreeted);
     assertThat(received).hasSize(1);
   }
@@ -144,6 +155,8 @@ class PeerTransportTest {
               frames.add(frame);
             },
             book);
+    links.orderLivesBy(
+        new LifeOrder(id, new SplittableRandom(id), new MemoryLives(), Set::of, _ -> {}));
     links.enter(cluster);
     links.listen(
         Peers.Topic.RAFT, (_, message) -> received.add(message.length == 0 ? 0 : (int) message[0]));

@@ -13,7 +13,6 @@ import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.cluster.Cluster;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
-import io.tallyhall.cluster.directory.RestoreMark;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.Ledger;
@@ -273,7 +272,11 @@ public final class BackupService {
   }
 
   private void mark(BackupRequest.Mark mark, Consumer<BackupReply> reply) {
-    String value = mark.step() == RestoreMark.CANCELLED ? null : "yes";
+    if (!cluster.agreedClock().isKnown()) {
+      reply.accept(busy(NO_TIME));
+      return;
+    }
+    String value = mark.step().valueAt(cluster.agreedClock().millis());
     cluster.admin(
         new AdminRequest.PutSetting(mark.step().keyFor(mark.restore()), value),
         answer ->

@@ -2,7 +2,6 @@ package io.tallyhall.replication.host;
 
 import io.tallyhall.platform.KnownLives;
 import io.tallyhall.replication.local.HostContext;
-import io.tallyhall.replication.local.LocalReplica;
 import io.tallyhall.replication.local.ReplicaRegistry;
 import io.tallyhall.replication.persistence.ReplicaLog;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.LifeKnown;
@@ -58,11 +57,8 @@ final class LoggedLives implements KnownLives {
       return;
     }
     keep(node, new Row(known, ticket));
-    for (LocalReplica replica : replicas.all()) {
-      if (replica.raft().isAsking()) {
-        replica.drive().voidAnswerOf(node);
-      }
-    }
+    // This wakes none, since those that ask take turns.
+    replicas.all().forEach(replica -> replica.raft().voidAnswerOf(node));
   }
 
   /** A disk that cannot write must not hold up a peer's restart. It costs the boot note instead. */

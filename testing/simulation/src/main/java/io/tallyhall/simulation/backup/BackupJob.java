@@ -30,6 +30,7 @@ public final class BackupJob {
   private long beganAt = SavedBackup.NO_EARLIER_BACKUP;
   private long earlierBeganAt = SavedBackup.NO_EARLIER_BACKUP;
   private List<BackupSummary.Salvaged> salvaged = List.of();
+  private int adoptionsBeforeFolder;
   private String failure = "";
 
   public BackupJob(World world, SimulatedCluster cluster) {
@@ -102,8 +103,7 @@ public final class BackupJob {
   /** Into the folder, or an empty one. Returns whether it finished. */
   public boolean salvage() {
     if (!holdsABackup() || random.chance(0.3)) {
-      folder = new MemoryDisk(random.random().split());
-      beganAt = SavedBackup.NO_EARLIER_BACKUP;
+      takeEmptyFolder();
     }
     return run(new SimulatedAccess(world, cluster), true);
   }
@@ -137,6 +137,12 @@ public final class BackupJob {
         && Math.abs(process.wallMillis() - world.epochMillis()) < RIGHT_WITHIN_MS;
   }
 
+  private void takeEmptyFolder() {
+    folder = new MemoryDisk(random.random().split());
+    beganAt = SavedBackup.NO_EARLIER_BACKUP;
+    adoptionsBeforeFolder = cluster.adoptions();
+  }
+
   private void rot() {
     folder.rot(random.chance(0.3) ? "backup" : "");
     beganAt = SavedBackup.NO_EARLIER_BACKUP;
@@ -144,6 +150,9 @@ public final class BackupJob {
   }
 
   private boolean run(SimulatedAccess access, boolean salvage) {
+    if (adoptionsBeforeFolder != cluster.adoptions()) {
+      takeEmptyFolder();
+    }
     long start = world.stamp();
     var options =
         new Backup.Options(random.scaleBetween(4 << 20, 256 << 20), salvage, start % 3 * HOUR_MS);

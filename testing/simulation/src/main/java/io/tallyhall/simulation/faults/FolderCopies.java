@@ -26,11 +26,8 @@ final class FolderCopies {
   /** By then a copy has given up waiting for its seeds, and a stopped holder has been replaced. */
   private static final long TAKEOVER = 15 * SECOND;
 
-  /** A returning node learns within this that a peer was just then accepting its copy. */
-  private static final long RETURN_RACE = 3 * SECOND;
-
-  /** By then a holder that is only silent would have been replaced. */
-  private static final long SILENT_TAKEOVER = 45 * SECOND;
+  /** A copy that is kept out must stay so for longer than any of its waits. */
+  private static final long LONG_WAIT = 45 * SECOND;
 
   private static final double CHANCE = 0.25;
 
@@ -71,6 +68,8 @@ final class FolderCopies {
       }
     } else if (faults.contains(Fault.NEW_ADDRESSES) && random.chance(CHANCE)) {
       moveMachines();
+    } else if (copies && running.size() > 2 && random.chance(2 * CHANCE)) {
+      new Twins(world, cluster, random, this::runUnderLoad).cloneAndDivide(victim);
     } else if (copies && random.chance(CHANCE)) {
       startCopyOutOfItsOriginalsReach(victim);
     } else {
@@ -103,9 +102,9 @@ final class FolderCopies {
     copies.values().forEach(copy -> world.after(random.between(0, SECOND), copy::start));
     runUnderLoad(random.between(3 * SECOND, TAKEOVER));
     victim.setReplaceable(down);
-    world.after(RETURN_RACE, () -> victim.setReplaceable(false));
     victim.start();
     restartBesideItsCopy(random.pick(originals), copies);
+    victim.setReplaceable(false);
     copies.forEach(
         (original, copy) -> {
           if (copy.isReady() && !(down && original.equals(victim))) {
@@ -128,11 +127,26 @@ final class FolderCopies {
     cluster.move(moving, refusing);
     moving.forEach(machine -> world.after(random.between(0, SECOND), machine::start));
     runUnderLoad(TAKEOVER);
-    if (refusing && leavesEveryMajority) {
+    if (leavesEveryMajority) {
       world.reached("a minority had to move unaided");
+    } else if (moving.stream().anyMatch(machine -> advises(machine, "tallyhall adopt"))) {
+      adoptAll();
     } else {
-      moving.forEach(this::vouchForMove);
+      for (Machine machine : moving) {
+        // Only a node that asks for it, since a vouch also ends other waits.
+        if (advises(machine, "tallyhall vouch")) {
+          world.reached("a move needed a vouch");
+          operator.ask(machine, new AdminRequest.Vouch(machine.name()), _ -> {});
+        }
+      }
     }
+  }
+
+  private void adoptAll() {
+    world.reached("a move needed an adoption");
+    cluster.stopAndAdopt();
+    running.forEach(machine -> world.after(random.between(0, SECOND), machine::start));
+    runUnderLoad(TAKEOVER);
   }
 
   private boolean leavesEveryMajority(int moving) {
@@ -143,18 +157,13 @@ final class FolderCopies {
             .allMatch(replica -> 2 * moving < replica.voters().size());
   }
 
-  /** Only a node that asks for it, since a vouch also ends other waits. */
-  private void vouchForMove(Machine machine) {
-    operator.ask(
-        machine,
-        new AdminRequest.ReadStatus(),
-        reply -> {
-          if (reply instanceof AdminReply.Failed failed
-              && failed.message().contains("tallyhall vouch")) {
-            world.reached("a move needed a vouch");
-            operator.ask(machine, new AdminRequest.Vouch(machine.name()), _ -> {});
-          }
-        });
+  private boolean advises(Machine machine, String command) {
+    List<AdminReply> replies = new ArrayList<>();
+    operator.ask(machine, new AdminRequest.ReadStatus(), replies::add);
+    world.runUntil(() -> !replies.isEmpty(), SECOND);
+    return replies.stream()
+        .anyMatch(
+            reply -> reply instanceof AdminReply.Failed why && why.message().contains(command));
   }
 
   /** Copies of a majority start on the far side of a partition, where their originals seem dead. */
@@ -188,7 +197,7 @@ final class FolderCopies {
 
   private void demandThatCopiesKeepOut(List<Machine> copies) {
     copies.forEach(Machine::start);
-    world.runFor(SILENT_TAKEOVER);
+    world.runFor(LONG_WAIT);
     runUnderLoad(2 * SECOND);
     for (Machine copy : copies) {
       if (copy.isReady()) {

@@ -4,6 +4,7 @@ import static io.tallyhall.simulation.world.World.MICRO;
 import static io.tallyhall.simulation.world.World.MILLI;
 
 import io.tallyhall.cluster.identity.DisplacedException;
+import io.tallyhall.cluster.membership.Adoption;
 import io.tallyhall.node.Node;
 import io.tallyhall.node.NodeSettings;
 import io.tallyhall.platform.BootNote;
@@ -206,6 +207,15 @@ public final class Machine {
   /** Only while no process runs. */
   public void replaceDisk(MemoryDisk replacement) {
     disk = replacement;
+  }
+
+  /** Only while no process runs. */
+  void adoptAs(String move) {
+    try {
+      Adoption.of(disk, move);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Makes these files as they are on the other disk, or absent as they are there. */

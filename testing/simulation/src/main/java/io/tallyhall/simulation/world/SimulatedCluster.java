@@ -34,6 +34,8 @@ public final class SimulatedCluster {
   private final RangeMessages rangeMessages = new RangeMessages();
   private final List<Machine> machines = new ArrayList<>();
   private final Map<String, Machine> byAddress = new TreeMap<>();
+  private final Map<List<String>, Machine> detours = new HashMap<>();
+  private int adoptions;
   private BiConsumer<FaultPoint, Machine> onFaultPoint = (_, _) -> {};
   Runnable beforeAProcessEnds = () -> {};
 
@@ -140,6 +142,20 @@ public final class SimulatedCluster {
     return twin;
   }
 
+  /**
+   * The same, at that one's peer address. Only those that it is {@link #leadTo led to} reach it.
+   */
+  public Machine cloneOf(Machine original) {
+    Machine clone = copyOf(original);
+    clone.setAddresses(clone.settings().binary(), original.settings().peer());
+    return clone;
+  }
+
+  /** From now on, what the sender sends to that machine's peer address gets to that machine. */
+  public void leadTo(Machine machine, Machine sender) {
+    detours.put(List.of(sender.name(), machine.settings().peer()), machine);
+  }
+
   /** Gives stopped machines new peer addresses. The old ones refuse connections, or are silent. */
   public void move(List<Machine> moving, boolean refusing) {
     Map<String, String> moves = new HashMap<>();
@@ -158,6 +174,16 @@ public final class SimulatedCluster {
       machine.setSeeds(
           machine.settings().seeds().stream().map(seed -> moves.getOrDefault(seed, seed)).toList());
     }
+  }
+
+  public void stopAndAdopt() {
+    adoptions++;
+    machinesInService().forEach(Machine::kill);
+    machinesInService().forEach(machine -> machine.adoptAs("move" + adoptions));
+  }
+
+  public int adoptions() {
+    return adoptions;
   }
 
   private void listen(Machine machine) {
@@ -280,7 +306,8 @@ public final class SimulatedCluster {
       if (lane == Network.Lane.BULK) {
         reached(FaultPoint.SNAPSHOT, sender);
       }
-      network.send(sender, at(address), lane, frame);
+      Machine detour = detours.isEmpty() ? null : detours.get(List.of(sender.name(), address));
+      network.send(sender, detour == null ? at(address) : detour, lane, frame);
     };
   }
 

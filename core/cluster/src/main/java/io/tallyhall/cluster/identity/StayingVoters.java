@@ -16,15 +16,18 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
- * When a node may be replaced unaided. It may be running behind a partition or a firewall, so each
- * of its groups, and the directory, needs a majority on this side, of voters that are not moving
- * themselves.
+ * Whether this node may take its identity's place unaided. The other process may be running behind
+ * a partition or a firewall, so each of its groups, and the directory, needs a majority on this
+ * side, of voters that are not moving themselves.
  */
-final class SettledVoters {
+final class StayingVoters {
   private record Voters(long group, long generation, List<Long> nodes) {}
+
+  private record Witness(Member member, boolean hasTakenTheClaim, long millis) {}
 
   private record Listed(List<Voters> groups) {}
 
@@ -34,13 +37,16 @@ final class SettledVoters {
 
   private static final int MAX_GROUPS_ASKED = 256;
 
+  /** Less than the other must be unheard for, or a witness that is cut off with it would count. */
+  private static final long FRESH_MILLIS = 2_000;
+
   private final RpcEndpoint rpc;
   private final Timers timers;
   private final AddressBook book;
   private final RollCall rollCall;
   private final LocalReplicas replicas;
   private final NodeFile file;
-  private final Map<Long, Long> answeredMillis = new HashMap<>();
+  private final Map<Long, Witness> witnesses = new HashMap<>();
   private final Map<Long, List<List<Long>>> ownGroupsByWitness = new HashMap<>();
 
   /** Where the witnesses have this node's fellow voters. The book takes no move on hearsay. */
@@ -49,7 +55,7 @@ final class SettledVoters {
   /** For the groups that have changed since this disk last ran. */
   private final Map<Long, Voters> laterVoters = new HashMap<>();
 
-  SettledVoters(
+  StayingVoters(
       Timers timers,
       AddressBook book,
       RpcEndpoint rpc,
@@ -74,55 +80,69 @@ final class SettledVoters {
         .toList();
   }
 
+  /** The other voters, where they were last known. */
+  Stream<Member> members() {
+    return fellows().flatMap(this::find);
+  }
+
   /** This node's disk may be older than some of its groups, and than its fellow voters' moves. */
-  void learnFrom(String address, RollCall.Answer witness) {
-    ownGroupsByWitness.put(witness.self().id(), witness.askersGroups());
-    List<Long> missing = othersBeside(book.selfId()).filter(id -> !isHere(id)).toList();
-    if (!missing.isEmpty()) {
-      askForLaterVoters(address, witness.self().id());
-      rollCall.ask(
-          address,
-          missing,
-          null,
-          answer ->
-              answer.known().forEach(one -> reported.merge(one.id(), one, SettledVoters::later)),
-          () -> {});
+  void hear(String address, RollCall.Answer answer) {
+    long id = answer.self().id();
+    boolean hasTakenTheClaim =
+        answer.known().stream().anyMatch(known -> known.place() == book.self().place());
+    if (answer.isFromASettledMember()) {
+      witnesses.put(id, new Witness(answer.self(), hasTakenTheClaim, timers.nowMillis()));
     }
+    ownGroupsByWitness.put(id, answer.askersGroups());
+    askForLaterVoters(address, id);
+    rollCall.ask(
+        address,
+        fellows().toList(),
+        null,
+        told -> told.known().forEach(one -> reported.merge(one.id(), one, StayingVoters::later)));
   }
 
-  /** Calls the voters that {@link #outvote} counts. */
-  void ask(long silent) {
-    answeredMillis
-        .values()
-        .removeIf(answered -> timers.nowMillis() - answered >= RollCall.TIMEOUT_MILLIS);
-    for (Member voter : othersBeside(silent).flatMap(this::find).toList()) {
-      rollCall.ask(
-          voter.peer(),
-          List.of(),
-          null,
-          answer -> {
-            if (answer.self().id() == voter.id() && answer.isFromASettledMember()) {
-              answeredMillis.put(voter.id(), timers.nowMillis());
-            }
-          },
-          () -> answeredMillis.put(voter.id(), timers.nowMillis()));
-    }
+  void forgetAnswers() {
+    witnesses.clear();
   }
 
-  /** By the recent answers to {@link #ask}. */
-  boolean outvote(long silent) {
-    return votersBeside(silent).allMatch(voters -> hasMajority(voters, silent));
+  boolean anyAnswers() {
+    return witnesses.keySet().stream().anyMatch(this::answers);
   }
 
-  private boolean hasMajority(List<Long> voters, long silent) {
-    return 2 * voters.stream().filter(id -> id != silent && isHere(id)).count() > voters.size();
+  boolean haveAnswered() {
+    return groups().allMatch(voters -> hasMajority(voters, this::answers));
+  }
+
+  boolean anyHasTakenTheClaim() {
+    return witnesses.keySet().stream().anyMatch(this::hasTakenTheClaim);
+  }
+
+  boolean haveTakenTheClaim() {
+    return groups().allMatch(voters -> hasMajority(voters, this::hasTakenTheClaim));
+  }
+
+  private static boolean hasMajority(List<Long> voters, LongPredicate counts) {
+    return 2 * voters.stream().filter(counts::test).count() > voters.size();
+  }
+
+  /** A folder that a move has left behind may not know it yet. */
+  private boolean answers(long voter) {
+    Witness witness = witnesses.get(voter);
+    return witness != null
+        && timers.nowMillis() - witness.millis() < FRESH_MILLIS
+        && find(voter).noneMatch(known -> known.supersedes(witness.member()));
+  }
+
+  private boolean hasTakenTheClaim(long voter) {
+    return answers(voter) && requireNonNull(witnesses.get(voter)).hasTakenTheClaim();
   }
 
   private void askForLaterVoters(String address, long witness) {
     List<Voters> lacking =
-        groupsBeside(book.selfId())
+        ownGroups()
             .filter(group -> group.nodes().contains(witness))
-            .filter(group -> !hasMajority(group.nodes(), book.selfId()))
+            .filter(group -> !hasMajority(group.nodes(), this::answers))
             .limit(MAX_GROUPS_ASKED)
             .toList();
     if (!lacking.isEmpty()) {
@@ -161,39 +181,27 @@ final class SettledVoters {
 
   private Stream<Member> find(long id) {
     return Stream.concat(Stream.ofNullable(book.member(id)), Stream.ofNullable(reported.get(id)))
-        .reduce(SettledVoters::later)
+        .reduce(StayingVoters::later)
         .stream();
   }
 
   private static Member later(Member known, Member other) {
-    return other.revision() > known.revision() ? other : known;
+    return other.place() > known.place() ? other : known;
   }
 
-  private Stream<Long> othersBeside(long node) {
-    return votersBeside(node)
-        .flatMap(List::stream)
-        .distinct()
-        .filter(id -> id != node && id != book.selfId());
+  private Stream<Long> fellows() {
+    return groups().flatMap(List::stream).distinct().filter(id -> id != book.selfId());
   }
 
-  private boolean isHere(long voter) {
-    if (voter == book.selfId()) {
-      return file.content().holdsItsPlace();
-    }
-    Long answered = answeredMillis.get(voter);
-    return answered != null && timers.nowMillis() - answered < RollCall.TIMEOUT_MILLIS;
+  /** The voters of each group that must have a majority. */
+  private Stream<List<Long>> groups() {
+    Stream<List<Long>> newer = ownGroupsByWitness.values().stream().flatMap(List::stream);
+    return Stream.concat(ownGroups().map(Voters::nodes), newer).distinct();
   }
 
-  private Stream<List<Long>> votersBeside(long node) {
-    Stream<List<Long>> newer =
-        node == book.selfId()
-            ? ownGroupsByWitness.values().stream().flatMap(List::stream)
-            : Stream.empty();
-    return Stream.concat(groupsBeside(node).map(Voters::nodes), newer).distinct();
-  }
-
-  /** The directory, and the groups here in which that node votes. */
-  private Stream<Voters> groupsBeside(long node) {
+  /** The directory, and the groups here in which this node votes. */
+  private Stream<Voters> ownGroups() {
+    long node = book.selfId();
     JoinResponse admission = requireNonNull(file.content().admission());
     Stream<Voters> directory =
         admission.contacts().ranges().stream()
@@ -201,7 +209,7 @@ final class SettledVoters {
     Stream<Voters> held =
         replicas.all().stream()
             .filter(view -> view.voters().contains(node))
-            .map(SettledVoters::votersOf);
+            .map(StayingVoters::votersOf);
     return Stream.concat(directory, held)
         .map(this::latest)
         .filter(group -> group.group() == Groups.DIRECTORY || group.nodes().contains(node));

@@ -1,0 +1,54 @@
+package io.tallyhall.cluster.membership;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tallyhall.cluster.membership.NodeFile.Content;
+import io.tallyhall.platform.Disk;
+import java.io.IOException;
+import java.util.List;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Makes a stopped node's folder part of a new cluster that continues its own. Folders of one
+ * cluster that are adopted under one name get the same id, and never mix with any other.
+ *
+ * @param node the name of the folder's node
+ * @param cluster the new id
+ * @param isRepeat the folder had been adopted under that name already
+ */
+public record Adoption(String node, long cluster, boolean isRepeat) {
+  private static final Pattern NAME = Pattern.compile("[a-z0-9][a-z0-9_.-]{0,63}");
+  private static final int MAX_ADOPTIONS = 1_000;
+
+  /** Blocks. The node may then start at any address, without a vouch. */
+  public static Adoption of(Disk disk, String name) throws IOException {
+    if (!NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException("the name must match " + NAME);
+    }
+    Content found = NodeFile.readAnyNode(disk);
+    JoinResponse before = found == null ? null : found.admission();
+    if (found == null || before == null || !found.settled()) {
+      throw new IOException("no node has ever been ready on this folder");
+    }
+    List<String> names = before.adoptions();
+    boolean isRepeat = !names.isEmpty() && names.getLast().equals(name);
+    if (!isRepeat && names.size() == MAX_ADOPTIONS) {
+      throw new IOException("a cluster can be adopted at most " + MAX_ADOPTIONS + " times");
+    }
+    JoinResponse after =
+        isRepeat
+            ? before
+            : before.adoptedAs(
+                derive(before.cluster(), name),
+                Stream.concat(names.stream(), Stream.of(name)).toList());
+    NodeFile.write(disk, found.adoptedBy(after));
+    return new Adoption(found.self().name(), after.cluster(), isRepeat);
+  }
+
+  private static long derive(long cluster, String name) {
+    UUID hash = UUID.nameUUIDFromBytes((cluster + "/" + name).getBytes(UTF_8));
+    return Math.max(1, (hash.getMostSignificantBits() ^ hash.getLeastSignificantBits()) >>> 1);
+  }
+}

@@ -1,0 +1,72 @@
+package io.tallyhall.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallyhall.cluster.membership.Adoption;
+import io.tallyhall.platform.fake.MemoryDisk;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AdoptionTest {
+  private final TestCluster cluster = TestCluster.ready(3);
+
+  @Test
+  void eachNameMakesANewClusterOfALaterEpochThatJoinersShare() {
+    long before = cluster.node("n1").cluster.id();
+    for (String name : List.of("first", "first", "second")) {
+      cluster.run(2_000);
+      cluster.nodes.forEach(TestNode::kill);
+      cluster.nodes.forEach(node -> node.adoptAs(name));
+      cluster.startAll();
+    }
+    cluster.plan(1).startAll();
+
+    assertThat(cluster.nodes).map(node -> node.cluster.epoch()).containsOnly(2L);
+    assertThat(cluster.nodes.stream().map(node -> node.cluster.id()).distinct())
+        .singleElement()
+        .isNotEqualTo(before);
+  }
+
+  @Test
+  void aFolderThatWasPassedOverStaysOutUntilItIsAdoptedToo() {
+    cluster.run(2_000);
+    cluster.nodes.forEach(TestNode::kill);
+    cluster.nodes.subList(0, 2).forEach(node -> node.adoptAs("move"));
+    cluster.nodes.forEach(TestNode::start);
+    cluster.run(20_000);
+    assertThat(cluster.nodes).noneMatch(TestNode::isReady);
+
+    cluster.node("n3").kill();
+    cluster.node("n3").adoptAs("move");
+    cluster.startAll();
+  }
+
+  @Test
+  void itsWordCoversOneMoveOnly() {
+    cluster.run(2_000);
+    cluster.nodes.forEach(TestNode::kill);
+    cluster.nodes.forEach(node -> node.adoptAs("move"));
+    cluster.startAll().run(2_000);
+
+    for (TestNode node : cluster.nodes) {
+      node.kill();
+      cluster.aliases.put(node.address, node.name + "-copy:1");
+      node.address = node.name + "-copy:1";
+    }
+    cluster.nodes.forEach(TestNode::start);
+    cluster.run(30_000);
+    assertThat(cluster.groups()).isEmpty();
+  }
+
+  @Test
+  void aBadNameOrAnUnusedFolderChangesNothing() {
+    var empty = new MemoryDisk(cluster.random.split());
+    assertThatThrownBy(() -> Adoption.of(empty, "move"))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("no node has ever been ready");
+    assertThatThrownBy(() -> Adoption.of(empty, "New York")).hasMessageContaining("must match");
+    assertThat(empty.list()).isEmpty();
+  }
+}

@@ -1,0 +1,42 @@
+package io.tallyhall.cluster.net;
+
+import io.tallyhall.platform.KnownLives;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+final class MemoryLives implements KnownLives {
+  final Set<Long> unsynced = new HashSet<>();
+  boolean asking;
+
+  private final Map<Long, Known> known = new HashMap<>();
+  private long changes;
+
+  @Override
+  public @Nullable Known of(long node) {
+    return known.get(node);
+  }
+
+  @Override
+  public void put(long node, Known life) {
+    known.put(node, life);
+    changes++;
+  }
+
+  @Override
+  public boolean isKept(long node) {
+    return !unsynced.contains(node);
+  }
+
+  @Override
+  public long changes() {
+    return changes;
+  }
+
+  @Override
+  public boolean isAsking() {
+    return asking;
+  }
+}
