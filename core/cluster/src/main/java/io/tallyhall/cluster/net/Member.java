@@ -36,7 +36,7 @@ public record Member(
 
   /** Orders an identity's addresses: by the moves that led there, and then arbitrarily. */
   public long place() {
-    return revision / REVISIONS_PER_MOVE << Integer.SIZE | PeerFrame.checksumOf(peer);
+    return ((revision / REVISIONS_PER_MOVE) << Integer.SIZE) | PeerFrame.checksumOf(peer);
   }
 
   /** Whether this is the same identity at a later address. */
