@@ -19,7 +19,4 @@ public interface KnownLives {
 
   /** Rises with every {@link #put}. */
   long changes();
-
-  /** Whether some replica here still asks what it may have forgotten. */
-  boolean isAsking();
 }

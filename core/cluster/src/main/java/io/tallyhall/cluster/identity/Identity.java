@@ -16,6 +16,7 @@ import io.tallyhall.cluster.net.PeerTransport;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.KnownLives.Known;
 import io.tallyhall.platform.Life;
 import io.tallyhall.replication.host.ReplicaHost;
 import java.io.IOException;
@@ -142,7 +143,12 @@ public final class Identity {
     return new AdminReply.Vouched(done, List.of(), List.of());
   }
 
-  private void outrankedBy(Life later) {
+  /** A folder from a trial recalls later lives too, which must not stop a node that counts. */
+  private void outrankedBy(Known told) {
+    Life later = told.life();
+    if (told.recalled() && life.counts()) {
+      return;
+    }
     if (later.place() == book.self().place()) {
       life.overtake(later);
     } else {

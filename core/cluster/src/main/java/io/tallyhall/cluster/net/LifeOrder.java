@@ -24,11 +24,14 @@ import org.jspecify.annotations.Nullable;
  * life, or has just entered a range, learns of it before it hears anything that rests on it.
  */
 public final class LifeOrder {
-  /** What may be taken from a frame. */
+  /** What may be taken from a frame. Calls are the messages that promise nothing. */
   enum Trust {
     /** It comes from an earlier life. */
     NOTHING,
-    /** It is meant for another life of this node, or follows a list that has not arrived. */
+    /**
+     * It is meant for another life of this node, follows a list that has not arrived, or comes from
+     * an earlier life than this node's disk recalls.
+     */
     CALLS_OUT_OF_STEP,
     /** Its sender's life is not yet durable here. */
     CALLS,
@@ -48,7 +51,7 @@ public final class LifeOrder {
   private final long self;
   private final KnownLives lives;
   private final Supplier<Set<Long>> peers;
-  private final Consumer<Life> outranked;
+  private final Consumer<Known> outranked;
   private final Long2ObjectLinkedOpenHashMap<Link> links = new Long2ObjectLinkedOpenHashMap<>();
   private List<Row> list = List.of();
   private Set<Long> listedPeers = Set.of();
@@ -64,7 +67,7 @@ public final class LifeOrder {
       RandomGenerator random,
       KnownLives lives,
       Supplier<Set<Long>> peers,
-      Consumer<Life> outranked) {
+      Consumer<Known> outranked) {
     this.self = self;
     this.lives = lives;
     this.peers = peers;
@@ -77,7 +80,9 @@ public final class LifeOrder {
     Link link = link(node);
     Known addressee = lives.of(node);
     List<Row> news = link.heardThere == version ? List.of() : list;
-    if (!news.isEmpty() && addressee != null && !listedPeers.contains(node)) {
+    if (!news.isEmpty()
+        && addressee != null
+        && (addressee.recalled() || !listedPeers.contains(node))) {
       news = new ArrayList<>(list);
       news.add(new Row(node, addressee));
     }
@@ -102,7 +107,7 @@ public final class LifeOrder {
     } else if (known.life().number() != stamp.life()) {
       // The next list shows it the later life.
       link.heardThere = 0;
-      return Trust.NOTHING;
+      return known.recalled() ? Trust.CALLS_OUT_OF_STEP : Trust.NOTHING;
     }
     if (!stamp.list().isEmpty() && !covers(link.heardHere, stamp.version())) {
       link.heardHere = stamp.version();
@@ -118,14 +123,9 @@ public final class LifeOrder {
     Known told = row.known();
     Known known = lives.of(row.node());
     boolean isLater = known == null || told.life().isAfter(known.life());
-    // A node that has asked everyone has met each life that counted. The teller's disk may come
-    // from a trial, whose lives must not put out the real ones.
-    if (isLater && told.recalled() && !lives.isAsking()) {
-      return;
-    }
     if (row.node() == self) {
       if (isLater) {
-        outranked.accept(told.life());
+        outranked.accept(told);
       }
     } else if (isLater || (!told.recalled() && new Known(told.life(), true).equals(known))) {
       lives.put(row.node(), told);
@@ -143,7 +143,8 @@ public final class LifeOrder {
     List<Row> rows = new ArrayList<>(List.of(new Row(self, new Known(own(), false))));
     for (long peer : now) {
       Known known = lives.of(peer);
-      if (known != null) {
+      // A disk may come from a trial, whose lives must not put out the real ones.
+      if (known != null && !known.recalled()) {
         rows.add(new Row(peer, known));
       }
     }

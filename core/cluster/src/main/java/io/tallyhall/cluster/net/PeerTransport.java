@@ -10,8 +10,10 @@ import io.tallyhall.platform.Peers;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,10 @@ public final class PeerTransport implements Peers {
 
   private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
   private static final long GREETING_MILLIS = 1_000;
+
+  /** No vote, acknowledgement or restart's answer travels in these. */
+  private static final Set<Topic> CALLS =
+      EnumSet.of(Topic.CLUSTER, Topic.RANGE_MESSAGE, Topic.HISTORY);
 
   private static final int BULKY_CALL_BYTES = 64 << 10;
 
@@ -242,7 +248,7 @@ public final class PeerTransport implements Peers {
     frame.readParts(
         bytes,
         (topic, offset, length) -> {
-          if (takesAll || topic == Topic.CLUSTER || topic == Topic.RANGE_MESSAGE) {
+          if (takesAll || CALLS.contains(topic)) {
             deliver(from, topic, bytes, offset, length);
           }
         });

@@ -22,7 +22,7 @@ class LifeOrderTest {
     final long id;
     final Life life;
     final MemoryLives lives = new MemoryLives();
-    final List<Life> outrankedBy = new ArrayList<>();
+    final List<Known> outrankedBy = new ArrayList<>();
     final LifeOrder order;
 
     Run(long id, long start) {
@@ -46,7 +46,7 @@ class LifeOrderTest {
     assertThat(second.hears(earlier)).isEqualTo(Trust.NOTHING);
     assertThat(second.order.judge(earlier.id, null)).isEqualTo(Trust.NOTHING);
     assertThat(earlier.hears(second)).isEqualTo(Trust.CALLS_OUT_OF_STEP);
-    assertThat(earlier.outrankedBy).containsExactly(later.life);
+    assertThat(earlier.outrankedBy).containsExactly(new Known(later.life, false));
     assertThat(second.hears(later)).isEqualTo(Trust.EVERYTHING);
   }
 
@@ -82,15 +82,14 @@ class LifeOrderTest {
   }
 
   @Test
-  void whatOnlyADiskRecallsBindsOnlyNodesThatAreAsking() {
-    second.lives.put(later.id, new Known(later.life, true));
+  void whatOnlyADiskRecallsBindsThatNodeAloneAndIsToldToTheOneThatItIsAbout() {
+    var recalled = new Known(later.life, true);
+    second.lives.put(later.id, recalled);
     third.hears(second);
     earlier.hears(second);
-    assertThat(third.hears(earlier)).isEqualTo(Trust.EVERYTHING);
-    assertThat(earlier.outrankedBy).isEmpty();
 
-    third.lives.asking = true;
-    third.hears(second);
-    assertThat(third.hears(earlier)).isEqualTo(Trust.NOTHING);
+    assertThat(second.hears(earlier)).isEqualTo(Trust.CALLS_OUT_OF_STEP);
+    assertThat(third.hears(earlier)).isEqualTo(Trust.EVERYTHING);
+    assertThat(earlier.outrankedBy).containsExactly(recalled);
   }
 }

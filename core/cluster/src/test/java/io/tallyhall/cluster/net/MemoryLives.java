@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 final class MemoryLives implements KnownLives {
   final Set<Long> unsynced = new HashSet<>();
-  boolean asking;
 
   private final Map<Long, Known> known = new HashMap<>();
   private long changes;
@@ -33,10 +32,5 @@ final class MemoryLives implements KnownLives {
   @Override
   public long changes() {
     return changes;
-  }
-
-  @Override
-  public boolean isAsking() {
-    return asking;
   }
 }

@@ -80,11 +80,6 @@ final class LoggedLives implements KnownLives {
     return changes;
   }
 
-  @Override
-  public boolean isAsking() {
-    return replicas.any(replica -> replica.raft().isAsking());
-  }
-
   /** For a checkpoint, which drops the log. */
   void logAgain() {
     rows.forEach((node, row) -> write(node, row.known()));
