@@ -302,3 +302,9 @@ A model that wrote none of these five changes read each beside the old test:
 - Tests of calls to 0.4.0 went with that code: one each in `CallIdTest`, `ResenderTest` and `LateChangeTest`, and two in `ApiTest`. Two in `TicketsTest` and three in `ClusterPinTest` became one each, which demand a refusal. `RelayTest`'s case of an older node is now of a local one.
 - [Some admin changes need a ticket](tickets.md). The HTTP helpers of the command's tests, the known issues and the OpenAPI tour resend after a 428, and `SecurityTest.aCallIsJudgedWhenItRuns` takes a ticket first.
   The known issue `late-change-behind-proxy` is deleted, since a late bare PUT is now the stated behaviour.
+- [Histories are compared exactly](histories.md):
+  - Where `TrialFolderTest`, `VouchTest` and `TrialSettingsTest` demanded that a trial's folder exits, they demand that it waits as a rival, also after a restart. **Looser:** a folder whose trial ended with an uncommitted first entry may now lose that entry and rejoin, if it then has every real key.
+  - `TrialFolderTest`'s three expected failures demand the right behaviour. Its four tests of stamps went with the stamps.
+  - Four tests of running beside 0.3.0 or 0.4.0 are deleted, one each in `SleepTest`, `SuccessionTest`, `SnapshotSourceTest` and `VouchTest`, and so is the planted bug `sleep-beside-an-earlier-release`.
+  - Tests that had a successor elected by posing as 0.3.0 now use up the terms between elections. Half of Raft's `RandomFaultsTest` did so for every handover, and never slept; that half now has one elected successor, and begins to sign halfway.
+  - `LyingDiskTest` decodes only Raft's packets as Raft's. `DiagnosisTest`, `BootstrapTest` and `MixedFilesTest` expect the new wording.

@@ -20,3 +20,5 @@ A seed replays only on its build. None of these failed for a lost charge or a wr
 | 66167678 | `c0cc3148` | A stall | Not traced |
 | 66176730, 66177621 | `7a4aac2c` | Stalls | Not traced |
 | 66177421 | `7a4aac2c` | A stall | [The client, and fixed](routing.md#the-resenders-jobs) |
+
+Release 0.6.0 closed the false rivals, and 66172194, by [comparing histories exactly](histories.md).

@@ -13,3 +13,5 @@ It never ends its recovery. The node logs that (`FoundForked`), exits, and refus
 **What it left.** A copy that was ahead in no range, or that restarted together with a second node, got past it. [A later fix](trial-folder-passes-for-old-disk.md) finds those.
 
 **Test.** `VouchTest.aCopyThatDecidedOnAnotherNetworkStopsAndDoesNotStartAgain`.
+
+**Since 0.6.0,** [histories are compared exactly](../histories.md), and the stamps are gone. Such a folder now waits, and does not exit.

@@ -20,3 +20,5 @@ So does one that restarted after the copy was made and before it saw the lost ru
 
 **Test.** `TrialFolderTest.aReplayDoesNotReviveTheFormerRunsOfANodeThatWasAddedAgain`, `theOnlyWitnessOfAnOldDisksLostRunGoesOn`, `anOldDiskThatNamesAReplacedVoterIsExcusedOnceItHasRecovered` and `twoMemoriesOfALostNodeWithAnOldDiskAreNoTrial`.
 `expectedToFailAWitnessThatRestartedUnseenGoesOn` shows what is left.
+
+**Since 0.6.0,** [histories are compared exactly](../histories.md), and the stamps are gone. The witness that restarted unseen goes on too.

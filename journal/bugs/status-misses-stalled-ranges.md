@@ -17,6 +17,6 @@ But `GrowthReportTest` saw an outage reported while nodes joined.
 
 A leader counts as stalled after 3 s or twice its election's length, up to 8 s. Here the election took 2.1 s, and then a needed follower's disk was full.
 
-**Open.** An attempt gave only 3 s to a leader that does not serve yet, in `LeaderState.isStalled`. The seed passed with it, but it came too late for this release.
+**Fix.** `LeaderState.isStalled` gives only 3 s to a leader that does not serve yet.
 
-**Test.** `ElectionTest.expectedToFailALongElectionDoesNotHideThatItsWinnerCommitsNothing`.
+**Test.** `ElectionTest.aLongElectionDoesNotHideThatItsWinnerCommitsNothing`.

@@ -23,3 +23,5 @@ An honest disk waits if it was set aside, an older copy ran unnoticed in its pla
 
 **Test.** `TrialFolderTest.itIsKeptOutOnceAllItsPeersHaveBeenReplaced` and `itWaitsIfNoPeerKnowsItsBranchThoughNoneCanSpeakOfItsPartner`.
 `expectedToFailItIsKeptOutOnceAllThatRememberItsTimeAreGone` shows what is left.
+
+**Since 0.6.0,** [histories are compared exactly](../histories.md), and the stamps are gone. The first open case is closed.

@@ -27,8 +27,6 @@ public enum VouchOutcome {
   OTHERS_RIGHT,
   /** Nobody can say that the other voter is not going on alone too. */
   NO_ARBITER,
-  /** The directory cannot say that either, while a node of release 0.4.0 is a member. */
-  UPGRADE_UNFINISHED,
   /** The group has had other members since. */
   NEWER_MEMBERS
 }

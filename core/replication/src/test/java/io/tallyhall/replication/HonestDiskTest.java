@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Old and damaged disks amid quick restarts, which must never be taken for folders from a trial.
- * Each case is that of a simulation seed; see journal/histories.md.
+ * Each case follows a simulation seed; see journal/histories.md.
  */
 class HonestDiskTest {
   private final TestCluster cluster = new TestCluster();

@@ -189,8 +189,6 @@ public final class VouchService {
               "has a silent or damaged voter, whose removal may not have been committed";
           case OTHERS_RIGHT -> "may not go on alone, since its other voter has that right";
           case NO_ARBITER -> "needs the directory, to rule out that its other voter goes on too";
-          case UPGRADE_UNFINISHED ->
-              "needs format 5, to rule out that its other voter goes on too; finish the upgrade, and remove any member that is lost for good";
           case NEWER_MEMBERS -> "has missed a change of members";
         };
     boolean changed = outcome == VouchOutcome.ACCEPTED;
