@@ -220,7 +220,6 @@ public sealed interface Answer {
   /** {@code next} is the first position of the workspace's next range, or null. */
   record Allotments(long range, List<Share> shares, @Nullable Position next) implements Ok {}
 
-  /** 0 while some node of the cluster would not understand a change that has one. */
   record Ticket(long number) implements Ok {}
 
   /** A time that the range has logged since the request came; 0 until the cluster has format 6. */

@@ -1,5 +1,6 @@
 package io.tallyhall.wire;
 
+import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import java.util.function.BiConsumer;
@@ -20,6 +21,11 @@ final class Fields {
 
   static <T> @Nullable T readOptional(ByteReader in, Function<ByteReader, T> read) {
     return in.bool() ? read.apply(in) : null;
+  }
+
+  /** A workspace or a key, whose bad bytes must be refused and not replaced. */
+  static String readText(ByteReader in) {
+    return Rules.decode(in.bytes());
   }
 
   static void writeNumber(long value, ByteWriter out) {

@@ -21,7 +21,10 @@ import java.math.BigInteger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One step of a log entry. The leader has already looked its key up. */
+/**
+ * One step of a log entry. The leader has already looked its key up. Each family has a codec of its
+ * own, which {@link CommandCodec} chooses.
+ */
 public sealed interface Command {
   /** A command about one key, turned down if a split has taken the position away. */
   sealed interface OnKey extends Command {
@@ -198,6 +201,12 @@ public sealed interface Command {
     Position home();
   }
 
+  /** Changes a workspace's limits, or opens a period of one. */
+  sealed interface OnLimits extends OnAccount {}
+
+  /** Moves budget or judges claims between the ranges of a split workspace. */
+  sealed interface OfEscrow extends OnAccount {}
+
   /**
    * A {@link Request.PutLimit}, {@link Request.DeleteLimit} or {@link Request.Grant}.
    *
@@ -207,7 +216,7 @@ public sealed interface Command {
    */
   record Change(
       Position home, Request.OnWorkspace request, @Nullable Period period, boolean version1)
-      implements OnAccount {
+      implements OnLimits {
     public Change(Position home, Request.OnWorkspace request) {
       this(home, request, null, false);
     }
@@ -219,20 +228,20 @@ public sealed interface Command {
   }
 
   /** Stores one of a limit's periods. Home's leader works it out, and the holders copy home's. */
-  record Open(Position home, String workspace, int limit, Period period) implements OnAccount {}
+  record Open(Position home, String workspace, int limit, Period period) implements OnLimits {}
 
   /** A holder takes on home's limit set. */
-  record Adopt(Position home, String workspace, LimitSet limitSet) implements OnAccount {}
+  record Adopt(Position home, String workspace, LimitSet limitSet) implements OnLimits {}
 
   /** Home notes that every holder obeys that version, and has returned what its cuts wanted. */
-  record Settle(Position home, String workspace, long limitSetVersion) implements OnAccount {}
+  record Settle(Position home, String workspace, long limitSetVersion) implements OnLimits {}
 
   /**
    * Home begins a budget's next round. Any other holder takes home's round and its total {@code
    * given}.
    */
   record Round(Position home, String workspace, Budget budget, long round, BigInteger given)
-      implements OnAccount {}
+      implements OfEscrow {}
 
   /**
    * Home judges a holder's claims from number {@code first} on, and forgets verdicts before {@code
@@ -246,19 +255,19 @@ public sealed interface Command {
       long first,
       List<Claim> claims,
       DenialGrounds grounds)
-      implements OnAccount {}
+      implements OfEscrow {}
 
   /** A holder applies the verdicts on its oldest claims, which begin at number {@code first}. */
   record Copy(Position home, String workspace, long first, List<Verdict> verdicts)
-      implements OnAccount {}
+      implements OfEscrow {}
 
   /** Home learns from a census that the holders' overage comes to at least {@code overage}. */
-  record Owe(Position home, String workspace, Units overage) implements OnAccount {}
+  record Owe(Position home, String workspace, Units overage) implements OfEscrow {}
 
   /** The debit of a transfer: up to {@code units}, as far as they are free. */
-  record Give(Position home, String workspace, HolderName peer, Units units) implements OnAccount {}
+  record Give(Position home, String workspace, HolderName peer, Units units) implements OfEscrow {}
 
   /** The credit of a transfer: {@code total} is all that the peer has ever given. */
   record Receive(Position home, String workspace, HolderName peer, Budget budget, BigInteger total)
-      implements OnAccount {}
+      implements OfEscrow {}
 }

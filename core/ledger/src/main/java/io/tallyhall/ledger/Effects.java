@@ -94,21 +94,14 @@ final class Effects {
 
   /** As {@link #become}, for the commonest record, with no object made. */
   void becomeCharged(Position key, Cost cost) {
-    KeyRecord.Charged.write(cost, payload);
+    RecordCodec.writeCharge(cost, payload);
     store(key, ledger.timeMs());
   }
 
   /** Likewise, for a hold with no report that covers its commit. */
   void becomeCommitted(HoldTerms hold, Cost asked) {
     holds.remove(hold.position());
-    KeyRecord.Committed.write(
-        ledger.timeMs(),
-        hold.decidedAtMs(),
-        hold.expiresAtMs(),
-        hold.cost(),
-        asked,
-        asked,
-        payload);
+    RecordCodec.writeWholeCommit(hold, asked, ledger.timeMs(), payload);
     store(hold.position(), ledger.timeMs());
   }
 

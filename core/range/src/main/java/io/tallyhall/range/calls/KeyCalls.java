@@ -8,10 +8,10 @@ import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.ledger.Command;
-import io.tallyhall.ledger.CommandCodec;
 import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.HoldTerms;
 import io.tallyhall.ledger.Holds;
+import io.tallyhall.ledger.KeyCommandCodec;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.LostKeys;
 import io.tallyhall.ledger.RestoreState;
@@ -196,7 +196,7 @@ public final class KeyCalls implements CallRows {
     }
     Command.OnNewKey command = commandFor(attempt.position(), request, account, cost, known.proof);
     if (command instanceof Command.Admit admit && paysAlone(account, cost, request.ttlMs())) {
-      CommandCodec.writeAdmit(admit, pipeline.nextRow());
+      KeyCommandCodec.writeAdmit(admit, pipeline.nextRow());
       pipeline.submitRow(attempt, null, request.ttlMs());
     } else {
       new KeyAttempt(this, attempt).spend(account, command);
@@ -248,7 +248,7 @@ public final class KeyCalls implements CallRows {
       if (gathered != null) {
         new KeyAttempt(this, attempt).claim(gathered, commandFor(position, request), nowMs);
       } else if (op == Op.RELEASE) {
-        CommandCodec.writeRelease(position, pipeline.nextRow());
+        KeyCommandCodec.writeRelease(position, pipeline.nextRow());
         pipeline.submitRow(attempt, Replies.RELEASED, 0);
       } else {
         new KeyAttempt(this, attempt).propose(commandFor(position, request));
@@ -275,7 +275,7 @@ public final class KeyCalls implements CallRows {
         hold.progress() == null && !request.amounts().isEmpty()
             ? request.amounts()
             : requireNonNull(known.account).limitSet().amountsOf(work);
-    CommandCodec.writeCommit(commit, pipeline.nextRow());
+    KeyCommandCodec.writeCommit(commit, pipeline.nextRow());
     pipeline.submitRow(attempt, Replies.committedWhole(amounts), 0);
   }
 

@@ -30,11 +30,6 @@ public interface LeaderContext {
    */
   int clusterFormat();
 
-  /** Whether what release 0.5.0 added may be logged and sent. */
-  default boolean usesFormat5() {
-    return clusterFormat() >= StepBatch.FORMAT_5;
-  }
-
   /** Whether what release 0.6.0 added may be logged and sent. */
   default boolean usesFormat6() {
     return clusterFormat() >= StepBatch.FORMAT_6;

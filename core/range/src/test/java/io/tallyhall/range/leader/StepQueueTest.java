@@ -8,6 +8,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.CommandCodec;
+import io.tallyhall.ledger.KeyCommandCodec;
 import io.tallyhall.ledger.Outcome;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,7 +99,7 @@ class StepQueueTest {
   private void addRow(long key, long deadlineNanos) {
     Position position = new Position(0, 0, key);
     Request release = Request.Decide.release("w", "k");
-    CommandCodec.writeRelease(position, queue.open().buffer());
+    KeyCommandCodec.writeRelease(position, queue.open().buffer());
     queue.addRow(RangeAttempt.of(release, position, deadlineNanos, _ -> {}), null, 0, 0);
   }
 

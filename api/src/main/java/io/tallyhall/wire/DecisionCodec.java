@@ -1,0 +1,155 @@
+package io.tallyhall.wire;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.HoldState;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** The calls about a key, and checks. Tags below 16 are for their {@link Op}. */
+final class DecisionCodec implements FeatureCodec {
+  private static final Op[] OPS = Op.values();
+  private static final Status[] STATUSES = Status.values();
+  private static final HoldState[] HOLD_STATES = HoldState.values();
+
+  // The tags of requests.
+  /** Clients of 0.5.0 send this. Its id is ignored. */
+  private static final int EXTEND_WITH_ID = 30;
+
+  private static final int ASK_TIME = 31;
+  private static final int EXTEND_FROM = 32;
+
+  // The tags of answers.
+  private static final int ALLOWED = 0;
+  private static final int DENIED = 1;
+  private static final int COMMITTED = 2;
+  private static final int CLOSED = 3;
+  private static final int EXTENDED = 4;
+  private static final int CONFLICT = 5;
+  private static final int FOUND = 6;
+  private static final int REPORTED = 22;
+  private static final int TIME = 24;
+
+  @Override
+  public boolean write(Request request, ByteWriter out) {
+    if (request instanceof Request.Decide r && r.fromMs() != 0) {
+      r.write(out.u8(EXTEND_FROM));
+      out.varint(r.fromMs());
+    } else if (request instanceof Request.Decide r) {
+      r.write(out.u8(r.asksTime() ? ASK_TIME : r.op().ordinal()));
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  @Override
+  public @Nullable Request readRequest(int tag, ByteReader in) {
+    if (tag < OPS.length) {
+      return Request.Decide.read(OPS[tag], in);
+    }
+    return switch (tag) {
+      case EXTEND_WITH_ID -> {
+        Request extend = Request.Decide.read(Op.EXTEND, in);
+        in.skip(Long.BYTES);
+        yield extend;
+      }
+      case ASK_TIME -> Request.Decide.read(Op.EXTEND, in).askingTime();
+      case EXTEND_FROM -> Request.Decide.read(Op.EXTEND, in).countingFrom(in.varint());
+      default -> null;
+    };
+  }
+
+  @Override
+  public boolean write(Answer answer, int version, ByteWriter out) {
+    if (answer instanceof Answer.Allowed a) {
+      out.u8(ALLOWED).varint(a.decidedAtMs());
+      Fields.writeOptional(a.hold(), out, DecisionCodec::writeHold);
+      out.bool(a.replayed());
+    } else if (answer instanceof Answer.Denied a) {
+      out.u8(DENIED).varint(a.decidedAtMs()).string(a.limit());
+      out.varint(a.resetsAtMs()).bool(a.replayed());
+    } else if (answer instanceof Answer.Committed a) {
+      a.amounts().write(out.u8(COMMITTED));
+      a.shortfall().write(out);
+      out.bool(a.replayed());
+      Fields.writeOptional(a.decidedAtMs(), out, Fields::writeNumber);
+    } else if (answer instanceof Answer.Closed a) {
+      out.u8(CLOSED).u8(a.status().ordinal()).bool(a.replayed());
+    } else if (answer instanceof Answer.Reported a) {
+      a.amounts().write(out.u8(REPORTED));
+      writeHold(a.hold(), out);
+      Fields.writeOptional(a.grown(), out, (grown, to) -> to.bool(grown));
+      Fields.writeOptional(a.decidedAtMs(), out, Fields::writeNumber);
+    } else if (answer instanceof Answer.Extended a) {
+      out.u8(EXTENDED).varint(a.expiresAtMs());
+    } else if (answer instanceof Answer.Conflict a) {
+      out.u8(CONFLICT).string(a.message());
+      Fields.writeOptional(a.hold(), out, (state, to) -> to.u8(state.ordinal()));
+    } else if (answer instanceof Answer.Found a) {
+      a.amounts().write(out.u8(FOUND).u8(a.decision().ordinal()));
+      Fields.writeOptional(a.hold(), out.varint(a.decidedAtMs()), DecisionCodec::writeHold);
+      a.committed().write(out);
+      a.shortfall().write(out);
+      Fields.writeOptional(a.limit(), out, Fields::writeString);
+    } else if (answer instanceof Answer.Time a) {
+      out.u8(TIME).varint(a.timeMs());
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  @Override
+  public @Nullable Answer readAnswer(int tag, ByteReader in) {
+    return switch (tag) {
+      case ALLOWED -> new Answer.Allowed(in.varint(), readHold(in), in.bool());
+      case DENIED -> new Answer.Denied(in.varint(), in.string(), in.varint(), in.bool());
+      case COMMITTED ->
+          new Answer.Committed(
+              Amounts.read(in),
+              Amounts.read(in),
+              in.bool(),
+              Fields.readOptional(in, ByteReader::varint));
+      case CLOSED -> new Answer.Closed(in.oneOf(STATUSES), in.bool());
+      case REPORTED ->
+          new Answer.Reported(
+              Amounts.read(in),
+              new Answer.HoldView(in.oneOf(HOLD_STATES), in.varint()),
+              Fields.readOptional(in, ByteReader::bool),
+              Fields.readOptional(in, ByteReader::varint));
+      case EXTENDED -> new Answer.Extended(in.varint());
+      case CONFLICT -> new Answer.Conflict(in.string(), in.bool() ? in.oneOf(HOLD_STATES) : null);
+      case FOUND ->
+          new Answer.Found(
+              in.oneOf(STATUSES),
+              Amounts.read(in),
+              in.varint(),
+              readHold(in),
+              Amounts.read(in),
+              Amounts.read(in),
+              Fields.readOptional(in, ByteReader::string));
+      case TIME -> new Answer.Time(in.varint());
+      default -> null;
+    };
+  }
+
+  static @Nullable Op opOf(int tag) {
+    if (tag >= EXTEND_WITH_ID && tag <= EXTEND_FROM) {
+      return Op.EXTEND;
+    }
+    return tag < OPS.length ? OPS[tag] : null;
+  }
+
+  private static void writeHold(Answer.HoldView hold, ByteWriter out) {
+    out.u8(hold.state().ordinal()).varint(hold.expiresAtMs());
+  }
+
+  private static Answer.@Nullable HoldView readHold(ByteReader in) {
+    return in.bool() ? new Answer.HoldView(in.oneOf(HOLD_STATES), in.varint()) : null;
+  }
+}

@@ -1,0 +1,11 @@
+package io.tallyhall.wire;
+
+/** Every feature that has requests or answers of its own. */
+final class Features {
+  /** The commonest first. */
+  static final FeatureCodec[] CODECS = {
+    new DecisionCodec(), new RoutingCodec(), new LimitCodec(), new ListingCodec()
+  };
+
+  private Features() {}
+}

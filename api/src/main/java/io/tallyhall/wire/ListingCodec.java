@@ -1,0 +1,117 @@
+package io.tallyhall.wire;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** The listings that are read a range at a time. */
+final class ListingCodec implements FeatureCodec {
+
+  // The tags of requests.
+  private static final int LIST_HOLDS = 21;
+  private static final int READ_ALLOTMENTS = 22;
+  private static final int LIST_WORKSPACES = 23;
+  private static final int LIST_HOLDS_WITH_LIMITS = 27;
+
+  // The tags of answers.
+  private static final int HOLDS = 13;
+  private static final int WORKSPACES = 14;
+  private static final int ALLOTMENTS = 15;
+  private static final int HOLDS_WITH_LIMITS = 20;
+
+  @Override
+  public boolean write(Request request, ByteWriter out) {
+    if (request instanceof Request.ListHolds r) {
+      r.position()
+          .write(
+              out.u8(r.withLimits() ? LIST_HOLDS_WITH_LIMITS : LIST_HOLDS).string(r.workspace()));
+      out.varint(r.max());
+    } else if (request instanceof Request.ReadAllotments r) {
+      r.position().write(out.u8(READ_ALLOTMENTS).string(r.workspace()));
+    } else if (request instanceof Request.ListWorkspaces r) {
+      r.position().write(out.u8(LIST_WORKSPACES));
+      out.varint(r.max());
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  @Override
+  public @Nullable Request readRequest(int tag, ByteReader in) {
+    return switch (tag) {
+      case LIST_HOLDS, LIST_HOLDS_WITH_LIMITS ->
+          new Request.ListHolds(
+              Fields.readText(in),
+              Position.read(in),
+              in.upTo(Integer.MAX_VALUE),
+              tag != LIST_HOLDS);
+      case READ_ALLOTMENTS -> new Request.ReadAllotments(Fields.readText(in), Position.read(in));
+      case LIST_WORKSPACES ->
+          new Request.ListWorkspaces(Position.read(in), in.upTo(Integer.MAX_VALUE));
+      default -> null;
+    };
+  }
+
+  @Override
+  public boolean write(Answer answer, int version, ByteWriter out) {
+    if (answer instanceof Answer.Holds a) {
+      boolean withLimits = !a.holds().isEmpty() && a.holds().get(0).limits() != null;
+      out.u8(withLimits ? HOLDS_WITH_LIMITS : HOLDS).list(a.holds(), ListingCodec::writeOpenHold);
+      Fields.writeOptional(a.next(), out, Position::write);
+    } else if (answer instanceof Answer.Workspaces a) {
+      out.u8(WORKSPACES).list(a.names(), Fields::writeString);
+      Fields.writeOptional(a.next(), out, Position::write);
+    } else if (answer instanceof Answer.Allotments a) {
+      out.u8(ALLOTMENTS).varint(a.range());
+      out.list(a.shares(), (s, to) -> to.string(s.limit()).varint(s.free()).varint(s.used()));
+      Fields.writeOptional(a.next(), out, Position::write);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  @Override
+  public @Nullable Answer readAnswer(int tag, ByteReader in) {
+    return switch (tag) {
+      case HOLDS -> readHolds(in, false);
+      case HOLDS_WITH_LIMITS -> readHolds(in, true);
+      case WORKSPACES ->
+          new Answer.Workspaces(
+              in.list(ByteReader::string), Fields.readOptional(in, Position::read));
+      case ALLOTMENTS ->
+          new Answer.Allotments(
+              in.varint(),
+              in.list(from -> new Answer.Share(from.string(), from.varint(), from.varint())),
+              Fields.readOptional(in, Position::read));
+      default -> null;
+    };
+  }
+
+  private static void writeOpenHold(Answer.OpenHold hold, ByteWriter out) {
+    hold.amounts().write(out.string(hold.key()));
+    out.varint(hold.decidedAtMs()).varint(hold.expiresAtMs());
+    if (hold.limits() != null) {
+      out.list(hold.limits(), Fields::writeString);
+    }
+  }
+
+  private static Answer readHolds(ByteReader in, boolean withLimits) {
+    return new Answer.Holds(
+        in.list(each -> readOpenHold(each, withLimits)), Fields.readOptional(in, Position::read));
+  }
+
+  private static Answer.OpenHold readOpenHold(ByteReader in, boolean withLimits) {
+    return new Answer.OpenHold(
+        in.string(),
+        Amounts.read(in),
+        in.varint(),
+        in.varint(),
+        withLimits ? in.list(ByteReader::string) : null);
+  }
+}

@@ -1,0 +1,104 @@
+package io.tallyhall.wire;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Route;
+import io.tallyhall.api.Status;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.api.bytes.MalformedException;
+import org.jspecify.annotations.Nullable;
+
+/** Routes and relays, and the refusals that any request can get. */
+final class RoutingCodec implements FeatureCodec {
+  private static final Status[] STATUSES = Status.values();
+
+  // The tags of requests.
+  private static final int FIND_ROUTES = 24;
+  static final int RELAY = 29;
+
+  // The tags of answers.
+  private static final int RETRY = 7;
+  private static final int REFUSED = 8;
+  private static final int ROUTES = 16;
+  private static final int NO_LIMIT_ON_METER = 23;
+
+  @Override
+  public boolean write(Request request, ByteWriter out) {
+    if (request instanceof Request.Relay r) {
+      RequestCodec.write(r.request(), out.u8(RELAY));
+    } else if (request instanceof Request.FindRoutes r) {
+      r.position().write(out.u8(FIND_ROUTES));
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  @Override
+  public @Nullable Request readRequest(int tag, ByteReader in) {
+    return switch (tag) {
+      case FIND_ROUTES -> new Request.FindRoutes(Position.read(in));
+      default -> null;
+    };
+  }
+
+  @Override
+  public boolean write(Answer answer, int version, ByteWriter out) {
+    if (answer instanceof Answer.Retry a) {
+      out.u8(RETRY).u8(a.status().ordinal()).string(a.message()).varint(a.retryAfterMs());
+      Fields.writeOptional(a.route(), out, RoutingCodec::writeRoute);
+    } else if (answer instanceof Answer.Refused a
+        && a.meter() != null
+        && version > Hello.OLDEST_VERSION) {
+      out.u8(NO_LIMIT_ON_METER).string(a.message()).string(a.meter());
+    } else if (answer instanceof Answer.Refused a) {
+      out.u8(REFUSED).u8(a.status().ordinal()).string(a.message());
+    } else if (answer instanceof Answer.Routes a) {
+      out.u8(ROUTES).list(a.routes(), RoutingCodec::writeRoute);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  @Override
+  public @Nullable Answer readAnswer(int tag, ByteReader in) {
+    return switch (tag) {
+      case NO_LIMIT_ON_METER -> new Answer.Refused(Status.NO_LIMIT, in.string(), in.string());
+      case RETRY ->
+          new Answer.Retry(
+              in.oneOf(STATUSES),
+              in.string(),
+              in.varint(),
+              Fields.readOptional(in, RoutingCodec::readRoute));
+      case REFUSED -> new Answer.Refused(in.oneOf(STATUSES), in.string());
+      case ROUTES -> new Answer.Routes(in.list(RoutingCodec::readRoute));
+      default -> null;
+    };
+  }
+
+  private static void writeRoute(Route route, ByteWriter out) {
+    route.bounds().write(out.varint(route.range()));
+    out.varint(route.generation()).varint(route.term());
+    Fields.writeOptional(route.leader(), out, Fields::writeString);
+    out.list(route.replicas(), Fields::writeString);
+  }
+
+  private static Route readRoute(ByteReader in) {
+    long range = in.varint();
+    Bounds bounds = Bounds.read(in);
+    if (bounds.first().compareTo(bounds.last()) > 0) {
+      throw new MalformedException("a route ends before it begins");
+    }
+    return new Route(
+        range,
+        bounds,
+        in.varint(),
+        in.varint(),
+        Fields.readOptional(in, ByteReader::string),
+        in.list(ByteReader::string));
+  }
+}
