@@ -1,4 +1,5 @@
 package io.tallyhall.cli.backup;
+import io.tallyhall.cluster.net.ClusterFormat;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
@@ -154,9 +155,9 @@ final class RestoreTarget {
     Position next = Position.MIN;
     do {
       Sent sent = send(step, next, List.of());
-      if (sent.reply().timeMs() == 0) {
+      if (sent.reply().format() < ClusterFormat.RELEASE_0_6) {
         throw new IOException(
-            "nothing was changed; the new cluster must run release 0.5.0 or later");
+            "nothing was changed; the new cluster must run release 0.6.0 or later");
       }
       finished |= sent.reply().finished();
       leastMs = Math.min(leastMs, sent.reply().timeMs());

@@ -170,6 +170,16 @@ class RestoreTargetTest {
   }
 
   @Test
+  void aClusterOfAnEarlierReleaseIsRefusedAndStaysEmpty() throws IOException {
+    MemoryAccess copy = rig.newCluster(0);
+    ClusterAccess earlier =
+        new AlteredAccess(copy, (_, reply) -> reply instanceof BackupReply.Restored it ? new BackupReply.Restored(it.finished(), it.timeMs(), 0) : reply);
+
+    assertThatThrownBy(() -> Restore.run(earlier, rig.folder, _ -> {})).hasMessageContaining("must run release 0.6.0");
+    assertThat(copy.ask(new Request.ListLimits("acme")).status()).isEqualTo(Status.NOT_FOUND);
+  }
+
+  @Test
   void aKeyOfTheWorkIsRememberedFromTheRestoreOn() throws IOException {
     WorkLine work = line("acme", "job", 3, rig.nowMs());
     long laterMs = Duration.ofHours(23).toMillis();

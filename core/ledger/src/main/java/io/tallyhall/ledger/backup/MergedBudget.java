@@ -219,10 +219,9 @@ final class MergedBudget {
 
   private Work workOf(WorkLine line, long amount, long covered, boolean mayHaveHeld) {
     boolean isCharge = line.op() == Op.CHARGE && !mayHaveHeld;
-    long fitted =
-        isCharge
-            ? amount
-            : Math.max(line.unanswered() ? 0 : covered, line.leastFitted(meter, amount));
+    // Otherwise its hold may have expired first.
+    boolean endedItsHold = !line.unanswered() && line.op() != Op.REPORT;
+    long fitted = isCharge ? amount : Math.max(endedItsHold ? covered : 0, line.leastFitted(meter, amount));
     return new Work(
         line.timeMs(),
         kind.billed(amount),

@@ -307,13 +307,13 @@ public final class BackupService {
     return command.items().stream().anyMatch(item -> !(item instanceof RestoreItem.OfRecord));
   }
 
-  private static BackupReply replyTo(Outcome outcome, Ledger ledger) {
+  private BackupReply replyTo(Outcome outcome, Ledger ledger) {
     if (outcome instanceof Outcome.Changed(Answer.Conflict conflict, _)) {
       return new BackupReply.Failed(Status.CONFLICT, conflict.message());
     }
     return outcome == Outcome.Plain.DONE
         ? new BackupReply.Restored(
-            ledger.restoreState().phase() == RestoreState.Phase.FINISHED, ledger.timeMs())
+            ledger.restoreState().phase() == RestoreState.Phase.FINISHED, ledger.timeMs(), cluster.transport().format().inUse())
         : new BackupReply.Failed(Status.MOVING, "the range has been split");
   }
 
