@@ -794,7 +794,7 @@ components:
     include_deleted:
       name: include_deleted
       in: query
-      description: Also the deleted limits that have usage, overage or open holds in the period.
+      description: Also the deleted limits that have usage, overage or open holds in the period. With a window, the default is true.
       schema: { type: boolean }
     if_version:
       name: if_version

@@ -25,6 +25,10 @@ budget. Now it stays, and whatever frees budget at home pays it before overage. 
 
 A consequence that surprises: after a cut to 100 with 500 used, a grant of 200 makes no room. It used to give 200.
 
+Two things that I missed at first. `Retry-After` named the first expiry, although that hold's budget falls away. A row of usage cannot show
+a cut from a grant, so it now carries the amount in protocol 3. And paying the cut made every hold's end read the pool, which is another
+object; the allotment now has that flag itself.
+
 ## Restores
 
 The old rule needed one number from the logs, the limit just after the cut. I expected the new one to need none, since it has no
@@ -47,6 +51,8 @@ A backup of 0.5.0 is replayed by the old rule, which its images show.
 
 | Check | Result |
 |---|---|
+| The customer's script, on three real nodes | 2 admitted, where 20 were |
+| The history check, for 60 s on real nodes under splits, kills and cut links | 977 reads under a cut, and none wrong |
 | `CutTest`, and the plain model on 150 seeds | Equal, in one range and in several |
 | `claims.pml` | Holds in 1.5 million states. It fails if the cut stops, settles without gathering, or lets the budget scatter. |
 | The planted `cut-stops-at-its-holds` | Caught by 11 of 60 seeds |

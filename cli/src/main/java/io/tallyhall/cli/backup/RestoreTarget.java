@@ -1,10 +1,10 @@
 package io.tallyhall.cli.backup;
-import io.tallyhall.cluster.net.ClusterFormat;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.cluster.directory.RestoreMark;
+import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.Command.Restore.Step;
 import io.tallyhall.ledger.LostKeys;

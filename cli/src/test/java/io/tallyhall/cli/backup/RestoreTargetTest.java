@@ -173,9 +173,15 @@ class RestoreTargetTest {
   void aClusterOfAnEarlierReleaseIsRefusedAndStaysEmpty() throws IOException {
     MemoryAccess copy = rig.newCluster(0);
     ClusterAccess earlier =
-        new AlteredAccess(copy, (_, reply) -> reply instanceof BackupReply.Restored it ? new BackupReply.Restored(it.finished(), it.timeMs(), 0) : reply);
+        new AlteredAccess(
+            copy,
+            (_, reply) ->
+                reply instanceof BackupReply.Restored it
+                    ? new BackupReply.Restored(it.finished(), it.timeMs(), 0)
+                    : reply);
 
-    assertThatThrownBy(() -> Restore.run(earlier, rig.folder, _ -> {})).hasMessageContaining("must run release 0.6.0");
+    assertThatThrownBy(() -> Restore.run(earlier, rig.folder, _ -> {}))
+        .hasMessageContaining("must run release 0.6.0");
     assertThat(copy.ask(new Request.ListLimits("acme")).status()).isEqualTo(Status.NOT_FOUND);
   }
 

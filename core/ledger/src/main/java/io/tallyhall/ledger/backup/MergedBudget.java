@@ -221,7 +221,8 @@ final class MergedBudget {
     boolean isCharge = line.op() == Op.CHARGE && !mayHaveHeld;
     // Otherwise its hold may have expired first.
     boolean endedItsHold = !line.unanswered() && line.op() != Op.REPORT;
-    long fitted = isCharge ? amount : Math.max(endedItsHold ? covered : 0, line.leastFitted(meter, amount));
+    long fitted =
+        isCharge ? amount : Math.max(endedItsHold ? covered : 0, line.leastFitted(meter, amount));
     return new Work(
         line.timeMs(),
         kind.billed(amount),

@@ -86,7 +86,7 @@ public sealed interface BackupReply {
   /**
    * @param finished whether the range has finished this restore
    * @param timeMs of the range's log
- * @param format the cluster's; 0 from release 0.5.0
- */
- record Restored(boolean finished, long timeMs, int format) implements BackupReply {}
+   * @param format the cluster's; 0 from release 0.5.0
+   */
+  record Restored(boolean finished, long timeMs, int format) implements BackupReply {}
 }

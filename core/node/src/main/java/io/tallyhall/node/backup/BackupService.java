@@ -313,7 +313,9 @@ public final class BackupService {
     }
     return outcome == Outcome.Plain.DONE
         ? new BackupReply.Restored(
-            ledger.restoreState().phase() == RestoreState.Phase.FINISHED, ledger.timeMs(), cluster.transport().format().inUse())
+            ledger.restoreState().phase() == RestoreState.Phase.FINISHED,
+            ledger.timeMs(),
+            cluster.transport().format().inUse())
         : new BackupReply.Failed(Status.MOVING, "the range has been split");
   }
 
