@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A record never changes, so each later report that bills more adds a record of its own. These
  * are numbered from 1 without gaps, and each sums up those before it. They share the first half of
- * the key's hash, so no split parts them from the hold's record, which they outlive.
+ * the key's hash, so no split parts them from the hold's record.
  *
  * @param last the newest addition, if there is one
  */

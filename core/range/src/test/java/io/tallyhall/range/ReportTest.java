@@ -8,9 +8,12 @@ import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
+import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
+import io.tallyhall.ledger.EndedHold;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -145,6 +148,17 @@ class ReportTest {
     rig.pass(500);
     rig.ask(report(3));
     assertUsage(10, 0, 0);
+  }
+
+  @Test
+  void lateWorkThatMayBeForgottenIsNotBilledAgain() {
+    reserve(1_000, 1, 10, 100);
+    rig.pass(500);
+    rig.ask(report(7));
+    rig.skipTo(rig.millis() + Rules.MAX_TTL_MS + 3_600_000);
+    rig.forget(EndedHold.positionOf(Position.of(SHOP, key), lookUp().decidedAtMs(), 1));
+    assertThat(rig.ask(report(7)).status()).isEqualTo(Status.TOO_OLD);
+    assertUsage(7, 0, 0);
   }
 
   @Test

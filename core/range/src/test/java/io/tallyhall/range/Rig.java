@@ -326,6 +326,10 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
     stored.remove(Position.of(SHOP, key));
   }
 
+  void forget(Position position) {
+    stored.remove(position);
+  }
+
   long usedBytes() {
     return ranges.stream().mapToLong(range -> range.machine.heapBytes()).sum();
   }

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class EndedHoldAttempt extends KeyAttempt {
   private static final Answer ADDITIONS_LOST =
       new Answer.Refused(
-          Status.TOO_OLD, "a restore lost keys here, so this work may have been billed");
+          Status.TOO_OLD,
+          "this key's last bill is older than keys are remembered, or than a restore that lost keys, so this work may have been billed");
 
   private final long endedAtMs;
   private EndedHold ended;
@@ -83,8 +84,7 @@ final class EndedHoldAttempt extends KeyAttempt {
   private void add(Cost excess) {
     String uncapped =
         excess.isZero() ? null : limitSet().uncappedMeter(limitSet().amountsOf(excess));
-    if (LostKeys.throughMsAt(term.ledger().restoreState().lostKeys(), attempt.position())
-        >= endedAtMs) {
+    if (mayHaveLostAdditions()) {
       replyInTurn(ADDITIONS_LOST);
     } else if (uncapped != null) {
       replyInTurn(Replies.noLimit(uncapped));
@@ -94,6 +94,14 @@ final class EndedHoldAttempt extends KeyAttempt {
       calls.refreshFacts();
       bill(excess, calls.factsOf(attempt.position(), request));
     }
+  }
+
+  /** Records expire by the file, so an old hold's record may outlast one of its additions. */
+  private boolean mayHaveLostAdditions() {
+    long lastMs = Math.max(endedAtMs, ended.last() == null ? 0 : ended.last().decidedAtMs());
+    return lastMs < term.node().records().remembersSinceMs(term.node().millis())
+        || lastMs
+            <= LostKeys.throughMsAt(term.ledger().restoreState().lostKeys(), attempt.position());
   }
 
   private void bill(Cost excess, WorkspaceFacts known) {
