@@ -23,6 +23,11 @@
     <module>core/ledger</module>
     <module>core/replication</module>
     <module>core/range</module>
+    <module>core/peers</module>
+    <module>core/directory</module>
+    <module>core/membership</module>
+    <module>core/placement</module>
+    <module>core/operations</module>
     <module>core/cluster</module>
     <module>core/node</module>
     <module>server</module>
@@ -85,6 +90,31 @@
       <dependency>
         <groupId>io.tallyhall</groupId>
         <artifactId>tallyhall-range</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tallyhall</groupId>
+        <artifactId>tallyhall-peers</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tallyhall</groupId>
+        <artifactId>tallyhall-directory</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tallyhall</groupId>
+        <artifactId>tallyhall-membership</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tallyhall</groupId>
+        <artifactId>tallyhall-placement</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tallyhall</groupId>
+        <artifactId>tallyhall-operations</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

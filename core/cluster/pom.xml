@@ -8,19 +8,11 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tallyhall-cluster</artifactId>
-  <description>Membership, the directory, placement and agreed time</description>
+  <description>Assembles a node's part in the cluster, and says when it is ready</description>
   <dependencies>
     <dependency>
       <groupId>io.tallyhall</groupId>
-      <artifactId>tallyhall-replication</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-api</artifactId>
+      <artifactId>tallyhall-operations</artifactId>
     </dependency>
     <dependency>
       <groupId>io.tallyhall</groupId>
