@@ -41,7 +41,10 @@ public record Hello(int version, String token, @Nullable ClusterName cluster) {
     out.fixed64(MAGIC).varint(version).string(token);
     if (cluster != null) {
       // Without the flag, 0.5.0 would take a node that names no cluster for one of this cluster.
-      out.u8(CLUSTER_FOLLOWS).fixed64(cluster.id()).bool(true).varint(cluster.epoch());
+      out.u8(CLUSTER_FOLLOWS).fixed64(cluster.id()).bool(true);
+      if (cluster.epoch() > 0) {
+        out.varint(cluster.epoch());
+      }
     }
     Frames.end(out, start);
     return out.toArray();
@@ -66,7 +69,6 @@ public record Hello(int version, String token, @Nullable ClusterName cluster) {
     return new Hello(version, token, named ? readName(in) : null);
   }
 
-  /** A node of 0.5.0 names no epoch. */
   private static ClusterName readName(ByteReader in) {
     long id = in.fixed64();
     in.u8();

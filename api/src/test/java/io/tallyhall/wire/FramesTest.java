@@ -258,6 +258,14 @@ class FramesTest {
   }
 
   @Test
+  void aNodesHelloNamesItsEpoch() {
+    Hello hello = Hello.of("").answerFrom(new ClusterName(0x1234, 1_800_000_000_001L));
+    byte[] frame = hello.toFrame();
+
+    assertThat(Hello.read(frame, Integer.BYTES, frame.length - Integer.BYTES)).isEqualTo(hello);
+  }
+
+  @Test
   void aNodesHelloNamesItsCluster() {
     Hello hello = new Hello(2, "", null).answerFrom(new ClusterName(0x1234, 0));
     byte[] frame = hello.toFrame();
