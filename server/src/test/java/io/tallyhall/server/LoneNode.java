@@ -136,7 +136,7 @@ final class LoneNode implements Clock, Workers, AutoCloseable {
 
   /** Nothing listens where a released folder's node once ran. */
   private void refuseConnection(String address) {
-    node.connectionLost(new Network.Loss(address, true));
+    node.connectionLost(new Network.Loss(address, false));
   }
 
   private <T> T await(Consumer<Consumer<T>> call) {

@@ -228,20 +228,6 @@ class FolderCopiesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,1", "2,1", "3,2", "3,3"})
-  void closedConnectionsHandNoMajorityToCopies(int size, int copied) {
-    List<TestNode> copies = copiesOfANewCluster(size, copied, true);
-    cluster.proxied = true;
-    cluster.cutOff.addAll(cluster.nodes.subList(0, copied));
-    copies.forEach(TestNode::start);
-    cluster.run(90_000);
-    assertThat(copies).allMatch(copy -> copy.cluster.replicas().led().isEmpty());
-    cluster.cutOff.clear();
-    cluster.run(15_000);
-    assertOnlyTheOriginalsCount(copies);
-  }
-
-  @ParameterizedTest
   @CsvSource({"1,1", "2,1", "3,2", "3,3", "6,4"})
   void refusedConnectionsHandNoMajorityToCopies(int size, int copied) {
     List<TestNode> copies = copiesOfANewCluster(size, copied, true);
@@ -326,9 +312,8 @@ class FolderCopiesTest {
   }
 
   @Test
-  void nodesBehindProxiesMoveOneAtATimeUnaided() {
+  void nodesMoveOneAtATimeUnaided() {
     cluster = TestCluster.ready(3);
-    cluster.proxied = true;
     for (TestNode node : cluster.nodes) {
       cluster.run(3_000);
       node.kill();

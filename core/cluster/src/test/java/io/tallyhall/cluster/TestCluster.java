@@ -42,10 +42,7 @@ final class TestCluster {
   /** Addresses of machines that are gone, so that nothing refuses a connection. */
   final Set<String> silent = new HashSet<>();
 
-  /** A proxy accepts each connection, and closes it if the node is stopped or cut off. */
-  boolean proxied;
-
-  /** A firewall refuses each connection across the cut, as a stopped node does. */
+  /** A firewall or proxy ends each connection across the cut, as a stopped node does. */
   boolean firewalled;
 
   final Map<String, String> aliases = new HashMap<>();
@@ -223,14 +220,13 @@ final class TestCluster {
             return;
           }
           TestNode to = listening.get(aliases.getOrDefault(address, address));
-          if (to == null
-              || ((proxied || firewalled) && cutOff.contains(from) != cutOff.contains(to))) {
-            var loss = new Network.Loss(address, !proxied);
+          if (to == null || (firewalled && cutOff.contains(from) != cutOff.contains(to))) {
+            var loss = new Network.Loss(address, false);
             from.input(() -> from.cluster.connectionLost(from.host, loss));
           } else if (mustDial.contains(from)
               ? to.ranges.expired
               : mustDial.contains(to) && from.ranges.expired) {
-            var loss = new Network.Loss(address, false, to.ranges.expired);
+            var loss = new Network.Loss(address, to.ranges.expired);
             from.input(() -> from.cluster.connectionLost(from.host, loss));
           } else if (!to.unplugged && cutOff.contains(from) == cutOff.contains(to)) {
             to.contacts.add(from.address);

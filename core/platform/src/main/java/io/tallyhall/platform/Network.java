@@ -13,15 +13,9 @@ public interface Network {
   /**
    * The end of a connection, or of an attempt at one.
    *
-   * @param refused the address said that nothing listens there. A connection that is accepted and
-   *     then closed says less: a proxy does that when it cannot reach a node that runs.
    * @param expired the node there showed a certificate that has expired, by this machine's clock
    */
-  record Loss(String address, boolean refused, boolean expired) {
-    public Loss(String address, boolean refused) {
-      this(address, refused, false);
-    }
-  }
+  record Loss(String address, boolean expired) {}
 
   /** Never blocks, and owns {@code frame} from here on. */
   void send(String address, Lane lane, byte[] frame);

@@ -138,19 +138,10 @@ final class PeerLink {
           if (dialled && dialledNanos == began) {
             end();
             if (cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException)) {
-              lost.accept(new Network.Loss(address, isRefusal(cause)));
+              lost.accept(new Network.Loss(address, false));
             }
           }
         });
-  }
-
-  /**
-   * Only the message tells ECONNREFUSED from a local firewall rule or a blackhole route. Epoll's
-   * has the number, and the JDK's the words.
-   */
-  static boolean isRefusal(Throwable cause) {
-    String message = String.valueOf(cause.getMessage());
-    return message.contains("error(-111)") || message.contains("Connection refused");
   }
 
   private static boolean isExpiry(@Nullable Throwable cause) {
@@ -241,7 +232,7 @@ final class PeerLink {
       }
       end();
       if (!(cause instanceof OutOfMemoryError)) {
-        lost.accept(new Network.Loss(address, false, isExpiry(cause)));
+        lost.accept(new Network.Loss(address, isExpiry(cause)));
       }
     }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.EventLoop;
 import io.tallyhall.platform.Network;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.List;
@@ -81,7 +80,7 @@ class PeerNetworkTest {
   @Test
   void aRefusalAndAResetAreReportedAndTheLinkComesBack() throws Exception {
     network.send(address, Network.Lane.URGENT, new byte[1]);
-    assertThat(lost.poll(1, TimeUnit.MINUTES)).isEqualTo(new Network.Loss(address, true));
+    assertThat(lost.poll(1, TimeUnit.MINUTES)).isEqualTo(new Network.Loss(address, false));
     listen();
     for (int i = 0; i < 3_000 && frames.isEmpty(); i++) {
       network.send(address, Network.Lane.URGENT, new byte[2]);
@@ -93,21 +92,13 @@ class PeerNetworkTest {
   }
 
   @Test
-  void aConnectionThatIsAcceptedAndClosedIsNoRefusal() throws Exception {
+  void aConnectionThatIsAcceptedAndClosedIsReported() throws Exception {
     try (ServerSocket proxy = freePort()) {
       network.send(addressOf(proxy), Network.Lane.URGENT, new byte[1]);
       proxy.accept().close();
       assertThat(lost.poll(1, TimeUnit.MINUTES))
           .isEqualTo(new Network.Loss(addressOf(proxy), false));
     }
-  }
-
-  @Test
-  void aBlackholeRouteIsNoRefusal() {
-    assertThat(
-            PeerLink.isRefusal(
-                new ConnectException("connect(..) failed with error(-22): Invalid argument")))
-        .isFalse();
   }
 
   @Test

@@ -53,7 +53,7 @@ class ExpiredPeerTest {
 
     loop.execute(() -> network.send(address, Network.Lane.URGENT, new byte[1]));
 
-    assertThat(lost.poll(1, TimeUnit.MINUTES)).isEqualTo(new Network.Loss(address, false, true));
+    assertThat(lost.poll(1, TimeUnit.MINUTES)).isEqualTo(new Network.Loss(address, true));
   }
 
   private static String freeAddress() throws IOException {

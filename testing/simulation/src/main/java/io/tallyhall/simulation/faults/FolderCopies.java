@@ -174,7 +174,7 @@ final class FolderCopies {
     List<Runnable> heal = new ArrayList<>();
     SimulatedNetwork network = cluster.network();
     List<BiFunction<Machine, Machine, Runnable>> cuts =
-        List.of(network::cut, network::cutAtAProxy, network::cutAtAFirewall);
+        List.of(network::cut, network::cutAtAFirewall);
     BiFunction<Machine, Machine, Runnable> cut = random.pick(cuts);
     for (Machine original : originals) {
       for (Machine far : Stream.concat(copies.stream(), Stream.of(victim)).toList()) {

@@ -6,8 +6,10 @@ import static io.tallyhall.simulation.world.World.MILLI;
 import io.tallyhall.platform.Network;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The network. Frames between two machines keep their order unless it is told to reorder. */
 public final class SimulatedNetwork {
@@ -28,8 +30,8 @@ public final class SimulatedNetwork {
   private final long latency;
   private final Map<Link, Integer> cuts = new HashMap<>();
 
-  /** Whether each of these cuts refuses a connection, or accepts and closes it. */
-  private final Map<Link, Boolean> closing = new HashMap<>();
+  /** The cuts that end each connection, and so tell the sender. */
+  private final Set<Link> closing = new HashSet<>();
 
   private final Map<Connection, Long> clearAt = new HashMap<>();
   private final Map<String, Delay> delays = new HashMap<>();
@@ -110,8 +112,8 @@ public final class SimulatedNetwork {
   void send(Machine from, Machine to, Network.Lane lane, byte[] frame) {
     long sentAt = world.elapsed();
     Link link = new Link(from.name(), to.name());
-    if (closing.containsKey(link)) {
-      tell(from, to, closing.get(link));
+    if (closing.contains(link)) {
+      tell(from, to);
     }
     if (cuts.containsKey(link) || random.chance(loss)) {
       return;
@@ -137,46 +139,37 @@ public final class SimulatedNetwork {
 
   /** Tells one machine that its connection to another was reset. */
   public void reset(Machine told, Machine other) {
-    report(told, other, false);
-  }
-
-  /** As {@link #cut}, but a proxy in between closes each connection that it cannot pass on. */
-  public Runnable cutAtAProxy(Machine from, Machine to) {
-    return cutAndTell(from, to, false);
+    report(told, other);
   }
 
   /** As {@link #cut}, but a firewall refuses each connection, as a stopped node would. */
   public Runnable cutAtAFirewall(Machine from, Machine to) {
-    return cutAndTell(from, to, true);
-  }
-
-  private Runnable cutAndTell(Machine from, Machine to, boolean refused) {
     Link link = new Link(from.name(), to.name());
     Runnable heal = cut(from, to);
-    closing.put(link, refused);
+    closing.add(link);
     return () -> {
       closing.remove(link);
       heal.run();
     };
   }
 
-  private void report(Machine told, Machine other, boolean refused) {
+  private void report(Machine told, Machine other) {
     if (!cuts.containsKey(new Link(other.name(), told.name()))) {
-      tell(told, other, refused);
+      tell(told, other);
     }
   }
 
-  private void tell(Machine told, Machine other, boolean refused) {
+  private void tell(Machine told, Machine other) {
     world.after(
         trip(),
         () ->
             told.input(
-                node -> node.connectionLost(new Network.Loss(other.settings().peer(), refused))));
+                node -> node.connectionLost(new Network.Loss(other.settings().peer(), false))));
   }
 
   private void arrive(Machine from, Machine to, byte[] frame, long sentAt) {
     if (to.refusesConnections()) {
-      report(from, to, true);
+      report(from, to);
     } else {
       to.input(
           node -> {
