@@ -5,7 +5,7 @@
  *
  * The other voters are peers 0 and 1, and peer 2 may replace peer 1. They write first and sync
  * later. One may crash and resume, or reboot. It may also come back on an old disk, though not while
- * any other node is asking: an earlier process is an old disk too, and two are beyond the promises.
+ * the voter is asking, since two old disks at once are beyond the promises.
  *
  * Checked: a process commits only if it knows of all that the voter has ever committed, and a peer
  * ends its recovery only with all that it has acknowledged.
@@ -27,7 +27,6 @@ typedef Peer {
   byte sender;
   byte owed;    /* what it has acknowledged; not state of its own */
   bool isAsking;
-  bool recalled; /* it has that life only from its disk, and tells it to nobody */
   byte heard
 };
 Process process[PROCESSES];
@@ -40,13 +39,11 @@ byte members = 3, committed, entries, crashes, reboots, oldDisks, overtakes;
 #define ANY_PROCESS_ASKS (process[1].state == asking || process[PROCESSES - 1].state == asking)
 #define HAS_FORGOTTEN(q) ((peer[q].owed & ~peer[q].has) != 0)
 #define ANY_PEER_HAS_FORGOTTEN (HAS_FORGOTTEN(0) || HAS_FORGOTTEN(1) || HAS_FORGOTTEN(2))
-#define ANY_PEER_ASKS (peer[0].isAsking || peer[1].isAsking || peer[2].isAsking)
-#define LISTED(q) (peer[q].recalled -> 0 : peer[q].life)
 
 #ifndef BROKEN_LAST_CLAIM_WINS
 #define LATER(known, told) MAX(known, told)
 #else
-#define LATER(known, told) ((told) == 0 -> (known) : (told))
+#define LATER(known, told) (told)
 #endif
 #ifndef BROKEN_ANSWERS_BEFORE_THE_SYNC
 #define HEARS(q, p) (peer[q].life == process[p].life && peer[q].synced == peer[q].life)
@@ -63,7 +60,6 @@ inline learn(q, told) {
 #ifndef BROKEN_EARLIER_ANSWERS_STAY
   peer[q].heard = (LATER(peer[q].life, told) != peer[q].life -> 0 : peer[q].heard);
 #endif
-  peer[q].recalled = peer[q].recalled && told < peer[q].life;
   peer[q].life = LATER(peer[q].life, told)
 }
 
@@ -126,21 +122,21 @@ proctype node(byte q) {
        fi;
        peer[q].pending = 0; peer[q].sender = 0 }
   :: d_step { HAS(members, q) && crashes < CRASHES -> crashes++; loseUnsynced(q) }
-  :: d_step { HAS(members, q) && reboots < REBOOTS && !ANY_PEER_HAS_FORGOTTEN ->
-       reboots++; loseUnsynced(q); peer[q].isAsking = true; peer[q].recalled = true;
+  :: d_step { HAS(members, q) && reboots < REBOOTS ->
+       reboots++; loseUnsynced(q); peer[q].isAsking = true;
 #ifdef BROKEN_A_REBOOT_FORGETS_LIVES
        peer[q].life = 0; peer[q].synced = 0
 #endif
      }
-  :: d_step { HAS(members, q) && oldDisks < OLD_DISKS && !ANY_PROCESS_ASKS && !ANY_PEER_ASKS ->
+  :: d_step { HAS(members, q) && oldDisks < OLD_DISKS && !ANY_PROCESS_ASKS ->
        oldDisks++; peer[q].synced = LIFE(1, 0); peer[q].has = 0; loseUnsynced(q);
-       peer[q].isAsking = true; peer[q].recalled = true }
+       peer[q].isAsking = true }
   :: atomic { peer[q].isAsking ->
        select (other : 0 .. 2);
        if
        :: other != q && HAS(members, other) ->
 #ifndef BROKEN_ANSWERS_LIST_NO_LIVES
-            learn(q, LISTED(other));
+            learn(q, peer[other].life);
 #endif
             peer[q].has = peer[q].has | peer[other].has; peer[q].heard = peer[q].heard | BIT(other)
        :: else
@@ -151,7 +147,7 @@ proctype node(byte q) {
   /* Peer 2 is added, and syncs its first entries behind the list that came with them. */
   :: d_step { CHANGE && members == 3 && SERVES(q) && !HAS_FORGOTTEN(1 - q) ->
 #ifndef BROKEN_A_NEW_MEMBER_HEARS_OF_NO_LIVES
-       peer[2].life = LISTED(q); peer[2].synced = LISTED(q);
+       peer[2].life = peer[q].life; peer[2].synced = peer[q].life;
 #endif
        peer[2].has = peer[q].has; members = 7 }
   :: d_step { q == 1 && members == 7 && SERVES(0) && SERVES(2) && peer[1].pending == 0 &&

@@ -19,4 +19,10 @@ public interface KnownLives {
 
   /** Rises with every {@link #put}. */
   long changes();
+
+  /** Whether some replica here still asks what it may have forgotten. */
+  boolean isAsking();
+
+  /** Until it does, no replica here heeds that node. */
+  boolean sharesItsHistoryWith(long node);
 }

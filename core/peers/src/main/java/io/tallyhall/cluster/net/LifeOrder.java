@@ -33,7 +33,7 @@ public final class LifeOrder {
      * an earlier life than this node's disk recalls.
      */
     CALLS_OUT_OF_STEP,
-    /** Its sender's life is not yet durable here. */
+    /** Its sender's life is not yet durable here, or its list is not yet weighed. */
     CALLS,
     EVERYTHING
   }
@@ -46,6 +46,9 @@ public final class LifeOrder {
   private static final class Link {
     long heardHere;
     long heardThere;
+
+    /** The lives in its list that only its disk speaks for, until they have been weighed. */
+    List<Row> recalled = List.of();
   }
 
   private final long self;
@@ -80,9 +83,7 @@ public final class LifeOrder {
     Link link = link(node);
     Known addressee = lives.of(node);
     List<Row> news = link.heardThere == version ? List.of() : list;
-    if (!news.isEmpty()
-        && addressee != null
-        && (addressee.recalled() || !listedPeers.contains(node))) {
+    if (!news.isEmpty() && addressee != null && !listedPeers.contains(node)) {
       news = new ArrayList<>(list);
       news.add(new Row(node, addressee));
     }
@@ -98,7 +99,9 @@ public final class LifeOrder {
     Link link = link(sender);
     link.heardThere = stamp.heard();
     for (Row row : stamp.list()) {
-      learn(row);
+      if (!isRecalledOfAnother(row)) {
+        learn(row);
+      }
     }
     Known known = lives.of(sender);
     if (known == null) {
@@ -111,12 +114,32 @@ public final class LifeOrder {
     }
     if (!stamp.list().isEmpty() && !covers(link.heardHere, stamp.version())) {
       link.heardHere = stamp.version();
+      link.recalled = stamp.list().stream().filter(this::isRecalledOfAnother).toList();
     }
     if (!covers(link.heardHere, stamp.version())
         || (stamp.toLife() != NO_LIFE && stamp.toLife() != own().number())) {
       return Trust.CALLS_OUT_OF_STEP;
     }
-    return lives.isKept(sender) ? Trust.EVERYTHING : Trust.CALLS;
+    return weighRecalled(sender, link) && lives.isKept(sender) ? Trust.EVERYTHING : Trust.CALLS;
+  }
+
+  private boolean isRecalledOfAnother(Row row) {
+    return row.known().recalled() && row.node() != self;
+  }
+
+  /**
+   * Only a node that is asking needs them. The sender's disk may come from a trial, whose lives
+   * must not put out the real ones, so this is false until it is known to have this node's history.
+   */
+  private boolean weighRecalled(long sender, Link link) {
+    if (!link.recalled.isEmpty() && lives.isAsking()) {
+      if (!lives.sharesItsHistoryWith(sender)) {
+        return false;
+      }
+      link.recalled.forEach(this::learn);
+    }
+    link.recalled = List.of();
+    return true;
   }
 
   private void learn(Row row) {
@@ -143,8 +166,7 @@ public final class LifeOrder {
     List<Row> rows = new ArrayList<>(List.of(new Row(self, new Known(own(), false))));
     for (long peer : now) {
       Known known = lives.of(peer);
-      // A disk may come from a trial, whose lives must not put out the real ones.
-      if (known != null && !known.recalled()) {
+      if (known != null) {
         rows.add(new Row(peer, known));
       }
     }

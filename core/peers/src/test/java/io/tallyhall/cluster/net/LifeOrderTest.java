@@ -82,7 +82,7 @@ class LifeOrderTest {
   }
 
   @Test
-  void whatOnlyADiskRecallsBindsThatNodeAloneAndIsToldToTheOneThatItIsAbout() {
+  void whatOnlyADiskRecallsBindsNoRunningPeerButIsToldToTheOneThatItIsAbout() {
     var recalled = new Known(later.life, true);
     second.lives.put(later.id, recalled);
     third.hears(second);
@@ -91,5 +91,18 @@ class LifeOrderTest {
     assertThat(second.hears(earlier)).isEqualTo(Trust.CALLS_OUT_OF_STEP);
     assertThat(third.hears(earlier)).isEqualTo(Trust.EVERYTHING);
     assertThat(earlier.outrankedBy).containsExactly(recalled);
+  }
+
+  @Test
+  void aNodeThatIsAskingTakesWhatADiskOfItsOwnHistoryRecalls() {
+    second.lives.put(later.id, new Known(later.life, true));
+    third.lives.asking = true;
+    third.lives.uncompared.add(second.id);
+    assertThat(third.hears(second)).isEqualTo(Trust.CALLS);
+    assertThat(third.hears(earlier)).isEqualTo(Trust.EVERYTHING);
+
+    third.lives.uncompared.clear();
+    assertThat(third.hears(second)).isEqualTo(Trust.EVERYTHING);
+    assertThat(third.hears(earlier)).isEqualTo(Trust.CALLS_OUT_OF_STEP);
   }
 }

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 final class MemoryLives implements KnownLives {
   final Set<Long> unsynced = new HashSet<>();
+  final Set<Long> uncompared = new HashSet<>();
+  boolean asking;
 
   private final Map<Long, Known> known = new HashMap<>();
   private long changes;
@@ -27,6 +29,16 @@ final class MemoryLives implements KnownLives {
   @Override
   public boolean isKept(long node) {
     return !unsynced.contains(node);
+  }
+
+  @Override
+  public boolean isAsking() {
+    return asking;
+  }
+
+  @Override
+  public boolean sharesItsHistoryWith(long node) {
+    return !uncompared.contains(node);
   }
 
   @Override

@@ -80,6 +80,16 @@ final class LoggedLives implements KnownLives {
     return changes;
   }
 
+  @Override
+  public boolean isAsking() {
+    return replicas.any(replica -> replica.raft().isAsking());
+  }
+
+  @Override
+  public boolean sharesItsHistoryWith(long node) {
+    return replicas.histories().admits(node);
+  }
+
   /** For a checkpoint, which drops the log. */
   void logAgain() {
     rows.forEach((node, row) -> write(node, row.known()));

@@ -91,7 +91,7 @@ public final class HistoryCheck {
   }
 
   /** Whether what that node has just sent may be heeded. */
-  boolean admits(long node) {
+  public boolean admits(long node) {
     if (!comparesFirst && rivals.isEmpty()) {
       return true;
     }
