@@ -46,11 +46,12 @@ This was found by reading, and Spin then confirmed it (`RESUMED_RUN_IS_NOT_REPOR
 With unsynced writes in the model, Spin also lost an entry when such a leader only stepped down. The code was safe and the model too poor: an answer carries the commit index, which had been added for another reason.
 `ANSWER_LACKS_ITS_COMMIT` now keeps it there.
 
-**Readiness took three tries.**
+**Readiness took four tries.**
 
 1. Waiting for the leader's commit index, as designed, failed in seed 20 of the first 40. A heartbeat may be from before the start.
 2. So a resumed replica still asks, though only readiness waits. It is caught up once a quorum's logs are not ahead of its own (`CatchUp`). Two seeds in about 4,000 then failed.
 3. The children of a split that it had missed looked new, and so caught up. They now resume too.
+4. A peer on an old disk made up the quorum with its short log. Answers of recovering replicas no longer count.
 
 ## Smaller choices
 

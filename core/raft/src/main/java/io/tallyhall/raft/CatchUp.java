@@ -1,6 +1,7 @@
 package io.tallyhall.raft;
 
 import io.tallyhall.raft.Message.Question;
+import io.tallyhall.raft.Message.Report;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -41,9 +42,10 @@ final class CatchUp {
     }
   }
 
-  void hear(long from, LogId last) {
-    if (!over) {
-      firstReported.putIfAbsent(from, last);
+  /** A replica that is recovering may have an old disk, so it is asked again. */
+  void hear(long from, Report report) {
+    if (!over && report.recoveringRun() == 0) {
+      firstReported.putIfAbsent(from, report.last());
     }
   }
 

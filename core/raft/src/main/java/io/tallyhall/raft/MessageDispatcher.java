@@ -158,7 +158,7 @@ final class MessageDispatcher {
     // The host applies what it can before it drops the replica: a split may be among it.
     reports.noteRemoval(report, election.leader() != NOBODY).ifPresent(role::learnCommitted);
     if (report.question().incarnation() == self.incarnation()) {
-      role.catchUp().hear(from, report.last());
+      role.catchUp().hear(from, report);
       if (!recovery.isDone()) {
         role.observe(report.term());
       }

@@ -78,6 +78,23 @@ class ResumedReplicaTest {
     assertThat(group.raft(2).lastIndex()).isEqualTo(group.raft(1).lastIndex());
   }
 
+  @Test
+  void norDoesTheAnswerOfAnOldDisk() {
+    group.commit(1, "before");
+    group.run(100);
+    TestDisk old = group.node(3).disk.copy();
+    group.node(2).crashWithoutReboot();
+    group.commit(1, "meanwhile");
+    group.isolate(1);
+    group.node(3).restartFrom(old);
+    group.node(2).restart();
+    group.run(2_000);
+    assertThat(group.raft(2).hasCaughtUp()).isFalse();
+
+    group.heal();
+    group.await(group.raft(2)::hasCaughtUp);
+  }
+
   private void resume(long node) {
     group.node(node).crashWithoutReboot();
     group.node(node).restart();
