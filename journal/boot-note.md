@@ -65,3 +65,19 @@ With unsynced writes in the model, Spin also lost an entry when such a leader on
 
 What is left of it is a reboot beside a lost node, where [no rule can tell](bugs/old-disk-with-no-witness.md) an old disk from a power cut. Every `vouch` now needs `--accept-loss`.
 With five replicas some could be shown to be harmless. Telling those apart would add a round of questions to spare one flag, so it was not built.
+
+## Measured
+
+All on four cores of a shared 32-core AMD EPYC VM that was busy with other work, with real processes unless it says otherwise.
+
+| What | Result |
+|---|---|
+| Five nodes are killed and four start again | A charge is allowed after 6.2 s. With the notes gone, none in 45 s, as before |
+| `dev` with three nodes and default settings. One is dead; one or both others are killed 16 times under load, once for 40 s | Ready 5.0 to 6.3 s after each start, most of it the warm-up. 6,586 keys, each counted once |
+| A restart in [fresh namespaces](../experiments/container-restart.py) beside a dead node, with a folder of the host's tmpfs | A charge after 2.2 s for SIGTERM, and 2.1 s for SIGKILL. With only its own `/dev/shm`, none in 30 s |
+| An upgrade from 0.5.0 by clean stops under load, with one step back, and then a crash beside a dead node | 10,494 keys, each counted once. The last charge came after 4.0 s |
+| The write to the note, in a loop | 7 to 10 ns |
+| Planted bugs, by 60 seeds with fitting faults | `checkpoint-forgets-the-marks` 12, `mark-outlives-its-lineage` 10, `note-is-never-advanced` 3, `note-accuses-no-disk` 1 |
+
+The supplied unit was not run under systemd, which this machine does not boot. It keeps its runtime folder by a documented setting, and the namespaces show the rest.
+The model with five voters and a crash did not end in 15 minutes, so five voters are covered only by the simulation and `RandomGroupRun`.

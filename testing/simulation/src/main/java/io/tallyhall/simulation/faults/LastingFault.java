@@ -121,8 +121,8 @@ public final class LastingFault {
 
   /** Any of the survivors crash together, under load, and start again after any time. */
   private Demand crashesBesideDead() {
-    // Their marks are synced by then.
-    world.runFor(100 * MILLI);
+    // By then their marks are synced, and any file that had vanished is written again.
+    world.runFor(4 * SECOND);
     cutAMinority();
     for (int left = random.pickInt(1, 2, 3); left > 0; left--) {
       if (!world.runUntil(
