@@ -309,3 +309,4 @@ A model that wrote none of these five changes read each beside the old test:
   - Four tests of running beside 0.3.0 or 0.4.0 are deleted, one each in `SleepTest`, `SuccessionTest`, `SnapshotSourceTest` and `VouchTest`, and so is the planted bug `sleep-beside-an-earlier-release`.
   - Tests that had a successor elected by posing as 0.3.0 now use up the terms between elections. Half of Raft's `RandomFaultsTest` did so for every handover, and never slept; that half now has one elected successor, and begins to sign halfway.
   - `LyingDiskTest` decodes only Raft's packets as Raft's. `DiagnosisTest`, `BootstrapTest` and `MixedFilesTest` expect the new wording.
+- The console's tests of outages: with two nodes of five left, every range is now unavailable for want of a time, and the count of ranges without a leader is as before. A node that they restart gets no boot note, so that it still waits as the test means it to.

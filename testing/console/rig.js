@@ -57,7 +57,7 @@ export function signal(name, ...which) {
   for (const index of which) process.kill(nodes()[index].pid, name);
 }
 
-/** Kills a node and starts it again on its data. */
+/** Kills a node and starts it again on its data, without its boot note, as after a reboot. */
 export async function restart(index) {
   const { command, pid, http } = nodes()[index];
   const old = restarted.get(index);
@@ -68,7 +68,10 @@ export async function restart(index) {
     );
   process.kill(old?.pid ?? pid, "SIGKILL");
   while (isAlive(old?.pid ?? pid)) await sleep(50);
-  restarted.set(index, spawn(command[0], command.slice(1), { stdio: "ignore" }));
+  const notes = mkdtempSync("/dev/shm/tallyhall-console-");
+  const node = spawn(command[0], [...command.slice(1), "--boot-notes", notes], { stdio: "ignore" });
+  node.once("exit", () => rmSync(notes, { recursive: true }));
+  restarted.set(index, node);
   while (!(await answers())) {
     assert.equal(restarted.get(index).exitCode, null, "the node started again");
     await sleep(100);

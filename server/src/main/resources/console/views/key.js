@@ -1,16 +1,7 @@
 import { call } from "../api.js";
 import { withoutSpaces } from "../pasted.js";
 import { patch } from "../patch.js";
-import {
-  address,
-  addressForm,
-  amounts,
-  count,
-  element,
-  note,
-  table,
-  verdict,
-} from "../widgets.js";
+import { address, addressForm, amounts, count, element, note, table, verdict } from "../widgets.js";
 
 const MAX_RECORD_KEYS = 32;
 const MAX_SKIPPED_RECORD_KEYS = 3;
