@@ -8,6 +8,7 @@ info:
     Every answer is JSON with a `status`, and a refusal is never a 2xx. `moving` and `busy` mean that
     this attempt charged nothing; `unknown` means that it may have. Resend all three with the same key.
     A `replayed` answer that a node's own resend may have caused has the header `Tallyhall-Resent`.
+    Send back the highest `Tallyhall-Epoch` header that an answer has had; a node with a lower epoch answers `busy`.
 servers:
   - url: http://127.0.0.1:7400
     description: ./tallyhall dev, which asks for no token
