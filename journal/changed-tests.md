@@ -310,3 +310,10 @@ A model that wrote none of these five changes read each beside the old test:
   - Tests that had a successor elected by posing as 0.3.0 now use up the terms between elections. Half of Raft's `RandomFaultsTest` did so for every handover, and never slept; that half now has one elected successor, and begins to sign halfway.
   - `LyingDiskTest` decodes only Raft's packets as Raft's. `DiagnosisTest`, `BootstrapTest` and `MixedFilesTest` expect the new wording.
 - The console's tests of outages: with two nodes of five left, every range is now unavailable for want of a time, and the count of ranges without a leader is as before. A node that they restart gets no boot note, so that it still waits as the test means it to.
+- [A cluster is single or replicated for life](single-or-replicated.md), so nothing grows from one or two nodes:
+  - `OutgrownDiskTest` and `SeedsAfterGrowthTest` became `ClusterKindTest`. It grows a cluster by marking its folders as replicated, and then demands that the old disk leads nothing, also while it is cut off, where the old test let it go on. The tests of seeds, of calls to old addresses and of a move between two nodes went with that code.
+  - `JoinersClockTest`, two drains of one or two nodes in `StalledRepairTest`, and `DrainedNodeTest`'s rows of two nodes cannot be set up. `ClusterKindTest` demands the refusals, and that a move leaves no only voter. The rows now have six nodes.
+  - `BootstrapTest`'s founder of the last release now demands that the founding waits. Four cases of known issues became tests in those two classes.
+  - The simulation's `DISK_FROM_BEFORE_GROWTH` became `DISK_FROM_WHEN_ALONE`, and `JOIN` beside a single node demands a refusal. `witnesses.pml` became `kinds.pml`.
+  - `LoneNode`, and the release check's lone node, call `init` first.
+  - `OutageReportTest.everySurvivorCountsTheWholeOutageThoughTheDirectoryIsLostToo` puts repair off. A repair could end between two of its questions, and the dead node then rightly had no range that named it. Its assertions are the same.

@@ -25,3 +25,5 @@ The case `first-disk-removed-before-upgrade` shows it. A machine that is rolled 
 On processes, 0 of 24 keys were decided again. After growth on 0.4.0 and beside frozen peers, the old disk exited within 3 s of their return.
 
 **Checked** by a model that did not write this. It holds once a checkpoint of 0.4.0 has dropped the address. Putting it back among the seeds is the only way to reach that machine.
+
+**Closed in 0.6.0.** [A single cluster no longer grows](../single-or-replicated.md), and an earlier folder waits for an operator. The code above is gone, and `ClusterKindTest` replaces its tests and case.

@@ -1,6 +1,6 @@
 # The first disk of a grown cluster decides keys again if it comes back with its old settings
 
-**Narrowed. Beside peers that cannot reach it, it cannot be fixed.**
+**Narrowed in 0.5.0, and closed in 0.6.0 by giving up growth in place.**
 
 **Found by** a model, in what [an earlier fix](first-disk-without-seeds.md) had left.
 
@@ -33,3 +33,5 @@ In the first it must decide without an operator, and in the second it must not d
 **Test.** `OutgrownDiskTest.anOldDiskWithItsOldSettingsLeadsNothingBesideRunningPeers`. The case `first-disk-with-old-settings` freezes the peers, and is expected to fail.
 
 **Checked** by a model that did not write this. It holds: both runs give the node the same disk, settings and inputs.
+
+**Closed in 0.6.0.** [A single cluster no longer grows](../single-or-replicated.md), and an earlier folder waits for an operator. The code above is gone, and `ClusterKindTest` replaces its tests and case.

@@ -25,3 +25,5 @@ Setting that up showed [another stall](survivor-waits-for-removed-node.md).
 **Cost.** Such a node that had lost its seeds needs them back before it is upgraded.
 
 **Test.** `SeedsAfterGrowthTest`.
+
+**Closed in 0.6.0.** [A single cluster no longer grows](../single-or-replicated.md), and an earlier folder waits for an operator. The code above is gone, and `ClusterKindTest` replaces its tests and case.

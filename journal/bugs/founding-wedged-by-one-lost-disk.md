@@ -19,3 +19,5 @@ The case `large-founding-loses-first-disk` now shows that.
 **Not taken.** The plan in every response: for 2,550 founders the first seed would send each of them all 2,550 members. Waiting for the copy for ever: a dead seed, or one of 0.4.0, would stop the founding.
 
 **Test.** `BootstrapTest.aFoundingEndsThoughTheFirstSeedLosesItsDiskHalfWay`, `soDoesOneWithMoreFoundersThanReplicas` and `aFoundingEndsThoughTheOtherSeedFallsSilentBeforeItHasThePlan`.
+
+**Closed in 0.6.0.** [A majority of the founders store the plan](../founding.md). The case is now `BootstrapTest.aFoundingEndsWheneverItsOnlySeedLosesItsDisk`.

@@ -15,3 +15,5 @@
 **Test.** `OutgrownDiskTest.aLoneNodeWaitsForEverySeedAndAdmitsNobodyMeanwhile` pins the wait.
 
 **Checked** by a model that did not write this. It holds: the silent seed may be the only one that has seen the cluster grow.
+
+**Since 0.6.0** [a single cluster neither grows nor moves a replica](../single-or-replicated.md), so this cannot be set up. `ClusterKindTest` shows the refusals.

@@ -13,3 +13,5 @@
 **Not tried.** A restart of the joiner before the range has more voters. It may then count its votes before it is told of the members.
 
 **Test.** `JoinersClockTest`. The seed passes on its build with the fix added. It was not shown on real processes.
+
+**Since 0.6.0** [a single cluster neither grows nor moves a replica](../single-or-replicated.md), so this cannot be set up. `ClusterKindTest` shows the refusals.

@@ -15,3 +15,5 @@ only by adding a voter, and there was no third node.
 **Cost.** None.
 
 **Test.** `StalledRepairTest.aLoneNodesDrainEndsThoughItRestartsAmidAMove`.
+
+**Since 0.6.0** [a single cluster neither grows nor moves a replica](../single-or-replicated.md), so this cannot be set up. `ClusterKindTest` shows the refusals.

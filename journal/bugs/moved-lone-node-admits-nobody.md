@@ -11,3 +11,5 @@
 **Cost.** Each node looks through its replicas four times a second.
 
 **Test.** `OutgrownDiskTest.aNodeThatIsLeftAloneAdmitsASeed`.
+
+**Since 0.6.0** [a single cluster neither grows nor moves a replica](../single-or-replicated.md), so this cannot be set up. `ClusterKindTest` shows the refusals.

@@ -19,3 +19,5 @@ That node needs the seeds too, unless one of its fellow founders is still a memb
 **Cost.** The setting. The oldest member of a cluster from 0.4.0 also needs it once all its fellow founders have been replaced, though it was never alone.
 
 **Test.** `SeedsAfterGrowthTest.soDoesOneThatWasLeftAloneAndHasPeersAgain`, `soDoesOneThatWasLeftAloneOnTheLastRelease` and `oneOfTwoFoundersOfTheLastReleaseNeedsNoSeedAfterGrowth`.
+
+**Closed in 0.6.0.** [A single cluster no longer grows](../single-or-replicated.md), and an earlier folder waits for an operator. The code above is gone, and `ClusterKindTest` replaces its tests and case.

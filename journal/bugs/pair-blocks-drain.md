@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `StalledRepairTest.oneOfTwoNodesIsDrainedAfterAMoveWasCutShort`.
+
+**Since 0.6.0** [a single cluster neither grows nor moves a replica](../single-or-replicated.md), so this cannot be set up. `ClusterKindTest` shows the refusals.

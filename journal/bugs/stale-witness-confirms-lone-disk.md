@@ -18,3 +18,5 @@
 
 **Checked** by a model that did not write this. What remains cannot be fixed while the later nodes are out of reach, if a pair is to restart unaided. The case `old-disk-of-grown-pair` decided 24 of 24 keys again in three runs, and none with seeds that name the later nodes.
 Beside running peers it decided none again, in two runs. In the one run that woke the frozen peers, the old disk then exited, and they had every first decision.
+
+**Closed in 0.6.0.** [A single cluster no longer grows](../single-or-replicated.md), and an earlier folder waits for an operator. The code above is gone, and `ClusterKindTest` replaces its tests and case.

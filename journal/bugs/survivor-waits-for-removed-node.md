@@ -13,3 +13,5 @@
 **Cost.** Two small synced writes in such a removal. A node that dies before `remove` has answered may still wait, and `status` advises a `vouch`.
 
 **Test.** `SeedsAfterGrowthTest.theLastNodeMayBeKilledAsSoonAsTheOtherIsRemoved`.
+
+**Since 0.6.0** [a single cluster neither grows nor moves a replica](../single-or-replicated.md), so this cannot be set up. `ClusterKindTest` shows the refusals.

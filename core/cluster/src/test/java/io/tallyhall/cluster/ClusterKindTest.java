@@ -80,6 +80,67 @@ class ClusterKindTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"n1,n2", "n2,n1"})
+  void oneOfTwoWaitsForTheOtherOrAVouch(String restarted, String lost) {
+    TestNode node = cluster.plan(2).startAll().node(restarted);
+    cluster.run(2_000);
+    cluster.node(lost).kill();
+    node.kill();
+    node.start();
+    cluster.run(20_000);
+    assertThat(node.cluster.replicas().led()).isEmpty();
+    assertThat(
+            cluster
+                .admin(node, new AdminRequest.ReadStatus(), AdminReply.Health.class)
+                .unavailable())
+        .map(AdminReply.Wait::vouch)
+        .contains(new AdminReply.Advice(restarted, false));
+
+    vouchFor(node);
+  }
+
+  @Test
+  void theLastOfTwoDoesNotWaitForOneThatWasRemoved() {
+    TestNode node = cluster.plan(2).startAll().directoryLeader();
+    TestNode other =
+        cluster.nodes.stream().filter(each -> !each.equals(node)).findAny().orElseThrow();
+    other.kill();
+    cluster.run(10_000);
+    cluster.admin(node, new AdminRequest.Remove(other.name), Done.class);
+    cluster.run(2_000);
+
+    node.kill();
+    node.start();
+
+    cluster.await("it leads", 5_000, () -> node.cluster.replicas().led().size() == 5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"n1", "n2"})
+  void noVouchRevivesAFolderThatWasLeftBehind(String name) {
+    TestNode original = cluster.plan(2).startAll().node(name);
+    cluster.run(2_000);
+    original.kill();
+    TestNode moved = new TestNode(cluster, original.name, original.bootstrap);
+    moved.address = "moved:1";
+    moved.disk = original.disk.copy();
+    moved.start();
+    cluster.run(5_000);
+    cluster.admin(moved, new AdminRequest.Vouch(name), AdminReply.Vouched.class);
+    cluster.await("it has moved", 30_000, moved::isReady);
+    cluster.run(2_000);
+
+    original.start();
+
+    for (int tries = 0; tries < 2; tries++) {
+      cluster.run(10_000);
+      cluster.admin(original, new AdminRequest.Vouch(name), Failed.class);
+      cluster.cutOff.add(original);
+    }
+    assertThat(original.cluster.replicas().led()).isEmpty();
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void aStoredClusterOfOneReplicaOpensAfterOneInitOnEachNode(int size) throws IOException {
     cluster.plan(size).startAll().run(2_000);

@@ -157,6 +157,10 @@ final class CopyCheck {
     String name = book.self().name();
     if (otherRuns()) {
       return "%s still runs at %s; stop one of the two".formatted(name, otherAddresses());
+    } else if (displaced && otherRunsUntilRound > 0 && replicas.anyHasOneVoter()) {
+      // No majority would keep an only voter from deciding beside one that is just cut off.
+      return "%s has run at %s since this node started. If that one is gone for good, restart this one and vouch again"
+          .formatted(name, otherAddresses());
     } else if (!displaced && !vouched && !staying.anyAnswers()) {
       return ("%s has moved from %s, and hears no node that has stayed in place. If one has, name it"
               + " among this node's seeds. If all have moved, stop them, and run `tallyhall adopt` on each data folder")

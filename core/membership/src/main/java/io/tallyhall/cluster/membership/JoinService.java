@@ -37,9 +37,15 @@ public final class JoinService {
   }
 
   /**
+   * @param receiver release 0.5.0's role, by which it would count the applicant as a founder
+   * @param role null from release 0.5.0, whose nodes found nothing with this one's
    * @param order how many founders the applicant was told to found a cluster of; 0 if it was not
    */
-  private record Application(Member applicant, Role receiver, int order) {}
+  private record Application(Member applicant, Role receiver, @Nullable Role role, int order) {
+    static Application of(Member applicant, Role role, int order) {
+      return new Application(applicant, Role.OTHER, role, order);
+    }
+  }
 
   /**
    * @param empty it comes from a node that belongs to no cluster
@@ -178,7 +184,7 @@ public final class JoinService {
     rpc.callAddress(
         address,
         APPLY,
-        new Application(self, role, order),
+        Application.of(self, role, order),
         TIMEOUT_MILLIS,
         response -> {
           if (response == null || isMember()) {
@@ -210,15 +216,15 @@ public final class JoinService {
 
   private void receive(Application application, Consumer<@Nullable ApplicationReply> reply) {
     // The seeds' list may have another name for this node's address.
-    isSeed |= application.receiver() != Role.OTHER;
-    if (application.receiver() != Role.PROXY || isMember() || charter.hasPlan()) {
+    isSeed |= application.role() == Role.BOOTSTRAPPER || application.role() == Role.PROXY;
+    if (application.role() != Role.PROXY || isMember() || charter.hasPlan()) {
       reply.accept(judge(application));
       return;
     }
     rpc.callAddress(
         seeds.getFirst(),
         APPLY,
-        new Application(application.applicant(), Role.BOOTSTRAPPER, application.order()),
+        Application.of(application.applicant(), Role.BOOTSTRAPPER, application.order()),
         PASS_TIMEOUT_MILLIS,
         forwarded -> reply.accept(forwarded == null ? judge(application) : forwarded));
   }
@@ -226,7 +232,7 @@ public final class JoinService {
   private ApplicationReply judge(Application application) {
     Member applicant = application.applicant();
     if (!isMember() && !charter.hasPlan()) {
-      boolean convenes = application.receiver() == Role.BOOTSTRAPPER;
+      boolean convenes = application.role() == Role.BOOTSTRAPPER;
       return new ApplicationReply(
           true, null, convenes ? bootstrapper.apply(applicant, application.order()) : "");
     }
@@ -241,7 +247,6 @@ public final class JoinService {
           "another cluster: that of %s is single, and admits nobody. To grow it, restore its backup into a new one"
               .formatted(self.name()));
     }
-    // A founder that this node cannot recognise must get its part from one that has the plan.
     return new ApplicationReply(false, joinResponse.get(), "the end of the cluster's founding");
   }
 
