@@ -373,6 +373,10 @@ def test_a_loop_that_ends_at_any_moment_leaves_no_hold(node: Node, turns: int) -
     assert not node.calls or "/v1/release" in [path for path, _, _ in node.calls]
 
 
+def test_a_first_report_does_not_wait_for_httpxs_imports(node: Node) -> None:
+    node.run("tallyhall.AsyncClient(url); assert 'httpcore' in sys.modules")
+
+
 def test_work_is_reported_while_its_event_loop_is_blocked(
     node: Node, monkeypatch: pytest.MonkeyPatch
 ) -> None:

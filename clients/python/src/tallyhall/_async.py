@@ -42,6 +42,8 @@ class AsyncClient(BaseClient[Awaited]):
         super().__init__(urls, token, ca, timeout, has_transport=transport is not None)
         self._transport = transport
         self._loops: dict[tuple[int, asyncio.AbstractEventLoop], AsyncSender] = {}
+        # httpx imports much on first use, which beside busy work would delay the first report.
+        httpx.HTTPTransport(verify=self._tls())
 
     @asynccontextmanager
     async def reservation(
