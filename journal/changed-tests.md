@@ -317,3 +317,8 @@ A model that wrote none of these five changes read each beside the old test:
   - The simulation's `DISK_FROM_BEFORE_GROWTH` became `DISK_FROM_WHEN_ALONE`, and `JOIN` beside a single node demands a refusal. `witnesses.pml` became `kinds.pml`.
   - `LoneNode`, and the release check's lone node, call `init` first.
   - `OutageReportTest.everySurvivorCountsTheWholeOutageThoughTheDirectoryIsLostToo` puts repair off. A repair could end between two of its questions, and the dead node then rightly had no range that named it. Its assertions are the same.
+- [Python and TypeScript scopes now report](reporting-scopes.md), so their tests expect a final `report` where they expected a `commit`, and totals where they expected records under derived keys. Beyond that:
+  - The tests of which derived key later work takes are gone with those keys, and so are the three of `make_again`. Tests of a bill made twice, of a lost key and of the log's lines replace them. `test_reconciliation.py` demands an expired hold where it demanded a record, and now checks each key's bill.
+  - A bill that times out is now logged twice, as resent and as given up. An exit in an outage tries every client side by side, where it tried two.
+  - **Narrower:** `test_a_loop_that_ends_at_any_moment_leaves_no_hold` runs over real connections, without its lost first answer. With a `transport`, a reserve that is cut off by the end of its loop now leaves a hold to expire.
+  - The expected failures of a resending `fetch` and of a worker thread now demand the right behaviour. The one of SIGTERM [sends a signal](bugs/python-threads-swallow-sigterm.md). The two tests of dotted workspaces lost their node of 0.4.0.

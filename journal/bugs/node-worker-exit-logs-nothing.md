@@ -9,3 +9,5 @@
 **Why nothing changed.** For the worker that is a kill, and the client need not be loaded on the main thread at all, so it has no place to run. The manual now lists it beside `kill -9`, `os._exit` and `Runtime.halt`.
 
 **Checked** by a model that did not write this. It holds for code in the worker. A tally in shared memory, which the main thread logs, would be a new interface. "expected to fail: an exit names the work of a worker thread" in `unbilled.test.js` shows it.
+
+**Since 0.6.0** a worker [reports its totals](../reporting-scopes.md), so it loses at most its last second, like any killed caller. That test now demands the report.

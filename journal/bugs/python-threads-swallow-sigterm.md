@@ -24,3 +24,6 @@ The client had begun to start a thread for each request.
 
 So a fix is possible, but only for the client's own threads. It was not kept: scopes then start in turn, and beside one busy thread 59 ran a second, against 93, in one run each.
 `test_expected_to_fail_a_scope_on_another_thread_cannot_take_sigterm` pins the cause.
+
+**Narrowed in 0.6.0.** A scope no longer has a thread of its own. A caller's thread starts one only for a process's first scope, and for a client's first call after 30 idle seconds.
+The old test sent no signal. `test_a_scope_on_another_thread_leaves_sigterm_to_the_main_one` sends SIGTERM to any caller that starts a thread, and otherwise to the process. It passes for a client in use, and is a strict expected failure for an idle one.

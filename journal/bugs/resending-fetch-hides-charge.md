@@ -21,3 +21,6 @@ To doubt it would make every refused write `unknown` on those runtimes. A global
 **Test.** `resending-fetch.test.js`.
 
 **Checked** by a model that did not write this. The client sees the same reply whether a copy was charged or not, so it must doubt all such refusals or none. Passing them on is a choice. An expected failure in that test shows it.
+
+**Closed in 0.6.0.** Such a refusal now ends `unknown`, with the refusal as its `cause`. No finish-only resend follows, since that would close the key of a call that most likely just lacked a limit.
+A scope reads the `cause` of its own reports and records, which bill once however often they are sent. Real Deno and Bun each gave `unknown` with `no_limit` as the cause.
