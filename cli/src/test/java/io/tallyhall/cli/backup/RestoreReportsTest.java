@@ -134,10 +134,12 @@ class RestoreReportsTest {
   @Test
   void aLoggedReleaseOverrulesTheReportsBeforeIt() throws IOException {
     reserve(Rules.MAX_TTL_MS);
-    source.ask(report(30, 1));
+    source.ask(report(30, 1).growingTo(tokens(200)));
     var release = new WorkLine("", "acme", "k", tokens(100), heldMs, Op.RELEASE);
-    assertThat(figures(restore(0, reported(30, heldMs), release), "acme", heldMs))
-        .containsExactly(0L, 0L, 0L);
+    MemoryAccess copy = restore(0, reported(30, heldMs), release);
+    assertThat(figures(copy, "acme", heldMs)).containsExactly(0L, 0L, 0L);
+    assertThat(((Answer.Found) copy.ask(Decide.lookup("acme", "k"))).amounts())
+        .isEqualTo(tokens(100));
   }
 
   @Test

@@ -159,6 +159,10 @@ class ReportTest {
     rig.forget(EndedHold.positionOf(Position.of(SHOP, key), lookUp().decidedAtMs(), 1));
     assertThat(rig.ask(report(7)).status()).isEqualTo(Status.TOO_OLD);
     assertUsage(7, 0, 0);
+
+    rig.forgottenThroughMs = rig.storedAtMs(key);
+    assertThat(rig.ask(Decide.lookup(SHOP, key)).status()).isEqualTo(Status.NOT_FOUND);
+    assertThat(rig.ask(Decide.commit(SHOP, key, tokens(7))).status()).isEqualTo(Status.NOT_FOUND);
   }
 
   @Test

@@ -125,6 +125,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   int clusterFormat;
   int entriesLogged;
   long budgetBytes = 1L << 40;
+  long forgottenThroughMs;
   boolean slowDisk;
   boolean timeAgreed = true;
   private final Map<Position, Stored> stored = new HashMap<>();
@@ -413,6 +414,11 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   @Override
   public long remembersSinceMs(long nowMs) {
     return nowMs - Rules.MAX_TTL_MS;
+  }
+
+  @Override
+  public long forgottenThroughMs(long nowMs) {
+    return forgottenThroughMs;
   }
 
   @Override

@@ -244,7 +244,7 @@ record WorkBiller(
           .forEach(met::add);
       met.forEach(limit -> budgets.at(limit.id(), line.timeMs()).noteHold(line.timeMs()));
     }
-    Cost cost = hold == null ? budgets.limitSet().costOf(line.amounts()) : hold.cost();
+    Cost cost = hold == null ? budgets.limitSet().costOf(line.amounts()) : hold.terms().reserved();
     if (cost == null || (hold == null && line.timeMs() <= gaps.forgottenThroughMs())) {
       return null;
     }

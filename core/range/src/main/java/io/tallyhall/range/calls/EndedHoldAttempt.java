@@ -51,7 +51,10 @@ final class EndedHoldAttempt extends KeyAttempt {
       return;
     }
     ended = found;
-    if (reports() && attempt.knownRecord() != null) {
+    if (lastStoredMs() <= term.node().records().forgottenThroughMs(term.node().millis())) {
+      // A later addition may have expired with another file, so the key counts as forgotten.
+      new KeyAttempt(calls, attempt).absent();
+    } else if (reports() && attempt.knownRecord() != null) {
       // It passed the time gate as a mere replay.
       term.time().whenCurrent(this::decide);
     } else {
@@ -96,9 +99,13 @@ final class EndedHoldAttempt extends KeyAttempt {
     }
   }
 
-  /** Records expire by the file, so an old hold's record may outlast one of its additions. */
+  private long lastStoredMs() {
+    return Math.max(endedAtMs, ended.last() == null ? 0 : ended.last().decidedAtMs());
+  }
+
+  /** A restore may have brought a hold's record without them. */
   private boolean mayHaveLostAdditions() {
-    long lastMs = Math.max(endedAtMs, ended.last() == null ? 0 : ended.last().decidedAtMs());
+    long lastMs = lastStoredMs();
     return lastMs < term.node().records().remembersSinceMs(term.node().millis())
         || lastMs
             <= LostKeys.throughMsAt(term.ledger().restoreState().lostKeys(), attempt.position());
