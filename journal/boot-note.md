@@ -59,6 +59,7 @@ With unsynced writes in the model, Spin also lost an entry when such a leader on
 - **Marks in the note** would need no log record, and would work during an upgrade. But the note would have no fixed size, and a run of 0.5.0 in between updates neither the note nor the life.
 - **A copy at another path or address does not accuse the original.** It was tempting, since the identity has run further. But a copy that is started by mistake would then cost a sound node its `vouch`.
 - **Notes pile up**, one for each wiped folder. Deleting those whose folder is gone fails in containers, where each sees other paths. A bound of 1,024 is simple, and a deleted note costs only the wait.
+- **A full disk cannot store a peer's new life**, and must still answer that peer, so its note must not count meanwhile. At first the note was erased for the rest of the run, and 3 seeds in 2,000 waited long after the disk had room again. It is now withheld only until that record is synced.
 - **Seals of 0.5.0.** A holder of that release keeps a seal for 30 s, and would give it to an old copy of the folder if a `vouch` had passed it over. Until format 6, a `vouch` is refused in a node's first 30 s. That needs no stored state.
 
 ## `vouch`

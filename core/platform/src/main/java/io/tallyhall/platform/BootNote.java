@@ -35,9 +35,6 @@ public interface BootNote {
 
         @Override
         public void advance(long end) {}
-
-        @Override
-        public void erase() {}
       };
 
   /** What the last process left, if it ran since the boot, in this folder and at this address. */
@@ -48,7 +45,4 @@ public interface BootNote {
 
   /** Replaces {@link Content#end} after a {@link #write}, at the cost of one write to memory. */
   void advance(long end);
-
-  /** The next process finds no note, whatever this one still writes. Any thread may call it. */
-  void erase();
 }

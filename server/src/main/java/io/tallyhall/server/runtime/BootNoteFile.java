@@ -4,14 +4,11 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.tallyhall.platform.BootNote;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +25,6 @@ final class BootNoteFile implements BootNote {
 
   private static final VarHandle WORD = JAVA_LONG.arrayElementVarHandle();
 
-  private final Path file;
   private final UUID setting;
   private final MemorySegment words;
   private final @Nullable Content found;
@@ -37,8 +33,7 @@ final class BootNoteFile implements BootNote {
   private final FileChannel locked;
 
   /** A note of another {@code setting} is not found, and is replaced by the first write. */
-  BootNoteFile(Path file, FileChannel locked, UUID setting) throws IOException {
-    this.file = file;
+  BootNoteFile(FileChannel locked, UUID setting) throws IOException {
     this.locked = locked;
     this.setting = setting;
     if (locked.size() < BYTES) {
@@ -72,15 +67,6 @@ final class BootNoteFile implements BootNote {
   @Override
   public void advance(long end) {
     set(END, end);
-  }
-
-  @Override
-  public void erase() {
-    try {
-      Files.deleteIfExists(file);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private long get(int index) {

@@ -94,7 +94,7 @@ public final class BootNoteFolder implements BootNote.Shelf {
         throw new IOException("another process runs as this node, and has " + file);
       }
       LOG.info("The boot note is {}", file);
-      return new BootNoteFile(file, channel, setting);
+      return new BootNoteFile(channel, setting);
     } catch (IOException e) {
       warn(e);
       close(channel);

@@ -76,14 +76,6 @@ class BootNoteFolderTest {
   }
 
   @Test
-  void anErasedNoteStaysGone() throws IOException {
-    running.erase();
-    running.write(CONTENT);
-
-    assertThat(shelf().open(NODE).found()).isNull();
-  }
-
-  @Test
   void theOldestUnusedNotesMakeRoom() throws IOException {
     Files.setLastModifiedTime(folder.resolve("" + NODE), FileTime.fromMillis(0));
     for (long node = 100; node < 100 + BootNoteFolder.MAX_NOTES; node++) {

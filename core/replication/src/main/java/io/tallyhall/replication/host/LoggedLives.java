@@ -23,19 +23,12 @@ final class LoggedLives implements KnownLives {
 
   private final ReplicaLog log;
   private final ReplicaRegistry replicas;
-  private final Runnable endLineage;
   private final LinkedHashMap<Long, Row> rows = new LinkedHashMap<>(64, 0.75f, true);
   private long changes;
-  private boolean lineageEnded;
 
-  LoggedLives(
-      HostContext host,
-      ReplicaRegistry replicas,
-      Collection<LifeKnown> stored,
-      Runnable endLineage) {
+  LoggedLives(HostContext host, ReplicaRegistry replicas, Collection<LifeKnown> stored) {
     this.log = host.replicaLog();
     this.replicas = replicas;
-    this.endLineage = endLineage;
     for (LifeKnown row : stored) {
       keep(row.node(), new Row(new Known(row.life(), row.lineage() != log.lineage()), 0));
     }
@@ -61,16 +54,18 @@ final class LoggedLives implements KnownLives {
     replicas.all().forEach(replica -> replica.raft().voidAnswerOf(node));
   }
 
-  /** A disk that cannot write must not hold up a peer's restart. It costs the boot note instead. */
+  /**
+   * A disk that cannot write must not hold up a peer's restart. Until it has written, the boot note
+   * does not count.
+   */
   @Override
   public boolean isKept(long node) {
     Row row = rows.get(node);
     if (row == null || row.ticket() <= log.durable()) {
       return row != null;
     }
-    if (!lineageEnded && !log.hasRoom()) {
-      lineageEnded = true;
-      endLineage.run();
+    if (!log.hasRoom()) {
+      log.withholdNoteUntil(row.ticket());
     }
     return !log.hasRoom();
   }

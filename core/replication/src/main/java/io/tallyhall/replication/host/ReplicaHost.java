@@ -98,7 +98,7 @@ public final class ReplicaHost {
     views = new ReplicaViews(replay.damage());
     replicas = new ReplicaRegistry(host, views, requests, replay);
     memory = new StateMemory(replicas, host.room());
-    lives = new LoggedLives(host, replicas, replay.lives(), this::endLineage);
+    lives = new LoggedLives(host, replicas, replay.lives());
     checkpointer = new Checkpointer(host, log, replicas, memory, lives, snapshotFiles, replay);
     ticksToHearLeaders = replay.lostState() ? HEAR_LEADERS_MILLIS / Raft.TICK_MILLIS : 0;
     repair = new RecordRepair(host, replicas);
@@ -464,7 +464,7 @@ public final class ReplicaHost {
 
   /** For a process that must end because another has run as this node: the next is not resumed. */
   public void endLineage() {
-    log.note().erase();
+    log.note().withholdUntil(Long.MAX_VALUE);
   }
 
   /** Closes the log, once the workers have stopped. */

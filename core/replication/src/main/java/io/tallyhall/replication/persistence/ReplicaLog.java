@@ -47,6 +47,11 @@ public final class ReplicaLog {
     return log.note().lineage();
   }
 
+  /** A start before that record is durable is not resumed. */
+  public void withholdNoteUntil(long ticket) {
+    log.note().withholdUntil(ticket);
+  }
+
   public long durable() {
     return log.durableEnd();
   }

@@ -13,18 +13,23 @@ public final class LogNote {
   private final long run;
   private final long lineage;
   private final boolean contradicts;
-  private boolean written;
+  private long end;
+  private long withheldUntil;
+
+  /** Whether the note has this process's content, with its lineage. */
+  private boolean isCurrent;
 
   /** All that was found is durable by now. */
   LogNote(BootNote note, LogRecovery found, long run) {
     this.note = note;
     this.run = run;
     foundEnd = found.replayed();
+    end = foundEnd.number();
     Content last = note.found();
     contradicts = last != null && found.lacks(syncedEnd(last));
     if (last != null && found.isWhole() && endsAsNoted(last)) {
       lineage = last.lineage();
-      synced(foundEnd.number());
+      write();
     } else {
       // The old note stays until the first sync, which stores what it has shown.
       lineage = run;
@@ -44,19 +49,31 @@ public final class LogNote {
     return contradicts;
   }
 
-  /** The next start begins a new lineage. */
-  public void erase() {
-    note.erase();
+  /** A start begins a new lineage, unless the log has been synced up to {@code number} by then. */
+  public void withholdUntil(long number) {
+    if (number > Math.max(end, withheldUntil)) {
+      withheldUntil = number;
+      write();
+    }
   }
 
   /** After each sync, and before anything relies on it. */
-  void synced(long end) {
-    if (written) {
+  void synced(long newEnd) {
+    end = newEnd;
+    if (isCurrent) {
       note.advance(end);
     } else {
-      note.write(new Content(lineage, foundEnd.run(), foundEnd.number(), run, end));
-      written = true;
+      write();
     }
+  }
+
+  /**
+   * A withheld note still exposes an old disk. It names a lineage under which nothing is stored.
+   */
+  private void write() {
+    isCurrent = end >= withheldUntil;
+    note.write(
+        new Content(isCurrent ? lineage : ~run, foundEnd.run(), foundEnd.number(), run, end));
   }
 
   /** The process may have ended between a write and its note. Any other's frames void the note. */

@@ -86,6 +86,18 @@ class LogNoteTest {
     assertNewLineage(false);
   }
 
+  @Test
+  void aWithheldNoteCountsAgainOnlyOnceThatRecordIsSynced() throws IOException {
+    log.note().withholdUntil(log.end() + 2);
+    write();
+    write();
+    assertThat(restart().lineage()).isEqualTo(lineage);
+
+    log.note().withholdUntil(log.end() + 2);
+    write();
+    assertNewLineage(false);
+  }
+
   private void assertNewLineage(boolean isOld) throws IOException {
     LogNote note = restart();
     assertThat(note.lineage()).isNotEqualTo(lineage);

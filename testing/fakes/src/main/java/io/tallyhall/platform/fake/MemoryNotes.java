@@ -27,7 +27,6 @@ public final class MemoryNotes {
     private final long node;
     private final String place;
     private final @Nullable Stored found;
-    private boolean erased;
 
     Note(long node, String place) {
       this.node = node;
@@ -42,23 +41,13 @@ public final class MemoryNotes {
 
     @Override
     public void write(Content content) {
-      if (!erased) {
-        byNode.put(node, new Stored(place, content));
-      }
+      byNode.put(node, new Stored(place, content));
     }
 
     @Override
     public void advance(long end) {
-      if (!erased) {
-        Content last = requireNonNull(byNode.get(node)).content();
-        write(new Content(last.lineage(), last.foundRun(), last.foundEnd(), last.run(), end));
-      }
-    }
-
-    @Override
-    public void erase() {
-      erased = true;
-      byNode.remove(node);
+      Content last = requireNonNull(byNode.get(node)).content();
+      write(new Content(last.lineage(), last.foundRun(), last.foundEnd(), last.run(), end));
     }
   }
 }
