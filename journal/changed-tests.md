@@ -296,7 +296,7 @@ A model that wrote none of these five changes read each beside the old test:
   - Where `RandomGroupRun` and `TrialFolderTest` stopped a node cleanly, they now crash it and keep its note.
   - `RunbookTest` deletes the note of the node that it vouches for, since a mere kill needs no `vouch`. Tests and cases that vouch give `accept_loss`.
   - The simulation puts an old or empty disk in with a reboot 6 times in 10. Otherwise the note would expose every one.
-  - Crashes beside a dead node begin 4 s after the last fault, not 0.1 s. In seed 70018893 a node crashed before it had replaced its vanished files, and rightly waited.
+  - Crashes beside a dead node begin 4 s after the last fault, not 0.1 s. In seed 70018893 a node crashed before it had replaced its vanished files, and rightly waited. They also set the clocks first: in seed 70025794 one was still 3.4 hours off, which beside the dead node is a tie.
   - The cases `old-disk-with-no-witness` and `restart-beside-expired-node` passed, and are deleted.
 - [Java scopes now report](java-scopes.md). `ReservationTest`, `ScopeLinesTest`, `ExitInOutageTest` and one case of `TallyhallClientTest` demand a final report of the totals where they demanded a commit, or a record of the rest under a derived key.
   `waitingWorkIsLoggedAsItWillBeRecorded` and `workThatIsLoggedAsOwedIsBilledUnderThatKey` were about keys promised ahead, and became `workThatWaitsBehindARecordIsLoggedUnderTheKeyThatWillBillIt`.

@@ -121,6 +121,8 @@ public final class LastingFault {
 
   /** Any of the survivors crash together, under load, and start again after any time. */
   private Demand crashesBesideDead() {
+    // Once all survivors have restarted, a wrong clock beside a dead node rightly leaves a tie.
+    cluster.machines().forEach(machine -> machine.setClockJump(0));
     // By then their marks are synced, and any file that had vanished is written again.
     world.runFor(4 * SECOND);
     cutAMinority();
