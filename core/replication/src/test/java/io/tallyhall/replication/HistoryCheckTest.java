@@ -75,6 +75,32 @@ class HistoryCheckTest {
   }
 
   @Test
+  void itKeepsTheEvidenceAndItsOwnRangesOnceTheParentHasMovedAway() throws IOException {
+    TestCluster trial = startTrial();
+    long child = trial.split(RANGE, 1_000);
+    trial.add(TRIED_KEY, TRIED_KEY + 5);
+    trial.run(1_000);
+    for (long heir : List.of(4L, 5L)) {
+      cluster.lead(RANGE, host -> host.addLearner(RANGE, heir));
+      cluster.lead(RANGE, host -> host.promote(RANGE, heir));
+    }
+    cluster.lead(RANGE, host -> host.transferLeadership(RANGE, 4));
+    for (TestNode node : cluster.founders()) {
+      cluster.lead(RANGE, host -> host.remove(RANGE, node.id));
+    }
+    cluster.run(5_000);
+    List.of(a, c).forEach(node -> assertThat(node.dropped).contains(RANGE));
+
+    putBack(trial.node(b.id).backUp());
+    b.host().dropIfOlder(RANGE, Long.MAX_VALUE, List.of(4L, 5L));
+    cluster.run(20_000);
+
+    assertThat(b.view(RANGE).unheard()).containsExactly(4L, 5L);
+    assertThat(cluster.serving(child)).isEmpty();
+    assertThat(List.of(a, c)).noneMatch(node -> node.hasRecord(TRIED_KEY));
+  }
+
+  @Test
   void anUncommittedTailOfALaterTermWinsNoElection() throws IOException {
     TestCluster trial = startTrial();
     trial.loses = packet -> messageIn(packet) instanceof Message.Accepted;

@@ -258,7 +258,7 @@ public final class NodeReporter {
     sharedSettings.hear(reply.settingsVersion(), directory.firstHop());
     for (RangeDescriptor range : reply.page().ranges()) {
       if (replicas.view(range.group()) != null && !range.nodes().contains(book.selfId())) {
-        host.dropIfOlder(range.group(), range.generation());
+        host.dropIfOlder(range.group(), range.generation(), range.voters());
       }
     }
     if (reply.ranges() <= SWEPT_RANGES

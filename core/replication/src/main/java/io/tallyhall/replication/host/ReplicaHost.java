@@ -424,15 +424,14 @@ public final class ReplicaHost {
    * Drops a leaderless local replica if a descriptor that does not list this node has a higher
    * generation. Replicas also find this out from their peers; this serves when those have all left.
    */
-  public void dropIfOlder(long group, long generation) {
+  public void dropIfOlder(long group, long generation, List<Long> voters) {
     LocalReplica replica = replicas.get(group);
     AppliedState state = replica == null ? null : replica.state();
     if (replica != null
         && state != null
         && replica.raft().leader() == Raft.NOBODY
         && state.config().generation() < generation
-        // It is the evidence that this node's records have another history.
-        && !replicas.histories().isDisputed(replica)) {
+        && replicas.histories().agreesWithHalfOf(voters)) {
       // An old disk that asks must still learn of the voters that this replica knew.
       replicas.drop(replica, replica.raft().appliedMembership());
     }

@@ -137,10 +137,27 @@ public final class HistoryCheck {
         && rivals.stream().anyMatch(node -> peer(node).disputes(replica.group()));
   }
 
+  /**
+   * Asks those voters that it has not compared with. A removed replica is dropped only once this
+   * holds, since it may be all that shows that the node's key records come from a trial.
+   */
+  public boolean agreesWithHalfOf(List<Long> voters) {
+    List<Long> others = voters.stream().filter(node -> !accepts(node)).toList();
+    for (long node : others) {
+      peer(node).heardTick = tick;
+      ask(node, peer(node), PATIENCE);
+    }
+    return 2 * others.size() <= voters.size();
+  }
+
+  /** Whether any replica here {@link #isDisputed}. */
+  public boolean hasADispute() {
+    return !rivals.isEmpty() && replicas.any(this::isDisputed);
+  }
+
   /** True until a member is found to share this node's history, and while that is disputed. */
   public boolean mayBeFromATrial() {
-    return (!rivals.isEmpty() && replicas.any(this::isDisputed))
-        || (!members.isEmpty() && members.stream().noneMatch(this::accepts));
+    return hasADispute() || (!members.isEmpty() && members.stream().noneMatch(this::accepts));
   }
 
   /** That node leads with a log that contradicts a commit here. It may merely be deposed. */

@@ -247,7 +247,10 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     histories.stepped(replica);
     commitNotes.stepped(replica);
     Membership removedBy = replica.raft().removedBy();
-    if (endsTurn && removedBy != null && (replica.state() == null || !replica.hasUnapplied())) {
+    if (endsTurn
+        && removedBy != null
+        && (replica.state() == null
+            || (!replica.hasUnapplied() && histories.agreesWithHalfOf(removedBy.voters())))) {
       drop(replica, removedBy);
       return false;
     }

@@ -93,7 +93,9 @@ public final class SnapshotSender {
     advance();
 
     Bounds positions = replica.positions();
-    if ((positions != null && host.records().isDamaged(positions))
+    // A range that only a trial has made can be compared with nothing, and must not spread.
+    if (replicas.histories().hasADispute()
+        || (positions != null && host.records().isDamaged(positions))
         || (leader != host.self() && !canHelp(order))) {
       return null;
     }
