@@ -91,9 +91,10 @@ export class Entry {
 
   #speaksFor({ call, joinedAfterSend }: Attempt, answer: AnyAnswer): boolean {
     if (joinedAfterSend) {
-      // A refusal or a hold's state may have changed before the attempt began.
-      const showsHold = call.op === "reserve" && answer.status === "allowed";
-      return !showsHold && (REPLAYABLE.has(answer.status) || isUndecided(answer));
+      // A refusal, or a hold's state or bill, may have changed before the attempt began.
+      const showsHold =
+        call.op === "commit" || (call.op === "reserve" && answer.status === "allowed");
+      return isUndecided(answer) || (!showsHold && REPLAYABLE.has(answer.status));
     }
     return (
       answer.status !== "too_old" ||

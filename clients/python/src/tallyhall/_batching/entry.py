@@ -104,10 +104,9 @@ class Entry:
 
     def _speaks_for(self, attempt: Attempt, answer: Answer) -> bool:
         if attempt.joined_after_send:
-            # A refusal or a hold's state may have changed before the attempt began.
-            if answer.allowed:
-                return self.call.op != "reserve"
-            return answer.status in UNDECIDED or answer.status in _REPLAYABLE
+            # A refusal, or a hold's state or bill, may have changed before the attempt began.
+            shows_hold = self.call.op == "commit" or (self.call.op == "reserve" and answer.allowed)
+            return answer.status in UNDECIDED or (not shows_hold and answer.status in _REPLAYABLE)
         if answer.status == "too_old":
             return attempt.call.body.get("first_sent_at") == self.call.body.get("first_sent_at")
         return True

@@ -1,6 +1,7 @@
 package io.tallyhall.routing;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,12 @@ final class Joins {
 
   /** What the node would have told the attempt that joined; null if only asking it can tell. */
   static @Nullable Answer share(Answer answer, Attempt original, Attempt joined) {
-    if (answer instanceof Answer.Allowed a) {
+    if (joined.joinedLate
+        && joined.request instanceof Request.Decide decide
+        && decide.op() == Op.COMMIT) {
+      // A report may have billed more before a late attempt began.
+      return answer instanceof Answer.Retry ? answer : null;
+    } else if (answer instanceof Answer.Allowed a) {
       // A hold's state is current, so it may have changed before a late attempt began.
       return a.hold() != null && joined.joinedLate
           ? null
