@@ -38,11 +38,14 @@ It now copies all folders into a world of their own, runs a trial there, and put
 
 | Runs | Cause | Fix |
 |---|---|---|
-| 3 | The folder handed out the trial's routes. Nodes keep the descriptor with the latest term, so a wrong leader stayed for good. One of the three was not traced, and passes since | It offers no range until a member agrees with it, nor while it is disputed |
+| 3 | The folder handed out the trial's routes. Nodes keep the descriptor with the latest term, so a wrong leader stayed for good. One of the three was not traced, and only resembles the others | It offers no range until a member agrees with it, nor while it is disputed |
 | 2 | A node had compared before it shared any range with the folder. As a new learner it then waited for the trial's commit | A node compares again every 1.8 s while a replica recovers, and forgets a rival's answers. A removed member's commit no longer counts |
 
+Two later runs were worse. The cluster had rebuilt the folder's replicas elsewhere, so at its next start it dropped them on the directory's word, before any comparison. With the evidence gone it passed, and in one run it spread a range that only the trial had made.
+A removed replica is now dropped only once half of the range's voters agree with this node, and a node in dispute sends no snapshot. In 410 runs since, 38 put a folder back, and none failed for it.
+
 **Wrong guesses.** One comparison for each pair of runs seemed enough; the second row shows that it is not. Keeping the folder out of Raft seemed to keep it out of the cluster; routes, like tokens before them, travel beside Raft.
-The first fix for routes covered four ways to read them, and missed the directory's listing.
+The race between a drop and a comparison seemed too narrow to matter, until rebuilding a rival's replicas made it the usual case. The first fix for routes covered four ways to read them, and missed the directory's listing.
 
 ## The seeds of 0.5.0
 
