@@ -322,3 +322,5 @@ A model that wrote none of these five changes read each beside the old test:
   - A bill that times out is now logged twice, as resent and as given up. An exit in an outage tries every client side by side, where it tried two.
   - **Narrower:** `test_a_loop_that_ends_at_any_moment_leaves_no_hold` runs over real connections, without its lost first answer. With a `transport`, a reserve that is cut off by the end of its loop now leaves a hold to expire.
   - The expected failures of a resending `fetch` and of a worker thread now demand the right behaviour. The one of SIGTERM [sends a signal](bugs/python-threads-swallow-sigterm.md). The two tests of dotted workspaces lost their node of 0.4.0.
+- `HttpClusterAccessTest`'s fake node now refuses a call that is meant for another cluster, as every node since 0.5.0 does. The assertions are the same.
+- `TallyhallClientTest.asyncWorkCommitsWhenItSucceedsAndReleasesWhenItFails` reserves for 60 s instead of 1 s. On a crowded machine its reserve was slow enough to need an extension, which its script does not answer.

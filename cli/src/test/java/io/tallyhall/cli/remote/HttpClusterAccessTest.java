@@ -81,10 +81,12 @@ class HttpClusterAccessTest {
     node.createContext(
         "/",
         exchange -> {
-          clustersMeant.add(
-              String.valueOf(exchange.getRequestHeaders().getFirst("Tallyhall-Cluster")));
-          exchange.sendResponseHeaders(cluster == 0 ? 503 : 200, 0);
-          exchange.getResponseBody().write(answer.toString().getBytes(UTF_8));
+          String meant = exchange.getRequestHeaders().getFirst("Tallyhall-Cluster");
+          clustersMeant.add(String.valueOf(meant));
+          boolean isOther = cluster != 0 && meant != null && Long.parseLong(meant) != cluster;
+          var refusal = Api.body().put("status", "not_found").put("message", "another cluster");
+          exchange.sendResponseHeaders(isOther ? 404 : cluster == 0 ? 503 : 200, 0);
+          exchange.getResponseBody().write((isOther ? refusal : answer).toString().getBytes(UTF_8));
           exchange.close();
         });
     node.start();

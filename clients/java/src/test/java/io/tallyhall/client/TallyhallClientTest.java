@@ -144,7 +144,7 @@ class TallyhallClientTest {
             Op.RESERVE, new Answer.Allowed(1, new Answer.HoldView(HoldState.OPEN, 2), false),
             Op.REPORT, new Answer.Committed(ONE, Amounts.NONE, false),
             Op.RELEASE, new Answer.Closed(Status.RELEASED, false));
-    Request.Decide reserve = Request.Decide.reserve("w", "k", ONE, 1_000);
+    Request.Decide reserve = Request.Decide.reserve("w", "k", ONE, 60_000);
     try (var node = new ScriptedNode(r -> answers.get(((Request.Decide) r).op()));
         var client = new TallyhallClient(node.settings())) {
       assertThat(
