@@ -324,3 +324,9 @@ A model that wrote none of these five changes read each beside the old test:
   - The expected failures of a resending `fetch` and of a worker thread now demand the right behaviour. The one of SIGTERM [sends a signal](bugs/python-threads-swallow-sigterm.md). The two tests of dotted workspaces lost their node of 0.4.0.
 - `HttpClusterAccessTest`'s fake node now refuses a call that is meant for another cluster, as every node since 0.5.0 does. The assertions are the same.
 - `TallyhallClientTest.asyncWorkCommitsWhenItSucceedsAndReleasesWhenItFails` reserves for 60 s instead of 1 s. On a crowded machine its reserve was slow enough to need an extension, which its script does not answer.
+- [Reports](reports.md) and [extensions to an instant](bugs/late-try-extends-again.md):
+  - `CallIdTest` became `TimeWaitTest`. `LateExtensionTest` reads the time where it gave an id, and its expected failure demands the right expiry. The fixtures of the routing and Java client tests answer that read by themselves.
+  - `FramesTest` demands version 3 in a client's hello, and only reads the bytes of an extension with an id, which nothing writes now.
+  - In `joins.csv`, a commit that joins one already sent asks again, where it shared `committed` or `expired`.
+  - The audit counts an extension from the time that it names, and `CallCheck` demands that this is not before its call. A key with reports is judged by `ReportRules` and `RestoredStream`, whose bounds are wider where an answer was lost.
+  - **Looser:** after a restore, the charge of all that remains may be denied if a restored hold with totals beyond its size expired just then.

@@ -21,6 +21,14 @@ or if an HTTP caller sends it again itself, which is a new call. The hold then l
 
 **Tests.** `LateExtensionTest` and `CallIdTest`. The audit judged each attempt's expiry by that attempt's start. For attempts with one id it now takes the first start, which is what the caller is promised.
 
-**Still open.** A model reproduced the forgotten id: after 49,000 other extensions the late attempt extends again (`expectedToFailNorDoesOneThatManyOtherExtensionsHaveOvertaken`). No amount is wrong, but an abandoned hold outlasts the `expires_at` that was answered, by the attempt's delay.
+**Still open in 0.5.0.** A model reproduced the forgotten id: after 49,000 other extensions the late attempt extends again (`expectedToFailNorDoesOneThatManyOtherExtensionsHaveOvertaken`). No amount is wrong, but an abandoned hold outlasts the `expires_at` that was answered, by the attempt's delay.
 No small fix was found, and none was built. A larger table only moves the bound. A leader that has forgotten ids cannot refuse what it does not know, since every new extension is such a call.
 An id kept with the hold would change the format of images, and would cover only the hold's last extension.
+
+**Closed in 0.6.0.** A call now reads the leader's time once, and every attempt asks for that time plus its `ttl_ms`. Taking the later expiry makes a repeat harmless, so the ids and their table are gone.
+The time is read through the log, since a suspended leader's own clock would shorten the hold. An extension therefore takes two round trips.
+
+My first version let every overdue read send an extension of its own. Over links of 3 s the copies queued at their key, no refusal could speak for all of them, and the call never ended:
+about one seed in 1,000 was stuck. Now only the live attempt sends, and a forwarded extension gets twice the allowance.
+
+A Java client of 0.5.0 still sends an id, which is ignored, so its late attempt extends again. So does any attempt until the upgrade ends, and a late [report](../reports.md).
