@@ -330,3 +330,4 @@ A model that wrote none of these five changes read each beside the old test:
   - In `joins.csv`, a commit that joins one already sent asks again, where it shared `committed` or `expired`.
   - The audit counts an extension from the time that it names, and `CallCheck` demands that this is not before its call. A key with reports is judged by `ReportRules` and `RestoredStream`, whose bounds are wider where an answer was lost.
   - **Looser:** after a restore, the charge of all that remains may be denied if a restored hold with totals beyond its size expired just then.
+- `ArchitectureTest` names `LedgerImage.Reader` as the caller of `Version1`, in place of its outer class. The guarantee is the same.

@@ -45,6 +45,8 @@ Taking the logs to have every hold would have named fewer periods. But callers w
 log releases, and their overage would have become usage without a word.
 
 The differential test restored 1,550 random histories. All 12,262 rows that it did not name were exact. It named 3,404, of which 273 differed.
+In 100 further seeds, three named a period although the logs were full: the cut fell between home's first image and its later one, and I had ignored the rows
+logged with changes that the backup has. With those, 12,000 more histories had no wrong row and no needless name.
 A backup of 0.5.0 is replayed by the old rule, which its images show.
 
 ## What shows it

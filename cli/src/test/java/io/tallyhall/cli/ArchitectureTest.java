@@ -163,8 +163,7 @@ class ArchitectureTest {
         .containsExactly("NodeCalendar");
     assertThat(callersOf(NodeCalendar.class)).containsExactly("PeriodOpener");
     assertThat(callersOf(Version1.LocalCalendar.class)).containsExactly("Version1");
-    assertThat(callersOf(Version1.class))
-        .containsExactly("LedgerImage", "RangeMachine", "StepBatch");
+    assertThat(callersOf(Version1.class)).containsExactly("RangeMachine", "Reader", "StepBatch");
   }
 
   @Test

@@ -3,7 +3,9 @@ package io.tallyhall.ledger;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.HoldState;
+import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.claims.Ask;
@@ -113,7 +115,7 @@ final class HoldRules {
       Proof proof) {
     Cost work = wanted.asked();
     if (form == Command.Commit.Form.VERSION_1) {
-      work = Version1.fitted(account, hold, work, ledger.forWork(account, proof));
+      work = fittedAsVersion1(account, hold, work, ledger.forWork(account, proof));
     }
     Ask ask = hold.askToEnd(work);
     Verdict verdict = ledger.judgeAlone(account, ask, proof);
@@ -123,6 +125,18 @@ final class HoldRules {
     effects.countAlone(account, ask, verdict);
     Fit fit = Fit.of(work, ask, verdict, account.limitSet());
     return effects.become(hold.position(), wanted.with(fit), ledger.timeMs());
+  }
+
+  /** Version 1 cut a commit down to the least room that was known on each meter. */
+  private static Cost fittedAsVersion1(Account account, HoldTerms hold, Cost work, Proof proof) {
+    Cost fitted = work;
+    for (int limit : hold.limits()) {
+      Allotment own = account.peek(limit, hold.decidedAtMs());
+      long room = Math.clamp(proof.room(account, limit, own), own.free(), Rules.MAX_AMOUNT);
+      int meter = account.limitSet().limit(limit).meter();
+      fitted = fitted.capped(meter, Math.min(work.on(meter), hold.cost().on(meter) + room));
+    }
+    return fitted;
   }
 
   private Outcome giveBack(HoldTerms hold, HoldState state, long timeMs) {

@@ -4,6 +4,7 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.ledger.budget.Account;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -120,10 +121,10 @@ public final class LedgerImage {
 
   /** Gives the piece that has the next byte. */
   static final class Reader implements Supplier<ByteReader> {
-    final Ledger into;
+    private final Ledger into;
 
     /** Null unless the image is of that version. */
-    final @Nullable Version1 version1;
+    private final @Nullable Version1 version1;
 
     private final Iterator<byte[]> rest;
     private ByteReader current = new ByteReader(new byte[0]);
@@ -132,6 +133,16 @@ public final class LedgerImage {
       this.into = into;
       this.version1 = version1;
       this.rest = rest;
+    }
+
+    Account account() {
+      return version1 == null
+          ? Account.read(this, into.timeMs())
+          : version1.readAccount(this, into.records(), into.timeMs());
+    }
+
+    Hold hold() {
+      return version1 == null ? Hold.read(get()) : version1.readHold(into, get());
     }
 
     @Override

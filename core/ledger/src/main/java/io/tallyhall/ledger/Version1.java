@@ -7,7 +7,6 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
-import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.budget.Account;
@@ -17,7 +16,6 @@ import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.Units;
-import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import java.util.Arrays;
@@ -100,18 +98,6 @@ public final class Version1 {
       }
     }
     return account;
-  }
-
-  /** Version 1 cut a commit down to the least room that was known on each meter. */
-  static Cost fitted(Account account, HoldTerms hold, Cost work, Proof proof) {
-    Cost fitted = work;
-    for (int limit : hold.limits()) {
-      Allotment own = account.peek(limit, hold.decidedAtMs());
-      long room = Math.clamp(proof.room(account, limit, own), own.free(), Rules.MAX_AMOUNT);
-      int meter = account.limitSet().limit(limit).meter();
-      fitted = fitted.capped(meter, Math.min(work.on(meter), hold.cost().on(meter) + room));
-    }
-    return fitted;
   }
 
   /** An image has its accounts before its holds. */

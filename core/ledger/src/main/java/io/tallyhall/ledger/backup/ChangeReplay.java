@@ -58,6 +58,7 @@ final class ChangeReplay {
         budgets.fix(known.name(), known.period());
       }
     }
+    Stream.concat(sorted.superseded.stream(), sorted.present.stream()).forEach(budgets::noteImaged);
     made.forEach(each -> report.attempt(each.change.line().place(), () -> apply(each)));
     report.changes += made.size();
   }

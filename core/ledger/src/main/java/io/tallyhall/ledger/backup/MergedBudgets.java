@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
 import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
@@ -51,6 +52,9 @@ final class MergedBudgets {
 
   /** The names whose changes since home's image are in the log, and so need no guess. */
   private final Set<String> replayed = new HashSet<>();
+
+  /** By limit, the logged PUTs that the images have. */
+  private final Map<Integer, List<ChangeLine>> imagedPuts = new HashMap<>();
 
   /** Home's accounts, the newest first. */
   private final List<Account> homes = new ArrayList<>();
@@ -149,6 +153,15 @@ final class MergedBudgets {
     for (Limit limit : account.limitSet().limits()) {
       for (Allotment each : account.periods(limit.id()).all()) {
         visitor.accept(at(limit.id(), each.period(), each.period().middleMs()), each);
+      }
+    }
+  }
+
+  void noteImaged(TimedChange change) {
+    if (change.line().request() instanceof Request.PutLimit put) {
+      Limit limit = imaged.find(put.name(), put.spec());
+      if (limit != null) {
+        imagedPuts.computeIfAbsent(limit.id(), _ -> new ArrayList<>()).add(change.line());
       }
     }
   }
@@ -304,7 +317,8 @@ final class MergedBudgets {
             .findFirst()
             .orElse(limitSet().limit(budget.limit).size());
     PeriodLimit limit = imagedLimitOf(budget, firstSize);
-    limit.continueCut(budget, isCutInEveryImage(budget));
+    limit.continueCut(
+        budget, isCutInEveryImage(budget), imagedPuts.getOrDefault(budget.limit, List.of()));
     for (Replayed each : changes) {
       if (each.granted != null) {
         if (each.granted.equals(budget)) {

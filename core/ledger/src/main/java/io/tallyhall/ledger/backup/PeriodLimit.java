@@ -5,6 +5,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.budget.Pool;
 import io.tallyhall.ledger.limits.Period;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -64,10 +65,12 @@ final class PeriodLimit {
    * For a cut that the images have.
    *
    * @param bindsEveryImage whether each holder obeyed it before its image was taken
+   * @param puts those that the images have; their rows may show more used than a holder's image
    */
-  void continueCut(MergedBudget budget, boolean bindsEveryImage) {
+  void continueCut(MergedBudget budget, boolean bindsEveryImage, List<ChangeLine> puts) {
     if (cutsFall && most > aim) {
-      cut = new FallingCut(0, Math.min(most, budget.mostUsed(bindsEveryImage)), lacking);
+      long used = puts.stream().mapToLong(put -> usedAfter(put, budget.period)).max().orElse(0);
+      cut = new FallingCut(used, Math.min(most, budget.mostUsed(bindsEveryImage)), lacking);
     }
   }
 
@@ -143,11 +146,9 @@ final class PeriodLimit {
     } else if (read == null && !budget.mayHaveHeldAt(change)) {
       used = Math.max(used, Math.min(leastCapBefore, budget.leastTakenAt(change)));
     }
-    if (read != null) {
-      used = Math.max(used, Objects.requireNonNullElse(change.line().periodUsed(), 0L));
-    }
+    Long logged = read == null ? null : change.line().periodUsed();
     return new FallingCut(
-        used,
+        Math.max(used, Objects.requireNonNullElse(logged, 0L)),
         Math.min(most, budget.workBegunBy(change)),
         "the period_limit of %s with its period_start and period_used, and each shortfall: work near that cut may be usage or overage"
             .formatted(change.line().place()));
@@ -161,6 +162,15 @@ final class PeriodLimit {
             ? !Objects.equals(put.periodLimit(), size)
             : Math.abs(startMs - period.startMs()) < period.middleMs() - period.startMs();
     return isOfPeriod || period.isEndless() ? put.periodLimit() : null;
+  }
+
+  /** 0 unless the PUT's row is known to be of that period. */
+  private static long usedAfter(ChangeLine put, Period period) {
+    Long used = put.periodUsed();
+    boolean isOfPeriod =
+        period.isEndless()
+            || (put.periodStartMs() != null && periodLimitOf(put, 0, period) != null);
+    return used != null && isOfPeriod ? used : 0;
   }
 
   /** For a PUT before the period began. */
