@@ -52,6 +52,17 @@ class RemoteCommandsTest {
   }
 
   @Test
+  void reportsAStreamsWork() {
+    run("limits set streams tokens 100 --period day").ok();
+    run("reserve streams s tokens=10").ok();
+    assertThat(run("report streams s tokens=7 --hold tokens=50").ok())
+        .containsPattern("reported +tokens=7 +open");
+    assertThat(run("report streams s tokens=8 --hold tokens=101").code()).isEqualTo(1);
+    assertThat(run("report streams s tokens=1 --final").ok())
+        .containsPattern("committed +tokens=8");
+  }
+
+  @Test
   void aLookupThatFindsNoDecisionSaysWhatElseItCouldBe() throws IOException {
     run("limits set support credits 50 --period lifetime").ok();
     run("grant support credits 7 --key invoice-1").ok();
