@@ -184,7 +184,7 @@ public final class VouchService {
           case LACKS_COMMITS -> "lacks decisions that a running learner has";
           case NOT_A_PAIR -> "is not one of two voters";
           case LEARNER_IN_DOUBT ->
-              "has a silent or damaged learner, or one of release 0.4.0, which may have been given a vote";
+              "has a silent or damaged learner, which may have been given a vote";
           case FORMER_VOTER_IN_DOUBT ->
               "has a silent or damaged voter, whose removal may not have been committed";
           case OTHERS_RIGHT -> "may not go on alone, since its other voter has that right";

@@ -163,11 +163,6 @@ public final class MajorityClock implements AgreedClock {
     mostMembers = Math.max(mostMembers, count);
   }
 
-  /** Whether this machine's own clock shows the agreed time. */
-  public boolean trustsOwnClock() {
-    return isKnown() && !unchecked && Math.abs(errorMillis()) <= AGREEMENT_MILLIS;
-  }
-
   /** How far this machine's clock is ahead of the time that was last agreed. */
   public long errorMillis() {
     return kept ? clock.wallMillis() - millis() : 0;
