@@ -331,3 +331,4 @@ A model that wrote none of these five changes read each beside the old test:
   - The audit counts an extension from the time that it names, and `CallCheck` demands that this is not before its call. A key with reports is judged by `ReportRules` and `RestoredStream`, whose bounds are wider where an answer was lost.
   - **Looser:** after a restore, the charge of all that remains may be denied if a restored hold with totals beyond its size expired just then.
 - `ArchitectureTest` names `LedgerImage.Reader` as the caller of `Version1`, in place of its outer class. The guarantee is the same.
+- `ProtocolVersionTest` expects version 3 in answer to a later one. `BackupCompletenessTest` expects the refusal of a node of 0.4.0 or older, where it had one of 0.2.0.

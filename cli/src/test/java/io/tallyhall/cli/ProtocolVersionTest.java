@@ -16,14 +16,14 @@ class ProtocolVersionTest {
   /** Id 1, 1,000 ms and 9 bytes: a look-up of "k" in the workspace "1". */
   private static final String LOOK_UP = "01" + "e807" + "09" + "060131016b00000000";
 
-  /** Version 2, and then a cluster that is not 0. */
-  private static final String NODES_HELLO = hello(2) + "01(?!0{16})\\p{XDigit}{16}0[01]";
+  /** What follows the version in a node's hello: a cluster that is not 0. */
+  private static final String CLUSTER = "01(?!0{16})\\p{XDigit}{16}0[01]";
 
   /** The client of 0.1.0 then fails with "it speaks protocol version 2, and this client 1". */
   @Test
   void versionOneIsToldTheNodesVersionAndClosed(ProcessCluster cluster) throws IOException {
     try (Socket socket = connect(cluster)) {
-      assertThat(exchange(socket, hello(1))).matches(NODES_HELLO);
+      assertThat(exchange(socket, hello(1))).matches(hello(2) + CLUSTER);
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
   }
@@ -31,7 +31,7 @@ class ProtocolVersionTest {
   @Test
   void aLaterVersionIsServedInTheNodes(ProcessCluster cluster) throws IOException {
     try (Socket socket = connect(cluster)) {
-      assertThat(exchange(socket, hello(99))).matches(NODES_HELLO);
+      assertThat(exchange(socket, hello(99))).matches(hello(3) + CLUSTER);
       assertThat(exchange(socket, LOOK_UP)).isNotEmpty();
     }
   }

@@ -238,6 +238,9 @@ final class ReplicaMap {
     if (clusterId != 0 && inventory.cluster() != clusterId) {
       throw new IOException("the address of " + node + " leads to another cluster");
     }
+    if (inventory.self() == null) {
+      throw new IOException(node + " runs release 0.4.0 or older; use that release's command");
+    }
     clusterId = inventory.cluster();
     silent.remove(node);
     inventories.put(node, inventory);

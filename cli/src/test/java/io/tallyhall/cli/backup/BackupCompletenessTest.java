@@ -145,10 +145,10 @@ class BackupCompletenessTest extends LoadedCluster {
   }
 
   @Test
-  void aNodeOfRelease02FailsTheRunAndIsNamed() throws IOException {
+  void aNodeOfAnOldReleaseFailsTheRunAndIsNamed() throws IOException {
     backUp(source);
     List<Position> keys = keysInFolder();
-    assertThatThrownBy(() -> backUp(ofRelease02())).hasMessageContaining("runs release 0.2.0");
+    assertThatThrownBy(() -> backUp(ofRelease04())).hasMessageContaining("runs release 0.4.0");
     assertThat(keysInFolder()).isEqualTo(keys);
     assertRestores();
   }
@@ -251,12 +251,18 @@ class BackupCompletenessTest extends LoadedCluster {
     assertThat(read).hasSize(2).endsWith(manifest().id());
   }
 
-  private ClusterAccess ofRelease02() {
+  private ClusterAccess ofRelease04() {
     return altered(
         (_, reply) ->
-            reply instanceof BackupReply.Opened opened
-                ? new BackupReply.Opened(
-                    opened.bounds(), opened.timeMs(), opened.nextSinceMs(), false, false)
+            reply instanceof BackupReply.Inventory node
+                ? new BackupReply.Inventory(
+                    node.cluster(),
+                    node.timeMs(),
+                    node.retentionMs(),
+                    node.settingsVersion(),
+                    node.settings(),
+                    node.replicas(),
+                    null)
                 : reply);
   }
 
