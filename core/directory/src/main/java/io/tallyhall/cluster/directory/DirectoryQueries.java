@@ -96,18 +96,14 @@ record DirectoryQueries(
         page(asked.described().stream().limit(DirectoryProtocol.PAGE).toList()));
   }
 
-  /** Up to a page of the listed ranges that may have no leader. */
+  /** Up to a page of the ranges that may have no leader. */
   List<RangeDescriptor> doubted() {
     List<Report> reports =
         state.members().stream()
             .map(listed -> liveness.report(listed.member().id()))
             .filter(Objects::nonNull)
             .toList();
-    return LeaderInquiry.doubtedIn(reports).stream()
-        .map(state.ranges()::get)
-        .filter(Objects::nonNull)
-        .limit(DirectoryProtocol.PAGE)
-        .toList();
+    return LeaderInquiry.rangesToAskAbout(reports, state.ranges()::get);
   }
 
   AdminReply.Health health(ReplicationPolicy policy, Set<Long> leaderless) {

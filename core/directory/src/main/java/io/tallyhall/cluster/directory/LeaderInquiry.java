@@ -16,11 +16,14 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +57,27 @@ public final class LeaderInquiry {
     doubted.remove(Groups.DIRECTORY);
     reports.forEach(report -> report.led().forEach(range -> doubted.remove(range.group())));
     return doubted;
+  }
+
+  /** Up to a page of the doubted ranges. A split's child is not listed until it has had a leader. */
+  static List<RangeDescriptor> rangesToAskAbout(
+      Collection<Report> reports, LongFunction<@Nullable RangeDescriptor> listed) {
+    Set<Long> doubted = doubtedIn(reports);
+    Stream<@Nullable RangeDescriptor> reported =
+        reports.stream()
+            .flatMap(report -> report.stuck().stream())
+            .filter(stuck -> doubted.contains(stuck.group()))
+            .map(StuckReplica::descriptor);
+    Map<Long, RangeDescriptor> newest = new TreeMap<>();
+    Stream.concat(doubted.stream().map(listed::apply), reported)
+        .filter(Objects::nonNull)
+        .forEach(
+            range ->
+                newest.merge(
+                    range.group(),
+                    range,
+                    (old, now) -> now.generation() > old.generation() ? now : old));
+    return newest.values().stream().limit(DirectoryProtocol.PAGE).toList();
   }
 
   /** Gives those of the ranges whose running voters have all answered that they know no leader. */

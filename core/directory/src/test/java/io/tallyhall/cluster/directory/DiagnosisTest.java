@@ -224,6 +224,15 @@ class DiagnosisTest {
   }
 
   @Test
+  void theVotersOfAChildThatWasNeverListedAreAskedToo() {
+    StuckReplica child = leaderlessIn(1);
+    List<Report> reports = List.of(report(3, List.of(child), List.of()));
+
+    assertThat(LeaderInquiry.rangesToAskAbout(reports, _ -> null))
+        .containsExactly(child.descriptor());
+  }
+
+  @Test
   void aFollowerWhoseReportIsOlderThanTheElectionRaisesNoAlarm() {
     leading(2, 0, NO_ARREARS);
     up(4, List.of(), List.of());
@@ -359,9 +368,11 @@ class DiagnosisTest {
   }
 
   private void up(long node, List<StuckReplica> stuck, List<Long> lackingRecords) {
-    healthCheck.up(
-        node,
-        new Report(
+    healthCheck.up(node, report(node, stuck, lackingRecords));
+  }
+
+  private static Report report(long node, List<StuckReplica> stuck, List<Long> lackingRecords) {
+    return new Report(
             member(node),
             Load.NONE,
             List.of(),
@@ -373,7 +384,7 @@ class DiagnosisTest {
             lackingRecords,
             NO_ARREARS,
             false,
-            List.of()));
+            List.of());
   }
 
   private Health health(List<Long> voters, List<Long> learners) {
