@@ -11,6 +11,7 @@ import io.tallyhall.raft.Message.Succession;
 import io.tallyhall.raft.RaftStart.Mode;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Whether a replica leads or follows, and every step that can change that. */
@@ -160,7 +161,7 @@ final class Role {
     boolean lacksLeader = election.leader() == NOBODY || (sleep != null && sleep.isInDoubt());
     if (number % Timeouts.ELECTION == 0 && lacksLeader && !log.isEmpty()) {
       // A replica that missed its removal hears from no leader again.
-      durability.sendToOthers(self.node(), log.membership().nodes(), Question.IDLE);
+      callMembers();
     }
     settle();
   }
@@ -347,10 +348,19 @@ final class Role {
         : null;
   }
 
+  /** One whose removal is only logged has not been told, and may still sleep under this node. */
+  private void callMembers() {
+    List<Long> members =
+        Stream.concat(log.membership().nodes().stream(), log.settledMembership().nodes().stream())
+            .distinct()
+            .toList();
+    durability.sendToOthers(self.node(), members, Question.IDLE);
+  }
+
   private void stepDown() {
     if (leadership != null && leadership.mayHaveSleepers()) {
       // That wakes them, so they time out as after any leader's last heartbeat.
-      durability.sendToOthers(self.node(), log.membership().nodes(), Question.IDLE);
+      callMembers();
     }
     leadership = null;
     durability.dropUnstored();

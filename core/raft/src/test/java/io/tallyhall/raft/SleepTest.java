@@ -43,6 +43,21 @@ class SleepTest {
     assertThat(isAsleep(group)).isTrue();
   }
 
+  @Test
+  void aLearnerWhoseRemovalIsNeverCommittedLearnsThatItsLeaderHasSteppedDown() {
+    TestGroup group = asleep(3, 1);
+    group.change(1, Change.ADD_LEARNER, 4);
+    group.run(2_000);
+    group.isolate(1, 4);
+    assertThat(group.raft(4).isInTouch()).isTrue();
+
+    group.node(1).act(raft -> assertThat(raft.changeMembership(Change.REMOVE, 4)).isTrue());
+    group.await(() -> group.raft(1).leader() != 1);
+    group.run(2_000);
+
+    assertThat(group.raft(4).isInTouch()).isFalse();
+  }
+
   /** Answers to heartbeats from before the sleep go on arriving for a round trip. */
   @Test
   void workThatComesAtAnyTimeAfterFallingAsleepCostsNoElectionBesideAFarVoter() {
