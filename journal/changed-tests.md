@@ -332,3 +332,4 @@ A model that wrote none of these five changes read each beside the old test:
   - **Looser:** after a restore, the charge of all that remains may be denied if a restored hold with totals beyond its size expired just then.
 - `ArchitectureTest` names `LedgerImage.Reader` as the caller of `Version1`, in place of its outer class. The guarantee is the same.
 - `ProtocolVersionTest` expects version 3 in answer to a later one. `BackupCompletenessTest` expects the refusal of a node of 0.4.0 or older, where it had one of 0.2.0.
+- The known issue `last-seeds.py` is gone. Its one seed replays only on 0.5.0, and `SleepTest` has [its sequence of faults](seeds-of-0.6.md#a-learner-kept-its-node-ready).

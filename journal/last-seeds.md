@@ -15,7 +15,7 @@ A seed replays only on its build. None of these failed for a lost charge or a wr
 | 66170781 | `7a4aac2c` | A node was rebuilt after rot in its checkpoint. Days later a peer restarted and took it for a rival, with no trial. Within 0.2 s the first was lost for good. After more restarts, the directory and seven ranges are stopped. `status` asks for a choice that names the lost node, and offers no `vouch`. Not traced: why it became a rival | Open. The stated wait for a lost node and a crash ends with a `vouch` that `status` names |
 | 66172194 | `7a4aac2c` | A sound node stopped as forked, and told the operator to move its folder away. As leader it was cut off with one follower, which got an old disk that hung, and ended its recovery. Then the leader restarted. Inferred: recovery ends on `log.last()`, but reports name `log.synced()`, so `isDisownedByAQuorum` saw two recovered voters without its commits | Open. That folder may then hold the only durable copy of acknowledged decisions. No loss was shown |
 | 66173371 | `7a4aac2c` | A replaced node rejoined on one old disk, and then got another. It waited as a rival. Once its peers had restarted, six ranges stopped | As 66170287 |
-| 66173594 | `7a4aac2c` | Two nodes of five were lost. A node was still ready about 5 s after its last range lost its leader, since its learner there still named that leader, which had stepped down. Inferred: the learner slept, and took that node's pulses for a leader's | Open |
+| 66173594 | `7a4aac2c` | Two nodes of five were lost. A node was still ready about 5 s after its last range lost its leader, since its learner there still named that leader, which had stepped down. The leader had logged its removal, and so did not wake it | [Fixed](seeds-of-0.6.md) |
 | 66166864 | `bfb6aa68` | A node was ready with no leader or no time | Not traced |
 | 66167678 | `c0cc3148` | A stall | Not traced |
 | 66176730, 66177621 | `7a4aac2c` | Stalls | Not traced |

@@ -59,7 +59,9 @@ public final class LeaderInquiry {
     return doubted;
   }
 
-  /** Up to a page of the doubted ranges. A split's child is not listed until it has had a leader. */
+  /**
+   * Up to a page of the doubted ranges. A split's child is not listed until it has had a leader.
+   */
   static List<RangeDescriptor> rangesToAskAbout(
       Collection<Report> reports, LongFunction<@Nullable RangeDescriptor> listed) {
     Set<Long> doubted = doubtedIn(reports);

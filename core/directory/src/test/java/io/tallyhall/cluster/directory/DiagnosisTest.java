@@ -373,18 +373,18 @@ class DiagnosisTest {
 
   private static Report report(long node, List<StuckReplica> stuck, List<Long> lackingRecords) {
     return new Report(
-            member(node),
-            Load.NONE,
-            List.of(),
-            stuck,
-            List.of(),
-            List.of(),
-            true,
-            null,
-            lackingRecords,
-            NO_ARREARS,
-            false,
-            List.of());
+        member(node),
+        Load.NONE,
+        List.of(),
+        stuck,
+        List.of(),
+        List.of(),
+        true,
+        null,
+        lackingRecords,
+        NO_ARREARS,
+        false,
+        List.of());
   }
 
   private Health health(List<Long> voters, List<Long> learners) {
