@@ -1,0 +1,12 @@
+# Snapshots taken around a move do not start together
+
+**Found by** a model that tested the recovery rules on real processes, in three runs of three.
+
+**How it showed.** Four nodes' folders were copied one after another, and balancing moved a replica in between. All four copies were adopted and started. The three earlier ones went on under
+the old membership. The later one had other commits in that range, so it became their rival, and the ranges that needed it stayed unavailable. If all started together, that node stayed unready while `status` said `healthy`. No key was lost that the copies had.
+
+**Cause.** Most of that range's disks were old copies, which the promises exclude. They really made a second history, and the comparison rightly found it. The manual had promised that such snapshots start.
+
+**Done.** The manual now says to stop the nodes first, or to use a backup.
+
+**Not done.** Keeping the rivalry to that one range would let the others go on, but a node's ranges share their key records, which is why it covers the node. `status` should not be `healthy` beside a replica that waits in a group whose descriptor does not name its node. That is open.
