@@ -37,6 +37,7 @@ It waits running, and does not exit: the old disk of a grown cluster is then fou
 - I took pairs of voters for a thing of growth alone, and so `--alone` for dead. A repair removes the dead voter before it promotes the learner, so they remain.
 - A node of 0.5.0 takes a peer that does not know its question for a yes. Deleting the handler would have confirmed every old disk in a mixed cluster, so replicated nodes keep silent instead.
 - The simulation's first staging of an only voter reached none in 220 seeds. The pair lasts a few milliseconds, unless the learner is kept from hearing the other voter.
+  The next staging reached it, and still missed the planted bug in 300 seeds: the disk named a learner, which the ordinary restart rule asks. The learner must be gone too.
 
 ## Evidence
 
@@ -46,7 +47,7 @@ It waits running, and does not exit: the old disk of a grown cluster is then fou
 | A cluster grown on 0.5.0 and upgraded; its first disk returns beside frozen peers, with new or old settings. Real processes | No key decided twice |
 | The same beside a member that missed the growth | None of 24 |
 | Stored clusters of two (0.1.0, 0.5.0) and of one (0.5.0), opened while callers send | Every charge counted once |
-| Simulation, `DISK_FROM_WHEN_ALONE` alone | 4 of 100 seeds put such a disk back |
+| Simulation, `DISK_FROM_WHEN_ALONE` alone | 5 of 120 seeds put such a disk back, and none fails. 4 catch `only-voter-trusts-its-disk` |
 
 ## What remains
 

@@ -143,6 +143,11 @@ final class Outage {
     heal.run();
     runbook.follow(running());
     ReplicaView left = watchFor(view -> view.voters().size() == 1, 15 * SECOND);
+    if (left != null) {
+      // After a restart it would ask its learner, so that must go too.
+      runningAmong(left.learners()).forEach(Machine::cutPower);
+      left = watchFor(view -> view.voters().size() == 1 && view.learners().isEmpty(), 20 * SECOND);
+    }
     Machine alone = left == null ? null : runningAmong(left.voters()).getFirst();
     MemoryDisk diskFromThen = alone == null ? null : alone.disk().copy();
     runbook.stop();
@@ -152,7 +157,8 @@ final class Outage {
     }
     world.reached("a disk from when its voter was alone");
     runUnderLoad(2 * SECOND);
-    alone.kill();
+    // A boot note would give the disk away.
+    alone.cutPower();
     alone.replaceDisk(diskFromThen);
     Runnable reconnect = cluster.isolate(alone);
     alone.start();
