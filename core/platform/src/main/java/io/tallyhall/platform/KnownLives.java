@@ -14,6 +14,9 @@ public interface KnownLives {
   /** Stores it ahead of any later promise, and voids the answers of the node's earlier lives. */
   void put(long node, Known known);
 
+  /** The replicas that are asking must hear from that node again. */
+  void voidAnswersOf(long node);
+
   /** Whether this node is sure to know that life after a restart, or else to ask again. */
   boolean isKept(long node);
 

@@ -9,7 +9,9 @@ import io.tallyhall.platform.Life;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -28,10 +30,7 @@ public final class LifeOrder {
   enum Trust {
     /** It comes from an earlier life. */
     NOTHING,
-    /**
-     * It is meant for another life of this node, follows a list that has not arrived, or comes from
-     * an earlier life than this node's disk recalls.
-     */
+    /** One of the two nodes has yet to learn something of lives from the other. */
     CALLS_OUT_OF_STEP,
     /** Its sender's life is not yet durable here, or its list is not yet weighed. */
     CALLS,
@@ -47,6 +46,11 @@ public final class LifeOrder {
     long heardHere;
     long heardThere;
 
+    /** A later life that it has named as its own, and has yet to prove alive. */
+    @Nullable Row claim;
+
+    long versionAtClaim;
+
     /** The lives in its list that only its disk speaks for, until they have been weighed. */
     List<Row> recalled = List.of();
   }
@@ -56,6 +60,10 @@ public final class LifeOrder {
   private final Supplier<Set<Long>> peers;
   private final Consumer<Known> outranked;
   private final Long2ObjectLinkedOpenHashMap<Link> links = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** By the peer that recalls them, lives that are later than this node has heard. */
+  private final Map<Long, List<Row>> doubts = new TreeMap<>();
+
   private List<Row> list = List.of();
   private Set<Long> listedPeers = Set.of();
   private long listedChanges = -1;
@@ -99,15 +107,18 @@ public final class LifeOrder {
     Link link = link(sender);
     link.heardThere = stamp.heard();
     for (Row row : stamp.list()) {
-      if (!isRecalledOfAnother(row)) {
+      if (row.node() == sender && replacesAnotherLife(row)) {
+        challenge(link, row);
+      } else if (!isRecalledOfAnother(row)) {
         learn(row);
       }
     }
+    boolean isUnproven = isStillUnproven(link, stamp);
     Known known = lives.of(sender);
     if (known == null) {
       link.heardHere = 0;
       return Trust.CALLS_OUT_OF_STEP;
-    } else if (known.life().number() != stamp.life()) {
+    } else if (known.life().number() != stamp.life() && !isUnproven) {
       // The next list shows it the later life.
       link.heardThere = 0;
       return known.recalled() ? Trust.CALLS_OUT_OF_STEP : Trust.NOTHING;
@@ -115,12 +126,46 @@ public final class LifeOrder {
     if (!stamp.list().isEmpty() && !covers(link.heardHere, stamp.version())) {
       link.heardHere = stamp.version();
       link.recalled = stamp.list().stream().filter(this::isRecalledOfAnother).toList();
+      if (link.recalled.isEmpty()) {
+        doubts.remove(sender);
+      }
     }
     if (!covers(link.heardHere, stamp.version())
+        || isUnproven
+        || isDoubted(sender)
         || (stamp.toLife() != NO_LIFE && stamp.toLife() != own().number())) {
       return Trust.CALLS_OUT_OF_STEP;
     }
     return weighRecalled(sender, link) && lives.isKept(sender) ? Trust.EVERYTHING : Trust.CALLS;
+  }
+
+  private boolean replacesAnotherLife(Row row) {
+    Known known = lives.of(row.node());
+    return known != null
+        && known.life().number() != row.known().life().number()
+        && isLaterThanKnown(row);
+  }
+
+  /** A late frame of a process that has ended must not put out the one that has followed it. */
+  private void challenge(Link link, Row claim) {
+    if (!claim.equals(link.claim)) {
+      updateList();
+      link.claim = claim;
+      link.versionAtClaim = version;
+    }
+  }
+
+  /** Takes the sender's claim once it has heard the list that this node had when that came. */
+  private boolean isStillUnproven(Link link, LifeStamp stamp) {
+    Row claim = link.claim;
+    if (claim == null || claim.known().life().number() != stamp.life()) {
+      return false;
+    } else if (isLaterThanKnown(claim) && !covers(stamp.heard(), link.versionAtClaim)) {
+      return true;
+    }
+    link.claim = null;
+    learn(claim);
+    return false;
   }
 
   private boolean isRecalledOfAnother(Row row) {
@@ -129,28 +174,47 @@ public final class LifeOrder {
 
   /**
    * Only a node that is asking needs them. The sender's disk may come from a trial, whose lives
-   * must not put out the real ones, so this is false until it is known to have this node's history.
+   * must not put out the real ones. So this is false until it is known to have this node's history,
+   * and they are neither stored nor passed on.
    */
   private boolean weighRecalled(long sender, Link link) {
     if (!link.recalled.isEmpty() && lives.isAsking()) {
       if (!lives.sharesItsHistoryWith(sender)) {
         return false;
       }
-      link.recalled.forEach(this::learn);
+      List<Row> later = link.recalled.stream().filter(this::isLaterThanKnown).toList();
+      later.forEach(row -> lives.voidAnswersOf(row.node()));
+      doubts.put(sender, later);
     }
     link.recalled = List.of();
     return true;
   }
 
+  private boolean isDoubted(long node) {
+    if (doubts.isEmpty()) {
+      return false;
+    }
+    doubts.values().removeIf(rows -> rows.stream().noneMatch(this::isLaterThanKnown));
+    return doubts.values().stream()
+            .flatMap(List::stream)
+            .anyMatch(row -> row.node() == node && isLaterThanKnown(row))
+        && lives.isAsking();
+  }
+
+  private boolean isLaterThanKnown(Row row) {
+    Known known = lives.of(row.node());
+    return known == null || row.known().life().isAfter(known.life());
+  }
+
   private void learn(Row row) {
     Known told = row.known();
-    Known known = lives.of(row.node());
-    boolean isLater = known == null || told.life().isAfter(known.life());
+    boolean isLater = isLaterThanKnown(row);
     if (row.node() == self) {
       if (isLater) {
         outranked.accept(told);
       }
-    } else if (isLater || (!told.recalled() && new Known(told.life(), true).equals(known))) {
+    } else if (isLater
+        || (!told.recalled() && new Known(told.life(), true).equals(lives.of(row.node())))) {
       lives.put(row.node(), told);
     }
   }

@@ -41,6 +41,8 @@ class LifeOrderTest {
   @Test
   void anEarlierLifeIsNotHeardAndIsToldWhy() {
     assertThat(second.hears(earlier)).isEqualTo(Trust.EVERYTHING);
+    second.hears(later);
+    later.hears(second);
     assertThat(second.hears(later)).isEqualTo(Trust.EVERYTHING);
 
     assertThat(second.hears(earlier)).isEqualTo(Trust.NOTHING);
@@ -48,6 +50,19 @@ class LifeOrderTest {
     assertThat(earlier.hears(second)).isEqualTo(Trust.CALLS_OUT_OF_STEP);
     assertThat(earlier.outrankedBy).containsExactly(new Known(later.life, false));
     assertThat(second.hears(later)).isEqualTo(Trust.EVERYTHING);
+  }
+
+  @Test
+  void aLateFrameOfAProcessThatHasEndedPutsNobodyOut() {
+    LifeStamp late = later.order.stampFor(second.id);
+    second.hears(earlier);
+    earlier.hears(second);
+
+    assertThat(second.order.judge(later.id, late)).isEqualTo(Trust.CALLS_OUT_OF_STEP);
+    earlier.hears(second);
+
+    assertThat(earlier.outrankedBy).isEmpty();
+    assertThat(second.hears(earlier)).isEqualTo(Trust.EVERYTHING);
   }
 
   @Test
@@ -104,5 +119,12 @@ class LifeOrderTest {
     third.lives.uncompared.clear();
     assertThat(third.hears(second)).isEqualTo(Trust.EVERYTHING);
     assertThat(third.hears(earlier)).isEqualTo(Trust.CALLS_OUT_OF_STEP);
+    assertThat(third.lives.voided).contains(earlier.id);
+
+    Run onItsRightDisk = new Run(2, 30);
+    third.hears(onItsRightDisk);
+    onItsRightDisk.hears(third);
+    third.hears(onItsRightDisk);
+    assertThat(third.hears(earlier)).isEqualTo(Trust.EVERYTHING);
   }
 }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class MemoryLives implements KnownLives {
   final Set<Long> unsynced = new HashSet<>();
   final Set<Long> uncompared = new HashSet<>();
+  final Set<Long> voided = new HashSet<>();
   boolean asking;
 
   private final Map<Long, Known> known = new HashMap<>();
@@ -24,6 +25,11 @@ final class MemoryLives implements KnownLives {
   public void put(long node, Known life) {
     known.put(node, life);
     changes++;
+  }
+
+  @Override
+  public void voidAnswersOf(long node) {
+    voided.add(node);
   }
 
   @Override

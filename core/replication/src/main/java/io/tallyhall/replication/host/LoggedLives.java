@@ -50,6 +50,11 @@ final class LoggedLives implements KnownLives {
       return;
     }
     keep(node, new Row(known, ticket));
+    voidAnswersOf(node);
+  }
+
+  @Override
+  public void voidAnswersOf(long node) {
     // This wakes none, since those that ask take turns.
     replicas.all().forEach(replica -> replica.raft().voidAnswerOf(node));
   }

@@ -104,7 +104,7 @@ final class FolderCopies {
     victim.setReplaceable(down);
     victim.start();
     restartBesideItsCopy(random.pick(originals), copies);
-    victim.setReplaceable(false);
+    world.after(TAKEOVER, () -> victim.setReplaceable(false));
     copies.forEach(
         (original, copy) -> {
           if (copy.isReady() && !(down && original.equals(victim))) {
