@@ -26,6 +26,9 @@ public interface KnownLives {
   /** Whether some replica here still asks what it may have forgotten. */
   boolean isAsking();
 
-  /** Until it does, no replica here heeds that node. */
-  boolean sharesItsHistoryWith(long node);
+  /** Whether that node is known to have this one's history. If not, they compare theirs. */
+  boolean compareHistoryWith(long node);
+
+  /** True until a peer is found to have this node's history, and while that is disputed. */
+  boolean mayBeFromATrial();
 }

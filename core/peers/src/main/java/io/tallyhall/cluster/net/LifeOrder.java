@@ -68,6 +68,10 @@ public final class LifeOrder {
   private Set<Long> listedPeers = Set.of();
   private long listedChanges = -1;
   private long version;
+  private boolean recallsAPeer;
+
+  /** The list leaves out what the disk recalls, since that may come from a trial. */
+  private boolean withholds;
 
   /**
    * @param peers gives the same set until they change
@@ -91,7 +95,7 @@ public final class LifeOrder {
     Link link = link(node);
     Known addressee = lives.of(node);
     List<Row> news = link.heardThere == version ? List.of() : list;
-    if (!news.isEmpty() && addressee != null && !listedPeers.contains(node)) {
+    if (!news.isEmpty() && addressee != null && (withholds || !listedPeers.contains(node))) {
       news = new ArrayList<>(list);
       news.add(new Row(node, addressee));
     }
@@ -101,6 +105,15 @@ public final class LifeOrder {
 
   /** A frame of format 5 has no stamp. */
   Trust judge(long sender, @Nullable LifeStamp stamp) {
+    Trust trust = trustIn(sender, stamp);
+    if (trust == Trust.CALLS_OUT_OF_STEP) {
+      // A trial's folder stays out of step for good, and must still be found to be one.
+      lives.compareHistoryWith(sender);
+    }
+    return trust;
+  }
+
+  private Trust trustIn(long sender, @Nullable LifeStamp stamp) {
     if (stamp == null) {
       return lives.of(sender) == null ? Trust.EVERYTHING : Trust.NOTHING;
     }
@@ -179,7 +192,7 @@ public final class LifeOrder {
    */
   private boolean weighRecalled(long sender, Link link) {
     if (!link.recalled.isEmpty() && lives.isAsking()) {
-      if (!lives.sharesItsHistoryWith(sender)) {
+      if (!lives.compareHistoryWith(sender)) {
         return false;
       }
       List<Row> later = link.recalled.stream().filter(this::isLaterThanKnown).toList();
@@ -222,15 +235,20 @@ public final class LifeOrder {
   @SuppressWarnings("ReferenceEquality")
   private void updateList() {
     Set<Long> now = peers.get();
-    if (now == listedPeers && lives.changes() == listedChanges) {
+    if (now == listedPeers
+        && lives.changes() == listedChanges
+        && !(recallsAPeer && withholds != lives.mayBeFromATrial())) {
       return;
     }
+    withholds = lives.mayBeFromATrial();
+    recallsAPeer = false;
     listedPeers = now;
     listedChanges = lives.changes();
     List<Row> rows = new ArrayList<>(List.of(new Row(self, new Known(own(), false))));
     for (long peer : now) {
       Known known = lives.of(peer);
-      if (known != null) {
+      recallsAPeer |= known != null && known.recalled();
+      if (known != null && !(known.recalled() && withholds)) {
         rows.add(new Row(peer, known));
       }
     }

@@ -127,4 +127,17 @@ class LifeOrderTest {
     third.hears(onItsRightDisk);
     assertThat(third.hears(earlier)).isEqualTo(Trust.EVERYTHING);
   }
+
+  @Test
+  void aDiskThatMayComeFromATrialKeepsWhatItRecallsToItself() {
+    second.lives.put(later.id, new Known(later.life, true));
+    second.lives.isSuspect = true;
+    third.lives.asking = true;
+    third.hears(second);
+    assertThat(third.hears(earlier)).isEqualTo(Trust.EVERYTHING);
+
+    second.lives.isSuspect = false;
+    third.hears(second);
+    assertThat(third.hears(earlier)).isEqualTo(Trust.CALLS_OUT_OF_STEP);
+  }
 }

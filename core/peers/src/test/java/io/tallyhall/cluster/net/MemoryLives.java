@@ -12,6 +12,7 @@ final class MemoryLives implements KnownLives {
   final Set<Long> uncompared = new HashSet<>();
   final Set<Long> voided = new HashSet<>();
   boolean asking;
+  boolean isSuspect;
 
   private final Map<Long, Known> known = new HashMap<>();
   private long changes;
@@ -43,7 +44,12 @@ final class MemoryLives implements KnownLives {
   }
 
   @Override
-  public boolean sharesItsHistoryWith(long node) {
+  public boolean mayBeFromATrial() {
+    return isSuspect;
+  }
+
+  @Override
+  public boolean compareHistoryWith(long node) {
     return !uncompared.contains(node);
   }
 

@@ -86,7 +86,12 @@ final class LoggedLives implements KnownLives {
   }
 
   @Override
-  public boolean sharesItsHistoryWith(long node) {
+  public boolean mayBeFromATrial() {
+    return replicas.histories().mayBeFromATrial();
+  }
+
+  @Override
+  public boolean compareHistoryWith(long node) {
     return replicas.histories().admits(node);
   }
 
