@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Data folders that are started at other addresses, or at another time. Each fault runs the world
@@ -28,6 +29,9 @@ final class FolderCopies {
 
   /** A copy that is kept out must stay so for longer than any of its waits. */
   private static final long LONG_WAIT = 45 * SECOND;
+
+  /** A returning node learns within this that its copy has taken its place. */
+  private static final long RETURN_RACE = 3 * SECOND;
 
   private static final double CHANCE = 0.25;
 
@@ -101,10 +105,9 @@ final class FolderCopies {
     }
     copies.values().forEach(copy -> world.after(random.between(0, SECOND), copy::start));
     runUnderLoad(random.between(3 * SECOND, TAKEOVER));
-    victim.setReplaceable(down);
-    victim.start();
-    restartBesideItsCopy(random.pick(originals), copies);
-    world.after(TAKEOVER, () -> victim.setReplaceable(false));
+    Machine replaceable = down ? victim : null;
+    startAgain(victim, replaceable);
+    restartBesideItsCopy(random.pick(originals), copies, replaceable);
     copies.forEach(
         (original, copy) -> {
           if (copy.isReady() && !(down && original.equals(victim))) {
@@ -222,15 +225,23 @@ final class FolderCopies {
   }
 
   /** A copy that has seen its original must not slip in later, even after a restart of its own. */
-  private void restartBesideItsCopy(Machine original, Map<Machine, Machine> copies) {
+  private void restartBesideItsCopy(
+      Machine original, Map<Machine, Machine> copies, @Nullable Machine replaceable) {
     runUnderLoad(2 * SECOND);
     if (random.chance(0.6) && copies.values().stream().noneMatch(Machine::isReady)) {
       original.kill();
       copies.values().forEach(Machine::kill);
       copies.values().forEach(Machine::start);
       runUnderLoad(random.between(SECOND, TAKEOVER));
-      original.start();
+      startAgain(original, replaceable);
     }
+  }
+
+  /** Only a machine that was down as its copy started may find its place taken. */
+  private void startAgain(Machine original, @Nullable Machine replaceable) {
+    original.setReplaceable(original.equals(replaceable));
+    world.after(RETURN_RACE, () -> original.setReplaceable(false));
+    original.start();
   }
 
   private void runUnderLoad(long nanos) {
