@@ -80,3 +80,8 @@ The runs scatter by more than the medians differ, so a loss of up to a tenth is 
 
 The audit does not judge whether `"grown": false` was right; only the plain model does, one call at a time. The history check and the escrow model know no reports.
 A report extends its hold from its arrival, since a second round trip each second would double a stream's messages. A late copy can therefore keep a hold open longer.
+
+## Growth and newer limits
+
+A model that tested reports on real processes downgraded a workspace by `replace`, from a million a month to 20 a day. A hold of 10 then grew to 900,000, while a charge of 21 was denied: growth asked only the limits that had admitted the hold.
+Growth is new room, so a change must bind it. Charging it to the new limits too would give a hold several times of admission. Instead a hold no longer grows once its meters have a live limit that it was not admitted under (`ReportTest.aHoldDoesNotGrowPastALimitThatWasPutSince`).

@@ -277,8 +277,12 @@ final class PlainModel {
     return ends ? key.commitAnswer() : "REPORTED " + totals + key.hold + grown;
   }
 
-  private static boolean grow(Key key, Amounts size) {
+  private boolean grow(Key key, Amounts size) {
     Amounts more = merged(size, key.size, (a, b) -> a - b);
+    List<Counter> now = countersOn(key.size);
+    if (!size.equals(key.size) && (now == null || !key.counters.containsAll(now))) {
+      return false;
+    }
     if (key.counters.stream().anyMatch(c -> more.get(c.meter) > c.remaining())) {
       return false;
     }

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.HoldState;
+import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
@@ -187,6 +189,18 @@ class ReportTest {
 
     rig.ask(Decide.commit(SHOP, key, Amounts.NONE));
     assertUsage(1_000, 0, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aHoldDoesNotGrowPastALimitThatWasPutSince(int ways) {
+    reserve(1_000, ways, 10, 60_000);
+    var daily = LimitSpec.of("tokens", PeriodKind.DAY);
+    rig.ask(new Request.PutLimit(SHOP, "daily", daily, 20, null, 0));
+    assertThat(grow(900)).isFalse();
+
+    rig.ask(new Request.DeleteLimit(SHOP, "daily", null, 1));
+    assertThat(grow(900)).isTrue();
   }
 
   @Test
