@@ -357,7 +357,7 @@ sleep()
 
 
 @pytest.mark.parametrize("turns", range(20))
-def test_a_loop_that_ends_at_any_moment_leaves_no_hold(node: Node, turns: int) -> None:
+def test_a_loop_that_ends_leaves_its_reserve_to_the_background(node: Node, turns: int) -> None:
     async def stream() -> None:
         async with AsyncClient(node.url).reservation("w", ONE, key="left"):
             await asyncio.Event().wait()

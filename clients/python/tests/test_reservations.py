@@ -3,6 +3,7 @@
 import asyncio
 import json
 import threading
+import time
 from collections.abc import AsyncIterator
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
@@ -51,6 +52,27 @@ def test_a_cancelled_task_still_commits_what_it_used() -> None:
     assert script.bodies()[1]["amounts"] == {"tokens": 4}
 
 
+@pytest.mark.parametrize("turns", range(40))
+def test_a_loop_that_ends_at_any_moment_leaves_no_hold(turns: int) -> None:
+    def node(body: Any) -> object:
+        return ALLOWED if "amounts" in body else RELEASED
+
+    script = Script(LOST, node) if turns % 2 else Script(node)
+
+    async def stream() -> None:
+        async with script.async_client().reservation("w", NINE):
+            await asyncio.Event().wait()
+
+    async def leave() -> object:
+        task = asyncio.create_task(stream())
+        for _ in range(turns // 2):
+            await asyncio.sleep(0)
+        return task
+
+    asyncio.run(leave())
+    assert script.calls()[-1:] == (["release"] if script.requests else [])
+
+
 def test_a_stream_that_is_left_unfinished_is_settled_when_its_loop_ends() -> None:
     script = Script(ALLOWED, COMMITTED)
 
@@ -70,11 +92,11 @@ def test_a_stream_that_is_left_unfinished_is_settled_when_its_loop_ends() -> Non
 def test_a_settlement_that_times_out_is_resent_until_it_is_billed() -> None:
     healed, billed = threading.Event(), threading.Event()
 
-    def node(_: Any) -> object:
+    def node(body: Any) -> object:
         if not healed.is_set():
             return BUSY
         billed.set()
-        return COMMITTED
+        return agree(body)
 
     script = Script(ALLOWED, node)
     with script.client(timeout=0.1) as client:
@@ -194,6 +216,34 @@ def test_a_resumed_hold_that_fails_keeps_what_was_reported() -> None:
     assert script.reports(final=True) == [6]
 
 
+def test_a_resumed_hold_whose_work_cannot_start_is_left_to_its_owner() -> None:
+    def slowly(_: object) -> object:
+        time.sleep(0.01)
+        return ALLOWED | {"replayed": True}
+
+    script = Script(slowly, REPORTED, refusal("forbidden"))
+    with script.client() as client:  # noqa: SIM117
+        with pytest.raises(Refused), client.reservation("w", NINE, ttl=0.01, owner="job"):
+            pytest.fail("the work ran")
+    assert script.reports(final=True) == []
+
+
+def test_a_record_without_an_answer_is_not_resent_once_the_hold_is_back() -> None:
+    """As when a scope ends on an empty cluster, which is then restored."""
+    restored = threading.Event()
+
+    def node(body: Any) -> object:
+        if restored.is_set():
+            return agree(body)
+        return refusal("not_found") if body["key"] == "k" else BUSY
+
+    with Script(ALLOWED, node).client(timeout=0.5) as client:
+        with pytest.raises(Refused), client.reservation("w", NINE, key="k") as hold:
+            hold.use("tokens", 4)
+        restored.set()
+    assert lines_of(hold) == [("report", 4, "2027", True)]
+
+
 def test_work_after_a_record_is_recorded_by_itself() -> None:
     script = Script(ALLOWED, GONE, agree)
     client = script.client()
@@ -209,7 +259,7 @@ def test_work_after_a_record_is_recorded_by_itself() -> None:
 
 
 def test_the_log_has_a_line_for_each_time_of_billing() -> None:
-    script = Script(ALLOWED, COMMITTED, COMMITTED | {"decided_at": "2031-01-01T00:00:00Z"})
+    script = Script(ALLOWED, agree, lambda it: agree(it) | {"decided_at": "2031-01-01T00:00:00Z"})
     client = script.client()
     with client.reservation("w", NINE, key="k") as hold:
         hold.use("tokens", 3)

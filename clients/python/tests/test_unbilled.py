@@ -6,7 +6,7 @@ import time
 from dataclasses import asdict
 
 import pytest
-from script import ALLOWED, BUSY, COMMITTED, GONE, LOST, Script, refusal, start_of_logged
+from script import ALLOWED, BUSY, COMMITTED, GONE, LOST, Script, agree, refusal, start_of_logged
 from tallyhall import Bill, Refused, Unbilled, record_key
 
 NINE = {"tokens": 9}
@@ -89,7 +89,7 @@ BOTH = NINE | {"images": 2}
 
 
 def test_a_report_leaves_out_a_meter_that_lost_its_limit(caplog: pytest.LogCaptureFixture) -> None:
-    script = Script(ALLOWED, NO_LIMIT, COMMITTED)
+    script = Script(ALLOWED, NO_LIMIT, agree)
     with script.client().reservation("w", BOTH, key="k"):
         pass
     assert script.bodies()[-1]["amounts"] == NINE | {"images": 0}
@@ -97,7 +97,7 @@ def test_a_report_leaves_out_a_meter_that_lost_its_limit(caplog: pytest.LogCaptu
 
 
 def test_a_record_leaves_out_a_meter_that_lost_its_limit(caplog: pytest.LogCaptureFixture) -> None:
-    script = Script(ALLOWED, GONE, NO_LIMIT, COMMITTED)
+    script = Script(ALLOWED, GONE, NO_LIMIT, agree)
     with script.client().reservation("w", BOTH, key="k"):
         pass
     last = script.bodies()[-1]

@@ -13,7 +13,7 @@ const GRACE_MS = 2_000;
 /** A client of one cluster. Every call resolves to an answer, whatever the network does. */
 export class Client extends Calls {
   /** Used by reservations, which must still settle after `close`. */
-  readonly #scopeCalls: (withinMs?: number) => Calls;
+  readonly #resender: Resender;
   #closed = false;
 
   /** @param urls one or more nodes */
@@ -23,7 +23,7 @@ export class Client extends Calls {
       this.#checkNotClosed();
       return resender.send(call);
     });
-    this.#scopeCalls = (withinMs) => new Calls((call) => resender.send(call, withinMs));
+    this.#resender = resender;
   }
 
   /**
@@ -49,7 +49,7 @@ export class Client extends Calls {
       const message = `a scope's key cannot begin with ${RECORD_PREFIX}`;
       throw new RefusedError("nothing was reserved", { status: "invalid", message, key });
     }
-    return new Scope(this.#scopeCalls, workspace, amounts, rest).run(amounts, work, signal);
+    return new Scope(this.#resender, workspace, amounts, rest).run(amounts, work, signal);
   }
 
   /** A `withReservation` that counts from zero: it bills only what `use` adds up. */
@@ -77,7 +77,7 @@ export class Client extends Calls {
    */
   async close(): Promise<void> {
     this.#closed = true;
-    const scopes = [...unsettled].filter((scope) => scope.calls === this.#scopeCalls);
+    const scopes = [...unsettled].filter((scope) => scope.resender === this.#resender);
     const isSettling = (scope: Scope) => unsettled.has(scope) && !scope.delayed;
     for (const scope of scopes) {
       scope.unbilled = [];

@@ -1,35 +1,60 @@
+import type { Amounts, Decision, Extension } from "./answers.js";
+import { isBilled, isUndecided } from "./replies.js";
+import type { Call } from "./request.js";
+import type { Settled } from "./reservation.js";
 import { type Bill, sumOf } from "./unbilled.js";
 
 const MAX_LINES = 1_000;
 
-type Billed = { status: string; decided_at?: string; shortfall?: object };
+export function billedBy(answer: Settled): Amounts {
+  return ("billed" in answer && answer.billed) || ("amounts" in answer ? answer.amounts : {});
+}
 
-/** A scope's bills as `tallyhall restore --work` reads them: a line for each key and time. */
+/** What the cluster has said of a scope, as `restore --work` reads it: a line for each key and time. */
 export class ScopeLog {
   admittedAt = new Date(0);
-  lines = new Map<string, ReturnType<ScopeLog["lineOf"]>>();
+  expiresAt = new Date(0);
+  lines = new Map<string, { amounts: Amounts; decided_at: Date }>();
 
-  /** The hold is gone, and its reports billed nothing. */
-  released(hold: Bill): void {
-    this.lines = new Map([["", { ...this.lineOf(hold, { status: "released" }), op: "release" }]]);
-  }
+  constructor(
+    readonly workspace: string,
+    readonly key: string,
+    readonly reserved: Amounts,
+  ) {}
 
-  /** Answers may come in any order. Without one, the bill may have been made. */
-  add(bill: Bill, answer?: Billed): void {
-    const place = `${answer ? answer.decided_at : "unanswered"} ${bill.key}`;
-    const old = this.lines.get(place);
-    if (sumOf(bill) >= sumOf(old ?? bill)) {
-      if (this.lines.size >= MAX_LINES) {
-        this.lines.delete([...this.lines.keys()].at(-1) as string);
+  /** Answers may come in any order. */
+  heard({ op, body }: Call, answer: Decision | Extension | Settled): void {
+    if (answer.status === "allowed") {
+      this.admittedAt = new Date(answer.decided_at);
+    }
+    if ("expires_at" in answer && Date.parse(`${answer.expires_at}`) > +this.expiresAt) {
+      this.expiresAt = new Date(`${answer.expires_at}`);
+    }
+    const isRelease = op === "release" && (isBilled(answer) || isUndecided(answer));
+    if (isRelease || (op === "record" && isBilled(answer) && !this.lines.has(""))) {
+      // The hold is gone, and its reports billed nothing.
+      this.lines = new Map([["", this.#line("release", this.key, this.reserved)]]);
+    }
+    if (answer.status === "reported" || answer.status === "committed") {
+      const line = this.#line(op, `${body?.key}`, billedBy(answer), answer.decided_at);
+      const ending = answer.status === "committed" && { shortfall: answer.shortfall ?? {} };
+      const place = `${answer.decided_at} ${line.key}`;
+      const old = this.lines.get(place);
+      if (!old || sumOf(line.amounts) >= sumOf(old.amounts)) {
+        if (this.lines.size >= MAX_LINES) {
+          this.lines.delete([...this.lines.keys()].at(-1) as string);
+        }
+        this.lines.set(place, { ...old, ...line, ...ending });
       }
-      this.lines.set(place, { ...old, ...this.lineOf(bill, answer) });
     }
   }
 
-  lineOf({ call, workspace, key, amounts }: Bill, answer?: Billed) {
-    const at = new Date(answer?.decided_at ?? (call === "record" ? Date.now() : this.admittedAt));
-    const ending = answer?.status === "committed" && { shortfall: answer.shortfall ?? {} };
-    const line = { workspace, key, op: call as string, amounts, decided_at: at };
-    return { ...line, ...(answer ? ending : { answered: false }) };
+  unanswered({ call, key, amounts }: Bill) {
+    const at = call === "record" ? new Date() : undefined;
+    return { ...this.#line(call, key, amounts, at), answered: false };
+  }
+
+  #line(op: string, key: string, amounts: Amounts, at: Date | string = this.admittedAt) {
+    return { workspace: this.workspace, key, op, amounts, decided_at: new Date(at) };
   }
 }

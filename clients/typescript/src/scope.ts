@@ -1,14 +1,15 @@
-import type { Amounts, Decision, Extension, Usage } from "./answers.js";
-import type { Calls } from "./calls.js";
+import type { Amounts, Decision, Extension, Rejected, Usage } from "./answers.js";
+import { Calls } from "./calls.js";
 import type { ReserveOptions } from "./options.js";
-import { isBilled, isUndecided, undecided } from "./replies.js";
-import { flatten } from "./request.js";
+import { type AnyAnswer, isBilled, isUndecided, undecided } from "./replies.js";
+import { type Call, flatten } from "./request.js";
 import { resendInRounds } from "./resend-round.js";
+import type { Resender } from "./resender.js";
 import { RefusedError, type Reservation, type Settled, type Work } from "./reservation.js";
 import { unlessAborted, unrefTimer } from "./runtime.js";
-import { ScopeLog } from "./scope-log.js";
-import { exceeds, recordKey, Tally, withoutMeter } from "./tally.js";
-import { type Bill, type DatedBill, logUnbilled, sumOf, unsettled } from "./unbilled.js";
+import { billedBy, ScopeLog } from "./scope-log.js";
+import { beyond, recordKey, Tally, withoutMeter } from "./tally.js";
+import { type Bill, logUnbilled, sumOf, unsettled } from "./unbilled.js";
 
 /** Work that has counted and then falls silent for this long, or a time to live, is abandoned. */
 const MIN_IDLE_MS = 60_000;
@@ -25,22 +26,22 @@ export class Scope implements Reservation {
   usage?: Usage[];
   settlement?: Settled;
   /** The bill that is being resent, as it was logged. */
-  delayed?: DatedBill;
-  unbilled: DatedBill[] = [];
+  delayed?: Bill;
+  unbilled: Bill[] = [];
+  readonly #log: ScopeLog;
   readonly #tally: Tally;
-  readonly #log = new ScopeLog();
   readonly #options: ReserveOptions;
   readonly #ttlMs: number;
   readonly #isResumable: boolean;
-  #phase: "reserving" | "in doubt" | "held" | "none" = "reserving";
+  #isInDoubt = false;
+  #isGone = false;
   #timer?: ReturnType<typeof setTimeout>;
   #reported: Amounts;
   #extendAt = 0;
   #idleAt = 0;
 
-  /** @param calls gives calls that take no longer than that */
   constructor(
-    readonly calls: (withinMs?: number) => Calls,
+    readonly resender: Resender,
     workspace: string,
     amounts: Amounts,
     options: ReserveOptions,
@@ -49,12 +50,13 @@ export class Scope implements Reservation {
     this.key = options.key ?? crypto.randomUUID();
     this.#options = { ...options, key: this.key, owner, firstSentAt };
     [this.#ttlMs, this.#isResumable] = [ttlMs, options.owner !== undefined];
-    this.#tally = new Tally(workspace, this.key, flatten(Object(amounts)));
-    this.#reported = this.#tally.totals();
+    this.#log = new ScopeLog(workspace, this.key, flatten(Object(amounts)));
+    this.#tally = new Tally(this.#log);
+    this.#reported = this.#tally.totals;
   }
 
   get expiresAt(): Date {
-    return this.#tally.expiresAt;
+    return this.#log.expiresAt;
   }
 
   get decidedAt(): Date {
@@ -62,32 +64,32 @@ export class Scope implements Reservation {
   }
 
   get logLines(): string[] {
-    const due = !this.#tally.releases() && this.#due();
-    const unanswered = due ? [this.#log.lineOf(this.#tally.toSend(due))] : [];
-    return [...this.#log.lines.values(), ...unanswered].map((line) => JSON.stringify(line));
+    const tally = this.#tally;
+    const due = tally.isDue() && !tally.releases ? [this.#log.unanswered(tally.bill())] : [];
+    return [...this.#log.lines.values(), ...due].map((line) => JSON.stringify(line));
   }
 
   use(meter: string, amount: number): void {
-    const { reserved, used, earlier, succeeded } = this.#tally;
-    if (succeeded !== undefined) {
+    const { totals, hasEnded } = this.#tally;
+    if (hasEnded) {
       throw new Error("the reservation is already settled");
     }
-    if (!Object.keys(reserved).includes(meter)) {
+    if (!Object.keys(totals).includes(meter)) {
       throw new RangeError(`${meter} was not reserved`);
     }
     if (!Number.isSafeInteger(amount) || amount < 0) {
       throw new RangeError(`amount must be a whole number from 0, not ${amount}`);
     }
-    const total = (used.get(meter) ?? 0) + amount;
-    if (!Number.isSafeInteger(total + (earlier.get(meter) ?? 0))) {
+    const total = (totals[meter] ?? 0) + amount;
+    if (!Number.isSafeInteger(total)) {
       throw new RangeError(`the total used must be at most ${Number.MAX_SAFE_INTEGER}`);
     }
-    used.set(meter, total);
+    [this.#tally.totals, this.#tally.counts] = [{ ...totals, [meter]: total }, true];
     this.#stillWorking();
   }
 
   async extend(ttlMs: number): Promise<void> {
-    const answer = await this.#extend(undefined, ttlMs);
+    const answer = await this.#calls().extend(this.#log.workspace, this.key, ttlMs);
     if (answer.status !== "extended") {
       throw new RefusedError("the hold was not extended", answer);
     }
@@ -106,17 +108,16 @@ export class Scope implements Reservation {
       reserving.then((answer) => this.#leaveUnused(answer)).catch(() => unsettled.delete(this));
       throw failure;
     }
-    this.#phase = "held";
+    this.#tally.covered = undefined;
     this.#stillWorking();
     let result: T;
     try {
       result = await work(this);
-      this.#tally.succeeded = true;
-    } finally {
-      this.#tally.succeeded ??= false;
-      clearTimeout(this.#timer);
-      await this.#settleOrResend();
+    } catch (failure) {
+      await this.#end(false);
+      throw failure;
     }
+    await this.#end(true);
     if (!isBilled(this.settlement)) {
       throw new RefusedError("the hold was not settled", this.settlement as Settled);
     }
@@ -127,24 +128,24 @@ export class Scope implements Reservation {
   async settle(isLastTry = false): Promise<boolean> {
     const tally = this.#tally;
     unsettled.add(this);
-    if (this.#phase === "in doubt") {
+    if (this.#isInDoubt) {
       const options = { ...this.#options, finishOnly: true };
-      const answer = await this.calls().reserve(tally.workspace, tally.reserved, options);
-      if (isUndecided(causeOf(answer)) && !isLastTry) {
+      const answer = await this.#calls().reserve(this.#log.workspace, this.#log.reserved, options);
+      if (isUndecided(answer) && !isLastTry) {
         return false;
       }
-      this.#phase = isOpen(answer) ? "held" : "none";
+      [this.#isInDoubt, tally.covered] = [false, isOpen(answer) ? undefined : tally.totals];
     }
-    const bill = this.#due();
-    const outcome = bill && (await this.#make(bill));
-    if (outcome && tally.isDue(bill.amounts)) {
-      if (isUndecided(outcome[0]) && !isLastTry) {
-        this.#delay(tally.toLog(bill), outcome[0].message);
+    const { totals } = tally;
+    const answer = tally.isDue(totals) && (await this.#make(totals));
+    if (answer && tally.isDue(totals)) {
+      if (isUndecided(answer) && !isLastTry) {
+        this.#delay(tally.bill(totals), answer.message);
         return false;
       }
-      this.#conclude(bill, ...outcome);
+      this.#conclude(totals, answer);
     }
-    if (!this.#due() && (tally.succeeded !== undefined || !this.#timer)) {
+    if (!tally.isDue() && (tally.hasEnded || !this.#timer)) {
       unsettled.delete(this);
     }
     return true;
@@ -152,29 +153,20 @@ export class Scope implements Reservation {
 
   /** Logs all that is counted and not known to be billed. */
   giveUp(why: string): void {
-    const bill = this.#due();
-    if (bill) {
-      this.#conclude(bill, { ...undecided("unknown", why), key: bill.key });
+    if (this.#tally.isDue()) {
+      this.#conclude(this.#tally.totals, { ...undecided("unknown", why), key: this.key });
     }
-  }
-
-  #due(): DatedBill | undefined {
-    return this.#phase === "held" && this.#tally.isDue() ? this.#tally.bill() : undefined;
   }
 
   async #reserve(amounts: Amounts): Promise<Decision> {
     unsettled.add(this);
     let sentAt = performance.now();
-    let answer = await this.calls().reserve(this.#tally.workspace, amounts, this.#options);
+    let answer = await this.#calls().reserve(this.#log.workspace, amounts, this.#options);
     this.usage = answer.usage;
-    if (answer.status === "allowed") {
-      this.#log.admittedAt = new Date(answer.decided_at);
-      this.#tally.expiresAt = new Date(`${answer.expires_at}`);
-    }
     if (isOpen(answer) && answer.replayed && this.#isResumable) {
-      const earlier = await this.#report();
-      this.#reported = { ...this.#reported, ...(earlier.status === "reported" && earlier.amounts) };
-      this.#tally.earlier = new Map(Object.entries(this.#reported));
+      const earlier = await this.#report(this.#reported);
+      this.#reported = { ...this.#reported, ...billedBy(earlier) };
+      this.#tally.totals = this.#tally.covered = this.#reported;
       answer = asOf(answer, earlier);
     }
     // The hold may have expired while its answer was on the way.
@@ -188,11 +180,18 @@ export class Scope implements Reservation {
   }
 
   /** The caller's next try, as the same owner, may already be working under the hold. */
-  async #leaveUnused(reserved: Decision): Promise<void> {
-    const followsUp = reserved.status === "unknown" && unsettled.size <= MAX_SCOPES_FOR_FOLLOW_UP;
-    const phase = isOpen(reserved) ? "held" : followsUp ? "in doubt" : "none";
-    [this.#phase, this.#tally.succeeded] = [this.#isResumable ? "none" : phase, false];
-    await this.#settleOrResend(this.#ttlMs);
+  #leaveUnused(reserved: Decision): Promise<void> {
+    if (!this.#isResumable) {
+      this.#isInDoubt = reserved.status === "unknown" && unsettled.size <= MAX_SCOPES_FOR_FOLLOW_UP;
+      this.#tally.covered = isOpen(reserved) ? undefined : this.#tally.totals;
+    }
+    return this.#end(false, this.#ttlMs);
+  }
+
+  #end(succeeded: boolean, resendMs?: number): Promise<void> {
+    this.#tally.end(succeeded);
+    clearTimeout(this.#timer);
+    return this.#settleOrResend(resendMs);
   }
 
   /** The work is not abandoned, nor will it be within `forMs`. */
@@ -205,7 +204,7 @@ export class Scope implements Reservation {
   }
 
   #lookAt(instant: number): void {
-    if (this.#tally.succeeded === undefined) {
+    if (!this.#tally.hasEnded) {
       unsettled.add(this);
       const waitMs = Math.min(instant, this.#extendAt) - performance.now();
       this.#timer = unrefTimer(() => this.#look(), waitMs);
@@ -214,17 +213,18 @@ export class Scope implements Reservation {
 
   /** Reports and extends. Abandoned work keeps no timer, so that it can be collected. */
   async #look(): Promise<void> {
-    const [tally, now] = [this.#tally, performance.now()];
-    if (tally.used.size > 0 && now >= this.#idleAt) {
+    const [{ counts, totals }, now] = [this.#tally, performance.now()];
+    if (counts && now >= this.#idleAt) {
       [this.#timer, this.#extendAt] = [undefined, Number.POSITIVE_INFINITY];
       return this.#settleOrResend();
     }
-    const hasNews = exceeds(tally.totals(), this.#reported) && !tally.recordKey;
+    const hasNews = sumOf(beyond(totals, this.#reported)) > 0 && !this.#isGone;
     if (hasNews || now >= this.#extendAt) {
       // A silent node must leave time to ask another before the hold expires.
       const withinMs = Math.max(this.#ttlMs / 3, 250);
-      const { status } = await (hasNews ? this.#report(withinMs) : this.#extend(withinMs));
-      const hasEnded = status === "expired" || status === "conflict";
+      const answer = await (hasNews ? this.#report(totals, withinMs) : this.#extend(withinMs));
+      this.#reported = isUndecided(answer) ? this.#reported : totals;
+      const hasEnded = answer.status === "expired" || answer.status === "conflict";
       this.#extendAt = hasEnded ? Number.POSITIVE_INFINITY : now + this.#ttlMs / 3;
     }
     this.#lookAt(now + REPORT_MS);
@@ -237,75 +237,63 @@ export class Scope implements Reservation {
     }
   }
 
-  async #extend(withinMs?: number, ttlMs = this.#ttlMs): Promise<Extension> {
-    const { workspace, key } = this.#tally;
-    return this.#extended(await this.calls(withinMs).extend(workspace, key, ttlMs));
+  /** Every call of the scope passes here. None takes longer than `withinMs`. */
+  #calls(withinMs?: number): Calls {
+    const ask = async (call: Call): Promise<AnyAnswer> => {
+      const first = await this.resender.send(call, withinMs);
+      // Only the reserve admits work, so an unseen copy of a later call hides nothing.
+      const answer = call.op === "reserve" && !this.#isInDoubt ? first : (first.cause ?? first);
+      this.#log.heard(call, answer as Decision);
+      const capped = answer.status === "no_limit" && withoutMeter(call, answer as Rejected);
+      return capped ? ask(capped) : answer;
+    };
+    return new Calls(ask);
   }
 
-  #extended<Answer extends object>(answer: Answer): Answer {
-    if ("expires_at" in answer && Date.parse(`${answer.expires_at}`) > +this.expiresAt) {
-      this.#tally.expiresAt = new Date(`${answer.expires_at}`);
+  #extend(withinMs?: number): Promise<Extension> {
+    return this.#calls(withinMs).extend(this.#log.workspace, this.key, this.#ttlMs);
+  }
+
+  #report(totals: Amounts, withinMs?: number): Promise<Settled> {
+    const options = { ttlMs: this.#ttlMs };
+    return this.#calls(withinMs).report(this.#log.workspace, this.key, totals, options);
+  }
+
+  #send({ call, workspace, key, amounts, firstSentAt }: Bill): Promise<Settled> {
+    const { includeUsage } = this.#options;
+    const options = { includeUsage, firstSentAt: new Date(firstSentAt) };
+    if (this.#tally.releases) {
+      return this.#calls().release(workspace, key, options);
+    }
+    return call === "record"
+      ? this.#calls().record(workspace, amounts, { ...options, key })
+      : this.#calls().report(workspace, key, amounts, { ...options, final: true });
+  }
+
+  /** A restore may yet bring back a hold that is gone, so each try asks the hold first. */
+  async #make(totals: Amounts): Promise<Settled> {
+    const answer = await this.#send(this.#tally.bill(totals));
+    if (
+      (answer.status === "not_found" || answer.status === "conflict") &&
+      answer.key === this.key
+    ) {
+      const firstKey = await recordKey(this.key);
+      // A restored cluster may lack the hold. But a try that timed out may be in its backup.
+      this.#isGone ||= answer.hold ? answer.hold === "released" : !this.delayed;
+      if (this.#isGone && this.#tally.isDue(totals)) {
+        const key = this.#tally.nextRecordKey ?? firstKey;
+        return this.#send({ ...this.#tally.bill(totals), call: "record", key });
+      }
     }
     return answer;
   }
 
-  async #report(withinMs?: number): Promise<Settled> {
-    const { workspace, key } = this.#tally;
-    const bill: Bill = { call: "report", workspace, key, amounts: this.#tally.totals() };
-    return (await this.#send(bill, withinMs))[0];
-  }
-
-  /** Also gives the bill as it was last sent, without meters that have lost their limit. */
-  async #send<B extends Bill>(bill: B, withinMs?: number): Promise<[Settled, B]> {
-    const releases = bill.firstSentAt && this.#tally.releases();
-    const first = this.#extended(causeOf(await this.#call(this.calls(withinMs), bill)));
-    const capped = first.status === "no_limit" && withoutMeter(bill, first.meter);
-    const [answer, sent] = capped ? await this.#send(capped, withinMs) : [first, bill];
-    if (releases && (isBilled(answer) || isUndecided(answer))) {
-      this.#log.released({ ...bill, amounts: this.#tally.reserved });
-    } else if (isBilled(answer) && (bill.call === "record" || !this.#tally.recordKey)) {
-      this.#log.add(sent, answer);
-    }
-    this.#reported = isUndecided(answer) ? this.#reported : bill.amounts;
-    return [answer, sent];
-  }
-
-  /** Only a final bill has a time. */
-  #call(calls: Calls, { call, workspace, key, amounts, firstSentAt }: Bill): Promise<Settled> {
-    if (firstSentAt === undefined) {
-      return calls.report(workspace, key, amounts, { ttlMs: this.#ttlMs });
-    }
-    const { includeUsage } = this.#options;
-    const options = { includeUsage, firstSentAt: new Date(firstSentAt) };
-    if (this.#tally.releases()) {
-      return calls.release(workspace, key, options);
-    }
-    return call === "record"
-      ? calls.record(workspace, amounts, { ...options, key })
-      : calls.report(workspace, key, amounts, { ...options, final: true });
-  }
-
-  async #make(bill: DatedBill): Promise<[Settled, DatedBill]> {
-    const tally = this.#tally;
-    const [answer, sent] = await this.#send(tally.toSend(bill));
-    // A restored cluster may lack the hold. But a try that timed out may be in its backup.
-    const isRefused = answer.status === "not_found" || answer.status === "conflict";
-    const isGone = isRefused && (answer.hold ? answer.hold === "released" : !this.delayed);
-    if (!isGone || sent.call === "record" || tally.releases() || !tally.isDue(bill.amounts)) {
-      return [answer, sent];
-    }
-    const key = await recordKey(this.key);
-    if (tally.recordKey === undefined) {
-      tally.recordKey = key;
-      this.#log.released({ ...bill, amounts: tally.reserved });
-    }
-    return this.#send(tally.toSend(bill));
-  }
-
   /** Logs it at once, since a process can end unannounced. */
-  #delay(bill: DatedBill, cause: string): void {
-    const hasEnded = this.#tally.succeeded !== undefined;
-    if (!this.delayed || (hasEnded && sumOf(bill) !== sumOf(this.delayed))) {
+  #delay(bill: Bill, cause: string): void {
+    if (
+      !this.delayed ||
+      (this.#tally.hasEnded && sumOf(bill.amounts) !== sumOf(this.delayed.amounts))
+    ) {
       this.delayed = bill;
       logUnbilled("resending", bill, cause);
     }
@@ -313,14 +301,15 @@ export class Scope implements Reservation {
     this.settlement = { ...undecided("unknown", message), key: bill.key };
   }
 
-  #conclude(bill: DatedBill, answer: Settled, sent = this.#tally.toSend(bill)): void {
-    if (isUndecided(answer) && !this.#tally.releases()) {
-      this.#log.add(sent);
+  #conclude(totals: Amounts, answer: Settled): void {
+    if (isUndecided(answer) && !this.#tally.releases) {
+      const bill = this.#tally.bill(totals);
+      this.#log.lines.set(bill.key, this.#log.unanswered(bill));
     }
     this.delayed = undefined;
     this.settlement = isUndecided(answer) ? { ...answer, status: "unknown" } : answer;
     this.usage = answer.usage;
-    const lost = this.#tally.conclude(bill, isBilled(answer) ? sent.amounts : undefined);
+    const lost = this.#tally.conclude(totals, answer);
     if (lost) {
       this.unbilled.push(lost);
       logUnbilled("gave up on", lost, isBilled(answer) ? "a meter had lost its limit" : answer);
@@ -338,9 +327,4 @@ function asOf(reserved: Decision, later: Extension | Settled): Decision {
     return { ...reserved, hold: "hold" in later ? later.hold : "expired" } as Decision;
   }
   return later.status === "extended" ? reserved : ({ ...later, allowed: false } as Decision);
-}
-
-/** These calls bill once however often they are sent, so an unseen copy hides nothing. */
-function causeOf<Answer extends Settled | Decision>(answer: Answer): Answer {
-  return "cause" in answer ? ({ ...answer.cause, key: answer.key } as Answer) : answer;
 }

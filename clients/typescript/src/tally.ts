@@ -1,5 +1,9 @@
-import type { Amounts } from "./answers.js";
-import { type Bill, type DatedBill, sumOf } from "./unbilled.js";
+import type { Amounts, Rejected } from "./answers.js";
+import { isBilled } from "./replies.js";
+import type { Call } from "./request.js";
+import type { Settled } from "./reservation.js";
+import { billedBy, type ScopeLog } from "./scope-log.js";
+import { type Bill, sumOf } from "./unbilled.js";
 
 export const RECORD_PREFIX = "record:";
 
@@ -9,88 +13,77 @@ export async function recordKey(key: string): Promise<string> {
   return RECORD_PREFIX + Array.from(hash, (byte) => byte.toString(16).padStart(2, "0")).join("");
 }
 
-/** What a scope's work has used. Its bill is a final report, or a record if the hold is gone. */
+/** A scope's bill is a final report. Once a record has stood in for one, the rest is recorded too. */
 export class Tally {
-  /** Empty unless the work counts. */
-  readonly used = new Map<string, number>();
-  /** What a resumed hold's last user had reported. */
-  earlier = new Map<string, number>();
-  /** Undefined until the work ends. */
-  succeeded?: boolean;
-  expiresAt = new Date(0);
-  /** Set once the hold is found gone. */
-  recordKey?: string;
-  /** The totals that have been billed or given up on, and those that records have billed. */
-  #covered?: Amounts;
-  #recorded?: Amounts;
+  totals: Amounts;
+  /** The totals that have been billed or given up on. None while an open hold needs its bill. */
+  covered?: Amounts;
+  counts = false;
+  hasEnded = false;
+  releases = false;
+  nextRecordKey?: string;
   #firstSentAt?: string;
 
-  constructor(
-    readonly workspace: string,
-    readonly key: string,
-    readonly reserved: Amounts,
-  ) {}
-
-  totals(): Amounts {
-    const isWhole = this.succeeded && this.used.size === 0;
-    return mapAmounts(this.reserved, (held, meter) => {
-      const earlier = this.earlier.get(meter) ?? 0;
-      return isWhole ? Math.max(held, earlier) : earlier + (this.used.get(meter) ?? 0);
-    });
+  constructor(private readonly log: ScopeLog) {
+    this.totals = this.covered = mapAmounts(log.reserved, () => 0);
   }
 
-  releases(): boolean {
-    const hasWork = this.used.size > 0 || [...this.earlier.values()].some(Boolean);
-    return this.succeeded === false && !hasWork && !this.recordKey;
+  end(succeeded: boolean): void {
+    if (succeeded && !this.counts) {
+      this.totals = mapAmounts(this.log.reserved, (n, meter) =>
+        Math.max(n, this.totals[meter] ?? 0),
+      );
+    }
+    this.releases = !succeeded && !this.counts && sumOf(this.totals) === 0;
+    this.hasEnded = true;
   }
 
-  isDue(totals = this.totals()): boolean {
-    return exceeds(totals, this.#covered);
+  isDue(totals = this.totals): boolean {
+    return !this.covered || sumOf(beyond(totals, this.covered)) > 0;
   }
 
-  bill(): DatedBill {
+  bill(totals = this.totals): Bill {
+    const { workspace, key, expiresAt } = this.log;
     // After a long suspension, the key may have been billed at its expiry and forgotten.
-    const isStale = this.used.size > 0 && Date.now() - +this.expiresAt > 3_600_000;
-    this.#firstSentAt ??= (isStale ? this.expiresAt : new Date()).toISOString();
-    const [{ workspace, key }, firstSentAt] = [this, this.#firstSentAt];
-    return { call: "report", workspace, key, amounts: this.totals(), firstSentAt };
-  }
-
-  toSend(bill: DatedBill): DatedBill {
-    const amounts = mapAmounts(bill.amounts, (n, meter) => n - (this.#recorded?.[meter] ?? 0));
-    return this.recordKey ? { ...bill, call: "record", key: this.recordKey, amounts } : bill;
-  }
-
-  /** A hold that seemed missing may come back with a restore, so it must be asked first. */
-  toLog(bill: DatedBill): DatedBill {
-    return this.#recorded ? this.toSend(bill) : bill;
+    const isStale = this.counts && Date.now() - +expiresAt > 3_600_000;
+    this.#firstSentAt ??= (isStale ? expiresAt : new Date()).toISOString();
+    const firstSentAt = this.#firstSentAt;
+    const report: Bill = { call: "report", workspace, key, amounts: totals, firstSentAt };
+    return this.nextRecordKey && this.covered
+      ? {
+          ...report,
+          call: "record",
+          key: this.nextRecordKey,
+          amounts: beyond(totals, this.covered),
+        }
+      : report;
   }
 
   /** Gives the bill for whatever was not billed. */
-  conclude(bill: DatedBill, billed?: Amounts): DatedBill | undefined {
-    const lost = this.toLog(bill);
-    const rest = Object.entries(lost.amounts).filter(([meter, n]) => n && n !== billed?.[meter]);
-    this.#covered = bill.amounts;
-    if (this.recordKey && (billed || this.#recorded)) {
-      [this.#recorded, this.recordKey] = [bill.amounts, crypto.randomUUID()];
+  conclude(totals: Amounts, answer: Settled): Bill | undefined {
+    let bill = this.bill(totals);
+    const rest = beyond(bill.amounts, billedBy(answer));
+    if (isBilled(answer) && answer.key !== this.log.key) {
+      const amounts = Object.fromEntries(Object.entries(rest).filter(([, n]) => n > 0));
+      bill = { ...bill, call: "record", key: crypto.randomUUID(), amounts };
     }
-    if (rest.length > 0 && this.recordKey && billed) {
-      return { ...this.toSend(bill), key: crypto.randomUUID(), amounts: Object.fromEntries(rest) };
-    }
-    return rest.length > 0 ? lost : undefined;
+    this.covered = totals;
+    this.nextRecordKey = bill.call === "record" ? crypto.randomUUID() : undefined;
+    return sumOf(rest) > 0 ? bill : undefined;
   }
 }
 
 /** After `no_limit`, if other meters have work. A report must still name them all. */
-export function withoutMeter<B extends Bill>(bill: B, uncapped?: string): B | undefined {
-  const others = Object.entries(bill.amounts).filter(([meter]) => meter !== uncapped);
-  const zeros = bill.call === "report" && mapAmounts(bill.amounts, () => 0);
-  const capped = { ...bill, amounts: { ...zeros, ...Object.fromEntries(others) } };
-  return sumOf(capped) > 0 && JSON.stringify(capped) !== JSON.stringify(bill) ? capped : undefined;
+export function withoutMeter(call: Call, { meter = "" }: Rejected): Call | undefined {
+  const { [meter]: left, ...others } = (call.body?.amounts ?? {}) as Amounts;
+  const amounts = call.op === "report" ? { ...others, [meter]: 0 } : others;
+  const isWorthSending = call.op !== "reserve" && left !== amounts[meter] && sumOf(others) > 0;
+  return isWorthSending ? { ...call, body: { ...call.body, amounts } } : undefined;
 }
 
-export function exceeds(totals: Amounts, known?: Amounts): boolean {
-  return Object.entries(totals).some(([meter, total]) => total > (known?.[meter] ?? -1));
+export function beyond(totals: Amounts, known: Amounts): Amounts {
+  // A meter may be called `constructor`, which every object inherits.
+  return mapAmounts(totals, (n, meter) => Math.max(0, n - (Number(known[meter]) || 0)));
 }
 
 function mapAmounts(amounts: Amounts, change: (amount: number, meter: string) => number): Amounts {

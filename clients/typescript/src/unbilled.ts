@@ -20,26 +20,24 @@ export interface Bill {
    * In RFC 3339. No call billed this work before then. Pass it on, or a cluster that has lost the
    * key would take the bill for new.
    */
-  firstSentAt?: string;
+  firstSentAt: string;
 }
-
-export type DatedBill = Required<Bill>;
 
 /** The client is closed, and these `bills` may not have reached the cluster. */
 export class UnbilledError extends Error {
   override readonly name = "UnbilledError";
 
-  constructor(readonly bills: DatedBill[]) {
+  constructor(readonly bills: Bill[]) {
     super(`closing gave up on work that may be unbilled: ${JSON.stringify(bills)}`);
   }
 }
 
-export function sumOf({ amounts }: { amounts: Amounts }): number {
+export function sumOf(amounts: Amounts): number {
   return Object.values(amounts).reduce((sum, amount) => sum + amount, 0);
 }
 
 export function logUnbilled(what: "resending" | "gave up on", work: Bill, cause: unknown): void {
-  if (sumOf(work) === 0) {
+  if (sumOf(work.amounts) === 0) {
     return;
   }
   const details = `${JSON.stringify(work)}, after ${JSON.stringify(cause)}`;

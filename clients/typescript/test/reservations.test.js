@@ -42,7 +42,7 @@ test("a scope shows when its hold was admitted", async () => {
 
 test("a settlement that times out is resent until it is billed", async () => {
   let healed = false;
-  const { client, reports } = scripted(100, ALLOWED, () => (healed ? COMMITTED : BUSY));
+  const { client, reports } = scripted(100, ALLOWED, (body) => (healed ? agree(body) : BUSY));
   let hold;
   const work = (open) => {
     hold = open;
@@ -238,7 +238,7 @@ test("work after a record is recorded by itself", async () => {
 });
 
 test("the log has a line for each time of billing", async () => {
-  const late = { ...COMMITTED, decided_at: "2031-01-01T00:00:00Z" };
+  const late = { ...COMMITTED, amounts: { tokens: 7 }, decided_at: "2031-01-01T00:00:00Z" };
   const { client } = scripted(60_000, ALLOWED, (body) =>
     body.amounts.tokens > 3 ? late : agree(body),
   );

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { recordKey } from "tallyhall";
-import { ALLOWED, COMMITTED, LOST, ONE, refusal, scripted } from "./script.js";
+import { ALLOWED, agree, BUSY, COMMITTED, LOST, ONE, refusal, scripted } from "./script.js";
 
 test("the record for a voided key is as old as its report", async () => {
   const { client, sent } = scripted(60_000, ALLOWED, LOST, refusal("conflict"), COMMITTED);
@@ -21,4 +21,15 @@ test("a reserve keeps its age when it is followed up, so that it voids no lost k
     await sleep(10);
   }
   assert.equal(new Set(sent.map(({ body }) => body.first_sent_at)).size, 1);
+});
+
+test("a record without an answer is not resent once a restore has brought the hold back", async (t) => {
+  t.mock.method(console, "error", () => {});
+  let answer = ({ key }) => (key === "k" ? refusal("not_found") : BUSY);
+  const { client, sent } = scripted(500, ALLOWED, (body) => answer(body));
+  await assert.rejects(client.withReservation("w", ONE, { key: "k" }, () => {}));
+  const before = sent.length;
+  answer = agree;
+  await client.close();
+  assert.deepEqual([sent[before - 1].op, sent.at(-1).op], ["record", "report"]);
 });

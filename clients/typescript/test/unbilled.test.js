@@ -6,6 +6,7 @@ import { test } from "node:test";
 import { Client, recordKey } from "tallyhall";
 import {
   ALLOWED,
+  agree,
   COMMITTED,
   GONE,
   ONE,
@@ -20,7 +21,7 @@ const BOTH = { tokens: 9, images: 2 };
 
 test("a report leaves out a meter that lost its limit", async (t) => {
   const log = t.mock.method(console, "error", () => {}).mock;
-  const { client, sent } = scripted(60_000, ALLOWED, NO_LIMIT, COMMITTED);
+  const { client, sent } = scripted(60_000, ALLOWED, NO_LIMIT, agree);
   await client.withReservation("w", BOTH, { key: "k" }, () => {});
   assert.deepEqual(sent.at(-1).body.amounts, { tokens: 9, images: 0 });
   const bill = { call: "report", workspace: "w", key: "k", amounts: BOTH };
@@ -29,7 +30,7 @@ test("a report leaves out a meter that lost its limit", async (t) => {
 
 test("a record leaves out a meter that lost its limit", async (t) => {
   const log = t.mock.method(console, "error", () => {}).mock;
-  const { client, sent } = scripted(60_000, ALLOWED, GONE, NO_LIMIT, COMMITTED);
+  const { client, sent } = scripted(60_000, ALLOWED, GONE, NO_LIMIT, agree);
   await client.withReservation("w", BOTH, { key: "k" }, () => {});
   const { key, amounts } = sent.at(-1).body;
   assert.deepEqual([key, amounts], [await recordKey("k"), { tokens: 9 }]);

@@ -3,7 +3,7 @@
 import asyncio
 import os
 from collections.abc import AsyncIterator, Sequence
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager, nullcontext, suppress
 from functools import partial
 from typing import Self
 from urllib.request import getproxies
@@ -66,12 +66,13 @@ class AsyncClient(BaseClient[Awaited]):
         scope = self._new_scope(sender.add, workspace, amounts, owner, **options)
         scope.needs_loop = self._transport is not None
         hold = AsyncReservation(self, scope)
-        try:
-            hold._check_open(await self._drive(scope.reserve(), is_bounded=True))
-        except BaseException:
-            scope.end(succeeded=False)
-            scope.hand_over()
-            raise
+        async with self._loop_kept_for(scope) if scope.needs_loop else nullcontext():
+            try:
+                await self._drive(scope.reserve(), is_bounded=True)
+            except BaseException:
+                scope.end(succeeded=False)
+                scope.hand_over()
+                raise
         try:
             yield hold
         except BaseException as failure:
@@ -114,6 +115,31 @@ class AsyncClient(BaseClient[Awaited]):
     async def __aexit__(self, _: object, failure: BaseException | None, __: object) -> None:
         with unbilled_noted_on(failure):
             await self.aclose()
+
+    @asynccontextmanager
+    async def _loop_kept_for(self, scope: Scope) -> AsyncIterator[None]:
+        """Around a reserve, so that the background can release its hold even if the loop ends.
+
+        A loop that ends cancels its tasks, and waits only for those that had started by then.
+        """
+        has_reserved = asyncio.Event()
+
+        async def wait(*, outlasts_cancel: bool) -> None:
+            try:
+                await has_reserved.wait()
+                await self._drive(_exit.let_settle([scope] if scope.tally.has_ended else []))
+            except asyncio.CancelledError:
+                if outlasts_cancel:
+                    await wait(outlasts_cancel=False)
+                raise
+
+        # The event or a timer refers to the task for as long as it runs.
+        asyncio.create_task(wait(outlasts_cancel=True), name="tallyhall-release")  # noqa: RUF006
+        try:
+            await asyncio.sleep(0)
+            yield
+        finally:
+            has_reserved.set()
 
     async def _end(
         self, hold: AsyncReservation, scope: Scope, failure: BaseException | None

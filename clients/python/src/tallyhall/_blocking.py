@@ -61,7 +61,7 @@ class Client(BaseClient[Answer]):
         scope = self._new_scope(self._blocking_sender().add, workspace, amounts, owner, **options)
         hold = Reservation(self, scope)
         try:
-            hold._check_open(self._drive(scope.reserve()))
+            self._drive(scope.reserve())
         except BaseException:
             scope.end(succeeded=False)
             scope.hand_over()

@@ -24,7 +24,7 @@ class _Hold(Generic[Result]):
 
     @property
     def key(self) -> str:
-        return self._scope.tally.key
+        return self._scope.log.key
 
     @property
     def decided_at(self) -> datetime | None:
@@ -37,14 +37,11 @@ class _Hold(Generic[Result]):
     def log_lines(self) -> list[str]:
         """After the block: lines of JSON, to keep for `tallyhall restore --work`."""
         with self._scope.lock:
-            due, tally = self._scope.due(), self._scope.tally
-            return self._scope.log.text(
-                tally.to_send(due) if due and not tally.releases() else None
-            )
+            return self._scope.log.text(None if self._scope.tally.releases else self._scope.due())
 
     @property
     def expires_at(self) -> datetime | None:
-        return self._scope.tally.expires_at
+        return self._scope.log.expires_at
 
     @property
     def settlement(self) -> Answer | None:
@@ -61,18 +58,17 @@ class _Hold(Generic[Result]):
         scope, tally = self._scope, self._scope.tally
         if scope.pid != os.getpid():
             raise RuntimeError("the reservation belongs to the process that made it")
-        if meter not in tally.reserved:
+        if meter not in tally.totals:
             raise ValueError(f"{meter} was not reserved")
         if type(amount) is not int or amount < 0:
             raise ValueError(f"amount must be a whole number from 0, not {amount!r}")
         with scope.lock:
-            if tally.succeeded is not None:
+            if tally.has_ended:
                 raise RuntimeError("the reservation is already settled")
-            total = tally.used.get(meter, 0) + amount
-            if total + tally.earlier[meter] > _MAX_AMOUNT:
+            if (total := tally.totals[meter] + amount) > _MAX_AMOUNT:
                 raise ValueError(f"the total used must be at most {_MAX_AMOUNT}, not {total}")
             scope.still_working()
-            tally.used = {**tally.used, meter: total}
+            tally.totals, tally.counts = {**tally.totals, meter: total}, True
         _exit.after_use(scope, amount)
         # A green thread that only computes would keep the reports from being sent.
         if are_green() and time.monotonic() > self._yield_at:
@@ -80,18 +76,12 @@ class _Hold(Generic[Result]):
             self._yield_at = time.monotonic() + 0.025
 
     def _count_from_zero(self) -> None:
-        for meter in self._scope.tally.reserved:
-            self.use(meter, 0)
-
-    def _check_open(self, reserved: Answer) -> None:
-        if not reserved.allowed or reserved.hold != "open":
-            problem = "the hold has already ended" if reserved.allowed else "nothing was reserved"
-            raise Refused(problem, reserved)
+        self.use(next(iter(self._scope.tally.totals)), 0)
 
     def _extended(self, answer: Answer, ttl: float) -> None:
         if answer.status != "extended":
             raise Refused("the hold was not extended", answer)
-        self._scope.tally.extended(answer)
+        self._scope.log.heard("extend", answer)
         self._scope.still_working(ttl)
 
     def _check_settled(self, failure: BaseException | None) -> None:

@@ -12,13 +12,13 @@ from dataclasses import replace
 from datetime import datetime
 from typing import Any
 
-from tallyhall._answers import UNDECIDED, Answer, Bill, Usage
+from tallyhall._answers import UNDECIDED, Amounts, Answer, Bill, Refused, Usage
 from tallyhall._call import Call
 from tallyhall._calls import BUILD
 from tallyhall._resending import Resender, Steps
 from tallyhall._runner import Send, background
 from tallyhall._scope_log import ScopeLog
-from tallyhall._tally import Tally, without_uncapped_meter
+from tallyhall._tally import Tally, record_key
 
 # Work that has counted and then falls silent for this long, or a time to live, is abandoned.
 MIN_IDLE_SECONDS = 60.0
@@ -41,43 +41,47 @@ class Scope:
         """`send` serves the steps that run in the background. With an owner, it `is_resumable`."""
         self.resender, self.send, self.pid = resender, send, os.getpid()
         self.workspace, self.key = reserve.body["workspace"], reserve.body["key"]
-        self.tally = Tally(self.workspace, self.key, reserve.body["amounts"])
-        self.log = ScopeLog()
+        self.log = ScopeLog(self.workspace, self.key, reserve.body["amounts"])
+        self.tally = Tally(self.log)
         # Reentrant, since the garbage collector can end a generator's scope on any thread.
         self.lock = threading.RLock()
-        self.reserved: Answer | None = None
         self.settlement: Answer | None = None
         self.usage: list[Usage] | None = None
         self.unbilled: list[Bill] = []
         # The bill that is being resent, as it was logged.
         self.delayed: Bill | None = None
-        self.needs_loop = self._has_begun = self._is_kept = False
+        self.needs_loop = self._is_kept = self._is_gone = False
         self._reserve, self._ttl = reserve, reserve.body["ttl_ms"] / 1000
-        # The caller's next try, as the same owner, may already be working under an unused hold.
-        self._leaves_unused_hold = self._is_resumable = is_resumable
-        self._reported = self.tally.totals()
+        self._is_resumable = is_resumable
+        # Asks whether a reserve in doubt made a hold. An owner's next try may be using that.
+        self._follow_up = None if is_resumable else reserve
+        self._reported = self.tally.totals
         self._extend_at = self._idle_at = 0.0
 
-    def reserve(self) -> Steps[Answer]:
+    def reserve(self) -> Steps[None]:
+        """Raises `Refused` unless the hold is open."""
         unsettled.add(self)
         sent = time.monotonic()
-        answer = yield from self.resender.steps(self._reserve)
+        answer = yield from self._ask(self._reserve)
         if _is_open(answer) and answer.replayed and self._is_resumable:
-            earlier = yield from self._report(math.inf)
-            self._reported = self.tally.earlier = {**self._reported, **earlier.amounts}
+            earlier = yield from self._ask(self._report(self.tally.totals))
+            self._reported = {**self._reported, **earlier.amounts}
+            with self.lock:
+                self.tally.totals = self.tally.covered = self._reported
             answer = _as_of(answer, earlier)
         for _ in range(_MAX_CONFIRMATIONS):
             if not _is_open(answer) or time.monotonic() - sent < self._ttl * 2 / 3:
                 break
             # The hold may have expired while its answer was on the way.
             sent = time.monotonic()
-            answer = _as_of(answer, (yield from self._extend(math.inf)))
-        self.log.admitted_at, self.tally.expires_at = answer.decided_at, answer.expires_at
-        self.reserved, self.usage, self._extend_at = answer, answer.usage, sent + self._ttl / 3
-        if _is_open(answer):
-            self.still_working()
-            self._has_begun = True
-        return answer
+            answer = _as_of(answer, (yield from self._ask(self._extension())))
+        follows_up = self._follow_up and answer.status == "unknown"
+        self._follow_up = self._reserve.finish_only() if follows_up else None
+        if not _is_open(answer):
+            problem = "the hold has already ended" if answer.allowed else "nothing was reserved"
+            raise Refused(problem, answer)
+        self.tally.covered, self.usage, self._extend_at = None, answer.usage, sent + self._ttl / 3
+        self.still_working()
 
     def still_working(self, seconds: float = 0) -> None:
         """The work is not abandoned, nor will it be within these seconds."""
@@ -92,61 +96,55 @@ class Scope:
 
     def end(self, *, succeeded: bool) -> None:
         with self.lock:
-            self.tally.succeeded = succeeded
+            self.tally.end(succeeded=succeeded)
             unsettled.add(self)
+            if len(unsettled) > _MAX_SCOPES_FOR_FOLLOW_UP:
+                self._follow_up = None
 
     def hand_over(self) -> None:
         """After the end: leaves to the background whatever the caller has not settled."""
-        if self._owes():
+        if self._follow_up or self.due():
             background().start(self._resend(), self.send)
         self._leave_if_settled()
 
     def settle(self, *, is_last_try: bool = False) -> Steps[bool]:
         """Ends the hold and bills all that is counted. False if an answer did not come in time."""
-        if self._owes() and self._is_reserve_in_doubt():
-            call = self._reserve if self.reserved is None else self._reserve.finish_only()
-            if (answer := (yield from self.resender.steps(call))).status in UNDECIDED:
+        tally = self.tally
+        if tally.has_ended and (call := self._follow_up):
+            if (answer := (yield from self._ask(call))).status in UNDECIDED:
                 return False
-            self.reserved = answer
-        if bill := self.due():
-            answer, sent = yield from self._send(self.tally.to_send(bill))
-            if sent.call == "report" and self._finds_hold_gone(bill, answer):
-                answer, sent = yield from self._send(self.tally.to_send(bill))
+            tally.covered, self._follow_up = None if _is_open(answer) else tally.totals, None
+        with self.lock:
+            totals, bill = tally.totals, self.due()
+        if bill:
+            answer = yield from self._ask(self._call_for(bill))
+            if record := self._record_instead(totals, answer):
+                answer = yield from self._ask(self._call_for(record))
             with self.lock:
-                if self.tally.is_due(bill.amounts):
+                if tally.is_due(totals):
                     if answer.status in UNDECIDED and not is_last_try:
-                        self._delay(self.tally.to_log(bill), answer)
+                        self._delay(tally.bill(totals), answer)
                         return False
-                    self._conclude(bill, answer, sent)
+                    self._conclude(totals, answer)
         self._leave_if_settled()
         return True
 
     def due(self) -> Bill | None:
         with self.lock:
-            return self.tally.bill() if self._owes() and not self._is_reserve_in_doubt() else None
+            totals = self.tally.totals
+            return self.tally.bill(totals) if self.tally.is_due(totals) else None
 
     def give_up(self, why: str) -> None:
         """Logs all that is counted and not known to be billed."""
         with self.lock:
             if bill := self.due():
-                self._conclude(bill, Answer("unknown", bill.key, why), self.tally.to_send(bill))
-            self._leaves_unused_hold |= self.tally.succeeded is not None
+                self._conclude(self.tally.totals, Answer("unknown", bill.key, why))
+            self._follow_up = None
             self._leave_if_settled()
-
-    def _is_reserve_in_doubt(self) -> bool:
-        return self.reserved is None or self.reserved.status == "unknown"
-
-    def _owes(self) -> bool:
-        if not self._has_begun:
-            if self._leaves_unused_hold or self.tally.succeeded is None:
-                return False
-            if self.reserved is None or not _is_open(self.reserved):
-                return self._is_reserve_in_doubt() and len(unsettled) <= _MAX_SCOPES_FOR_FOLLOW_UP
-        return self.tally.is_due(self.tally.totals())
 
     def _leave_if_settled(self) -> None:
         with self.lock:
-            if not self._owes() and (self.tally.succeeded is not None or not self._is_kept):
+            if not (self._follow_up or self.due()) and (self.tally.has_ended or not self._is_kept):
                 unsettled.discard(self)
 
     def _keep(self, look_at: float) -> Steps[None]:
@@ -154,95 +152,91 @@ class Scope:
         tally = self.tally
         # A silent node must leave time to ask another before the hold expires.
         at_most = max(self._ttl / 3, _MIN_EXTENSION_SECONDS)
-        while tally.succeeded is None:
+        while not tally.has_ended:
             yield min(look_at, self._extend_at) - time.monotonic()
-            if tally.succeeded is not None:
+            if tally.has_ended:
                 return
             look_at = (now := time.monotonic()) + REPORT_SECONDS
-            has_news = tally.totals() != self._reported and not tally.is_gone
-            if tally.used and now >= self._idle_at:
+            has_news = (totals := tally.totals) != self._reported and not self._is_gone
+            if tally.counts and now >= self._idle_at:
                 yield from self._resend()
                 with self.lock:
                     self._is_kept, self._extend_at = self._idle_at > now, math.inf
                     if not self._is_kept:
                         return self._leave_if_settled()
             elif has_news or now >= self._extend_at:
-                send = self._report if has_news else self._extend
-                has_ended = (yield from send(at_most)).status in ("expired", "conflict")
+                call = self._report(totals) if has_news else self._extension()
+                status = (yield from self._ask(call, at_most)).status
+                self._reported = self._reported if status in UNDECIDED else totals
+                has_ended = status in ("expired", "conflict")
                 self._extend_at = math.inf if has_ended else now + self._ttl / 3
 
     def _resend(self) -> Steps[None]:
-        deadline = time.monotonic() + (_RESEND_SECONDS if self._has_begun else self._ttl)
+        deadline = time.monotonic() + (self._ttl if self._follow_up else _RESEND_SECONDS)
         while not (yield from self.settle()):
             if time.monotonic() > deadline:
                 return self.give_up("no answer came in an hour")
             yield _RESEND_PAUSE_SECONDS
 
-    def _extend(self, at_most: float) -> Steps[Answer]:
-        call = BUILD.extend(self.workspace, self.key, self._ttl)
+    def _ask(self, call: Call, at_most: float = math.inf) -> Steps[Answer]:
+        """Leaves out of a report or record each meter that has lost its limit."""
         answer = yield from self.resender.steps(call, at_most)
-        self.tally.extended(answer)
+        if answer.meter and call.op != "reserve":
+            # A report must name every meter, and a record only those with a limit.
+            rest = call.body["amounts"] | {answer.meter: 0}
+            if call.op == "record":
+                del rest[answer.meter]
+            if any(rest.values()) and rest != call.body["amounts"]:
+                capped = Call(call.op, call.method, (), call.body | {"amounts": rest})
+                return (yield from self._ask(capped, at_most))
+        with self.lock:
+            self.log.heard(call.op, answer)
         return answer
 
-    def _report(self, at_most: float) -> Steps[Answer]:
-        bill = Bill("report", self.workspace, self.key, self.tally.totals())
-        return (yield from self._send(bill, at_most))[0]
+    def _extension(self) -> Call:
+        return BUILD.extend(self.workspace, self.key, self._ttl)
 
-    def _send(self, bill: Bill, at_most: float = math.inf) -> Steps[tuple[Answer, Bill]]:
-        """Also gives the bill as it was last sent, without meters that have lost their limit."""
-        sent, call = bill, self._call_for(bill)
-        answer = yield from self.resender.steps(call, at_most)
-        if capped := without_uncapped_meter(bill, answer):
-            answer, sent = yield from self._send(capped, at_most)
-        with self.lock:
-            self.tally.extended(answer)
-            if call.op == "release" and (answer or answer.status in UNDECIDED):
-                self.log.released(replace(bill, amounts=self.tally.reserved))
-            elif answer and (bill.call == "record" or not self.tally.is_gone):
-                self.log.add(sent, answer)
-            if answer.status not in UNDECIDED:
-                self._reported = bill.amounts
-        return answer, sent
+    def _report(self, totals: Amounts) -> Call:
+        return BUILD.report(self.workspace, self.key, totals, ttl=self._ttl)
 
     def _call_for(self, bill: Bill) -> Call:
-        """Only a final bill has a time."""
-        if bill.first_sent_at is None:
-            return BUILD.report(self.workspace, self.key, bill.amounts, ttl=self._ttl)
         options: dict[str, Any] = {"include_usage": self._reserve.body.get("include_usage", False)}
-        if self.tally.releases():
+        if self.tally.releases:
             return BUILD.release(self.workspace, self.key, **options)
-        options["first_sent_at"] = datetime.fromisoformat(bill.first_sent_at)
+        options["first_sent_at"] = datetime.fromisoformat(str(bill.first_sent_at))
         if bill.call == "record":
             return BUILD.record(self.workspace, bill.amounts, key=bill.key, **options)
         return BUILD.report(self.workspace, self.key, bill.amounts, final=True, **options)
 
-    def _finds_hold_gone(self, bill: Bill, answer: Answer) -> bool:
-        """A restored cluster may lack the hold. But a try that timed out may be in its backup."""
-        is_missing = answer.status in ("not_found", "conflict") and not answer.hold
-        is_gone = answer.hold == "released" or (is_missing and not self.delayed)
+    def _record_instead(self, totals: Amounts, answer: Answer) -> Bill | None:
+        """If the hold is gone. A restore may yet bring it back, so each try asks the hold first."""
+        if answer.status not in ("not_found", "conflict") or answer.key != self.key:
+            return None
         with self.lock:
-            is_gone &= self.tally.is_due(bill.amounts) and not self.tally.releases()
-            if is_gone and not self.tally.is_gone:
-                self.tally.is_gone = True
-                self.log.released(replace(bill, amounts=self.tally.reserved))
-        return is_gone
+            # A restored cluster may lack the hold. But a try that timed out may be in its backup.
+            self._is_gone |= answer.hold == "released" if answer.hold else not self.delayed
+            if not self._is_gone or not self.tally.is_due(totals):
+                return None
+            key = self.tally.next_record_key or record_key(self.key)
+            return replace(self.tally.bill(totals), call="record", key=key)
 
     def _delay(self, bill: Bill, answer: Answer) -> None:
         """Logs it at once, since a process can end unannounced, as a task queue's workers do."""
-        if not self.delayed or (self.tally.succeeded is not None and bill != self.delayed):
+        if not self.delayed or (self.tally.has_ended and bill != self.delayed):
             self.delayed = bill
             if any(bill.amounts.values()):
                 LOG.warning("resending work that may be unbilled: %r, after %r", bill, answer)
         message = f"the bill is resent for an hour or until the client closes: {answer.message}"
         self.settlement = Answer("unknown", bill.key, message)
 
-    def _conclude(self, bill: Bill, answer: Answer, sent: Bill) -> None:
+    def _conclude(self, totals: Amounts, answer: Answer) -> None:
         if answer.status in UNDECIDED:
-            answer = Answer("unknown", bill.key, answer.message)
-            if not self.tally.releases():
-                self.log.add(sent, None)
+            answer = Answer("unknown", answer.key, answer.message)
+            if not self.tally.releases:
+                bill = self.tally.bill(totals)
+                self.log.lines[bill.key] = self.log.unanswered(bill)
         self.delayed, self.settlement, self.usage = None, answer, answer.usage
-        if lost := self.tally.conclude(bill, sent.amounts if answer else {}):
+        if lost := self.tally.conclude(totals, answer):
             self.unbilled.append(lost)
             cause = "a meter had lost its limit" if answer else repr(answer)
             LOG.error("gave up on work that may be unbilled: %r, after %s", lost, cause)
@@ -255,6 +249,5 @@ def _is_open(reserved: Answer) -> bool:
 
 def _as_of(reserved: Answer, later: Answer) -> Answer:
     if later or later.status == "expired":
-        hold = later.hold or ("open" if later else "expired")
-        return replace(reserved, hold=hold, expires_at=later.expires_at)
+        return replace(reserved, hold=later.hold or ("open" if later else "expired"))
     return later

@@ -1,43 +1,57 @@
-"""A scope's bills, as the lines that `tallyhall restore --work` reads."""
+"""What the cluster has said of a scope, as the lines that `tallyhall restore --work` reads."""
 
 import json
 from datetime import UTC, datetime
 from typing import Any
 
-from tallyhall._answers import Answer, Bill
+from tallyhall._answers import UNDECIDED, Amounts, Answer, Bill
 
 _MAX_LINES = 1_000
+
+
+def billed_by(answer: Answer) -> Amounts:
+    return answer.billed or answer.amounts
 
 
 class ScopeLog:
     """One line for each key and time of billing. The scope's lock guards it."""
 
-    def __init__(self) -> None:
+    def __init__(self, workspace: str, key: str, reserved: Amounts) -> None:
+        self.workspace, self.key, self.reserved = workspace, key, reserved
         self.admitted_at: datetime | None = None
+        self.expires_at: datetime | None = None
         self.lines: dict[object, dict[str, Any]] = {}
 
+    def heard(self, op: str, answer: Answer) -> None:
+        """Answers may come in any order."""
+        if answer.allowed:
+            self.admitted_at = answer.decided_at
+        if answer.expires_at:
+            self.expires_at = max(self.expires_at or answer.expires_at, answer.expires_at)
+        is_release = op == "release" and (answer or answer.status in UNDECIDED)
+        if is_release or (op == "record" and answer and "release" not in self.lines):
+            # The hold is gone, and its reports billed nothing.
+            self.lines = {"release": self._line("release", self.key, self.reserved)}
+        if answer.status in ("reported", "committed"):
+            place, totals = (answer.key, answer.decided_at), billed_by(answer)
+            old = self.lines.get(place, {"amounts": {}})
+            if sum(totals.values()) >= sum(old["amounts"].values()):
+                if len(self.lines) >= _MAX_LINES:
+                    self.lines.popitem()
+                self.lines[place] = old | self._line(op, answer.key, totals, answer.decided_at)
+                if answer.status == "committed":
+                    self.lines[place]["shortfall"] = answer.shortfall
+
+    def unanswered(self, bill: Bill) -> dict[str, Any]:
+        at = datetime.now(UTC) if bill.call == "record" else None
+        return self._line(bill.call, bill.key, bill.amounts, at) | {"answered": False}
+
     def text(self, due: Bill | None) -> list[str]:
-        lines = [*self.lines.values(), *([self._line(due, None)] if due else [])]
+        lines = [*self.lines.values(), *([self.unanswered(due)] if due else [])]
         return [json.dumps(line, default=datetime.isoformat) for line in lines]
 
-    def released(self, hold: Bill) -> None:
-        """The hold is gone, and its reports billed nothing."""
-        self.lines = {None: self._line(hold, Answer("released")) | {"op": "release"}}
-
-    def add(self, bill: Bill, answer: Answer | None) -> None:
-        """Answers may come in any order. Without one, the bill may have been made."""
-        place = (bill.key, answer.decided_at if answer else "unanswered")
-        old = self.lines.get(place, {"amounts": {}})
-        if sum(bill.amounts.values()) >= sum(old["amounts"].values()):
-            if len(self.lines) >= _MAX_LINES:
-                self.lines.popitem()
-            self.lines[place] = old | self._line(bill, answer)
-
-    def _line(self, bill: Bill, answer: Answer | None) -> dict[str, Any]:
-        line: dict[str, Any] = {"workspace": bill.workspace, "key": bill.key, "op": bill.call}
-        line["amounts"] = bill.amounts
-        if answer is None:
-            at = datetime.now(UTC) if bill.call == "record" else self.admitted_at
-            return line | {"decided_at": at, "answered": False}
-        line["decided_at"] = answer.decided_at or self.admitted_at
-        return line | ({"shortfall": answer.shortfall} if answer.status == "committed" else {})
+    def _line(
+        self, op: str, key: str | None, amounts: Amounts, at: datetime | None = None
+    ) -> dict[str, Any]:
+        call = {"workspace": self.workspace, "key": key, "op": op, "amounts": amounts}
+        return call | {"decided_at": at or self.admitted_at}

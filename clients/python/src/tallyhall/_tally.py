@@ -6,6 +6,7 @@ from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 
 from tallyhall._answers import Amounts, Answer, Bill
+from tallyhall._scope_log import ScopeLog, billed_by
 
 RECORD_PREFIX = "record:"
 
@@ -16,75 +17,48 @@ def record_key(key: str) -> str:
 
 
 class Tally:
-    """The bill is a final report. If the hold is gone, a record stands in for it."""
+    """The bill is a final report. Once a record has stood in for one, the rest is recorded too."""
 
-    def __init__(self, workspace: str, key: str, reserved: Amounts) -> None:
-        self.workspace, self.key, self.reserved = workspace, key, reserved
-        # Empty unless the work counts.
-        self.used: Amounts = {}
-        # What a resumed hold's last user had reported.
-        self.earlier: Amounts = dict.fromkeys(reserved, 0)
-        self.succeeded: bool | None = None
-        self.expires_at: datetime | None = None
-        self.is_gone = False
-        # The totals that have been billed or given up on, and those that records have billed.
-        self._covered: Amounts | None = None
-        self._recorded: Amounts = {}
-        self._record_key = self._first_sent_at = ""
+    def __init__(self, log: ScopeLog) -> None:
+        self._log = log
+        self.totals: Amounts = dict.fromkeys(log.reserved, 0)
+        self.counts = self.has_ended = self.releases = False
+        # The totals that have been billed or given up on. None while an open hold needs its bill.
+        self.covered: Amounts | None = self.totals
+        self.next_record_key = self._first_sent_at = ""
 
-    def totals(self) -> Amounts:
-        used, earlier = self.used, self.earlier
-        if self.succeeded and not used:
-            return {meter: max(held, earlier[meter]) for meter, held in self.reserved.items()}
-        return {meter: earlier[meter] + used.get(meter, 0) for meter in self.reserved}
+    def end(self, *, succeeded: bool) -> None:
+        if succeeded and not self.counts:
+            self.totals = {m: max(n, self._log.reserved[m]) for m, n in self.totals.items()}
+        self.releases = not (succeeded or self.counts or any(self.totals.values()))
+        self.has_ended = True
 
     def is_due(self, totals: Amounts) -> bool:
-        return self._covered is None or any(n > self._covered[m] for m, n in totals.items())
+        return self.covered is None or any(_beyond(totals, self.covered).values())
 
-    def bill(self) -> Bill:
+    def bill(self, totals: Amounts) -> Bill:
+        log = self._log
         if not self._first_sent_at:
             at = datetime.now(UTC)
             # After a long suspension, the key may have been billed at its expiry and forgotten.
-            if self.used and self.expires_at and at - self.expires_at > timedelta(hours=1):
-                at = self.expires_at
+            if self.counts and log.expires_at and at - log.expires_at > timedelta(hours=1):
+                at = log.expires_at
             self._first_sent_at = at.isoformat()
-        return Bill("report", self.workspace, self.key, self.totals(), self._first_sent_at)
+        if self.next_record_key and self.covered:
+            rest = _beyond(totals, self.covered)
+            return Bill("record", log.workspace, self.next_record_key, rest, self._first_sent_at)
+        return Bill("report", log.workspace, log.key, totals, self._first_sent_at)
 
-    def to_send(self, bill: Bill) -> Bill:
-        if not self.is_gone:
-            return bill
-        rest = {meter: n - self._recorded.get(meter, 0) for meter, n in bill.amounts.items()}
-        return replace(
-            bill, call="record", key=self._record_key or record_key(self.key), amounts=rest
-        )
-
-    def to_log(self, bill: Bill) -> Bill:
-        """A hold that seemed missing may come back with a restore, so it must be asked first."""
-        return self.to_send(bill) if self._recorded else bill
-
-    def conclude(self, bill: Bill, billed: Amounts) -> Bill | None:
+    def conclude(self, totals: Amounts, answer: Answer) -> Bill | None:
         """Gives the bill for whatever was not billed."""
-        self._covered, lost = bill.amounts, self.to_log(bill)
-        rest = {m: n for m, n in lost.amounts.items() if n > billed.get(m, 0)}
-        if self.is_gone and (billed or self._recorded):
-            self._recorded, self._record_key = bill.amounts, str(uuid.uuid4())
-        if self.is_gone and billed:
-            lost = replace(bill, call="record", key=str(uuid.uuid4()), amounts=rest)
-        return lost if rest else None
-
-    def extended(self, answer: Answer) -> None:
-        if answer.expires_at and self.expires_at:
-            self.expires_at = max(self.expires_at, answer.expires_at)
-
-    def releases(self) -> bool:
-        has_work = self.used or self.is_gone or any(self.earlier.values())
-        return self.succeeded is False and not has_work
+        bill, self.covered = self.bill(totals), totals
+        rest = {m: n for m, n in _beyond(bill.amounts, billed_by(answer)).items() if n}
+        if answer and answer.key != self._log.key:
+            bill = replace(bill, call="record", key=str(uuid.uuid4()), amounts=rest)
+        if bill.call == "record":
+            self.next_record_key = str(uuid.uuid4())
+        return bill if rest else None
 
 
-def without_uncapped_meter(bill: Bill, answer: Answer) -> Bill | None:
-    """After `no_limit`, if other meters have work. A report must still name them all."""
-    capped = {meter: n for meter, n in bill.amounts.items() if meter != answer.meter}
-    if bill.call == "report":
-        capped = dict.fromkeys(bill.amounts, 0) | capped
-    is_worth_sending = capped != bill.amounts and any(capped.values())
-    return replace(bill, amounts=capped) if is_worth_sending else None
+def _beyond(totals: Amounts, known: Amounts) -> Amounts:
+    return {meter: max(0, total - known.get(meter, 0)) for meter, total in totals.items()}
