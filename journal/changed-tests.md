@@ -333,3 +333,14 @@ A model that wrote none of these five changes read each beside the old test:
 - `ArchitectureTest` names `LedgerImage.Reader` as the caller of `Version1`, in place of its outer class. The guarantee is the same.
 - `ProtocolVersionTest` expects version 3 in answer to a later one. `BackupCompletenessTest` expects the refusal of a node of 0.4.0 or older, where it had one of 0.2.0.
 - The known issue `last-seeds.py` is gone. Its one seed replays only on 0.5.0, and `SleepTest` has [its sequence of faults](seeds-of-0.6.md#a-learner-kept-its-node-ready).
+- [Only 0.5.0 may run beside this release, and lives are ordered](lives.md):
+  - Tests of running nodes of 0.4.0 or earlier are deleted: one each in `DrainedNodeTest`, `IdleRangesTest` and `VouchingTest`, and three in `SeedsAfterGrowthTest`. `ClusterFormatTest` demands their refusal. Other tests of upgrades use format 5, and `SettingsTrustTest`'s watches every node.
+  - Where `FolderCopiesTest`, the simulation and the case `old-folders-of-moved-cluster` moved every node by `vouch`, they adopt, and `aWholeClusterMoves` demands that the `vouch` is refused.
+    The other tests of a `vouch` for a move, also in `BootstrapTest` and `VouchingTest`, now have a node that stays, and wait until the original is unheard.
+  - **Looser:** a copy no longer has to wait 25 s for a silent original. `aMoveThatLosesItsMajorityHalfWayAsksForAVouch` stops the second node after 2 s, not 15, for the same reason.
+  - **Looser:** left-behind originals may exit and be started again in `originalsThatWereLeftBehindGainNothingFromSilence`. They must still never be ready.
+  - `originalsReturnOnAVouchOnceTheirSuccessorsAreSilent` restarts the third node first. That node has seen the successors' commits, so two of three disks are known to be old, and the range rightly waits for a salvage. It used to go on.
+  - In the simulation, an original that was down as its copy started may exit within 3 s of each of its starts, not only of the first (seed 70026425). It now resumes by its boot note, and so has to exit.
+  - Nothing tells a refused connection from a closed one any more, so `closedConnectionsHandNoMajorityToCopies`, `aBlackholeRouteIsNoRefusal` and the simulation's proxy are gone. The firewall's remain.
+  - `HotLeaderTest`'s brief slowness failed in 2 of 12 seeds before this change, and in its own seed after it. The price was fixed, all 12 pass, and it now runs three.
+  - The planted bug `last-greeting-wins` is caught by `LivesTest`, and no longer by seeds.

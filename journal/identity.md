@@ -1,5 +1,7 @@
 # Copies of data folders
 
+This is the design of 0.5.0. [Ordered lives](lives.md) have since replaced its timers, and adoption its `vouch` for a whole cluster.
+
 ## The problem
 
 An identity lives in the data folder, and a node believed whichever greeting came last about where an identity ran. Copies of three folders,

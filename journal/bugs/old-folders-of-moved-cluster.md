@@ -22,6 +22,9 @@ Only the copies could hold back, and they do until the `vouch`. To refuse that t
 | Every start after a full stop needs a `vouch` | A power cut would be an outage until somebody came, and the same wrong word would get through |
 | A lease from outside the cluster | It is a second cluster, with the same problem |
 
+**Since 0.6.0** such a move takes `tallyhall adopt` in place of the `vouch`. It gives the copies a new cluster id and a higher epoch. The old nodes' inputs then do differ, if a caller
+has reached the copies: it sends that epoch, and is refused. What is left is callers who never have.
+
 Another model [checked this argument](../changed-tests.md#the-third-check).
 
 **Case.** `testing/known-issues/cases/old-folders-of-moved-cluster.py`.

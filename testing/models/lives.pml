@@ -18,7 +18,7 @@
 
 mtype = { unborn, asking, counts };
 
-typedef Process { mtype state = unborn; byte life; byte knows; byte heard; byte members };
+typedef Process { mtype state = unborn; byte life; byte knows; byte heard; byte members; bool sawRestart };
 typedef Peer {
   byte life;    /* the voter's latest, in memory */
   byte synced;  /* and on its disk */
@@ -27,6 +27,7 @@ typedef Peer {
   byte sender;
   byte owed;    /* what it has acknowledged; not state of its own */
   bool isAsking;
+  bool sawRestart; /* it lists the life that a stuck peer has begun */
   byte heard
 };
 Process process[PROCESSES];
@@ -40,13 +41,20 @@ byte members = 3, committed, entries, crashes, reboots, oldDisks, overtakes;
 #define HAS_FORGOTTEN(q) ((peer[q].owed & ~peer[q].has) != 0)
 #define ANY_PEER_HAS_FORGOTTEN (HAS_FORGOTTEN(0) || HAS_FORGOTTEN(1) || HAS_FORGOTTEN(2))
 
+/* A peer that cannot write answers all the same, and withholds its boot note until it has. */
+#ifdef STUCK
+#define IS_STUCK(q) ((q) == 0)
+#else
+#define IS_STUCK(q) false
+#endif
+
 #ifndef BROKEN_LAST_CLAIM_WINS
 #define LATER(known, told) MAX(known, told)
 #else
 #define LATER(known, told) (told)
 #endif
 #ifndef BROKEN_ANSWERS_BEFORE_THE_SYNC
-#define HEARS(q, p) (peer[q].life == process[p].life && peer[q].synced == peer[q].life)
+#define HEARS(q, p) (peer[q].life == process[p].life && (peer[q].synced == peer[q].life || IS_STUCK(q)))
 #else
 #define HEARS(q, p) (peer[q].life == process[p].life)
 #endif
@@ -72,6 +80,8 @@ proctype link(byte p; byte q) {
   end: do
   :: d_step { process[p].state != unborn && HAS(members, q) -> learn(q, process[p].life) }
   :: d_step { process[p].state == asking && HAS(members, q) && HEARS(q, p) ->
+       process[p].heard = (peer[q].sawRestart && !process[p].sawRestart -> 0 : process[p].heard);
+       process[p].sawRestart = process[p].sawRestart || peer[q].sawRestart;
        process[p].knows = process[p].knows | peer[q].has;
        process[p].heard = process[p].heard | BIT(q);
        process[p].members = members }
@@ -121,7 +131,12 @@ proctype node(byte q) {
        :: else
        fi;
        peer[q].pending = 0; peer[q].sender = 0 }
-  :: d_step { HAS(members, q) && crashes < CRASHES -> crashes++; loseUnsynced(q) }
+  :: d_step { HAS(members, q) && crashes < CRASHES -> crashes++;
+#ifndef BROKEN_A_STUCK_PEER_RESUMES
+       peer[q].sawRestart = IS_STUCK(q) && peer[q].synced != peer[q].life;
+       peer[q].isAsking = peer[q].isAsking || peer[q].sawRestart;
+#endif
+       loseUnsynced(q) }
   :: d_step { HAS(members, q) && reboots < REBOOTS ->
        reboots++; loseUnsynced(q); peer[q].isAsking = true;
 #ifdef BROKEN_A_REBOOT_FORGETS_LIVES
@@ -138,6 +153,7 @@ proctype node(byte q) {
 #ifndef BROKEN_ANSWERS_LIST_NO_LIVES
             learn(q, peer[other].life);
 #endif
+            peer[other].sawRestart = peer[q].sawRestart;
             peer[q].has = peer[q].has | peer[other].has; peer[q].heard = peer[q].heard | BIT(other)
        :: else
        fi;
