@@ -424,7 +424,7 @@ class TrialFolderTest {
 
   @ParameterizedTest
   @CsvSource({"1,false", "2,false", "3,false", "1,true", "2,true", "3,true"})
-  void itIsKeptOutThoughTheTrialEndedWithItsFirstEntry(long id, boolean clusterRestarted)
+  void itLosesTheUncommittedFirstEntryOfATrialAndRejoins(long id, boolean clusterRestarted)
       throws IOException {
     decideAndRest(0, 10);
     TestCluster trial = startTrial();
@@ -443,11 +443,10 @@ class TrialFolderTest {
 
     cluster.run(5_000);
 
-    // It had committed nothing, so it either loses that entry or stays out.
-    if (cluster.node(id).view(RANGE).waitsFor() != ReplicaView.Wait.RIVALS) {
-      cluster.add(30, 40);
-      cluster.assertFoundersComplete();
-    }
+    assertThat(cluster.founders())
+        .allMatch(node -> node.view(RANGE).waitsFor() == ReplicaView.Wait.NOTHING);
+    restartAll(30);
+    cluster.assertFoundersComplete();
   }
 
   @Test

@@ -197,7 +197,7 @@ sealed class RestoredKey permits RestoredStream {
     return old.attempts.getFirst().start();
   }
 
-  private boolean wasDecidedBy(long instant) {
+  boolean wasDecidedBy(long instant) {
     return old.decision != null && old.decisionSeenAt < instant;
   }
 

@@ -103,7 +103,11 @@ final class RestoredStream extends RestoredKey {
   @Override
   boolean mayHaveBeenDecidedAt(long timeMs) {
     // A key with no line but late ones is restored at the first of those.
-    return super.mayHaveBeenDecidedAt(timeMs) || (line != null && timeMs > line.timeMs());
+    return super.mayHaveBeenDecidedAt(timeMs)
+        || (line != null
+            && !wasDecidedBy(completeUntil)
+            && mayHaveLateWork()
+            && timeMs > line.timeMs());
   }
 
   @Override

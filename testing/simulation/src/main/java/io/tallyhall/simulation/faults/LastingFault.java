@@ -59,7 +59,7 @@ public final class LastingFault {
   }
 
   /** Empty if the cluster is not sound, or does not suit the fault. */
-  Optional<Demand> begin(Fault fault) {
+  Optional<Demand> begin(Fault fault, List<Fault> earlier) {
     running.removeIf(machine -> machine.process() == null);
     // An idle node may not have met its failing sync yet, and would crash beside a dead peer.
     running.forEach(machine -> machine.disk().cancelSyncFailure());
@@ -69,7 +69,7 @@ public final class LastingFault {
     return switch (fault) {
       case STEADY_DELAY, STARVED_NODE -> Optional.of(slowBesideDead(fault));
       case GRACEFUL_RESTART -> Optional.of(cleanRestartsBesideDead());
-      case KILL -> Optional.of(crashesBesideDead());
+      case KILL -> Optional.of(crashesBesideDead(earlier.contains(Fault.VANISHING_FILES)));
       case MOVE -> bothEndsOfAMoveLost();
       case SPLIT -> splitMissedBesideDead();
       case MINORITY_SUSPENSION ->
@@ -120,11 +120,11 @@ public final class LastingFault {
   }
 
   /** Any of the survivors crash together, under load, and start again after any time. */
-  private Demand crashesBesideDead() {
+  private Demand crashesBesideDead(boolean filesMayHaveVanished) {
     // Once all survivors have restarted, a wrong clock beside a dead node rightly leaves a tie.
     cluster.machines().forEach(machine -> machine.setClockJump(0));
     // By then their marks are synced, and any file that had vanished is written again.
-    world.runFor(4 * SECOND);
+    world.runFor(filesMayHaveVanished ? 4 * SECOND : 100 * MILLI);
     cutAMinority();
     for (int left = random.pickInt(1, 2, 3); left > 0; left--) {
       if (!world.runUntil(

@@ -207,7 +207,7 @@ public final class Nemesis {
     return choices.isEmpty() || !random.chance(LASTING_CHANCE)
         ? Optional.empty()
         : new LastingFault(world, cluster, operator, slowness, startLoad)
-            .begin(random.pick(choices));
+            .begin(random.pick(choices), allFaults);
   }
 
   private void start(List<Fault> chosen, int strikes, long durationNanos) {

@@ -60,7 +60,7 @@ class LeapingPairTest extends ShopOnThreeNodes {
 
   @Test
   void besideADeadThirdTheyGoOnThroughPausesInTurnAndShortOnesTogether() {
-    thirdReplica.kill();
+    loseTheThirdForGood();
     for (Machine machine : pair) {
       world.runFor(5 * SECOND);
       world.after(2_500 * MILLI, machine.pause());
@@ -80,6 +80,7 @@ class LeapingPairTest extends ShopOnThreeNodes {
   void inACutTheyRefuseUntilItEnds() {
     Runnable heal = cutOffThePair();
     world.runFor(7 * SECOND);
+    assertNoStampWasAhead();
     leadsMs.clear();
     world.runFor(20 * SECOND);
     assertThat(leadsMs).isEmpty();
@@ -105,9 +106,7 @@ class LeapingPairTest extends ShopOnThreeNodes {
 
   @Test
   void oneWhoseRoundTripOutlastsItsWakingHandsOver() {
-    // The others still tell the time, but cannot replace the third replica.
-    others().forEach(machine -> machine.disk().setCapacity(0));
-    thirdReplica.kill();
+    loseTheThirdForGood();
     cluster.network().delay(pair.getFirst(), 100 * MILLI, 100 * MILLI);
     starve(pair.getFirst());
     world.runFor(20 * SECOND);
@@ -126,6 +125,12 @@ class LeapingPairTest extends ShopOnThreeNodes {
     }
 
     assertNoStampWasAhead();
+  }
+
+  /** The others still tell the time, but cannot replace it. */
+  private void loseTheThirdForGood() {
+    others().forEach(machine -> machine.disk().setCapacity(0));
+    thirdReplica.kill();
   }
 
   private void starve(Machine machine) {
