@@ -60,7 +60,8 @@ final class HoldKeeper {
             decision -> {
               reserved.complete(decision);
               boolean inDoubt = pursues && decision.status() == Status.UNKNOWN;
-              return opener.pursue(decision, nowMs() + (inDoubt ? reserve.ttlMs() : 0));
+              long untilMs = nowMs() + (inDoubt ? reserve.ttlMs() : 0);
+              return WorkBiller.pursue(client, reserve.asFinishOnly(), decision, untilMs);
             })
         .thenAccept(decision -> biller.leaveHoldIf(!decision.holdIsOpen()))
         .thenRun(() -> opened.complete(null));

@@ -41,12 +41,4 @@ record HoldOpener(TallyhallClient client, Decide reserve, WorkTally tally) {
         ? Decide.extend(reserve.workspace(), reserve.key(), reserve.ttlMs())
         : Decide.report(reserve.workspace(), reserve.key(), totals, reserve.ttlMs());
   }
-
-  /** Asks on after a reserve that is undecided, so that its hold can be released. */
-  CompletableFuture<Decision> pursue(Decision last, long untilMs) {
-    if (!last.isUndecided() || client.scopes.closing || nowMs() >= untilMs) {
-      return completedFuture(last);
-    }
-    return client.decideAfterPause(reserve.asFinishOnly()).thenCompose(d -> pursue(d, untilMs));
-  }
 }

@@ -58,6 +58,15 @@ final class WorkBiller {
             });
   }
 
+  /** While {@code last} is undecided, asks again until that time or until the client closes. */
+  static CompletableFuture<Decision> pursue(
+      TallyhallClient client, Decide call, Decision last, long untilMs) {
+    if (!last.isUndecided() || client.scopes.closing || nowMs() >= untilMs) {
+      return completedFuture(last);
+    }
+    return client.decideAfterPause(call).thenCompose(next -> pursue(client, call, next, untilMs));
+  }
+
   CompletableFuture<Decision> addUsage(Decision decision, long withinMs) {
     return withUsage ? client.addUsage(reserve, decision, withinMs) : completedFuture(decision);
   }
@@ -135,29 +144,22 @@ final class WorkBiller {
   }
 
   private CompletableFuture<Decision> send(Decide bill) {
-    long untilMs = nowMs() + HOUR_MS;
-    return onCappedMeters(bill, call -> resend(call, client.decideForHold(call), null, untilMs))
+    return onCappedMeters(bill, call -> client.decideForHold(call).thenCompose(d -> resend(call, d)))
         .thenApply(decision -> log.answered(bill, decision));
   }
 
-  private CompletableFuture<Decision> resend(
-      Decide call, CompletableFuture<Decision> sent, @Nullable Decision doubt, long untilMs) {
-    return sent.thenCompose(
-        decision -> {
-          if (!(decision.answer() instanceof Answer.Retry retry)) {
-            // An earlier try may be in a backup that is yet to be restored.
-            return completedFuture(doubt != null && decision.holdIsMissing() ? doubt : decision);
-          }
-          Decision unknown = Decision.unknown(call.key(), retry.message());
-          if (client.scopes.closing || nowMs() >= untilMs) {
-            return completedFuture(unknown);
-          } else if (doubt == null) {
-            client.scopes.log(System.Logger.Level.WARNING, "still resending ", call, retry);
-            settlement = Decision.unknown(call.key(), RESENT + retry.message());
-            stalled.complete(null);
-          }
-          return resend(call, client.decideAfterPause(call), unknown, untilMs);
-        });
+  private CompletableFuture<Decision> resend(Decide call, Decision first) {
+    if (!(first.answer() instanceof Answer.Retry retry)) {
+      return completedFuture(first);
+    } else if (!client.scopes.closing) {
+      client.scopes.log(System.Logger.Level.WARNING, "still resending ", call, retry);
+      settlement = Decision.unknown(call.key(), RESENT + retry.message());
+      stalled.complete(null);
+    }
+    // If the hold is then missing, the first try may be in a backup that is yet to be restored.
+    Decision unknown = Decision.unknown(call.key(), retry.message());
+    return pursue(client, call, first, nowMs() + HOUR_MS)
+        .thenApply(last -> last.isUndecided() || last.holdIsMissing() ? unknown : last);
   }
 
   private synchronized void conclude(Decide bill, Decision decision) {
