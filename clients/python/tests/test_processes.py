@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import socket
 import subprocess
 import sys
@@ -9,6 +10,7 @@ import threading
 import time
 from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 from typing import Any
 
 import httpx
@@ -164,6 +166,32 @@ worker.start()
 worker.join()
 """)
     assert {name for path, name, _ in node.calls if path == "/v1/report"} == {"first", "later"}
+
+
+def test_a_retired_celery_worker_bills_its_open_scopes(node: Node, tmp_path: Path) -> None:
+    (tmp_path / "jobs.py").write_text(f"""
+import celery; {IMPORT}
+app, scopes = celery.Celery(broker="filesystem://"), []
+app.conf.broker_transport_options = {{
+    name: {str(tmp_path)!r} + "/queue"
+    for name in ("data_folder_in", "data_folder_out", "control_folder")
+}}
+@app.task
+def work():
+    scopes.append(tallyhall.Client({node.url!r}).stream_reservation("w", {ONE}, ttl=600))
+    scopes[-1].__enter__().use("tokens", 1)
+""")
+    (tmp_path / "queue").mkdir()
+    celery = [sys.executable, "-m", "celery", "--workdir", str(tmp_path), "-A", "jobs"]
+    source = os.environ | {"PYTHONPATH": str(Path(_scope.__file__).parents[1])}
+    subprocess.run([*celery, "call", "jobs.work"], check=True, timeout=60, env=source)
+    options = ["-c1", "--max-tasks-per-child=1", "--without-mingle", "--without-gossip"]
+    with subprocess.Popen([*celery, "worker", *options], env=source) as worker:
+        try:
+            until(lambda: node.calls)
+            until(lambda: node.calls[-1][0] == "/v1/report")
+        finally:
+            worker.terminate()
 
 
 def test_a_later_exit_hook_does_not_wait_out_an_outage_for_each_use(node: Node) -> None:

@@ -209,6 +209,12 @@ def test_a_resumed_hold_counts_on_from_what_was_reported(used: int | None, bille
     assert (script.reports(final=False), script.reports(final=True)) == ([0], [billed])
 
 
+def test_a_resumed_holds_earlier_work_is_logged_with_its_time() -> None:
+    script = Script(ALLOWED | {"replayed": True}, REPORTED | {"amounts": {"tokens": 6}}, agree)
+    with script.client().reservation("w", NINE, key="k", owner="job") as hold:
+        assert lines_of(hold)[0] == ("report", 6, "2027", True)
+
+
 def test_a_resumed_hold_that_fails_keeps_what_was_reported() -> None:
     script = Script(ALLOWED | {"replayed": True}, REPORTED | {"amounts": {"tokens": 6}}, agree)
     with pytest.raises(KeyError), script.client().reservation("w", NINE, key="k", owner="job"):

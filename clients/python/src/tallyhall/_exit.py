@@ -61,7 +61,7 @@ def after_end(scope: Scope) -> None:
 
 
 @atexit.register
-def _settle_at_exit() -> None:
+def _settle_at_exit(**_: object) -> None:
     try:
         for seconds in let_settle(own_scopes()):
             time.sleep(seconds)  # type: ignore[arg-type]
@@ -72,7 +72,9 @@ def _settle_at_exit() -> None:
 
 @functools.cache
 def watch_exit(pid: int) -> None:
-    """Once in each process. A forked `multiprocessing` worker ends without running `atexit`."""
+    """Once in each process. Workers of Celery and `multiprocessing` end without `atexit`."""
+    if celery := sys.modules.get("celery.signals"):
+        celery.worker_process_shutdown.connect(_settle_at_exit)
     if (multiprocessing := sys.modules.get("multiprocessing")) and multiprocessing.parent_process():
         from multiprocessing.util import Finalize
 
