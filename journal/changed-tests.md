@@ -320,7 +320,8 @@ A model that wrote none of these five changes read each beside the old test:
 - [Python and TypeScript scopes now report](reporting-scopes.md), so their tests expect a final `report` where they expected a `commit`, and totals where they expected records under derived keys. Beyond that:
   - The tests of which derived key later work takes are gone with those keys, and so are the three of `make_again`. Tests of a bill made twice, of a lost key and of the log's lines replace them. `test_reconciliation.py` demands an expired hold where it demanded a record, and now checks each key's bill.
   - A bill that times out is now logged twice, as resent and as given up. An exit in an outage tries every client side by side, where it tried two.
-  - **Narrower:** `test_a_loop_that_ends_at_any_moment_leaves_no_hold` runs over real connections, without its lost first answer. With a `transport`, a reserve that is cut off by the end of its loop now leaves a hold to expire.
+  - `test_a_loop_that_ends_at_any_moment_leaves_no_hold` was narrowed, and is [back as in 0.5.0](shrinking-scopes.md). The narrower one stays too, as `test_a_loop_that_ends_leaves_its_reserve_to_the_background`.
+  - The clients now read what was billed from the answer. So in four Python tests and four TypeScript tests the fake node answers with the amounts that it was sent, where it always said one token. The assertions are the same.
   - The expected failures of a resending `fetch` and of a worker thread now demand the right behaviour. The one of SIGTERM [sends a signal](bugs/python-threads-swallow-sigterm.md). The two tests of dotted workspaces lost their node of 0.4.0.
 - `HttpClusterAccessTest`'s fake node now refuses a call that is meant for another cluster, as every node since 0.5.0 does. The assertions are the same.
 - `TallyhallClientTest.asyncWorkCommitsWhenItSucceedsAndReleasesWhenItFails` reserves for 60 s instead of 1 s. On a crowded machine its reserve was slow enough to need an extension, which its script does not answer.

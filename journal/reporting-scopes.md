@@ -74,7 +74,7 @@ That took the CPU from 1,758 to 2,315 µs down to the figures above, which is wi
 
 ## The size: a miss
 
-The aim was under 1,200 lines for the two clients.
+The aim was under 1,200 lines for the two clients. [A later pass](shrinking-scopes.md) has the final counts, and added a hook for Celery after all.
 
 | | Before | After |
 |---|--:|--:|

@@ -144,7 +144,8 @@ final class WorkBiller {
   }
 
   private CompletableFuture<Decision> send(Decide bill) {
-    return onCappedMeters(bill, call -> client.decideForHold(call).thenCompose(d -> resend(call, d)))
+    return onCappedMeters(
+            bill, call -> client.decideForHold(call).thenCompose(d -> resend(call, d)))
         .thenApply(decision -> log.answered(bill, decision));
   }
 
