@@ -5,18 +5,18 @@
 The lines that keep and bill holds were to fall from 2,880 to under 1,800. Rebuilt on reports, [Java's](java-scopes.md) and [Python's and TypeScript's](reporting-scopes.md) had 2,073.
 A model that had written none of them read the three side by side for a simpler design, keeping every promise in the docs and every assertion in the tests.
 
-**They now have 2,041 lines. I found no honest design under 1,800.**
+**They now have 2,042 lines. I found no honest design under 1,800.**
 
 | Java | Lines | Python | Lines | TypeScript | Lines |
 |---|--:|---|--:|---|--:|
 | `HoldKeeper` | 175 | `_scope` | 253 | `scope` | 330 |
 | `HoldOpener` | 44 | | | | |
-| `WorkBiller` | 180 | | | | |
+| `WorkBiller` | 181 | | | | |
 | `WorkTally` | 56 | `_tally` | 64 | `tally` | 91 |
 | `ScopeLog` | 108 | `_scope_log` | 57 | `scope-log` | 60 |
 | `OpenScopes` | 129 | `_exit` | 83 | `unbilled` | 93 |
 | `Reservation` | 167 | `_reservations` | 113 | `reservation` | 38 |
-| Now | 859 | | 570 | | 612 |
+| Now | 860 | | 570 | | 612 |
 | Before | 864 | | 597 | | 612 |
 
 Nothing moved to a file that is not counted. `_async.py` gained 26 lines, for the fix below of a loop that ends.
