@@ -1,0 +1,57 @@
+# What 0.6.0 costs
+
+This release replaced the rules for recovery, added reports and refactored the ledger. We timed it against 0.5.0 (044e1b12).
+
+Each workload ran as `./tallyhall bench workloads/NAME.json --nodes 8 --report r.json`, three times in turn on each commit, with 0.5.0 first and no run left out.
+The machine was an otherwise idle VM of 32 AMD EPYC cores, whose host had other tenants. "Held up" is how long its cores waited for the host's during a run, added over all of them.
+Every run was complete, with no violation, no wrong denial and nothing undecided among 5.9 million keys.
+
+## `hot-split`
+
+| | 0.5.0 | 2fa32d38 |
+|---|---|---|
+| Decisions a second | 97,688, 97,687, 97,683 | 97,684, 97,684, 97,685 |
+| CPU a decision, µs | 121, 113, 119 | 112, 119, 114 |
+| The hot limit's p50, ms | 4.9, 4.2, 4.6 | 4.2, 4.6, 4.2 |
+| Its p99, ms | 16, 14, 26 | 48, 86, 31 |
+| Its p99 in the worst second, ms | 60, 34, 89 | 126, 299, 293 |
+| Which second that was | 26, 23, 13 | 25, 22, 16 |
+| The other limits' worst second, ms | 51, 26, 21 | 23, 18, 34 |
+| Held up, s (with the harness below) | 125, 7, 39 | 3, 32, 5 |
+
+The CPU is the same. **The hot limit's tail is longer in every pair, and the ranges do not overlap. The cause has not been traced.** The worst seconds come while the limit is one range, or as its split begins,
+and the other limits do not share them. The host does not explain it, since it held up 0.5.0 more.
+
+It may be chance. [The last release](cost-of-0.5.md) showed the same gap in one set of three pairs and not in the next two, and 0.4.0's own worst second ranged from 19 to 422 ms.
+Nor is one range slower in `retry-storm`, which has the same rate and mix. What `hot-split` adds is 5 million earlier keys, their replay, hedges, more resends and a shorter timeout.
+So the next step is more pairs, and then a [watch on long turns](worst-second.md) with and without `history`.
+
+## `retry-storm`
+
+| | 0.5.0 | c3fab41f |
+|---|---|---|
+| Decisions a second | 97,776, 97,819, 97,812 | 97,806, 97,814, 97,814 |
+| CPU a decision, µs | 90, 89, 85 | 88, 75, 84 |
+| The hot limit's p99, ms | 3,654, 3,621, 3,375 | 3,555, 3,178, 3,752 |
+| Its p99 in the worst second, ms | 4,391, 4,424, 3,850 | 4,096, 4,014, 4,555 |
+| Its worst second from 10 to 19, before the move, ms | 46, 56, 49 | 30, 13, 23 |
+| The fullest decision thread in those seconds, % of a core | 58, 55, 57 | 56, 50, 55 |
+| The other limits' worst second, ms | 73, 87, 24 | 85, 27, 45 |
+| Held up, s | 349, 353, 6 | 354, 1, 3 |
+
+No cost stands out. The second pair is no fair comparison, since the host held up only 0.5.0.
+
+## Apply alone
+
+The newer `experiments/ApplyHarness.java` was compiled against each build and run as its head says, with the arguments `100 40 1 0`. After each run of `hot-split`, two copies of each mix ran at once, on four cores each.
+The figures are nanoseconds a command.
+
+| Mix | 0.5.0 | 2fa32d38 | Medians | Bytes allocated a command |
+|---|---|---|---|---|
+| One workspace | 285, 346, 274, 287, 292, 314 | 300, 293, 332, 316, 282, 290 | 290, 297 | 163, 168 |
+| 10,000 workspaces (`100 40 10000 0`) | 615, 554, 578, 489, 604, 598 | 491, 542, 634, 594, 552, 477 | 588, 547 | 184, 189 |
+| Most commits above their holds (`-Dtimes=3`) | 367, 328, 341, 310, 335, 345 | 322, 332, 359, 367, 310, 310 | 338, 327 | 209, 217 |
+| Only denials (`-Dlimit=1`) | 155, 148, 142, 141, 146, 142 | 153, 144, 157, 155, 147, 148 | 144, 151 | 144, 178 |
+
+The digests of images and records are equal in all 12 runs of each mix. The ranges of the times overlap in all four, so the [loss of up to 10%](limit-kinds.md) seen on a crowded machine is not confirmed.
+Denials may be 5% slower, which is 7 ns. Their 34 more bytes match the `Ask` that a request becomes when the budget is not free. We changed nothing.
