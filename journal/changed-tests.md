@@ -345,3 +345,35 @@ A model that wrote none of these five changes read each beside the old test:
   - Nothing tells a refused connection from a closed one any more, so `closedConnectionsHandNoMajorityToCopies`, `aBlackholeRouteIsNoRefusal` and the simulation's proxy are gone. The firewall's remain.
   - `HotLeaderTest`'s brief slowness failed in 2 of 12 seeds before this change, and in its own seed after it. The price was fixed, all 12 pass, and it now runs three.
   - The planted bug `last-greeting-wins` is caught by `LivesTest`, and no longer by seeds.
+
+### Checked by another model
+
+A model that wrote none of this release read its changes to tests, checks, models and planted bugs beside 0.5.0's.
+What the table does not name is as strict as before, or follows from a change of the product that is linked above.
+
+| Change | Verdict |
+|---|---|
+| `TrialFolderTest`, a trial's uncommitted first entry | Looser: it accepted either outcome, and checked nothing in one. All six rows rejoin, so it now demands that, and every key after a restart |
+| `LeapingPairTest` | Follows from the rule, and its five first charges are back. Full disks now keep the third replica from being replaced in both tests, and the stamps of a cut's first 7 s are checked |
+| Crashes beside a dead node | A new demand, which had been narrowed for every seed. It waits 4 s only where files may have vanished, and otherwise 0.1 s: 300 seeds pass, with 55 such crashes. Setting the clocks first is right, since two that disagree are a tie |
+| The simulation's restore | Stricter than in 0.5.0: 31 of 200 seeds met the refusal. About four seeds in five have a fault of clocks, and so still allow twice the clock error, as the manual asks. Those 200 pass with the default too |
+| `RestoredStream` | New. Any key with a line could come back with a later time. Now only one can that may have been billed late, and that the backup may lack |
+| `RestoreDifferentialTest` | **Still looser**, as the manual is. Of 562 restores with full logs, 125 may name a limit and 18 do. 0.5.0 named none |
+| The last charge after a restore | **Still looser**, but only within 2 s of the expiry of a hold whose totals may pass its size |
+| The audit and the history check, on cuts | Stricter for what is admitted. Until an upgrade has ended, the history check would **miss** a raise that lowers a stopped cut, which only `RaiseTest` now covers |
+| The models | **Narrower:** no row has a crash with five voters or with a swap, where seals had both. `trial.pml` has three voters, where it had two to five |
+| The case `old-disk-with-no-witness` | It passed only because a kill keeps the boot note. With a reboot, the advised `vouch` still loses 24 charges of 24. The manual [says so](../docs/promises.md#what-a-vouch-can-lose), but **no case shows it** |
+| The Python test of a loop that ends | It had hidden a regression: 0.5.0's test failed in 17 rows of 40. That test is back, with a fix |
+| Copies and moves | The two looser tests follow from lives, which use no timer. A returning original is still allowed only 3 s to exit |
+| `last-greeting-wins`, `restore-drops-the-totals` | **Narrower:** CI catches these planted bugs by a unit test, and not by seeds |
+
+The list above had left these out:
+
+| Change | Verdict |
+|---|---|
+| One expected failure each of `AgreedTimeTest` and `MajorityClockTest` was renamed, and its stall is now the right answer | Follows from the rule that a minority of clocks refuses. Neither stall was fixed |
+| The expected failures of `ReadinessTest`, `ElectionTest` and `DiagnosisTest` demand the right behaviour | Stricter |
+| `VouchTest`'s two tests of witnesses during an upgrade no longer have a node that cannot witness | Right, since 0.5.0 can |
+| No known issue is among the quick ones | **Narrower:** CI only compares the cases with the README, and runs none |
+| The plain model and most range tests run only at format 6 | **Narrower** for a cluster that is being upgraded, which still cuts by the old rule. Run once at format 5, the two old models pass all 170 seeds |
+| The audit passes a check of 0 beside a full limit, and lets a `limit` fall while it may be what a cut kept | Follows from falling cuts |
