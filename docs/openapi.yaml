@@ -1349,7 +1349,7 @@ components:
         expires_at: { $ref: "#/components/schemas/Instant" }
         limits:
           type: array
-          description: The limits in whose current period it takes room. Absent if a leader of 0.4.0 listed it.
+          description: The limits in whose current period it takes room.
           items: { $ref: "#/components/schemas/Name" }
     Holds:
       type: object

@@ -35,7 +35,7 @@ Python and TypeScript took the first four from Java.
 | Java resent a reserve and a bill in two loops | One loop |
 
 The fifth also closes a gap. A record that had no answer from an empty cluster was resent after the restore, beside the hold that had come back, which would bill the reported work twice. That was reasoned, and tested with a fake node.
-**Java still resends such a record.** There the restore must begin between the report's refusal and the record's answer. Its tests demand the record's lines in the log before that answer.
+Java now gives such a record up, and logs the report as unbilled. In all three clients the race is left within one call's timeout, for callers that reach the new cluster before its restore has begun, which the manual forbids.
 
 ## Wrong guesses
 

@@ -18,7 +18,7 @@ FIRST_PORT, PORTS_EACH, CORES_EACH = 26_000, 60, 4
 LONGEST_SECONDS = 1_200
 
 # The rest take up to 15 minutes each, or need a quiet machine.
-QUICK: list[str] = []
+QUICK = ["old-folders-of-moved-cluster"]
 # These do not show in every run.
 RACES = {
     "drills-miss-their-steps",

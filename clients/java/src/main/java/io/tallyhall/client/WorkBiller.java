@@ -96,9 +96,10 @@ final class WorkBiller {
     }
     Decide bill = take();
     underWay = bill;
-    return send(bill)
+    return send(bill, true)
         .thenCompose(
-            last -> bill.isFinal() && last.holdIsGone() ? record(bill) : completedFuture(last))
+            last ->
+                bill.isFinal() && last.holdIsGone() ? record(bill, last) : completedFuture(last))
         .thenCompose(decision -> addUsage(decision, Long.MAX_VALUE))
         .thenAccept(decision -> conclude(bill, decision));
   }
@@ -137,15 +138,20 @@ final class WorkBiller {
     }
   }
 
-  private synchronized CompletableFuture<Decision> record(Decide report) {
+  /** A restore may bring a missing hold back with its totals, so that record is not resent. */
+  private synchronized CompletableFuture<Decision> record(Decide report, Decision refusal) {
     nextRecordKey = TallyhallClient.newKey();
     Decide record = Decide.record(report.workspace(), RecordKey.of(report.key()), report.amounts());
-    return send(log.sentInstead(record.firstSentAt(firstSentAtMs)));
+    return send(log.sentInstead(record.firstSentAt(firstSentAtMs)), !refusal.holdIsMissing());
   }
 
-  private CompletableFuture<Decision> send(Decide bill) {
+  private CompletableFuture<Decision> send(Decide bill, boolean resends) {
     return onCappedMeters(
-            bill, call -> client.decideForHold(call).thenCompose(d -> resend(call, d)))
+            bill,
+            call ->
+                client
+                    .decideForHold(call)
+                    .thenCompose(d -> resends ? resend(call, d) : completedFuture(d)))
         .thenApply(decision -> log.answered(bill, decision));
   }
 

@@ -76,6 +76,24 @@ class ScopeLinesTest {
   }
 
   @Test
+  void anUnansweredRecordForAMissingHoldIsGivenUpSinceARestoreMayBringTheHoldBack()
+      throws Exception {
+    Answer unknownKey = new Answer.Refused(Status.NOT_FOUND, "nothing is recorded under this key");
+    Answer lost = new Answer.Retry(Status.UNKNOWN, "lost", 20, null);
+    try (var node =
+            new ScriptedNode(
+                r -> isFinal(r) ? unknownKey : ScriptedHolds.op(r) == Op.RECORD ? lost : agree(r));
+        var client = new TallyhallClient(node.settings().withTimeout(Duration.ofSeconds(2)))) {
+      var began = new CompletableFuture<Reservation>();
+      var unused = start(client, "k", began);
+
+      assertThatThrownBy(began.get(30, SECONDS)::commit)
+          .hasMessageContaining("UNKNOWN")
+          .hasMessageNotContaining("it is resent");
+    }
+  }
+
+  @Test
   void theRecordForAVoidedKeyIsAsOldAsItsReport() throws Exception {
     var answer = new AtomicReference<Answer>(new Answer.Retry(Status.UNKNOWN, "lost", 20, null));
     Answer voided = new Answer.Conflict("no hold was granted under this key", null);
