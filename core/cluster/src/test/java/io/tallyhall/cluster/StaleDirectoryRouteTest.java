@@ -49,6 +49,22 @@ class StaleDirectoryRouteTest {
     assertFindsTheDirectory(cluster, away);
   }
 
+  @Test
+  void aReplicaOfTheDirectoryWhoseVotersHaveAllLeftStopsStandingIn() {
+    TestCluster cluster = TestCluster.ready(7);
+    cluster.run(2_000);
+    List<TestNode> known = cluster.directoryReplicas();
+    for (TestNode replica : known) {
+      replica.kill();
+      cluster.run(90_000);
+    }
+    TestNode away = known.getFirst();
+    away.start();
+
+    cluster.await("it is ready", 30_000, away::isReady);
+    assertFindsTheDirectory(cluster, away);
+  }
+
   private static void remove(TestCluster cluster, TestNode node) {
     cluster.run(90_000);
     cluster.admin(cluster.node("n5"), new AdminRequest.Remove(node.name), AdminReply.Done.class);

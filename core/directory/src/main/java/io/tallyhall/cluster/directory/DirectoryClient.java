@@ -278,7 +278,19 @@ public final class DirectoryClient {
 
   private boolean hasReplica() {
     ReplicaView view = replicas.view(Groups.DIRECTORY);
-    return view != null && view.bounds() != null && view.voters().contains(book.selfId());
+    return view != null
+        && view.bounds() != null
+        && view.voters().contains(book.selfId())
+        && !wasLeftBehind(view);
+  }
+
+  /** None of its voters may be left to tell it, and it would stand in for the directory for good. */
+  private boolean wasLeftBehind(ReplicaView view) {
+    RangeDescriptor known = routes.get(Groups.DIRECTORY);
+    return view.leader() == Peers.NOBODY
+        && known != null
+        && known.generation() > view.generation()
+        && !known.voters().contains(book.selfId());
   }
 
   /** The leader, or without one the first voter that answers, so that reports meet in one place. */
