@@ -18,3 +18,21 @@ Seed 70020528 at `eaedc0e4`. One voter had two children of a split, and its peer
 The directory [asks the voters](bugs/status-misses-stalled-ranges.md) of a range that is reported to have no leader, but took those voters from its own list. A child is listed by its first leader, and these had never had one.
 
 The first guess was that a silent voter had cleared the doubt. All three had answered, about other ranges. The voters now come from the report's descriptor too. Test: `DiagnosisTest.theVotersOfAChildThatWasNeverListedAreAskedToo`.
+
+## A replica stood in for a directory that had left it
+
+Seeds 71021089 and 71021745 at `b93fecfb`. A node came back on a disk from when it was the directory's only voter, and never got ready. The directory had moved on, and counted the node as down.
+
+Without a leader, a replica of the directory stands in for it, so the node sent its reports to itself. Its routes had the right descriptor, but only a reply to a report drops a replica, and only a fellow voter can tell of a removal otherwise.
+The old disk looked like the cause, and was not: a sound node stalls in the same way if the other two voters are replaced while it is away.
+
+A leaderless replica no longer stands in once a later descriptor leaves it out. Dropping it on that descriptor would have been shorter, but routes are hearsay, and may come from a trial.
+Test: `StaleDirectoryRouteTest.aReplicaOfTheDirectoryWhoseVotersHaveAllLeftStopsStandingIn`.
+
+## Two equally wrong clocks passed for downtime
+
+Seed 71500524 at `b93fecfb`, with 14 kinds of fault. Two clocks of three were set two days ahead, which the running nodes rightly ignored. Then both nodes were killed, and the third lost power.
+The two started again, agreed with each other, and stamped that time. Once their clocks were right, the cluster refused to go back two days.
+
+Those two nodes see what they would see after two days of downtime, so no rule can refuse it, and P9 covers only a minority of clocks. The simulation knew that for a power cut everywhere, but not for single crashes that add up to one.
+The fault was changed, and not the product. Ending the second jump at a restart would have been simpler, but would have dropped the restarts beside two wrong clocks, which must give a tie.

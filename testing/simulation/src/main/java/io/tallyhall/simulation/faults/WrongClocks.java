@@ -48,7 +48,13 @@ final class WrongClocks {
       return end;
     }
     world.reached("any clock may jump");
-    other.setClockJump(anyError());
+    long error = anyError();
+    other.setClockJump(error);
+    if (Math.abs(error) == TWO_DAYS_MS) {
+      // Nodes that start with equally wrong clocks cannot tell that from downtime.
+      long hours = 1 + cluster.machines().indexOf(other);
+      other.moveClockOnceTimeIsLost(Long.signum(error) * Duration.ofHours(hours).toMillis());
+    }
     return () -> {
       other.setClockJump(0);
       end.run();

@@ -51,6 +51,7 @@ public final class Machine {
   private int rots;
   private boolean hasStrayFiles;
   private long clockJumpMs;
+  private long moveAtEndMs;
   private long diskSlowdown = 1;
   private double failingReads;
   private long indexMemoryBytes = Long.MAX_VALUE;
@@ -261,6 +262,16 @@ public final class Machine {
 
   public void setClockJump(long millis) {
     clockJumpMs = millis;
+    moveAtEndMs = 0;
+  }
+
+  /** Moves the time of day once the process ends, or now if it does not know the time. */
+  public void moveClockOnceTimeIsLost(long millis) {
+    if (process == null || !process.hasOpened() || process.node().agreedMillis() == null) {
+      clockJumpMs += millis;
+    } else {
+      moveAtEndMs = millis;
+    }
   }
 
   /** Puts both clocks ahead. The time of day stays so until it is set. */
@@ -437,6 +448,8 @@ public final class Machine {
     process.countPaths();
     process.end(closingConnections);
     process = null;
+    clockJumpMs += moveAtEndMs;
+    moveAtEndMs = 0;
     replicas.clear();
     if (closingConnections) {
       cluster.machines().forEach(peer -> cluster.network().reset(peer, this));
