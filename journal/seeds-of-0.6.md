@@ -36,3 +36,14 @@ The two started again, agreed with each other, and stamped that time. Once their
 
 Those two nodes see what they would see after two days of downtime, so no rule can refuse it, and P9 covers only a minority of clocks. The simulation knew that for a power cut everywhere, but not for single crashes that add up to one.
 The fault was changed, and not the product. Ending the second jump at a restart would have been simpler, but would have dropped the restarts beside two wrong clocks, which must give a tie.
+
+## Still open
+
+All are at `b93fecfb`. Seeds from 71500000 ran with `--faults=SPLIT,MOVE,JOIN,KILL,GRACEFUL_RESTART,POWER_CUT,COPIED_FOLDERS,NEW_ADDRESSES,OLD_DISK,REORDERING,STALLED_LINKS,FULL_DISK,CLOCK_JUMP,PARTITION`. The causes are read from traces, and no fix has confirmed them.
+
+| Seeds | What happened |
+|---|---|
+| 71502981 | A split workspace's limit of 61 was being cut to 36. Home answered two records with overage, while a holder that had not heard of the gather still had 1 free. That holder then allowed a charge of 1, beside a debt of 4 |
+| 71501514, 71502030, 71502346, 71502355 | A salvage stops at an address that "leads to another cluster". In the one that was read, a node seems to run on a disk from before an `adopt`, which has the former cluster's id |
+| 71023460 | A trial's folder stood in for a node. The real one then started, and exited as displaced |
+| 71024457 | A silenced leader was replaced, but its successor did not serve in time. The third voter had had a full disk, and needed snapshots first |

@@ -284,7 +284,9 @@ public final class DirectoryClient {
         && !wasLeftBehind(view);
   }
 
-  /** None of its voters may be left to tell it, and it would stand in for the directory for good. */
+  /**
+   * None of its voters may be left to tell it, and it would stand in for the directory for good.
+   */
   private boolean wasLeftBehind(ReplicaView view) {
     RangeDescriptor known = routes.get(Groups.DIRECTORY);
     return view.leader() == Peers.NOBODY
