@@ -52,7 +52,7 @@ final class WrongClocks {
     other.setClockJump(error);
     if (Math.abs(error) == TWO_DAYS_MS) {
       // Nodes that start with equally wrong clocks cannot tell that from downtime.
-      long hours = 1 + cluster.machines().indexOf(other);
+      long hours = 1L + cluster.machines().indexOf(other);
       other.moveClockOnceTimeIsLost(Long.signum(error) * Duration.ofHours(hours).toMillis());
     }
     return () -> {
