@@ -21,7 +21,7 @@ The first guess was that a silent voter had cleared the doubt. All three had ans
 
 ## A replica stood in for a directory that had left it
 
-Seeds 71021089 and 71021745 at `b93fecfb`. A node came back on a disk from when it was the directory's only voter, and never got ready. The directory had moved on, and counted the node as down.
+Seeds 71021089, 71021745, 71024501 and 71025019 at `b93fecfb`. A node came back on a disk from when it was the directory's only voter, and never got ready. The directory had moved on, and counted the node as down.
 
 Without a leader, a replica of the directory stands in for it, so the node sent its reports to itself. Its routes had the right descriptor, but only a reply to a report drops a replica, and only a fellow voter can tell of a removal otherwise.
 The old disk looked like the cause, and was not: a sound node stalls in the same way if the other two voters are replaced while it is away.
@@ -43,7 +43,7 @@ All are at `b93fecfb`. Seeds from 71500000 ran with `--faults=SPLIT,MOVE,JOIN,KI
 
 | Seeds | What happened |
 |---|---|
-| 71502981 | A split workspace's limit of 61 was being cut to 36. Home answered two records with overage, while a holder that had not heard of the gather still had 1 free. That holder then allowed a charge of 1, beside a debt of 4 |
+| 71502981 | A split workspace's limit of 61 was being cut to 36. Home answered two records with overage, while a holder that had not heard of the gather still had 1 free. That holder then allowed a charge of 1, beside a debt of 4. `Exactness.usageProof` goes by the cut's size before the holders know it |
 | 71501514, 71502030, 71502346, 71502355 | A salvage stops at an address that "leads to another cluster". In the one that was read, a node seems to run on a disk from before an `adopt`, which has the former cluster's id |
 | 71023460 | A trial's folder stood in for a node. The real one then started, and exited as displaced |
 | 71024457 | A silenced leader was replaced, but its successor did not serve in time. The third voter had had a full disk, and needed snapshots first |
