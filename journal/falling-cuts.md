@@ -59,3 +59,8 @@ A backup of 0.5.0 is replayed by the old rule, which its images show.
 | `claims.pml` | Holds in 1.5 million states. It fails if the cut stops, settles without gathering, or lets the budget scatter. |
 | The planted `cut-stops-at-its-holds` | Caught by 11 of 60 seeds |
 | The planted `cut-stops-before-gathering` | Caught by 1 of 60. It now has to remove two guards, since apply gathers by itself. |
+
+## A cut that only home had heard of
+
+Seed 71502981 admitted 60 beside a debt of 4. Home's proof of usage had taken a cut's size as soon as home logged it, so home billed a record as overage while a holder that had not heard of the cut still admitted work.
+The proof now goes by the whole cap until every holder has returned what it had free (`Pool.capThatBindsAll`; `CutTest.itMakesNoOverageWhileAHolderMayStillAdmitWork`).

@@ -5,7 +5,9 @@ import static io.tallyhall.range.Rig.tokens;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import java.util.List;
@@ -66,6 +68,24 @@ class CutTest {
 
     rig.ask(Request.Decide.release(SHOP, held));
     assertFigures(rig, 350, 0, 0, 0);
+  }
+
+  @Test
+  void itMakesNoOverageWhileAHolderMayStillAdmitWork() {
+    Rig rig = Rig.withLimit(1_000, 4, 6);
+    rig.charge(rig.keyIn(1), 1);
+    rig.usage();
+    rig.ranges.get(1).frozen = true;
+    var monthly = LimitSpec.of("tokens", PeriodKind.MONTH);
+    rig.send(new Request.PutLimit(SHOP, "tokens", monthly, 0, null, 1));
+    rig.pass(20);
+
+    List<Answer> recorded = rig.send(Request.Decide.record(SHOP, rig.keyIn(0), tokens(5)));
+    rig.pass(100);
+    assertThat(recorded).isEmpty();
+
+    rig.ranges.get(1).frozen = false;
+    assertThat(((Answer.Committed) rig.await(recorded)).shortfall()).isEqualTo(tokens(5));
   }
 
   @Test

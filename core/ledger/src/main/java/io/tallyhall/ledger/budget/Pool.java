@@ -46,6 +46,11 @@ public record Pool(
     return falls ? capOncePaid() : cap;
   }
 
+  /** The same, but not while a holder that has not heard of the cut may admit more. */
+  public long capThatBindsAll() {
+    return isBeingCut() ? cap : capForNewWork();
+  }
+
   /** Whether holders may still have free budget that a cut wants. */
   public boolean isBeingCut() {
     return owed > 0 && cutVersion != 0;
