@@ -62,5 +62,5 @@ A backup of 0.5.0 is replayed by the old rule, which its images show.
 
 ## A cut that only home had heard of
 
-Seed 71502981 admitted 60 beside a debt of 4. Home's proof of usage had taken a cut's size as soon as home logged it, so home billed a record as overage while a holder that had not heard of the cut still admitted work.
+Seed 71502981 allowed a charge of 1 beside a debt of 4, and passes with the fix laid over its build. Home's proof of usage had taken a cut's size as soon as home logged it, so home billed a record as overage while a holder that had not heard of the cut still admitted work.
 The proof now goes by the whole cap until every holder has returned what it had free (`Pool.capThatBindsAll`; `CutTest.itMakesNoOverageWhileAHolderMayStillAdmitWork`).

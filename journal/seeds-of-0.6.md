@@ -43,7 +43,8 @@ All are at `b93fecfb`. Seeds from 71500000 ran with `--faults=SPLIT,MOVE,JOIN,KI
 
 | Seeds | What happened |
 |---|---|
-| 71502981 | A split workspace's limit of 61 was being cut to 36. Home answered two records with overage, while a holder that had not heard of the gather still had 1 free. That holder then allowed a charge of 1, beside a debt of 4. `Exactness.usageProof` goes by the cut's size before the holders know it |
 | 71501514, 71502030, 71502346, 71502355 | A salvage stops at an address that "leads to another cluster". In the one that was read, a node seems to run on a disk from before an `adopt`, which has the former cluster's id |
 | 71023460 | A trial's folder stood in for a node. The real one then started, and exited as displaced |
 | 71024457 | A silenced leader was replaced, but its successor did not serve in time. The third voter had had a full disk, and needed snapshots first |
+
+Seed 71502981, in which a holder allowed a charge beside a debt during a cut, is [fixed](falling-cuts.md#a-cut-that-only-home-had-heard-of).
