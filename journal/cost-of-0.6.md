@@ -41,6 +41,19 @@ So the next step is more pairs, and then a [watch on long turns](worst-second.md
 
 No cost stands out. The second pair is no fair comparison, since the host held up only 0.5.0.
 
+## `last-drop`
+
+| | 0.5.0 | 2c124a51 |
+|---|---|---|
+| Decisions a second | 97,725, 97,724, 97,709 | 97,725, 97,725, 97,719 |
+| CPU a decision, µs | 128, 127, 115 | 124, 124, 122 |
+| The hot limit's p99, ms | 40, 27, 69 | 29, 25, 47 |
+| Its p99 in the worst second, ms | 69, 64, 143 | 53, 52, 121 |
+| The other limits' worst second, ms | 39, 20, 39 | 30, 22, 42 |
+| Held up, s | 113, 82, 2 | 41, 40, 8 |
+
+No cost stands out, although half of this run is denials.
+
 ## Apply alone
 
 The newer `experiments/ApplyHarness.java` was compiled against each build and run as its head says, with the arguments `100 40 1 0`. After each run of `hot-split`, two copies of each mix ran at once, on four cores each.
