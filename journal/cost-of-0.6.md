@@ -19,12 +19,22 @@ Every run was complete, with no violation, no wrong denial and nothing undecided
 | The other limits' worst second, ms | 51, 26, 21 | 23, 18, 34 |
 | Held up, s (with the harness below) | 125, 7, 39 | 3, 32, 5 |
 
-The CPU is the same. **The hot limit's tail is longer in every pair, and the ranges do not overlap. The cause has not been traced.** The worst seconds come while the limit is one range, or as its split begins,
+The CPU is the same. The hot limit's tail is longer in all three of these pairs. The worst seconds come while the limit is one range, or as its split begins,
 and the other limits do not share them. The host does not explain it, since it held up 0.5.0 more.
 
 It may be chance. [The last release](cost-of-0.5.md) showed the same gap in one set of three pairs and not in the next two, and 0.4.0's own worst second ranged from 19 to 422 ms.
 Nor is one range slower in `retry-storm`, which has the same rate and mix. What `hot-split` adds is 5 million earlier keys, their replay, hedges, more resends and a shorter timeout.
-So the next step is more pairs, and then a [watch on long turns](worst-second.md) with and without `history`.
+
+Three more pairs, in the same way:
+
+| | 0.5.0 | eaabbba5 |
+|---|---|---|
+| CPU a decision, µs | 122, 107, 112 | 117, 121, 115 |
+| The hot limit's p99, ms | 21, 14, 48 | 80, 16, 37 |
+| Its p99 in the worst second, ms | 57, 124, 198 | 266, 33, 183 |
+
+**Over the six pairs the p99 is longer in five, with medians of 19 and 43 ms, though the ranges overlap. The cause has not been traced.** In the last three runs of 0.6.0, every second above 40 ms came before the split.
+The next step is a [watch on long turns](worst-second.md), with and without `history`.
 
 ## `retry-storm`
 
