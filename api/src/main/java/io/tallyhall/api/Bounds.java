@@ -2,6 +2,8 @@ package io.tallyhall.api;
 
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
 
 /** An interval of positions, with both ends included. */
 public record Bounds(Position first, Position last) {
@@ -22,6 +24,21 @@ public record Bounds(Position first, Position last) {
 
   public boolean overlaps(Bounds other) {
     return first.compareTo(other.last) <= 0 && other.first.compareTo(last) <= 0;
+  }
+
+  /** What lies before the other, and what lies after it. */
+  public List<Bounds> without(Bounds other) {
+    if (!overlaps(other)) {
+      return List.of(this);
+    }
+    List<Bounds> rest = new ArrayList<>();
+    if (first.compareTo(other.first) < 0) {
+      rest.add(new Bounds(first, other.first.previous()));
+    }
+    if (last.compareTo(other.last) > 0) {
+      rest.add(new Bounds(other.last.next(), last));
+    }
+    return rest;
   }
 
   public boolean withinOneWorkspace() {

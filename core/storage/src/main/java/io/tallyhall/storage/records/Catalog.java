@@ -51,6 +51,7 @@ final class Catalog implements StoreCheck {
   private long newestRecordMs;
   private volatile FileFilters published = new FileFilters(filters, KeyRecords.NOTHING_RULED_OUT);
   private List<LostRecords> losses;
+  private RestoredBounds restored;
   private List<Runnable> awaitingSave = new ArrayList<>();
   private Runnable changeListener = () -> {};
   private boolean saving;
@@ -68,6 +69,7 @@ final class Catalog implements StoreCheck {
     Manifest manifest = Manifest.load(disk);
     run = environment.random().nextLong(1, Long.MAX_VALUE);
     lineage = manifest.lineage();
+    restored = manifest.restored();
     losses = new ArrayList<>(manifest.losses());
     forgottenThroughMs = manifest.forgottenThroughMs();
     TreeSet<Long> unnamed = new TreeSet<>(RecordFile.NAMES.list(disk));
@@ -148,6 +150,7 @@ final class Catalog implements StoreCheck {
         new ArrayList<>(
             lost ? List.of(new LostRecords(Bounds.ALL, LostRecords.UNDATED)) : List.of());
     forgottenThroughMs = 0;
+    restored = RestoredBounds.NONE;
     lineage = Lineage.NONE;
     try {
       saveNow();
@@ -274,9 +277,40 @@ final class Catalog implements StoreCheck {
 
   /** For when files that have every record of the bounds are about to be added. */
   void forgetLosses(Bounds bounds) {
+    if (isLost(bounds)) {
+      forgetRestored(bounds);
+    }
     losses =
         new ArrayList<>(losses.stream().flatMap(loss -> loss.without(bounds).stream()).toList());
     unreadable.replaced(bounds);
+  }
+
+  RestoredBounds restored() {
+    return restored;
+  }
+
+  /** For when files that have all of a restore's records there are about to be added. */
+  void noteRestored(Bounds bounds) {
+    restored = restored.with(bounds);
+  }
+
+  /**
+   * For records that are dropped, or replaced from a peer that the restore may not have reached.
+   */
+  void forgetRestored(Bounds bounds) {
+    restored = restored.without(bounds);
+  }
+
+  /** Takes whatever the restore has not brought within the bounds for lost. */
+  void requireRestored(Bounds bounds) {
+    List<Bounds> gaps = restored.gapsIn(bounds);
+    if (!gaps.isEmpty()) {
+      LOG.warn("This node missed some keys of the restore, and fetches them from its peers");
+      gaps.forEach(gap -> losses.add(new LostRecords(gap, LostRecords.UNDATED)));
+      damageCount++;
+      whenSaved(() -> {});
+      damageListeners.forEach(Runnable::run);
+    }
   }
 
   /** Gives a time to what was lost or forgotten at an unknown one. */
@@ -472,7 +506,8 @@ final class Catalog implements StoreCheck {
             .toList(),
         List.copyOf(losses),
         forgottenThroughMs,
-        lineage.savedAgain(run, logSynced.get()));
+        lineage.savedAgain(run, logSynced.get()),
+        restored);
   }
 
   private void deleteRubbish() throws IOException {

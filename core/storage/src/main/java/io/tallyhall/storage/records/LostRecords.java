@@ -3,7 +3,6 @@ package io.tallyhall.storage.records;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Records within the bounds, none newer than {@code newestMs}, may be missing. */
@@ -18,17 +17,7 @@ record LostRecords(Bounds bounds, long newestMs) {
 
   /** What is still lost once {@code restored} has all its records again. */
   List<LostRecords> without(Bounds restored) {
-    if (!bounds.overlaps(restored)) {
-      return List.of(this);
-    }
-    List<LostRecords> rest = new ArrayList<>();
-    if (bounds.first().compareTo(restored.first()) < 0) {
-      rest.add(new LostRecords(new Bounds(bounds.first(), restored.first().previous()), newestMs));
-    }
-    if (bounds.last().compareTo(restored.last()) > 0) {
-      rest.add(new LostRecords(new Bounds(restored.last().next(), bounds.last()), newestMs));
-    }
-    return rest;
+    return bounds.without(restored).stream().map(rest -> new LostRecords(rest, newestMs)).toList();
   }
 
   void write(ByteWriter out) {

@@ -19,7 +19,11 @@ import java.util.concurrent.TimeUnit;
  * @param forgottenThroughMs the time of the newest record that has expired
  */
 record Manifest(
-    List<Entry> files, List<LostRecords> losses, long forgottenThroughMs, Lineage lineage) {
+    List<Entry> files,
+    List<LostRecords> losses,
+    long forgottenThroughMs,
+    Lineage lineage,
+    RestoredBounds restored) {
   /** Version 1 did not record what it forgot, but kept every record for at least this long. */
   static final long VERSION_1_KEPT_MS = TimeUnit.HOURS.toMillis(25);
 
@@ -30,7 +34,11 @@ record Manifest(
   private static final int VERSION = 2;
   private static final Manifest ALL_LOST =
       new Manifest(
-          List.of(), List.of(new LostRecords(Bounds.ALL, LostRecords.UNDATED)), 0, Lineage.NONE);
+          List.of(),
+          List.of(new LostRecords(Bounds.ALL, LostRecords.UNDATED)),
+          0,
+          Lineage.NONE,
+          RestoredBounds.NONE);
 
   /** A file, those of its blocks whose loss is accounted for, and its age in running time. */
   record Entry(FileSummary summary, List<Integer> badBlocks, long ageMs) {
@@ -62,7 +70,7 @@ record Manifest(
       return ALL_LOST;
     }
     return RecordFile.NAMES.list(disk).isEmpty()
-        ? new Manifest(List.of(), List.of(), 0, Lineage.NONE)
+        ? new Manifest(List.of(), List.of(), 0, Lineage.NONE, RestoredBounds.NONE)
         : ALL_LOST;
   }
 
@@ -81,6 +89,9 @@ record Manifest(
     lineage.write(out);
     // Last, where release 0.5.0 does not look, so that a node can still go back to it.
     files.forEach(file -> out.varint(file.ageMs()));
+    if (!restored.stretches().isEmpty()) {
+      out.list(restored.stretches(), Bounds::write);
+    }
     return out.toArray();
   }
 
@@ -101,6 +112,7 @@ record Manifest(
     if (in.remaining() > 0) {
       files.replaceAll(file -> file.withAge(in.varint()));
     }
-    return new Manifest(files, losses, forgottenThroughMs, lineage);
+    var restored = new RestoredBounds(in.remaining() > 0 ? in.list(Bounds::read) : List.of());
+    return new Manifest(files, losses, forgottenThroughMs, lineage, restored);
   }
 }

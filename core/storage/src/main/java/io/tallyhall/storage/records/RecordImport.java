@@ -41,6 +41,7 @@ public final class RecordImport {
   private boolean installed;
   private long forgottenThroughMs;
   private long reservedBytes;
+  private Runnable onInstall = () -> {};
 
   // Used by one worker at a time.
   private final FileBatch batch;
@@ -64,6 +65,11 @@ public final class RecordImport {
     this.bounds = bounds;
     this.batch = batch;
     damageAtStart = catalog.damageCount();
+  }
+
+  /** The action runs in the turn that adds the files, so one save of the catalog has both. */
+  void onInstall(Runnable action) {
+    onInstall = action;
   }
 
   /** Several chunks may be under way; {@code done} is for flow control. A bad chunk fails. */
@@ -91,6 +97,7 @@ public final class RecordImport {
           if (whole && catalog.damageCount() == damageAtStart) {
             catalog.forgetLosses(bounds);
           }
+          onInstall.run();
           catalog.noteForgotten(forgottenThroughMs);
           catalog.add(files, file -> requireNonNull(agesByFileMs.get(file.id())));
           catalog.whenSaved(
