@@ -51,12 +51,12 @@ Seed 71502981, in which a holder allowed a charge beside a debt during a cut, is
 
 ## The last hunt
 
-Of 10,000 seeds from 72006000, on the code of `f7dc0ecc`, four failed. One more had failed among 4,000 just before. Only the last row was looked into.
+Of 10,000 seeds from 72006000, on the code of `f7dc0ecc`, four failed. One more had failed among 4,000 just before. Only the second and the last row were looked into.
 
 | Seed | What happened |
 |---|---|
 | 72010829 | A node exited as displaced by another process at its own address |
-| 72012422 | A full disk was not freed in time. [Ageing in running time](running-age.md) is a suspect |
+| 72012422 | A full disk was not freed in time. Fixed. Since [ageing in running time](running-age.md), expiry had marked only live files. The inputs of a merge that a full disk kept from being saved were never emptied |
 | 72012695 | The salvage that stops at another cluster's address, as above |
 | 72013327 | `status` counted too few unavailable ranges, in an outage that it did report |
 | 72005672, at `26157a39` | After a salvage with damaged and lost ranges, and `restore --work`, a reported key that had a line in the log answered `too_old`. The restore had named its period as unsure. Whether the product or the check is wrong is not known |

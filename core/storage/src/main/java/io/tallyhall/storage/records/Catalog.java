@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -324,11 +325,13 @@ final class Catalog implements StoreCheck {
 
   /** Forgets the losses and files whose stamps are all before that, and files only at that age. */
   void expire(long oldestKeptMs, long leastAgeMs) {
-    List<RecordFile> expired =
-        files.stream()
-            .filter(file -> file.summary.newestMs() < oldestKeptMs && ageMs(file) >= leastAgeMs)
-            .toList();
-    expired.forEach(file -> file.expired = true);
+    Predicate<RecordFile> isDue =
+        file -> file.summary.newestMs() < oldestKeptMs && ageMs(file) >= leastAgeMs;
+    List<RecordFile> expired = files.stream().filter(isDue).toList();
+    // A merge's inputs take room until a save, which a full disk may prevent.
+    Stream.concat(files.stream(), retired.stream())
+        .filter(isDue)
+        .forEach(file -> file.expired = true);
     List<LostRecords> lapsed =
         losses.stream().filter(loss -> loss.newestMs() < oldestKeptMs).toList();
     expired.forEach(file -> noteForgotten(file.summary.newestMs()));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
+import io.tallyhall.platform.Workers;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.storage.Shortage;
 import io.tallyhall.storage.Shortage.Level;
@@ -37,6 +38,22 @@ class FullStoreTest {
 
     assertThat(node.machine.disk().list()).containsExactly("records");
     assertThat(node.store.shortage()).isNull();
+  }
+
+  @Test
+  void expiryFreesTheInputsOfAMergeThatCouldNotBeSaved() throws IOException {
+    TestStore node = new TestStore(1);
+    while (node.store.stats().merges() == 0) {
+      node.put(node.anyPosition(), node.now());
+      while (node.machine.workers().runOne(Workers.Lane.FLUSH)) {}
+    }
+    while (node.machine.workers().runOne(Workers.Lane.MERGE)) {}
+    node.machine.disk().setCapacity(0);
+
+    node.machine.advanceMillis(30 * HOUR_MS);
+    node.machine.advanceMillis(10_000);
+
+    assertThat(RecordFile.NAMES.list(node.machine.disk())).isEmpty();
   }
 
   @Test
