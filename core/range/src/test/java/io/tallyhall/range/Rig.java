@@ -24,6 +24,7 @@ import io.tallyhall.replication.Spread;
 import io.tallyhall.replication.StateBudget;
 import io.tallyhall.replication.StateMachine;
 import io.tallyhall.storage.KeyRecords;
+import io.tallyhall.storage.RecordPages;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -409,6 +411,31 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   @Override
   public boolean isAbsent(Position position, long ruledOut) {
     return !slowDisk && !stored.containsKey(position);
+  }
+
+  /** Pages are read at once. */
+  @Override
+  public RecordPages pages() {
+    return (query, done, _) -> {
+      List<RecordPages.Found> found =
+          new TreeMap<>(stored)
+              .entrySet().stream()
+                  .map(
+                      it ->
+                          new RecordPages.Found(
+                              it.getKey(), it.getValue().endedAtMs(), it.getValue().payload()))
+                  .filter(
+                      it ->
+                          query.bounds().contains(it.position())
+                              && it.payload()[0] == query.firstByte())
+                  .filter(
+                      it -> it.endedAtMs() >= query.fromMs() && it.endedAtMs() <= query.throughMs())
+                  .limit(query.maxRecords())
+                  .toList();
+      boolean isFull = found.size() == query.maxRecords();
+      done.accept(
+          new RecordPages.Page(found, isFull ? found.getLast().position() : query.bounds().last()));
+    };
   }
 
   @Override

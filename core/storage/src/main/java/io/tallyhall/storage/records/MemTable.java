@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Recent records in a few primitive arrays of fixed size: rows in order of arrival, and a hash
- * index small enough to stay in cache. Once it is sealed, a worker may read its rows.
+ * index small enough to stay in cache. A worker may read the rows that it had when the job began.
  */
 final class MemTable {
   /** Longs a row: the three of its position, then its time. */
@@ -41,6 +41,9 @@ final class MemTable {
 
   /** On the monotonic clock. Decision thread only. */
   long sealedAtMs;
+
+  /** The pages being read from it, until which it must not be cleared. Decision thread only. */
+  int readers;
 
   MemTable(int capacity, long seed) {
     rows = new long[capacity * STRIDE];
