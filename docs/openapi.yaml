@@ -1041,6 +1041,7 @@ components:
       properties:
         single: { type: boolean, description: "Found a cluster of this one node, which can never admit another." }
         existing: { type: boolean, description: "Found nothing: this node has the newest folder of a cluster of one or two nodes from before 0.6.0." }
+        for_restore: { type: boolean, description: "Sent by `tallyhall restore`. The cluster answers callers `busy` until the restore has finished." }
     Remove:
       type: object
       additionalProperties: false

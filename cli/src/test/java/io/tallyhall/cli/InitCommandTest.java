@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +37,38 @@ class InitCommandTest {
       }
       cluster.awaitReady(2);
       cluster.http(2).charge(cluster.workspace(1), "k", 1).expect(200, "allowed");
+    }
+  }
+
+  @Test
+  void aRestoreFoundsAClusterThatRefusesCallersFromItsFirstInstant() throws Exception {
+    String restore = "restore " + dir.resolve("backup");
+    try (ProcessCluster cluster = ProcessCluster.start(dir.resolve("cluster"), 3)) {
+      String workspace = cluster.workspace(100);
+      cluster.http(0).charge(workspace, "k", 30).expect(200, "allowed");
+      run(cluster, 0, "backup " + dir.resolve("backup")).ok();
+
+      wipe(cluster);
+      run(cluster, 0, "init --timeout 120").ok();
+      assertThat(run(cluster, 0, restore).err()).contains("do not run `init`");
+
+      wipe(cluster);
+      // The call ends with its first answer that is not a refusal.
+      var early =
+          new FutureTask<>(() -> run(cluster, 1, "lookup " + workspace + " k --timeout 240"));
+      Thread.ofVirtual().start(early);
+      run(cluster, 0, restore + " --timeout 120").ok();
+      assertThat(early.get().ok()).contains("allowed");
+    }
+  }
+
+  private static void wipe(ProcessCluster cluster) throws Exception {
+    for (int node = 0; node < 3; node++) {
+      cluster.kill(node);
+      empty(cluster.data(node));
+    }
+    for (int node = 0; node < 3; node++) {
+      cluster.restart(node);
     }
   }
 

@@ -75,7 +75,7 @@ final class LoneNode implements Clock, Workers, AutoCloseable {
                 .withZones(new JdkZones()),
             tuning);
     // A folder of an earlier release needs this once. Any other refuses it, or has had it.
-    while (admin(new AdminRequest.Init(ClusterKind.SINGLE, true))
+    while (admin(new AdminRequest.Init(ClusterKind.SINGLE, true, false))
             instanceof AdminReply.Failed failed
         && failed.status() != Status.CONFLICT) {
       run(Duration.ofMillis(100));

@@ -21,6 +21,9 @@ public interface ClusterAccess {
     void run(T item) throws IOException;
   }
 
+  /** Has empty nodes found a cluster for a restore. Throws if theirs can take none. */
+  default void foundForRestore() throws IOException {}
+
   /** The names of the cluster's members. */
   List<String> nodes() throws IOException;
 

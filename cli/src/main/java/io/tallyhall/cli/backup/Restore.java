@@ -188,6 +188,7 @@ public final class Restore {
 
   private Result run() throws IOException {
     requireDetermined();
+    cluster.foundForRestore();
     ReplicaMap map = new ReplicaMap(cluster);
     checkRetention(map.overview());
     RestoreTarget target = new RestoreTarget(cluster, map, plan.id(), plan.input().timeMs());

@@ -68,6 +68,7 @@ final class HttpClusterAccess implements ClusterAccess {
   private final String scheme;
   private final Map<String, String> urls = new ConcurrentHashMap<>();
   private final boolean withRemovedNodes;
+  private boolean single;
   private long cluster;
 
   /**
@@ -78,6 +79,18 @@ final class HttpClusterAccess implements ClusterAccess {
     this.withRemovedNodes = withRemovedNodes;
     endpoints = api.endpoints();
     scheme = endpoints.bestFirst().getFirst().split("://", 2)[0];
+  }
+
+  /** Says whether a restore is to found a single cluster. */
+  HttpClusterAccess foundingSingle(boolean isSingle) {
+    single = isSingle;
+    return this;
+  }
+
+  @Override
+  public void foundForRestore() throws IOException {
+    api.send(
+        "POST", "/v1/admin/init", Api.body().put("single", single).put("for_restore", true), true);
   }
 
   /** While the directory is down a node lists only its own peers, so each is asked for more. */

@@ -24,7 +24,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** May safely be interrupted, and run again with the same files. */
-@Command(name = "restore", description = "Loads a backup into a new cluster of any size.")
+@Command(
+    name = "restore",
+    description = "Founds a new cluster of any size from empty nodes, and loads a backup into it.")
 public final class RestoreCommand extends RemoteCommand {
   @Parameters(paramLabel = "DIR", description = "Holds the backup, and is only read.")
   private @Nullable Path folder;
@@ -84,13 +86,18 @@ public final class RestoreCommand extends RemoteCommand {
       description = "Restore even though the logs do not determine some periods, and list those.")
   private boolean acceptGuesses;
 
+  @Option(
+      names = "--single",
+      description = "Found a cluster of this one node, which can never admit another.")
+  private boolean single;
+
   @Option(names = "--check", description = "Only say what would be restored; needs no cluster.")
   private boolean check;
 
   @Override
   JsonNode ask(Api api) throws IOException {
     Restore.Options options = options();
-    ClusterAccess cluster = new HttpClusterAccess(api, false);
+    ClusterAccess cluster = new HttpClusterAccess(api, false).foundingSingle(single);
     try (FolderDisk disk = FolderDisk.readOnly(requireNonNull(folder))) {
       return BackupCommands.ok(
           check

@@ -95,6 +95,24 @@ class RestoreReportsTest {
   }
 
   @Test
+  void aResumedScopesUnansweredReportIsNoGuessAndItsKeyCountsOnce() throws IOException {
+    source.ask(put("new", METER, PeriodKind.LIFETIME, 1_000));
+    var held = (Answer.Allowed) source.ask(Decide.reserve("new", "k", tokens(100), 600_000));
+    source.ask(Decide.report("new", "k", tokens(30), 600_000));
+    heldMs = held.decidedAtMs();
+    var answered = new WorkLine("", "new", "k", tokens(30), heldMs, Op.REPORT);
+    var unanswered =
+        new WorkLine("", "new", "k", tokens(35), heldMs, Op.REPORT, true, Amounts.NONE, true);
+    rig.backUp(false);
+    MemoryAccess copy = rig.newCluster(0);
+
+    Restore.Result result = rig.restore(copy, billing(List.of(answered, unanswered)).guessing());
+
+    assertThat(List.of(result.undetermined().size(), result.work().billed())).containsExactly(0, 1);
+    assertThat(figures(copy, "new", heldMs)).containsExactly(35L, 0L, 0L);
+  }
+
+  @Test
   void eachLineBillsItsExcessInItsOwnPeriodWhenTheBackupHasTheHold() throws IOException {
     reserve(600_000);
     source.ask(report(30, 1));

@@ -20,6 +20,7 @@ import io.tallyhall.cluster.membership.InitCommand;
 import io.tallyhall.cluster.membership.JoinResponse;
 import io.tallyhall.cluster.membership.JoinService;
 import io.tallyhall.cluster.membership.NodeFile;
+import io.tallyhall.cluster.membership.Purpose;
 import io.tallyhall.cluster.messaging.RangeMessageRouter;
 import io.tallyhall.cluster.messaging.RouteAnnouncer;
 import io.tallyhall.cluster.messaging.RouteFinder;
@@ -58,6 +59,7 @@ public final class Cluster implements ReplicaListener {
   private Consumer<List<Route>> routeListener = _ -> {};
   private @Nullable MemberServices member;
   private volatile long restoredAtMs;
+  private volatile boolean foundedForRestore;
 
   /** Blocks to read or make the node's identity. */
   public Cluster(ClusterSettings settings, Environment environment) throws IOException {
@@ -156,6 +158,7 @@ public final class Cluster implements ReplicaListener {
     }
     joinService.start(
         joined -> {
+          foundedForRestore = joined.purpose() == Purpose.RESTORE;
           identity.enter(joined.cluster());
           identity.watch(this::isReady);
           member = new MemberServices(base, host, ranges, file, onlyVoters, settings, joined);
@@ -290,8 +293,13 @@ public final class Cluster implements ReplicaListener {
     return member != null && identity.isMember() && member.isReady() && !isRestoring();
   }
 
-  private boolean isRestoring() {
-    return RestoreMark.isUnfinished(sharedSettings().values());
+  /** Whether the cluster was founded for a restore, whose end this node has yet to hear of. */
+  public boolean awaitsRestore() {
+    return foundedForRestore && restoredAtMs == 0;
+  }
+
+  public boolean isRestoring() {
+    return awaitsRestore() || RestoreMark.isUnfinished(sharedSettings().values());
   }
 
   /** Whether it has more requests than it has time for. */

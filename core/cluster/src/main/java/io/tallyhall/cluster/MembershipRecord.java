@@ -78,7 +78,8 @@ final class MembershipRecord {
             contacts(List.of(book.selfId())),
             0,
             large ? List.of(book.self()) : List.of(),
-            joined.adoptions())
+            joined.adoptions(),
+            joined.purpose())
         : null;
   }
 
@@ -102,7 +103,8 @@ final class MembershipRecord {
             contacts(alone ? peersAndEarlierContacts() : replicas.peers()),
             readiness.isFounded() ? 0 : joined.foundingRanges(),
             book.members(directory.relays()),
-            joined.adoptions()),
+            joined.adoptions(),
+            joined.purpose()),
         readiness.hasStarted() || file.content().settled(),
         alone,
         sharedSettings.current(),

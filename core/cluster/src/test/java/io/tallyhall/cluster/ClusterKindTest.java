@@ -28,7 +28,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * A cluster is single or replicated for life, and only in a single one is an only voter trusted.
  */
 class ClusterKindTest {
-  private static final AdminRequest EXISTING = new AdminRequest.Init(ClusterKind.SINGLE, true);
+  private static final AdminRequest EXISTING =
+      new AdminRequest.Init(ClusterKind.SINGLE, true, false);
   private static final String EARLIER_RELEASE = "null";
   private static final String REPLICATED = "\"REPLICATED\"";
 

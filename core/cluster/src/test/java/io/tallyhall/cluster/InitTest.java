@@ -18,8 +18,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Only an operator's order founds a cluster. */
 class InitTest {
   private static final AdminRequest REPLICATED =
-      new AdminRequest.Init(ClusterKind.REPLICATED, false);
-  private static final AdminRequest SINGLE = new AdminRequest.Init(ClusterKind.SINGLE, false);
+      new AdminRequest.Init(ClusterKind.REPLICATED, false, false);
+  private static final AdminRequest SINGLE =
+      new AdminRequest.Init(ClusterKind.SINGLE, false, false);
   private static final String[] SEEDS = {"n1:1", "n2:1", "n3:1"};
 
   private final TestCluster cluster = new TestCluster();

@@ -80,9 +80,14 @@ final class AdminEndpoints {
   }
 
   private static AdminRequest init(JsonFields body) {
-    boolean existing = body.only("single", "existing").flag("existing");
+    boolean existing = body.only("single", "existing", "for_restore").flag("existing");
     boolean single = body.flag("single") || existing;
-    return new AdminRequest.Init(single ? ClusterKind.SINGLE : ClusterKind.REPLICATED, existing);
+    boolean forRestore = body.flag("for_restore");
+    if (existing && forRestore) {
+      throw new InvalidRequestException("give only one of existing and for_restore");
+    }
+    return new AdminRequest.Init(
+        single ? ClusterKind.SINGLE : ClusterKind.REPLICATED, existing, forRestore);
   }
 
   private static AdminRequest split(JsonFields body) {

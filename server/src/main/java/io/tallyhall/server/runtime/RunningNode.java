@@ -4,7 +4,6 @@ import io.tallyhall.api.Route;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.directory.KnownSettings;
-import io.tallyhall.cluster.directory.RestoreMark;
 import io.tallyhall.cluster.load.Traffic;
 import io.tallyhall.node.Node;
 import io.tallyhall.node.NodeStats;
@@ -15,6 +14,7 @@ import io.tallyhall.wire.ClusterName;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -57,13 +57,15 @@ public final class RunningNode {
     this.thread = thread;
   }
 
-  /** {@code settingsListener} runs on the decision thread. */
-  public void start(Consumer<KnownSettings> settingsListener) {
+  /** {@code settingsListener} runs on the decision thread, and is told {@link #isRestoring} too. */
+  public void start(BiConsumer<KnownSettings, Boolean> settingsListener) {
     thread.execute(
-        () -> {
-          node.watchSettings(settings -> restoring = RestoreMark.isUnfinished(settings));
-          node.watchKnownSettings(settingsListener);
-        });
+        () ->
+            node.watchKnownSettings(
+                settings -> {
+                  restoring = node.isRestoring();
+                  settingsListener.accept(settings, restoring);
+                }));
     thread.start(new Turns(node));
   }
 

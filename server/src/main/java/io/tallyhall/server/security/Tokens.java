@@ -74,14 +74,14 @@ public final class Tokens {
 
   /** From one thread. */
   @SuppressWarnings("ReferenceEquality") // Each version has one map.
-  public void update(KnownSettings settings) {
+  public void update(KnownSettings settings, boolean restoring) {
     Known before = known;
     if (before != null && before.settings.values() == settings.values()) {
-      known = new Known(settings, before.byHash, before.restoring);
+      known = new Known(settings, before.byHash, restoring);
     } else {
       Map<String, StoredToken> tokens = new LinkedHashMap<>();
       StoredToken.allIn(settings.values()).forEach(token -> tokens.put(token.hash(), token));
-      known = new Known(settings, tokens, RestoreMark.isUnfinished(settings.values()));
+      known = new Known(settings, tokens, restoring);
     }
   }
 

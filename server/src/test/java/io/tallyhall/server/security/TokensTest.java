@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Status;
 import io.tallyhall.cluster.directory.KnownSettings;
+import io.tallyhall.cluster.directory.RestoreMark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,7 +65,9 @@ class TokensTest {
               secret, StoredToken.hash(secret), new Access.Granted(List.of(Scope.READ), null));
       values.put(StoredToken.settingKey(secret), token.settingValue());
     }
-    tokens.update(new KnownSettings(values, nowMillis, nowMillis, () -> {}));
+    tokens.update(
+        new KnownSettings(values, nowMillis, nowMillis, () -> {}),
+        RestoreMark.isUnfinished(values));
   }
 
   private Status statusOf(Tokens.Shown token) {

@@ -105,8 +105,9 @@ public sealed interface AdminRequest {
    *
    * @param existing instead, states that this folder of an earlier release is the newest of a
    *     cluster of one or two nodes, which is single from now on
+   * @param forRestore the cluster is to refuse callers until a restore has finished
    */
-  record Init(ClusterKind kind, boolean existing) implements AdminRequest {}
+  record Init(ClusterKind kind, boolean existing, boolean forRestore) implements AdminRequest {}
 
   /** Starts moving everything off a node, or with {@code undo} lets it take replicas again. */
   record Drain(String node, boolean undo) implements TicketedChange {

@@ -21,7 +21,12 @@ public final class MergeReport {
     /** The backup no longer has keys so old, and counts as having billed it. */
     OLDER_THAN_KEYS,
     /** Its key may have been lost, so it is billed only as far as the period's total shows. */
-    IN_DOUBT
+    IN_DOUBT;
+
+    /** The fate of a key with both bills: a doubt counts most, and then a new bill. */
+    Fate and(Fate other) {
+      return other == IN_DOUBT || (other == BILLED && this != IN_DOUBT) ? other : this;
+    }
   }
 
   /** One period, or a span of them, whose true usage may be above what is restored. */

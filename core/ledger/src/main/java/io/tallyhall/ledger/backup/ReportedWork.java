@@ -27,8 +27,10 @@ final class ReportedWork {
    *
    * @param inBackup its record, if the backup has billed it
    * @param undated whether it is an addition that has only the time of its hold
+   * @param holdMs for a new addition, when its hold was admitted; otherwise 0
    */
-  record Bill(KeyRecord.@Nullable Work inBackup, boolean isAddition, boolean undated) {}
+  record Bill(
+      KeyRecord.@Nullable Work inBackup, boolean isAddition, boolean undated, long holdMs) {}
 
   private final WorkLog work;
   private final LimitSet limits;
@@ -98,7 +100,7 @@ final class ReportedWork {
 
   private List<WorkLine> commitAndAdd(WorkLine commit, List<WorkLine> steps) {
     List<WorkLine> lines = new ArrayList<>(List.of(commit));
-    bills.put(commit, new Bill(null, false, false));
+    bills.put(commit, new Bill(null, false, false, 0));
     addExcess(steps, commit.amounts(), commit.timeMs(), commit.timeMs(), lines);
     return lines;
   }
@@ -118,7 +120,7 @@ final class ReportedWork {
       lastMs = record.decidedAtMs();
       lines.add(
           line.billing(adds ? Op.RECORD : Op.COMMIT, limits.amountsOf(record.asked()), lastMs));
-      bills.put(lines.getLast(), new Bill(record, adds, false));
+      bills.put(lines.getLast(), new Bill(record, adds, false, 0));
       billed =
           limits.amountsOf(
               record instanceof KeyRecord.Addition addition ? addition.totals() : record.asked());
@@ -138,7 +140,7 @@ final class ReportedWork {
         billed = billed.atLeast(step.amounts());
         timeMs = Math.max(timeMs, step.timeMs());
         to.add(step.billing(Op.RECORD, excess, timeMs));
-        bills.put(to.getLast(), new Bill(null, true, step.timeMs() <= holdMs));
+        bills.put(to.getLast(), new Bill(null, true, step.timeMs() <= holdMs, holdMs));
       }
     }
   }

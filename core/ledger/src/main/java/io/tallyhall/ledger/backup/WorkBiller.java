@@ -125,7 +125,7 @@ record WorkBiller(
         continue;
       }
       if (undated) {
-        doubtItsTime(line, limit);
+        doubtItsTime(line, limit, bill == null ? 0 : bill.holdMs());
       } else if (hold != null
           && line.op() != Op.COMMIT
           && line.timeMs() > hold.decidedAtMs()
@@ -140,14 +140,14 @@ record WorkBiller(
   }
 
   /** The line has only the earliest time of its bill. */
-  private void doubtItsTime(WorkLine line, Limit limit) {
+  private void doubtItsTime(WorkLine line, Limit limit, long notBeforeMs) {
     long fromMs = line.timeMs();
     long throughMs = Doubts.FROM_THEN_ON;
     String missing =
         "the time at which the work of " + line.place() + " was recorded, after its hold";
     if (line.unanswered()) {
       // A record has its caller's time, and either call may have been resent until the restore.
-      fromMs -= line.op() == Op.COMMIT ? 0 : input.clockErrorMs();
+      fromMs = Math.max(notBeforeMs, fromMs - (line.op() == Op.COMMIT ? 0 : input.clockErrorMs()));
       throughMs = Math.max(input.nowMs(), input.timeMs() + input.clockErrorMs());
       missing = "the answer to " + line.place() + ", whose work may have been recorded later";
     }

@@ -105,8 +105,8 @@ final class WorkspaceMerger {
     boolean unsure =
         unsureSinceMs < Long.MAX_VALUE || work.stream().anyMatch(it -> it.fate == Fate.IN_DOUBT);
     List<Billed> billed = new ArrayList<>();
+    countKeys(work);
     for (Judged each : work) {
-      report.count(each.fate);
       report.attempt(each.line.place(), () -> billed.add(bill(each, biller, unsure)));
     }
     for (WorkLine line : input.work().releasesOf(name)) {
@@ -124,6 +124,13 @@ final class WorkspaceMerger {
       report.attempt("the workspace " + name, () -> settle(billed, biller, changeKeys, items));
     }
     return items;
+  }
+
+  /** A key with reports has a line for each of its bills. */
+  private void countKeys(List<Judged> work) {
+    Map<String, Fate> byKey = new HashMap<>();
+    work.forEach(each -> byKey.merge(each.line.key(), each.fate, Fate::and));
+    byKey.values().forEach(report::count);
   }
 
   private @Nullable Hold holdAt(Position key) {

@@ -40,7 +40,8 @@ record BootstrapPlan(
     int replicas,
     int rangesPerFounder,
     long firstGroup,
-    List<Member> ring) {
+    List<Member> ring,
+    @Nullable Purpose purpose) {
   /** How far along the ring a leader looks for followers. */
   private static final int REACH = 12;
 
@@ -48,7 +49,10 @@ record BootstrapPlan(
   private static final int MAX_KEEPERS = 9;
 
   static BootstrapPlan draw(
-      Collection<Member> founders, BootstrapSettings bootstrap, RandomGenerator random) {
+      Collection<Member> founders,
+      Purpose purpose,
+      BootstrapSettings bootstrap,
+      RandomGenerator random) {
     List<Member> sorted = founders.stream().sorted(Comparator.comparing(Member::name)).toList();
     return new BootstrapPlan(
         random.nextLong(1, Long.MAX_VALUE),
@@ -56,7 +60,8 @@ record BootstrapPlan(
         bootstrap.replicas(),
         bootstrap.rangesPerFounder(),
         random.nextLong(1, 1L << 52),
-        interleave(interleave(sorted, Member::host), Member::zone));
+        interleave(interleave(sorted, Member::host), Member::zone),
+        purpose);
   }
 
   boolean includes(long node) {
@@ -112,7 +117,8 @@ record BootstrapPlan(
         new RangePage(List.of(directory), members),
         ranges(),
         large ? List.of(relay) : List.of(),
-        List.of());
+        List.of(),
+        purpose);
   }
 
   private int ranges() {

@@ -57,7 +57,7 @@ final class Bootstrapper {
    *
    * @param order how many founders the applicant was told to found a cluster of; 0 if it was not
    */
-  String apply(Member applicant, int order) {
+  String apply(Member applicant, int order, Purpose purpose) {
     if (applicant.format() != self.format()) {
       // The first founder to be listed sets the cluster's format, which would shut an older one
       // out.
@@ -77,7 +77,7 @@ final class Bootstrapper {
     List<Member> founders =
         order == 1 ? List.of(self) : applicants.values().stream().map(Applicant::member).toList();
     LOG.info("Founding a cluster of {} nodes", founders.size());
-    charter.propose(BootstrapPlan.draw(founders, bootstrap, environment.random()));
+    charter.propose(BootstrapPlan.draw(founders, purpose, bootstrap, environment.random()));
     return Charter.BEING_STORED;
   }
 
@@ -86,7 +86,7 @@ final class Bootstrapper {
     List<String> doubtful =
         bootstrap.seeds().stream().filter(seed -> !seedIsEmpty.getOrDefault(seed, false)).toList();
     if (order == 0 || (order == 1 && !applicant.equals(self))) {
-      return "a cluster to join or, if this is to be a new one, for `tallyhall init`";
+      return "a cluster to join or, if this is to be a new one, for `tallyhall init` or `restore`";
     } else if (!doubtful.isEmpty()) {
       return "the seeds %s, which are silent or already in a cluster".formatted(doubtful);
     } else if (own == null || !own.member().equals(self)) {

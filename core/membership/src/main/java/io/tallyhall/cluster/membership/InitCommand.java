@@ -1,5 +1,7 @@
 package io.tallyhall.cluster.membership;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Status;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminReply.Done;
@@ -49,7 +51,7 @@ public final class InitCommand {
         timers,
         ATTEMPTS,
         retry -> {
-          AdminReply answer = init.existing() ? adoptFolder() : found(init.kind());
+          AdminReply answer = init.existing() ? adoptFolder() : found(init);
           if (answer == null) {
             retry.again();
           } else {
@@ -68,19 +70,30 @@ public final class InitCommand {
   }
 
   /** Null while it is under way. */
-  private @Nullable AdminReply found(ClusterKind wanted) {
+  private @Nullable AdminReply found(AdminRequest.Init init) {
+    ClusterKind wanted = init.kind();
     JoinResponse joined = file.content().admission();
     if (joined == null && wanted == ClusterKind.SINGLE && joining.hasOtherSeeds()) {
       return conflict("a single cluster has one node, and this one's seeds name others");
     } else if (joined == null) {
-      joining.orderFounding(wanted);
+      joining.orderFounding(wanted, init.forRestore() ? Purpose.RESTORE : Purpose.USE);
       return null;
+    } else if (init.forRestore()) {
+      return acceptForRestore(joined);
     } else if (mayBecomeSingle.getAsBoolean()) {
       return conflict("this node has a cluster of an earlier release; see `init --existing`");
     } else if ((joined.kind() == ClusterKind.SINGLE) != (wanted == ClusterKind.SINGLE)) {
       return conflict("this node is in a cluster for life, and that is not " + name(wanted));
     }
     return joined.foundingRanges() > 0 ? null : done(wanted);
+  }
+
+  private @Nullable AdminReply acceptForRestore(JoinResponse joined) {
+    if (joined.purpose() == null || joined.purpose() == Purpose.USE) {
+      return conflict(
+          "nothing was changed: this cluster has been open to callers since it was founded. A restore founds its own, so start the nodes on empty folders and do not run `init`");
+    }
+    return joined.foundingRanges() > 0 ? null : done(requireNonNull(joined.kind()));
   }
 
   private @Nullable AdminReply adoptFolder() {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param foundingRanges how many ranges the directory lists once the founding is complete
  * @param relays the nodes to call the directory through, until it names others
  * @param adoptions the name of each {@link Adoption} that has led to this cluster
+ * @param purpose null if an earlier release founded the cluster
  */
 public record JoinResponse(
     long cluster,
@@ -26,15 +27,17 @@ public record JoinResponse(
     RangePage contacts,
     int foundingRanges,
     List<Member> relays,
-    List<String> adoptions) {
+    List<String> adoptions,
+    @Nullable Purpose purpose) {
 
   JoinResponse withKind(ClusterKind settled) {
     return new JoinResponse(
-        cluster, settled, replicas, founded, contacts, foundingRanges, relays, adoptions);
+        cluster, settled, replicas, founded, contacts, foundingRanges, relays, adoptions, purpose);
   }
 
   JoinResponse adoptedAs(long id, List<String> names) {
-    return new JoinResponse(id, kind, replicas, founded, contacts, foundingRanges, relays, names);
+    return new JoinResponse(
+        id, kind, replicas, founded, contacts, foundingRanges, relays, names, purpose);
   }
 
   JoinResponse withContact(Member member) {
@@ -42,6 +45,14 @@ public record JoinResponse(
         members -> members.stream().map(old -> old.id() == member.id() ? member : old).toList();
     RangePage page = new RangePage(contacts.ranges(), replace.apply(contacts.members()));
     return new JoinResponse(
-        cluster, kind, replicas, founded, page, foundingRanges, replace.apply(relays), adoptions);
+        cluster,
+        kind,
+        replicas,
+        founded,
+        page,
+        foundingRanges,
+        replace.apply(relays),
+        adoptions,
+        purpose);
   }
 }

@@ -1,5 +1,7 @@
 package io.tallyhall.cluster.membership;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tallyhall.cluster.directory.SharedSettings;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.PeerTransport;
@@ -41,9 +43,10 @@ public final class JoinService {
    * @param role null from release 0.5.0, whose nodes found nothing with this one's
    * @param order how many founders the applicant was told to found a cluster of; 0 if it was not
    */
-  private record Application(Member applicant, Role receiver, @Nullable Role role, int order) {
-    static Application of(Member applicant, Role role, int order) {
-      return new Application(applicant, Role.OTHER, role, order);
+  private record Application(
+      Member applicant, Role receiver, @Nullable Role role, int order, @Nullable Purpose purpose) {
+    static Application of(Member applicant, Role role, int order, @Nullable Purpose purpose) {
+      return new Application(applicant, Role.OTHER, role, order, purpose);
     }
   }
 
@@ -134,7 +137,7 @@ public final class JoinService {
           Retry.Policy.backingOff(firstPause, PAUSE_GROWTH, LONGEST_PAUSE_MILLIS),
           retry -> {
             if (!isMember()) {
-              apply(bootstrap.foundsUnasked() ? bootstrap.founders() : 0);
+              apply(bootstrap.foundsUnasked() ? bootstrap.founders() : 0, Purpose.TEST);
               retry.again();
             }
           });
@@ -144,10 +147,10 @@ public final class JoinService {
   }
 
   /** Applies once, with an operator's order. It is kept nowhere, so it can found nothing later. */
-  void orderFounding(ClusterKind kind) {
+  void orderFounding(ClusterKind kind, Purpose purpose) {
     int replicated =
         Math.max(ClusterKind.FEWEST_REPLICATED, Math.max(bootstrap.founders(), seeds.size()));
-    apply(kind == ClusterKind.SINGLE ? 1 : replicated);
+    apply(kind == ClusterKind.SINGLE ? 1 : replicated, purpose);
   }
 
   boolean hasOtherSeeds() {
@@ -166,25 +169,25 @@ public final class JoinService {
     return file.content().admission() != null;
   }
 
-  private void apply(int order) {
+  private void apply(int order, Purpose purpose) {
     enter(charter.responseFor(self.id()));
     String chosen = seedSelector.next(now());
     if (isSeed) {
-      seeds.forEach(seed -> applyTo(seed, roleOf(seed, Role.OTHER), order));
+      seeds.forEach(seed -> applyTo(seed, roleOf(seed, Role.OTHER), order, purpose));
     } else if (chosen != null) {
-      applyTo(chosen, roleOf(chosen, Role.PROXY), order);
+      applyTo(chosen, roleOf(chosen, Role.PROXY), order, purpose);
     }
     String sighted = sightings.ownCluster();
     if (sighted != null) {
-      applyTo(sighted, Role.OTHER, 0);
+      applyTo(sighted, Role.OTHER, 0, purpose);
     }
   }
 
-  private void applyTo(String address, Role role, int order) {
+  private void applyTo(String address, Role role, int order, Purpose purpose) {
     rpc.callAddress(
         address,
         APPLY,
-        Application.of(self, role, order),
+        Application.of(self, role, order, purpose),
         TIMEOUT_MILLIS,
         response -> {
           if (response == null || isMember()) {
@@ -224,7 +227,8 @@ public final class JoinService {
     rpc.callAddress(
         seeds.getFirst(),
         APPLY,
-        Application.of(application.applicant(), Role.BOOTSTRAPPER, application.order()),
+        Application.of(
+            application.applicant(), Role.BOOTSTRAPPER, application.order(), application.purpose()),
         PASS_TIMEOUT_MILLIS,
         forwarded -> reply.accept(forwarded == null ? judge(application) : forwarded));
   }
@@ -232,9 +236,10 @@ public final class JoinService {
   private ApplicationReply judge(Application application) {
     Member applicant = application.applicant();
     if (!isMember() && !charter.hasPlan()) {
+      Purpose purpose = requireNonNullElse(application.purpose(), Purpose.USE);
       boolean convenes = application.role() == Role.BOOTSTRAPPER;
       return new ApplicationReply(
-          true, null, convenes ? bootstrapper.apply(applicant, application.order()) : "");
+          true, null, convenes ? bootstrapper.apply(applicant, application.order(), purpose) : "");
     }
     JoinResponse asFounder = charter.responseFor(applicant.id());
     if (asFounder != null || !isMember()) {

@@ -23,7 +23,7 @@ class BootstrapPlanTest {
     var settings = new BootstrapSettings(List.of("n1:1"), FOUNDERS, 3, 4);
 
     Map<Long, JoinResponse> responses =
-        BootstrapPlan.draw(founders, settings, new Random(1)).responses();
+        BootstrapPlan.draw(founders, Purpose.USE, settings, new Random(1)).responses();
 
     Set<RangeDescriptor> made = Collections.newSetFromMap(new IdentityHashMap<>());
     responses.values().forEach(response -> made.addAll(response.founded()));
