@@ -26,11 +26,13 @@ class BinaryConnectionTest {
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final CallerMemory memory = new CallerMemory(50_000, () -> 0);
 
-  @BeforeEach
-  @SuppressWarnings("NullAway")
+  private int timesBehind;
+
+@BeforeEach
+@SuppressWarnings("NullAway")
   void greet() {
     DecisionBridge bridge =
-        new DecisionBridge(null, new Unpaced(channel.eventLoop()), null, new SystemClock(), null);
+        new DecisionBridge(null, new Unpaced(), null, new SystemClock(), null);
     var _ =
         new BinaryConnection(
             channel,
@@ -64,7 +66,15 @@ class BinaryConnectionTest {
   }
 
   @Test
-  void aCallerWithoutAccessIsRefusedUnreadAndThenRests() {
+void aFullReadInTheMiddleOfAFrameKeepsTheThreadAwake() {
+receive(Unpooled.buffer().writeInt(32_000).writeZero(1_000));
+assertThat(timesBehind).isZero();
+receive(Unpooled.buffer().writeZero(20_000));
+assertThat(timesBehind).isOne();
+}
+
+@Test
+void aCallerWithoutAccessIsRefusedUnreadAndThenRests() {
     channel.freezeTime();
     // Each is an id, a timeout and an empty request, which decoding would find invalid.
     receive(Unpooled.buffer().writeInt(3 * 2_000).writeZero(3 * 2_000));
@@ -93,14 +103,17 @@ class BinaryConnectionTest {
         (bytes, offset, length) -> receive(Unpooled.copiedBuffer(bytes, offset, length)));
   }
 
-  private record Unpaced(EventLoop loop) implements IoThread {
+  private final class Unpaced implements IoThread {
+@Override
+public EventLoop loop() { return channel.eventLoop(); }
+
     @Override
     public void executeNow(Runnable task) {
-      loop.execute(task);
+      loop().execute(task);
     }
 
     @Override
-    public void fellBehind() {}
+    public void fellBehind() { timesBehind++; }
 
     @Override
     public long occupiedNanos() {
