@@ -66,7 +66,10 @@ record DevLayout(
     standardJvmOptions().stream()
         .filter(option -> !ownCollector || !COLLECTOR.matcher(option).matches())
         .forEach(command::add);
-    command.addAll(jvmOptions);
+    if (jvmOptions.stream().noneMatch(option -> option.startsWith("-XX:ActiveProcessorCount"))) {
+command.add("-D" + NodeCommand.NODES_OF_DEV + "=" + nodes);
+}
+command.addAll(jvmOptions);
     String seeds =
         IntStream.rangeClosed(1, Math.min(nodes, MAX_SEEDS))
             .mapToObj(this::peer)
@@ -82,7 +85,8 @@ record DevLayout(
     if (credentials != null) {
       Collections.addAll(command, "--credentials", credentials.toString());
     }
-    command.addAll(nodeOptions);
+    
+command.addAll(nodeOptions);
     return command;
   }
 

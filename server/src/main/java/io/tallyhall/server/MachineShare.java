@@ -1,0 +1,20 @@
+package io.tallyhall.server;
+
+/** The cores of a machine that runs that many nodes, and the heap of one of them. */
+public record MachineShare(int cores, int nodes, long heapBytes) {
+  public static final int MOST_IO_THREADS = 256;
+
+  /** Each has its own part of the heap for requests, which must still hold a large batch. */
+  private static final long HEAP_BYTES_PER_IO_THREAD = 64 << 20;
+
+  public static MachineShare ofThisProcess(int nodes) {
+    Runtime runtime = Runtime.getRuntime();
+    return new MachineShare(runtime.availableProcessors(), nodes, runtime.maxMemory());
+  }
+
+  /** Callers favour some nodes, so one that has neighbours may fill its whole share. */
+  public int ioThreads() {
+    long wanted = Math.min(cores / Math.max(2, nodes), heapBytes / HEAP_BYTES_PER_IO_THREAD);
+    return Math.clamp(wanted, 1, MOST_IO_THREADS);
+  }
+}
