@@ -67,9 +67,9 @@ record DevLayout(
         .filter(option -> !ownCollector || !COLLECTOR.matcher(option).matches())
         .forEach(command::add);
     if (jvmOptions.stream().noneMatch(option -> option.startsWith("-XX:ActiveProcessorCount"))) {
-command.add("-D" + NodeCommand.NODES_OF_DEV + "=" + nodes);
-}
-command.addAll(jvmOptions);
+      command.add("-D" + NodeCommand.NODES_OF_DEV + "=" + nodes);
+    }
+    command.addAll(jvmOptions);
     String seeds =
         IntStream.rangeClosed(1, Math.min(nodes, MAX_SEEDS))
             .mapToObj(this::peer)
@@ -85,8 +85,8 @@ command.addAll(jvmOptions);
     if (credentials != null) {
       Collections.addAll(command, "--credentials", credentials.toString());
     }
-    
-command.addAll(nodeOptions);
+
+    command.addAll(nodeOptions);
     return command;
   }
 

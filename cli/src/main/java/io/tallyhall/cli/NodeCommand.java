@@ -1,7 +1,7 @@
 package io.tallyhall.cli;
 
-import io.tallyhall.server.MachineShare;
 import io.tallyhall.node.NodeSettings;
+import io.tallyhall.server.MachineShare;
 import io.tallyhall.server.Server;
 import io.tallyhall.server.ServerSettings;
 import io.tallyhall.server.net.Address;
@@ -41,10 +41,10 @@ import picocli.CommandLine.Spec;
 final class NodeCommand implements Callable<Integer> {
   static final String VOUCH_FOR_MOVE = "--vouch-for-move";
   static final String FOUNDERS = "--founders";
-private static final String NODES_ON_MACHINE = "--nodes-on-machine";
+  private static final String NODES_ON_MACHINE = "--nodes-on-machine";
 
-/** A system property, so that the arguments of a node of `dev` suit earlier releases too. */
-static final String NODES_OF_DEV = "tallyhall.dev.nodes";
+  /** A system property, so that the arguments of a node of `dev` suit earlier releases too. */
+  static final String NODES_OF_DEV = "tallyhall.dev.nodes";
 
   private static final Logger log = LoggerFactory.getLogger(NodeCommand.class);
 
@@ -165,13 +165,13 @@ static final String NODES_OF_DEV = "tallyhall.dev.nodes";
   int indexMemoryMb = (int) (IndexMemory.defaultBytes() >> 20);
 
   @Option(
-names = NODES_ON_MACHINE,
-paramLabel = "N",
-description = "How many nodes share this machine's cores (${DEFAULT-VALUE}).")
-int nodesOnMachine = Integer.getInteger(NODES_OF_DEV, 1);
+      names = NODES_ON_MACHINE,
+      paramLabel = "N",
+      description = "How many nodes share this machine's cores (${DEFAULT-VALUE}).")
+  int nodesOnMachine = Integer.getInteger(NODES_OF_DEV, 1);
 
-@Option(
-names = "--io-threads",
+  @Option(
+      names = "--io-threads",
       paramLabel = "N",
       description = "Threads for clients' connections (half of the cores).")
   @Nullable Integer ioThreads;
@@ -225,9 +225,9 @@ names = "--io-threads",
     Options.checkRange("--index-memory-mb", indexMemoryMb, 1, Integer.MAX_VALUE);
     Options.checkRange("--warm-up-seconds", warmUpSeconds, 0, 60);
     Options.checkRange(NODES_ON_MACHINE, nodesOnMachine, 1, 10_000);
-MachineShare share = MachineShare.ofThisProcess(nodesOnMachine);
-int threads = Objects.requireNonNullElse(ioThreads, share.ioThreads());
-Options.checkRange("--io-threads", threads, 1, MachineShare.MOST_IO_THREADS);
+    MachineShare share = MachineShare.ofThisProcess(nodesOnMachine);
+    int threads = Objects.requireNonNullElse(ioThreads, share.ioThreads());
+    Options.checkRange("--io-threads", threads, 1, MachineShare.MOST_IO_THREADS);
     Options.checkRange("--turn-micros", Objects.requireNonNullElse(turnMicros, 0), 0, 10_000);
     Options.checkRange("--max-connections", maxConnections, 1, 1_000_000);
     Options.checkRange("--retention-hours", retentionHours, 24, 24 * 3_650);
@@ -266,7 +266,8 @@ Options.checkRange("--io-threads", threads, 1, MachineShare.MOST_IO_THREADS);
         bindHost,
         credentials,
         Duration.ofSeconds(warmUpSeconds),
-        (long) indexMemoryMb << 20, threads,
+        (long) indexMemoryMb << 20,
+        threads,
         Objects.requireNonNullElse(turnMicros, Beat.AUTOMATIC),
         maxConnections);
   }

@@ -25,6 +25,7 @@ import io.tallyhall.server.net.CallerMemory;
 import io.tallyhall.server.net.ConnectionLimit;
 import io.tallyhall.server.net.ConnectionRoom;
 import io.tallyhall.server.net.IoThread;
+import io.tallyhall.server.net.MachineWatch;
 import io.tallyhall.server.net.PeerNetwork;
 import io.tallyhall.server.net.Sockets;
 import io.tallyhall.server.runtime.BootNoteFolder;
@@ -91,6 +92,7 @@ public final class Server {
   private final @Nullable Credentials credentials;
   private final @Nullable CertificateWatch certificate;
   private final SystemClock clock = new SystemClock();
+  private final EventLoop bulk = Sockets.onThreads("bulk", 1).loops().getFirst();
   private final TrafficPaths paths;
   private final Tokens tokens;
   private final FolderDisk disk;
@@ -138,6 +140,7 @@ public final class Server {
           credentials.validity().end()::getEpochSecond);
     }
     Beat beat = new Beat(settings.turnMicros(), Runtime.getRuntime().availableProcessors());
+    MachineWatch.start(bulk, beat::machineUsed);
     DecisionThread thread = new DecisionThread(clock, beat);
     clientSockets = Sockets.onBeat("io", settings.ioThreads(), beat, clock);
     // Not on the I/O threads, so that replication never waits behind clients.
@@ -165,7 +168,7 @@ public final class Server {
     PeerNetwork network =
         new PeerNetwork(
             thread.sockets(),
-            Sockets.onThreads("bulk", 1).loops().getFirst(),
+            bulk,
             settings.node().peer(),
             tls(Credentials::toNodes),
             paths::opened,

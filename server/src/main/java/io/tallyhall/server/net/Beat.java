@@ -7,9 +7,9 @@ import java.util.function.LongSupplier;
 
 /**
  * A node's one rule for waiting. A wake-up, a frame and a sync each cost more than many decisions,
- * so a node under load takes its turns on a beat. The beat is short while the node has room, and
- * lengthens as that runs out. The I/O threads keep to the same beat, and answer as soon as a turn
- * ends. See journal/waiting.md.
+ * so a node under load takes its turns on a beat. There is none while cores are idle. Then it is
+ * short, and lengthens as the room runs out. The I/O threads keep to the same beat, and answer as
+ * soon as a turn ends. See journal/waiting.md.
  *
  * <p>It is the decision thread's, except where a method says otherwise.
  */
@@ -27,6 +27,17 @@ public final class Beat {
 
   /** The rest of the cores is for the kernel's packets, the disk, the compilers and bursts. */
   private static final double FULL_MACHINE = 0.4;
+
+  /** Cores count as idle while this node's threads, and all programs, use less of them. */
+  private static final double IDLE_NODE = 1 / 3.0;
+
+  private static final double IDLE_MACHINE = 0.5;
+
+  /** Turns without a beat are small and many, so they fill the thread long before calls would. */
+  private static final double IDLE_THREAD = 0.7;
+
+  /** A beat frees cores, which must not end it at once. */
+  private static final long LEAST_BUSY_NANOS = 2_000_000_000;
 
   /** Calls that have waited for a pace hardly notice a beat that is this much shorter. */
   private static final int BEATS_PER_PACE = 8;
@@ -47,6 +58,8 @@ public final class Beat {
   private Share decisionThread = new Share(() -> 0);
   private volatile long usualSyncNanos = 200_000;
   private volatile long gapNanos;
+  private volatile double machineShare = 1;
+  private long busyUntilNanos = Long.MIN_VALUE;
   private double meanPaceNanos;
   private int underWay;
   private long overlapping;
@@ -66,6 +79,11 @@ public final class Beat {
   /** From any thread. */
   void watchIoThread(LongSupplier occupiedNanos) {
     threads.add(new Share(occupiedNanos));
+  }
+
+  /** From any thread: the share of the cores that all programs and the kernel have lately used. */
+  public void machineUsed(double share) {
+    machineShare = share;
   }
 
   /** A request that finds the node idle has nothing to share a turn with, so it does not count. */
@@ -101,7 +119,7 @@ public final class Beat {
   /** Ends a turn, and returns the earliest time for the next. */
   public long endTurn(long startNanos, long nowNanos) {
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
-      gapNanos = gapAfterWindow(nowNanos - windowStartNanos);
+      gapNanos = gapAfterWindow(nowNanos);
       windowStartNanos = nowNanos;
       overlapping = 0;
     }
@@ -122,25 +140,34 @@ public final class Beat {
     return gap >= LEAST_ROUND_GAP_NANOS ? gap * 3 / 2 : 0;
   }
 
-  private long gapAfterWindow(long elapsedNanos) {
+  private long gapAfterWindow(long nowNanos) {
+    long elapsedNanos = nowNanos - windowStartNanos;
     double occupiedCores = 0;
     for (Share thread : threads) {
       occupiedCores += thread.measure(elapsedNanos);
     }
     double paceNanos = 1e3 * pacedMicros.getAndSet(0) / Math.max(1, overlapping);
     meanPaceNanos += SMOOTHING * (paceNanos - meanPaceNanos);
-    long gap = turnMicros == AUTOMATIC ? gapFor(occupiedCores) : turnMicros * 1_000L;
+    long gap = turnMicros == AUTOMATIC ? gapFor(occupiedCores, nowNanos) : turnMicros * 1_000L;
     // Waiting is worth its delay only if it gathers another request, or many peers' frames.
     return overlapping * gap >= elapsedNanos || decisionThread.share > ROOMY_THREAD ? gap : 0;
   }
 
-  private long gapFor(double occupiedCores) {
+  private long gapFor(double occupiedCores, long nowNanos) {
+    double forPace = meanPaceNanos / BEATS_PER_PACE;
+    if (machineShare > IDLE_MACHINE
+        || occupiedCores > IDLE_NODE * cores
+        || decisionThread.share > IDLE_THREAD) {
+      busyUntilNanos = nowNanos + LEAST_BUSY_NANOS;
+    } else if (nowNanos >= busyUntilNanos && forPace < SHORTEST_NANOS) {
+      return 0;
+    }
     double fullness =
         Math.max(
             (decisionThread.share - ROOMY_THREAD) / (1 - ROOMY_THREAD),
             occupiedCores / (FULL_MACHINE * cores));
     double forRoom = SHORTEST_NANOS * Math.pow((double) LONGEST_NANOS / SHORTEST_NANOS, fullness);
-    return (long) Math.min(LONGEST_NANOS, Math.max(forRoom, meanPaceNanos / BEATS_PER_PACE));
+    return (long) Math.min(LONGEST_NANOS, Math.max(forRoom, forPace));
   }
 
   /** How much of its time one thread has lately been occupied. */

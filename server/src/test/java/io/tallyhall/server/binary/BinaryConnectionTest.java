@@ -28,11 +28,10 @@ class BinaryConnectionTest {
 
   private int timesBehind;
 
-@BeforeEach
-@SuppressWarnings("NullAway")
+  @BeforeEach
+  @SuppressWarnings("NullAway")
   void greet() {
-    DecisionBridge bridge =
-        new DecisionBridge(null, new Unpaced(), null, new SystemClock(), null);
+    DecisionBridge bridge = new DecisionBridge(null, new Unpaced(), null, new SystemClock(), null);
     var _ =
         new BinaryConnection(
             channel,
@@ -66,15 +65,15 @@ class BinaryConnectionTest {
   }
 
   @Test
-void aFullReadInTheMiddleOfAFrameKeepsTheThreadAwake() {
-receive(Unpooled.buffer().writeInt(32_000).writeZero(1_000));
-assertThat(timesBehind).isZero();
-receive(Unpooled.buffer().writeZero(20_000));
-assertThat(timesBehind).isOne();
-}
+  void aFullReadInTheMiddleOfAFrameKeepsTheThreadAwake() {
+    receive(Unpooled.buffer().writeInt(32_000).writeZero(1_000));
+    assertThat(timesBehind).isZero();
+    receive(Unpooled.buffer().writeZero(20_000));
+    assertThat(timesBehind).isOne();
+  }
 
-@Test
-void aCallerWithoutAccessIsRefusedUnreadAndThenRests() {
+  @Test
+  void aCallerWithoutAccessIsRefusedUnreadAndThenRests() {
     channel.freezeTime();
     // Each is an id, a timeout and an empty request, which decoding would find invalid.
     receive(Unpooled.buffer().writeInt(3 * 2_000).writeZero(3 * 2_000));
@@ -104,8 +103,10 @@ void aCallerWithoutAccessIsRefusedUnreadAndThenRests() {
   }
 
   private final class Unpaced implements IoThread {
-@Override
-public EventLoop loop() { return channel.eventLoop(); }
+    @Override
+    public EventLoop loop() {
+      return channel.eventLoop();
+    }
 
     @Override
     public void executeNow(Runnable task) {
@@ -113,7 +114,9 @@ public EventLoop loop() { return channel.eventLoop(); }
     }
 
     @Override
-    public void fellBehind() { timesBehind++; }
+    public void fellBehind() {
+      timesBehind++;
+    }
 
     @Override
     public long occupiedNanos() {

@@ -57,6 +57,29 @@ class BeatTest {
   }
 
   @Test
+  void idleCoresEndTheBeatUntilTheNodeOrItsMachineFills() {
+    beat.machineUsed(0.3);
+    decisionShare = 0.6;
+    ioShare = 0.3;
+    assertThat(gapAt(20)).isZero();
+
+    ioShare = 0.9;
+    assertThat(gapAt(20)).isPositive();
+    ioShare = 0.3;
+    assertThat(gapAt(20)).as("the beat itself may have made this room").isPositive();
+    gapAt(20);
+    assertThat(gapAt(20)).isZero();
+
+    paceMicros = 8_000;
+    assertThat(gapAt(20)).isPositive();
+    paceMicros = 0;
+    assertThat(gapAt(20)).isZero();
+
+    beat.machineUsed(0.6);
+    assertThat(gapAt(20)).isPositive();
+  }
+
+  @Test
   void callsThatWaitedForAPaceGetALongerBeat() {
     paceMicros = 8_000;
     assertThat(gapAt(20)).isBetween(990_000L, 1_010_000L);
