@@ -15,6 +15,10 @@
       <artifactId>tallyhall-server</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.tallyhall</groupId>
+      <artifactId>tallyhall-client</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -19,8 +19,10 @@ import io.tallyhall.storage.log.LogPosition;
 import io.tallyhall.storage.records.RecordExport;
 import io.tallyhall.storage.records.RecordImport;
 import io.tallyhall.storage.records.RecordStore;
+import io.tallyhall.storage.records.SortedChunks;
 import io.tallyhall.storage.records.StoreVersion;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -180,6 +182,25 @@ final class DrivenStore implements AutoCloseable, Clock, AgreedClock {
     if (!failures.isEmpty()) {
       throw failures.getFirst();
     }
+  }
+
+  /** Adds the runs that {@code writer} makes. */
+  void importRuns(Consumer<SortedChunks> writer) {
+    RecordImport incoming = store.beginImport(Bounds.ALL);
+    Consumer<IOException> failed =
+        cause -> {
+          throw new UncheckedIOException(cause);
+        };
+    SortedChunks chunks =
+        new SortedChunks(
+            chunk -> {
+              incoming.add(chunk, () -> {}, failed);
+              runUntil(() -> jobs < MAX_IMPORTING_CHUNKS);
+            });
+    writer.accept(chunks);
+    chunks.flush();
+    incoming.finish(() -> {}, failed);
+    settle();
   }
 
   private void runUntil(BooleanSupplier done) {

@@ -28,6 +28,21 @@ class KeybenchTest {
   }
 
   @Test
+  void aHistoryHasAboutItsKeysInEveryWindow(@TempDir Path folder) throws IOException {
+    Path data = folder.resolve("data");
+    Keys keys = new Keys(20_001 * Keys.DAY_MS, 1, 1);
+    new DrivenStore(data, keys, false).closeAndKeepFiles();
+    String history = "%d,%d,102400,5".formatted(20_000 * Keys.DAY_MS, keys.startMs());
+
+    assertThat(new CommandLine(new KeybenchCommand()).execute("history", data.toString(), history))
+        .isZero();
+
+    try (DrivenStore filled = new DrivenStore(data, keys, false)) {
+      assertThat(filled.stats().records()).isBetween(102_360L, 102_400L);
+    }
+  }
+
+  @Test
   void aCopiedHistoryJoinsAStoresOwnRecords(@TempDir Path folder) throws IOException {
     String history = folder.resolve("history").toString();
     Path data = folder.resolve("data");

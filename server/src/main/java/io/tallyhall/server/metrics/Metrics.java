@@ -70,6 +70,10 @@ public final class Metrics {
     addProcessGauges();
     gauge("records", "Key records in sealed files", () -> state().stats().records().records());
     gauge("record_bytes", "The size of those files", () -> state().stats().records().diskBytes());
+    counter(
+        "tallyhall_record_reads_total",
+        "Look-ups that read those files",
+        () -> state().stats().records().reads());
     gauge(
         "index_memory_bytes",
         "Their filters and indexes",

@@ -1,0 +1,167 @@
+"""Measures real nodes that start with many keys. A key takes 26 bytes of disk on each node."""
+
+import argparse
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from rig import RAMP_SECONDS, Rig, Traffic, say
+
+WORKSPACES = 600
+
+
+def decide(rig: Rig, options: argparse.Namespace) -> None:
+    """One node: what a decision costs beside the history."""
+    rig.found(1)
+    rig.put_limits(WORKSPACES)
+    history = rig.add_history(options.keys, options.hours, WORKSPACES)
+    time.sleep(options.settle)
+    with Traffic(rig, history, options.rate, options.resends) as traffic:
+        traffic.run_for(RAMP_SECONDS + 10)
+        began, before = time.time(), rig.figures()
+        for _ in range(25):
+            rig.evict()
+            traffic.run_for(1)
+        after, calls = rig.figures(), (time.time() - began) * (options.rate + options.resends)
+        say(rig.describe(0))
+        say(
+            f"{1e6 * (after['cpu'] - before['cpu']) / calls:.1f} us a call;",
+            f"{(after['record_reads_total'] - before['record_reads_total']) / calls:.4f} reads;",
+            traffic.waits_since(began),
+        )
+
+
+def rebuild(rig: Rig, options: argparse.Namespace) -> None:
+    """Three nodes: one returns empty, under load."""
+    rig.found(3)
+    rig.put_limits(WORKSPACES)
+    for i in range(14):  # That gives about the 40 ranges of a fleet's node.
+        rig.split(f"empty{i}", 1)
+    history = rig.add_history(options.keys, options.hours, WORKSPACES)
+    time.sleep(options.settle)
+    with Traffic(rig, history, options.rate, options.resends) as traffic:
+        traffic.run_for(RAMP_SECONDS + 12)
+        say("before:", traffic.waits_since(time.time() - 8))
+        rig.destroy([2])
+        rig.start([2])
+        began = time.time()
+        while not rig.is_ready(2):
+            time.sleep(0.2)
+        took, stored = time.time() - began, rig.figures(2)["record_bytes"]
+        say(rig.describe(2))
+        say(f"rebuilt in {took:.1f} s, {stored / took / 1e6:.0f} MB/s;", traffic.waits_since(began))
+
+
+def split(rig: Rig, options: argparse.Namespace) -> None:
+    """Six nodes: one workspace's range is split 32 ways, under load."""
+    rig.found(3)
+    rig.put_limits(1)
+    rig.split("w0", 1)
+    history = rig.add_history(options.keys, options.hours, 1)
+    rig.start([3, 4, 5])
+    rig.await_ready()
+    time.sleep(options.settle)
+    with Traffic(rig, history, options.rate, options.resends) as traffic:
+        traffic.run_for(RAMP_SECONDS + 15)
+        began, leaders = time.time(), set[str]()
+        rig.split("w0", 32)
+        while len(leaders) < 6 and time.time() < began + 300:
+            ranges = rig.call("GET", "/v1/admin/ranges?workspace=w0")["ranges"]
+            leaders = {each["leader"] for each in ranges if each.get("leader")}
+            time.sleep(0.5)
+        say(*map(rig.describe, rig.nodes))
+        took = time.time() - began
+        say(f"led by {len(leaders)} nodes after {took:.1f} s;", traffic.waits_since(began))
+
+
+def backup(rig: Rig, options: argparse.Namespace) -> None:
+    """Three nodes: one workspace of 32 ranges is backed up, and restored into --nodes."""
+    rig.found(3)
+    rig.put_limits(1)
+    rig.split("w0", 32)
+    history = rig.add_history(options.keys, options.hours, 1)
+    time.sleep(options.settle)
+    took, result = timed(rig, "backup")
+    say(f"whole backup: {result['copied_bytes'] / took / 1e6:.0f} MB/s")
+    for _ in range(2):
+        timed(rig, "backup")
+    for nodes in options.nodes:
+        rig.destroy(rig.nodes)
+        rig.found(nodes)
+        took, _ = timed(rig, "restore")
+        with Traffic(rig, history, 0, 5000) as traffic:
+            traffic.run_for(6)
+        stored = [round(rig.figures(node)["record_bytes"] / 1e6) for node in rig.nodes]
+        say(f"restore into {nodes}: {options.keys / took / 1e6:.2f} million keys/s; MB {stored}")
+
+
+def timed(rig: Rig, command: str) -> tuple[float, dict[str, Any]]:
+    rig.evict()
+    began, nodes, own = time.time(), rig.figures()["cpu"], sum(os.times()[2:4])
+    url = f"--url=http://127.0.0.1:{rig.port}"
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+    process = rig.spawn(command, rig.root / "backup", url, "--json", **pipes)
+    out, err = process.communicate()
+    if process.returncode:
+        raise RuntimeError(err[-2000:] + out)
+    took = time.time() - began
+    nodes, own = rig.figures()["cpu"] - nodes, sum(os.times()[2:4]) - own
+    say(f"{command} took {took:.1f} s; CPU of the nodes {nodes:.0f} s, of the command {own:.0f} s")
+    return took, json.loads(out)
+
+
+def disk_rate(root: Path) -> float:
+    """In MB/s, of four synced writers at once. All nodes share this disk."""
+    block = os.urandom(1 << 20)
+
+    def write(_: int) -> None:
+        with tempfile.TemporaryFile(dir=root, buffering=0) as file:
+            file.writelines([block] * 256)
+            os.fsync(file.fileno())
+
+    began = time.time()
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(write, range(4)))
+    return 4 * 256 * len(block) / (time.time() - began) / 1e6
+
+
+def main() -> None:
+    scenarios = {each.__name__: each for each in (decide, rebuild, split, backup)}
+    parser = argparse.ArgumentParser(
+        description=__doc__,
+        epilog=" ".join(f"{name}: {each.__doc__}" for name, each in scenarios.items()),
+        formatter_class=argparse.ArgumentDefaultsHelpFormatter,
+    )
+    add = parser.add_argument
+    add("scenario", choices=scenarios)
+    add("--keys", type=lambda text: int(float(text)), default="60e6", help="in the history")
+    add("--hours", type=int, default=24, help="the retention, which the history fills")
+    add("--rate", type=int, default=30_000, help="new keys a second")
+    add("--resends", type=int, default=100, help="old keys a second")
+    add("--settle", type=int, default=0, help="seconds for merges after the start")
+    add("--nodes", type=int, nargs="+", default=[3], help="sizes of cluster to restore into")
+    add("--port", type=int, default=7400, help="the first of 60")
+    add("--in", dest="parent", default=".", help="where to make, and then delete, the data")
+    add("--tallyhall", default=Path(__file__).parents[2] / "tallyhall", help="the launcher")
+    options = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
+    launcher = Path(options.tallyhall).absolute()
+    subprocess.run([launcher, "--version"], check=True)
+    flags = [f"--retention-hours={options.hours}", "--index-memory-mb=8000"]
+    with tempfile.TemporaryDirectory(prefix="keybench-", dir=options.parent) as folder:
+        root = Path(folder).absolute()
+        with contextlib.closing(Rig(launcher, root, options.port, flags)) as rig:
+            scenarios[options.scenario](rig, options)
+        say(f"the disk alone writes {disk_rate(root):.0f} MB a second")
+
+
+if __name__ == "__main__":
+    main()
