@@ -21,9 +21,39 @@ public sealed interface Answer {
     }
   }
 
-  /** Does not fit under the named limit. */
-  record Denied(long decidedAtMs, String limit, long resetsAtMs, boolean replayed)
+  /**
+   * Does not fit under the named limit. It names the subject or the member that lacked room, if one
+   * did.
+   */
+  record Denied(
+      long decidedAtMs,
+      String limit,
+      long resetsAtMs,
+      boolean replayed,
+      @Nullable String subject,
+      @Nullable String member)
       implements Answer {
+    public Denied(long decidedAtMs, String limit, long resetsAtMs, boolean replayed) {
+      this(decidedAtMs, limit, resetsAtMs, replayed, null, null);
+    }
+
+    /** For a limit of that level. */
+    public Denied of(Party party, Per level) {
+      return level == Per.WORKSPACE
+          ? this
+          : naming(
+              level == Per.SUBJECT ? party.subject() : null,
+              level == Per.MEMBER ? party.member() : null);
+    }
+
+    public Denied naming(@Nullable String newSubject, @Nullable String newMember) {
+      return new Denied(decidedAtMs, limit, resetsAtMs, replayed, newSubject, newMember);
+    }
+
+    public Denied asReplay() {
+      return new Denied(decidedAtMs, limit, resetsAtMs, true, subject, member);
+    }
+
     @Override
     public Status status() {
       return Status.DENIED;
@@ -108,8 +138,24 @@ public sealed interface Answer {
       @Nullable HoldView hold,
       Amounts committed,
       Amounts shortfall,
-      @Nullable String limit)
+      @Nullable String limit,
+      Party party)
       implements Answer {
+    public Found(
+        Status decision,
+        Amounts amounts,
+        long decidedAtMs,
+        @Nullable HoldView hold,
+        Amounts committed,
+        Amounts shortfall,
+        @Nullable String limit) {
+      this(decision, amounts, decidedAtMs, hold, committed, shortfall, limit, Party.NONE);
+    }
+
+    public Found by(Party newParty) {
+      return new Found(decision, amounts, decidedAtMs, hold, committed, shortfall, limit, newParty);
+    }
+
     public Found(
         Status decision,
         Amounts amounts,
@@ -219,6 +265,16 @@ public sealed interface Answer {
 
   /** {@code next} is the first position of the workspace's next range, or null. */
   record Allotments(long range, List<Share> shares, @Nullable Position next) implements Ok {}
+
+  record Subject(String name, List<LimitUsage> usage) {}
+
+  /** A page, possibly empty; {@code next} is where to go on, or null at the end. */
+  record Subjects(List<Subject> subjects, @Nullable Position next) implements Ok {}
+
+  /**
+   * The request goes on at another range, and has charged nothing so far. Only a router sees this.
+   */
+  record Onward(long offset) implements Ok {}
 
   record Ticket(long number) implements Ok {}
 

@@ -14,6 +14,11 @@ public record Bounds(Position first, Position last) {
     return new Bounds(position.firstOfWorkspace(), position.lastOfWorkspace());
   }
 
+  /** Every position of the subject that {@code position} lies with. */
+  public static Bounds ofSubject(Position position) {
+    return new Bounds(position.firstOfSubject(), position.lastOfSubject());
+  }
+
   public boolean contains(Position position) {
     return first.compareTo(position) <= 0 && position.compareTo(last) <= 0;
   }

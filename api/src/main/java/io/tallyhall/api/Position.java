@@ -14,6 +14,11 @@ public record Position(long workspace, long keyHigh, long keyLow) implements Com
   public static final Position MIN = new Position(0, 0, 0);
   public static final Position MAX = new Position(-1, -1, -1);
 
+  static final int SUBJECT_SHIFT = 16;
+
+  /** The bits of {@code keyHigh} that one subject's positions share. No split falls among them. */
+  static final long SUBJECT_BITS = -1L << SUBJECT_SHIFT;
+
   /** The workspace's first position, whose range is the home of its limits. */
   public static Position home(String workspace) {
     return new Position(WorkspaceName.of(workspace).hash, 0, 0);
@@ -30,6 +35,20 @@ public record Position(long workspace, long keyHigh, long keyLow) implements Com
 
   public Position lastOfWorkspace() {
     return new Position(workspace, -1, -1);
+  }
+
+  public Position firstOfSubject() {
+    return new Position(workspace, keyHigh & SUBJECT_BITS, 0);
+  }
+
+  public Position lastOfSubject() {
+    return new Position(workspace, keyHigh | ~SUBJECT_BITS, -1);
+  }
+
+  /** From a key's own position to its place among a subject's, or back again. */
+  public Position movedBy(long offset) {
+    long bits = offset << SUBJECT_SHIFT;
+    return offset == 0 ? this : new Position(workspace, keyHigh ^ bits, keyLow ^ bits);
   }
 
   /** The following position; {@link #MAX} wraps to {@link #MIN}. */

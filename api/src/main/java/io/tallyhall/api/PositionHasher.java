@@ -24,7 +24,17 @@ final class PositionHasher {
     fields.clear();
     fields.raw(workspace.encoded, 0, workspace.encoded.length).bytes(key);
     ByteReader keyHash = hasher.digest(fields.array(), fields.size());
-    return new Position(workspace.hash, keyHash.fixed64(), keyHash.fixed64());
+    return SubjectKey.place(
+        key, new Position(workspace.hash, keyHash.fixed64(), keyHash.fixed64()));
+  }
+
+  /** Valid until this thread hashes again. */
+  static ByteReader ofNames(byte[] subject, byte[] member) {
+    PositionHasher hasher = OF_THREAD.get();
+    ByteWriter fields = hasher.fields;
+    fields.clear();
+    fields.bytes(subject).bytes(member);
+    return hasher.digest(fields.array(), fields.size());
   }
 
   private ByteReader digest(byte[] input, int length) {

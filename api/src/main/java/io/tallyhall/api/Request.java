@@ -36,6 +36,10 @@ public sealed interface Request {
   final class Decide implements OnWorkspace {
     private static final long ASKS_TIME = -1;
 
+    // The flags of the options.
+    private static final int HAS_PARTY = 1;
+    private static final int HAS_OFFSET = 2;
+
     private final Op op;
     private final WorkspaceName workspace;
     private final byte[] key;
@@ -50,6 +54,8 @@ public sealed interface Request {
 
     private boolean isFinal;
     private Amounts growTo = Amounts.NONE;
+    private Party party = Party.NONE;
+    private long offset;
 
     /** Made when it is first asked for. Threads may race here, and then make two. */
     private @Nullable String keyText;
@@ -305,6 +311,57 @@ public sealed interface Request {
       return this;
     }
 
+    public Party party() {
+      return party;
+    }
+
+    /** The limits of that subject and member then apply too. */
+    public Decide by(Party newParty) {
+      return with(finishOnly, firstSentAtMs, owner).placed(newParty, offset);
+    }
+
+    /** 0 unless the request was {@link #sentOn}. */
+    public long offset() {
+      return offset;
+    }
+
+    /** The request that follows that answer. */
+    public Decide sentOn(Answer.Onward onward) {
+      return with(finishOnly, firstSentAtMs, owner).placed(party, onward.offset());
+    }
+
+    /** Whether it has fields that {@link #write} leaves to {@link #writeOptions}. */
+    public boolean hasOptions() {
+      return !party.isNone() || offset != 0;
+    }
+
+    public void writeOptions(ByteWriter out) {
+      out.varint((party.isNone() ? 0 : HAS_PARTY) | (offset == 0 ? 0 : HAS_OFFSET));
+      if (!party.isNone()) {
+        party.write(out);
+      }
+      if (offset != 0) {
+        out.varint(offset);
+      }
+    }
+
+    /** Only for a request that has just been {@link #read}. */
+    public Decide readOptions(ByteReader in) {
+      int flags = in.upTo(HAS_PARTY | HAS_OFFSET);
+      return placed(
+          (flags & HAS_PARTY) == 0 ? Party.NONE : Party.read(in),
+          (flags & HAS_OFFSET) == 0 ? 0 : in.varint());
+    }
+
+    private Decide placed(Party newParty, long newOffset) {
+      Rules.check(
+          newParty.isNone() || op.admits() || op == Op.RECORD || op == Op.CHECK,
+          "subject and member belong only in charge, reserve, record and check");
+      party = newParty;
+      offset = newOffset;
+      return this;
+    }
+
     public Decide ownedBy(String newOwner) {
       return with(finishOnly, firstSentAtMs, newOwner);
     }
@@ -319,9 +376,11 @@ public sealed interface Request {
 
     @Override
     public Position position() {
-      return op == Op.CHECK
-          ? new Position(workspace.hash, 0, 0)
-          : PositionHasher.position(workspace, key);
+      if (op != Op.CHECK) {
+        return PositionHasher.position(workspace, key).movedBy(offset);
+      }
+      // A check goes to its subject, and is sent on from there to the workspace's home.
+      return (offset == 0 ? party : Party.NONE).rowAt(workspace.hash, 0, Per.SUBJECT);
     }
 
     @Override
@@ -337,6 +396,8 @@ public sealed interface Request {
           && fromMs == that.fromMs
           && isFinal == that.isFinal
           && growTo.equals(that.growTo)
+          && party.equals(that.party)
+          && offset == that.offset
           && owner.equals(that.owner);
     }
 
@@ -347,7 +408,7 @@ public sealed interface Request {
 
     @Override
     public String toString() {
-      return "Decide[op=%s, workspace=%s, key=%s, amounts=%s, ttlMs=%s, finishOnly=%s, firstSentAtMs=%s, owner=%s%s]"
+      return "Decide[op=%s, workspace=%s, key=%s, amounts=%s, ttlMs=%s, finishOnly=%s, firstSentAtMs=%s, owner=%s%s%s]"
           .formatted(
               op,
               workspace(),
@@ -357,7 +418,8 @@ public sealed interface Request {
               finishOnly,
               firstSentAtMs,
               owner,
-              op == Op.REPORT ? ", final=" + isFinal + ", growTo=" + growTo : "");
+              op == Op.REPORT ? ", final=" + isFinal + ", growTo=" + growTo : "",
+              party.isNone() ? "" : ", " + party);
     }
 
     public Decide withAmounts(Amounts other) {
@@ -377,6 +439,8 @@ public sealed interface Request {
       copy.fromMs = fromMs;
       copy.isFinal = isFinal;
       copy.growTo = growTo;
+      copy.party = party;
+      copy.offset = offset;
       return copy;
     }
   }
@@ -405,8 +469,11 @@ public sealed interface Request {
     }
   }
 
-  /** A PUT or DELETE of a limit. */
-  sealed interface LimitChange extends OnWorkspace {
+  /** A read of subjects' counters, which goes to the range that has them. */
+  sealed interface SubjectRead extends OnWorkspace permits ReadSubject, ListSubjects {}
+
+  /** A PUT or DELETE of a limit, or of its override. */
+  sealed interface LimitChange extends OnWorkspace permits PutLimit, DeleteLimit, SetOverride {
     String name();
 
     /** The same in every resend, so that a late copy cannot undo a later change. 0 for none. */
@@ -419,13 +486,26 @@ public sealed interface Request {
     long ticket();
 
     LimitChange withTicket(long newTicket);
+
+    default TakeTicket ticketRequest() {
+      return new TakeTicket(workspace());
+    }
   }
 
   /**
    * A place in the order of the workspace's limit changes; answered by {@link Answer.Ticket}. A
    * change is refused once one with a later ticket has been made, however long it was on its way.
    */
-  record TakeTicket(String workspace) implements OnWorkspace {
+  record TakeTicket(String workspace, Party party) implements OnWorkspace {
+    public TakeTicket(String workspace) {
+      this(workspace, Party.NONE);
+    }
+
+    @Override
+    public Position position() {
+      return party.positionIn(workspace);
+    }
+
     public TakeTicket {
       Rules.checkWorkspace(workspace);
     }
@@ -500,7 +580,7 @@ public sealed interface Request {
               ifVersion,
               size,
               spec.meter(),
-              spec.period(),
+              spec.hasOptions() ? spec.period() + " " + spec.per() : spec.period(),
               spec.timeZone(),
               spec.anchorMs());
       return new PutLimit(workspace, name, spec, size, ifVersion, id, replace, newKey);

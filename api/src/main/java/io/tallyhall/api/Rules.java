@@ -76,7 +76,7 @@ public final class Rules {
     String text = utf8.length == 0 ? "" : new String(utf8, StandardCharsets.UTF_8);
     check(
         text.indexOf(0xfffd) < 0 || Arrays.equals(text.getBytes(StandardCharsets.UTF_8), utf8),
-        "workspace, key and owner must be valid UTF-8");
+        "workspace, key, subject, member and owner must be valid UTF-8");
     return text;
   }
 

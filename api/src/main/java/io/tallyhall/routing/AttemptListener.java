@@ -1,6 +1,8 @@
 package io.tallyhall.routing;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
 
 /** Hears how one attempt ends. */
 public interface AttemptListener {
@@ -13,4 +15,7 @@ public interface AttemptListener {
 
   /** At most once: its time ran out or the node fell silent. The answer is still to come. */
   default void overdue() {}
+
+  /** The attempt goes on in that form at another range, which will answer it. */
+  default void sentOn(Request request, Position position) {}
 }

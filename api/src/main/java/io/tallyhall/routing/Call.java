@@ -23,7 +23,7 @@ final class Call {
     long turnedAway;
   }
 
-  final Position position;
+  Position position;
   final long deadlineNanos;
 
   /** An extension's is replaced once, when it {@link #hasReadTime}. */

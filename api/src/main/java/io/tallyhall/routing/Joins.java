@@ -43,7 +43,7 @@ final class Joins {
           ? null
           : new Answer.Allowed(a.decidedAtMs(), a.hold(), true);
     } else if (answer instanceof Answer.Denied a) {
-      return new Answer.Denied(a.decidedAtMs(), a.limit(), a.resetsAtMs(), true);
+      return a.asReplay();
     } else if (answer instanceof Answer.Committed a) {
       return new Answer.Committed(a.amounts(), a.shortfall(), true, a.decidedAtMs());
     } else if (answer instanceof Answer.Closed a) {

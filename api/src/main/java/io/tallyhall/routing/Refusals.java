@@ -76,6 +76,7 @@ final class Refusals {
         || request instanceof Request.ListLimits
         || request instanceof Request.FindGrants
         || request instanceof Request.ListHolds
+        || request instanceof Request.SubjectRead
         || request instanceof Request.ReadAllotments
         || request instanceof Request.ListWorkspaces
         || request instanceof Request.FindRoutes;

@@ -121,7 +121,7 @@ public final class Resender {
     call.attemptBegan();
     CallAttempt attempt = new CallAttempt(call, from, remainingMs);
     if (call.request instanceof Request.LimitChange change && change.ticket() == 0) {
-      Request take = new Request.TakeTicket(change.workspace());
+      Request take = change.ticketRequest();
       route(take, call, remainingMs, new TicketWait(call, change, scheduler, attempt));
     } else if (call.request instanceof Request.Decide extend
         && extend.op() == Op.EXTEND
@@ -199,6 +199,13 @@ public final class Resender {
       call.answered(answer);
       awaitTheOthersIfRejected();
       goOnAfter(answer);
+    }
+
+    /** Resends then go straight there, and wait at that range's gate. */
+    @Override
+    public void sentOn(Request request, Position position) {
+      call.request = request;
+      call.position = position;
     }
 
     @Override

@@ -442,6 +442,13 @@ public final class Router {
   }
 
   private void finish(Attempt attempt, Answer answer) {
+    if (answer instanceof Answer.Onward onward
+        && attempt.request instanceof Request.Decide call
+        && call.offset() == 0) {
+      sendOn(attempt, call.sentOn(onward));
+      attempt.takeJoined().forEach(joined -> finish(joined, onward));
+      return;
+    }
     if (!attempt.direct) {
       inFlight--;
     }
@@ -456,6 +463,20 @@ public final class Router {
       } else {
         finish(joined.get(i), shared);
       }
+    }
+  }
+
+  /** An attempt that was given up for overdue has been replaced, and goes no further. */
+  private void sendOn(Attempt attempt, Request.Decide onward) {
+    inFlight--;
+    long timeoutMs = attempt.overdue ? 0 : remainingMs(attempt);
+    attempt.overdue = true;
+    Position position = onward.position();
+    attempt.listener.sentOn(onward, position);
+    if (timeoutMs > 0) {
+      attempt(onward, position, timeoutMs, attempt.listener, attempt.mayBeRelayed);
+    } else {
+      attempt.listener.answered(NEVER_SENT);
     }
   }
 

@@ -4,10 +4,12 @@ import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Party;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.api.bytes.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /** The calls about a key, and checks. Tags below 16 are for their {@link Op}. */
@@ -23,6 +25,9 @@ final class DecisionCodec implements FeatureCodec {
   private static final int ASK_TIME = 31;
   private static final int EXTEND_FROM = 32;
 
+  /** Comes before a call's tag, and says that options follow its fields. */
+  static final int WITH_OPTIONS = 33;
+
   // The tags of answers.
   private static final int ALLOWED = 0;
   private static final int DENIED = 1;
@@ -33,28 +38,51 @@ final class DecisionCodec implements FeatureCodec {
   private static final int FOUND = 6;
   private static final int REPORTED = 22;
   private static final int TIME = 24;
+  private static final int DENIED_TO_PARTY = 26;
+  private static final int FOUND_WITH_PARTY = 50;
+  private static final int ONWARD = 51;
 
   @Override
   public boolean write(Request request, ByteWriter out) {
-    if (request instanceof Request.Decide r && r.fromMs() != 0) {
-      r.write(out.u8(EXTEND_FROM));
-      out.varint(r.fromMs());
-    } else if (request instanceof Request.Decide r) {
-      r.write(out.u8(r.asksTime() ? ASK_TIME : r.op().ordinal()));
-    } else {
+    if (!(request instanceof Request.Decide r)) {
       return false;
+    } else if (r.hasOptions()) {
+      writeFields(r, out.u8(WITH_OPTIONS));
+      r.writeOptions(out);
+    } else {
+      writeFields(r, out);
     }
     return true;
   }
 
+  private static void writeFields(Request.Decide r, ByteWriter out) {
+    if (r.fromMs() != 0) {
+      r.write(out.u8(EXTEND_FROM));
+      out.varint(r.fromMs());
+    } else {
+      r.write(out.u8(r.asksTime() ? ASK_TIME : r.op().ordinal()));
+    }
+  }
+
   @Override
   public @Nullable Request readRequest(int tag, ByteReader in) {
+    if (tag != WITH_OPTIONS) {
+      return readFields(tag, in);
+    }
+    Request.Decide call = readFields(in.u8(), in);
+    if (call == null) {
+      throw new MalformedException("only a decision call has options");
+    }
+    return call.readOptions(in);
+  }
+
+  private static Request.@Nullable Decide readFields(int tag, ByteReader in) {
     if (tag < OPS.length) {
       return Request.Decide.read(OPS[tag], in);
     }
     return switch (tag) {
       case EXTEND_WITH_ID -> {
-        Request extend = Request.Decide.read(Op.EXTEND, in);
+        Request.Decide extend = Request.Decide.read(Op.EXTEND, in);
         in.skip(Long.BYTES);
         yield extend;
       }
@@ -71,8 +99,13 @@ final class DecisionCodec implements FeatureCodec {
       Fields.writeOptional(a.hold(), out, DecisionCodec::writeHold);
       out.bool(a.replayed());
     } else if (answer instanceof Answer.Denied a) {
-      out.u8(DENIED).varint(a.decidedAtMs()).string(a.limit());
+      boolean namesParty = a.subject() != null || a.member() != null;
+      out.u8(namesParty ? DENIED_TO_PARTY : DENIED).varint(a.decidedAtMs()).string(a.limit());
       out.varint(a.resetsAtMs()).bool(a.replayed());
+      if (namesParty) {
+        Fields.writeOptional(a.subject(), out, Fields::writeString);
+        Fields.writeOptional(a.member(), out, Fields::writeString);
+      }
     } else if (answer instanceof Answer.Committed a) {
       a.amounts().write(out.u8(COMMITTED));
       a.shortfall().write(out);
@@ -91,11 +124,23 @@ final class DecisionCodec implements FeatureCodec {
       out.u8(CONFLICT).string(a.message());
       Fields.writeOptional(a.hold(), out, (state, to) -> to.u8(state.ordinal()));
     } else if (answer instanceof Answer.Found a) {
-      a.amounts().write(out.u8(FOUND).u8(a.decision().ordinal()));
+      boolean namesParty = !a.party().isNone() && version > Hello.OLDEST_VERSION;
+      a.amounts().write(out.u8(namesParty ? FOUND_WITH_PARTY : FOUND).u8(a.decision().ordinal()));
       Fields.writeOptional(a.hold(), out.varint(a.decidedAtMs()), DecisionCodec::writeHold);
       a.committed().write(out);
       a.shortfall().write(out);
       Fields.writeOptional(a.limit(), out, Fields::writeString);
+      if (namesParty) {
+        a.party().write(out);
+      }
+    } else if (answer instanceof Answer.Onward a && version > Hello.OLDEST_VERSION) {
+      out.u8(ONWARD).varint(a.offset());
+    } else if (answer instanceof Answer.Onward) {
+      AnswerCodec.write(
+          new Answer.Refused(
+              Status.INVALID, "key: it has a subject, which takes a client of 0.6.0 or later"),
+          version,
+          out);
     } else if (answer instanceof Answer.Time a) {
       out.u8(TIME).varint(a.timeMs());
     } else {
@@ -108,7 +153,12 @@ final class DecisionCodec implements FeatureCodec {
   public @Nullable Answer readAnswer(int tag, ByteReader in) {
     return switch (tag) {
       case ALLOWED -> new Answer.Allowed(in.varint(), readHold(in), in.bool());
-      case DENIED -> new Answer.Denied(in.varint(), in.string(), in.varint(), in.bool());
+      case DENIED -> readDenied(in);
+      case DENIED_TO_PARTY ->
+          readDenied(in)
+              .naming(
+                  Fields.readOptional(in, ByteReader::string),
+                  Fields.readOptional(in, ByteReader::string));
       case COMMITTED ->
           new Answer.Committed(
               Amounts.read(in),
@@ -124,18 +174,27 @@ final class DecisionCodec implements FeatureCodec {
               Fields.readOptional(in, ByteReader::varint));
       case EXTENDED -> new Answer.Extended(in.varint());
       case CONFLICT -> new Answer.Conflict(in.string(), in.bool() ? in.oneOf(HOLD_STATES) : null);
-      case FOUND ->
-          new Answer.Found(
-              in.oneOf(STATUSES),
-              Amounts.read(in),
-              in.varint(),
-              readHold(in),
-              Amounts.read(in),
-              Amounts.read(in),
-              Fields.readOptional(in, ByteReader::string));
+      case FOUND -> readFound(in);
+      case FOUND_WITH_PARTY -> readFound(in).by(Party.read(in));
+      case ONWARD -> new Answer.Onward(in.varint());
       case TIME -> new Answer.Time(in.varint());
       default -> null;
     };
+  }
+
+  private static Answer.Denied readDenied(ByteReader in) {
+    return new Answer.Denied(in.varint(), in.string(), in.varint(), in.bool());
+  }
+
+  private static Answer.Found readFound(ByteReader in) {
+    return new Answer.Found(
+        in.oneOf(STATUSES),
+        Amounts.read(in),
+        in.varint(),
+        readHold(in),
+        Amounts.read(in),
+        Amounts.read(in),
+        Fields.readOptional(in, ByteReader::string));
   }
 
   static @Nullable Op opOf(int tag) {

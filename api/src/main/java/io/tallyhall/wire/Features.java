@@ -4,7 +4,11 @@ package io.tallyhall.wire;
 final class Features {
   /** The commonest first. */
   static final FeatureCodec[] CODECS = {
-    new DecisionCodec(), new RoutingCodec(), new LimitCodec(), new ListingCodec()
+    new DecisionCodec(),
+    new RoutingCodec(),
+    new LimitCodec(),
+    new ListingCodec(),
+    new SubjectCodec()
   };
 
   private Features() {}

@@ -22,6 +22,9 @@ final class LimitCodec implements FeatureCodec {
   private static final int READ_USAGE_BY_KIND = 26;
   private static final int TAKE_TICKET = 28;
 
+  /** As a put, but a node of 0.5.0 refuses it as unknown, not as malformed. */
+  private static final int PUT_WITH_OPTIONS = 38;
+
   // The tags of answers.
   private static final int GRANTED = 9;
   private static final int USAGE = 10;
@@ -41,7 +44,11 @@ final class LimitCodec implements FeatureCodec {
       Fields.writeOptional(
           r.ended(), out, byKind ? UsageWindow::writeWithKinds : UsageWindow::write);
     } else if (request instanceof Request.PutLimit r) {
-      r.spec().write(out.u8(PUT_LIMIT).string(r.workspace()).string(r.name()));
+      r.spec()
+          .write(
+              out.u8(r.spec().hasOptions() ? PUT_WITH_OPTIONS : PUT_LIMIT)
+                  .string(r.workspace())
+                  .string(r.name()));
       Fields.writeOptional(r.ifVersion(), out.varint(r.size()), Fields::writeNumber);
       out.fixed64(r.changeId());
       writeTicket(r, out.bool(r.replace()).string(r.key()));
@@ -50,7 +57,7 @@ final class LimitCodec implements FeatureCodec {
       Fields.writeOptional(r.ifVersion(), out, Fields::writeNumber);
       out.fixed64(r.changeId());
       writeTicket(r, out.string(r.key()));
-    } else if (request instanceof Request.TakeTicket r) {
+    } else if (request instanceof Request.TakeTicket r && r.party().isNone()) {
       out.u8(TAKE_TICKET).string(r.workspace());
     } else if (request instanceof Request.ListLimits r) {
       out.u8(LIST_LIMITS).string(r.workspace());
@@ -74,7 +81,7 @@ final class LimitCodec implements FeatureCodec {
               in.bool(),
               Fields.readOptional(
                   in, tag == READ_USAGE ? UsageWindow::read : UsageWindow::readWithKinds));
-      case PUT_LIMIT ->
+      case PUT_LIMIT, PUT_WITH_OPTIONS ->
           new Request.PutLimit(
               Fields.readText(in),
               in.string(),
@@ -114,9 +121,9 @@ final class LimitCodec implements FeatureCodec {
     } else if (answer instanceof Answer.Usage a) {
       out.u8(USAGE).list(a.limits(), LimitCodec::writeUsage);
     } else if (answer instanceof Answer.Limit a) {
-      writeLimit(a, out.u8(LIMIT));
+      writeLimit(a, version, out.u8(LIMIT));
     } else if (answer instanceof Answer.Limits a) {
-      out.u8(LIMITS).list(a.limits(), LimitCodec::writeLimit);
+      out.u8(LIMITS).list(a.limits(), (limit, to) -> writeLimit(limit, version, to));
     } else if (answer instanceof Answer.Ticket a) {
       out.u8(TICKET).fixed64(a.number());
     } else if (answer instanceof Answer.Grants a) {
@@ -151,8 +158,9 @@ final class LimitCodec implements FeatureCodec {
     return in.remaining() < Long.BYTES ? 0 : in.fixed64();
   }
 
-  private static void writeLimit(Answer.Limit limit, ByteWriter out) {
-    limit.spec().write(out.string(limit.name()));
+  private static void writeLimit(Answer.Limit limit, int version, ByteWriter out) {
+    LimitSpec spec = version > Hello.OLDEST_VERSION ? limit.spec() : limit.spec().withoutOptions();
+    spec.write(out.string(limit.name()));
     out.varint(limit.size()).varint(limit.version());
   }
 

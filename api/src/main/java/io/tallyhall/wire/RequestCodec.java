@@ -42,7 +42,8 @@ public final class RequestCodec {
 
   /** Reads only the tag. If it is a decision's, the workspace comes next. */
   public static @Nullable Op readOp(ByteReader in) {
-    return DecisionCodec.opOf(in.u8());
+    int tag = in.u8();
+    return DecisionCodec.opOf(tag == DecisionCodec.WITH_OPTIONS ? in.u8() : tag);
   }
 
   /** Bytes left over would be a field that this version does not know, and must not ignore. */

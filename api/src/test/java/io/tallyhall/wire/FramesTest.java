@@ -10,11 +10,16 @@ import io.tallyhall.api.FlowControl;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.ListSubjects;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.ReadSubject;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Route;
 import io.tallyhall.api.Rules;
+import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.UsageWindow;
 import io.tallyhall.api.bytes.ByteReader;
@@ -47,6 +52,7 @@ class FramesTest {
   private static final Position POSITION = Position.of("wö", "k");
   private static final Route ROUTE = new Route(9, Bounds.ALL, 2, 3, "a:1", List.of("a:1", "b:2"));
   private static final Answer.HoldView HOLD = new Answer.HoldView(HoldState.EXPIRED, 77);
+  private static final Party PARTY = Party.of("sö", "m");
   private static final Answer.Limit LIMIT = new Answer.Limit("monthly", SPEC, 5, 6);
 
   /** In the order of protocol.txt, as are the answers. */
@@ -83,7 +89,14 @@ class FramesTest {
           Request.Decide.report("w", "k", AMOUNTS, 500).growingTo(Amounts.of("tokens", 8)),
           Request.Decide.finalReport("w", "k", AMOUNTS).firstSentAt(99),
           Request.Decide.extend("w", "k", 1).askingTime(),
-          Request.Decide.extend("w", "k", 1).countingFrom(9));
+          Request.Decide.extend("w", "k", 1).countingFrom(9),
+          Request.Decide.charge("w", "k", AMOUNTS).by(PARTY),
+          Request.Decide.release("w", "k").sentOn(new Answer.Onward(9)),
+          new Request.PutLimit("w", "each", SPEC.withPer(Per.MEMBER), 5, null, 8),
+          new ReadSubject("w", PARTY, 9L),
+          new ListSubjects("wö", POSITION, 10),
+          new SetOverride("w", PARTY, "each", 5L, 8).withTicket(9),
+          new Request.TakeTicket("w", PARTY));
 
   private static final List<Answer> ANSWERS =
       List.of(
@@ -113,7 +126,15 @@ class FramesTest {
           new Answer.Reported(AMOUNTS, HOLD, null, 5L),
           new Answer.Reported(AMOUNTS, HOLD, true, null),
           new Answer.Refused(Status.NO_LIMIT, "none", "tokens"),
-          new Answer.Time(9));
+          new Answer.Time(9),
+          new Answer.Onward(9),
+          new Answer.Denied(1, "each", 2, false).of(PARTY, Per.MEMBER),
+          new Answer.Found(Status.ALLOWED, AMOUNTS, 3, HOLD, Amounts.NONE).by(PARTY),
+          new Answer.Subjects(
+              List.of(
+                  new Answer.Subject(
+                      "s", List.of(new LimitUsage("a", "b", 1, 2, 3, 4, 5, 6, false)))),
+              null));
 
   /** Requests, and answers to the invalid ones, by id. */
   private static final class Received extends TreeMap<Long, Object>

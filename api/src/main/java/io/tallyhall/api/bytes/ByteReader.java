@@ -108,6 +108,13 @@ public final class ByteReader {
     return hash;
   }
 
+  /** Reads a byte if it has that value, and otherwise reads nothing. */
+  public boolean skipIfNext(int value) {
+    boolean same = at < end && (buffer[at] & 0xff) == value;
+    at += same ? 1 : 0;
+    return same;
+  }
+
   /** Reads exactly those bytes if they come next, and otherwise reads nothing. */
   public boolean skipIfNext(byte[] bytes) {
     boolean same =

@@ -32,6 +32,11 @@ public final class Claims implements LedgerPart<Claims> {
       new TreeMap<>();
 
   private final Set<Position> claimedKeys = new HashSet<>();
+  private final PartyClaims ofParties = new PartyClaims();
+
+  public PartyClaims ofParties() {
+    return ofParties;
+  }
 
   public boolean anyPending() {
     return !claimedKeys.isEmpty();
@@ -73,6 +78,7 @@ public final class Claims implements LedgerPart<Claims> {
   void add(Account account, PendingClaim claim) {
     pending.computeIfAbsent(account.slot(), _ -> new NumberedQueue<>()).add(claim);
     claimedKeys.add(claim.position());
+    ofParties.add(account, claim);
   }
 
   void removeOldest(Account account, int count) {
@@ -148,7 +154,12 @@ public final class Claims implements LedgerPart<Claims> {
     } else {
       NumberedQueue<PendingClaim> queue = NumberedQueue.read(in, PendingClaim::read);
       pending.put(slot, queue);
-      queue.from(0).forEach(claim -> claimedKeys.add(claim.position()));
+      for (PendingClaim claim : queue.from(0)) {
+        claimedKeys.add(claim.position());
+        if (claim.details() != null) {
+          ofParties.add(image.accountAt(slot), claim);
+        }
+      }
     }
   }
 }

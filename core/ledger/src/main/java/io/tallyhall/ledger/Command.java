@@ -46,6 +46,8 @@ public sealed interface Command {
 
     Cost cost();
 
+    @Nullable Details details();
+
     default Use use() {
       if (this instanceof Admit admit) {
         return admit.ttlMs == 0 ? Use.CHARGE : Use.HOLD;
@@ -59,11 +61,23 @@ public sealed interface Command {
    * owner}.
    */
   record Admit(
-      Position position, int rank, Cost cost, long ttlMs, byte[] key, String owner, Proof proof)
+      Position position,
+      int rank,
+      Cost cost,
+      long ttlMs,
+      byte[] key,
+      String owner,
+      Proof proof,
+      @Nullable Details details)
       implements OnNewKey {
+    public Admit(
+        Position position, int rank, Cost cost, long ttlMs, byte[] key, String owner, Proof proof) {
+      this(position, rank, cost, ttlMs, key, owner, proof, null);
+    }
+
     @Override
     public Admit with(Proof newProof) {
-      return new Admit(position, rank, cost, ttlMs, key, owner, newProof);
+      return new Admit(position, rank, cost, ttlMs, key, owner, newProof, details);
     }
   }
 
@@ -73,11 +87,21 @@ public sealed interface Command {
    * @param link null for a record; else the work was reported after the key's hold had ended
    */
   record RecordWork(
-      Position position, int rank, Cost cost, Proof proof, EndedHold.@Nullable Link link)
+      Position position,
+      int rank,
+      Cost cost,
+      Proof proof,
+      EndedHold.@Nullable Link link,
+      @Nullable Details details)
       implements OnNewKey {
+    public RecordWork(
+        Position position, int rank, Cost cost, Proof proof, EndedHold.@Nullable Link link) {
+      this(position, rank, cost, proof, link, null);
+    }
+
     @Override
     public RecordWork with(Proof newProof) {
-      return new RecordWork(position, rank, cost, newProof, link);
+      return new RecordWork(position, rank, cost, newProof, link, details);
     }
 
     /** A key's first report is stored even if it adds nothing, and then meets no limit. */
@@ -139,6 +163,9 @@ public sealed interface Command {
 
   /** Closes an unseen key, because its original may still be on its way. */
   record Close(Position position) implements OnKey {}
+
+  /** Keeps the rows of subjects and the bindings of their keys. */
+  sealed interface OfSubjects extends Command permits SubjectCommand {}
 
   /** Brings the range to format 3, under which overage is a debt. A repeat changes nothing. */
   record Upgrade() implements Command {}

@@ -14,6 +14,7 @@ public final class CommandCodec {
       case Command.OnKey onKey -> KeyCommandCodec.write(onKey, out);
       case Command.OnLimits onLimits -> LimitCommandCodec.write(onLimits, out);
       case Command.OfEscrow ofEscrow -> EscrowCommandCodec.write(ofEscrow, out);
+      case SubjectCommand ofSubjects -> SubjectCommandCodec.write(ofSubjects, out);
       case Command.Restore restore ->
           restore.write(start(Tag.RESTORE, restore.bounds().first(), out));
       case Command.Upgrade _ -> start(Tag.UPGRADE, Position.MIN, out);
@@ -32,6 +33,7 @@ public final class CommandCodec {
       case PUT, VERSION_1_PUT, DELETE, VERSION_1_DELETE, GRANT, OPEN, ADOPT, SETTLE ->
           LimitCommandCodec.read(tag, at, in);
       case ROUND, JUDGE, COPY, OWE, GIVE, RECEIVE -> EscrowCommandCodec.read(tag, at, in);
+      case BIND, UNPIN, TIDY, OVERRIDE -> SubjectCommandCodec.read(tag, at, in);
       case RESTORE -> Command.Restore.read(in);
       case UPGRADE -> new Command.Upgrade();
       default -> throw new MalformedException("a claim lies within a claim");

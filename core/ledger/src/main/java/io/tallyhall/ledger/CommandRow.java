@@ -26,6 +26,7 @@ final class CommandRow {
   String owner = "";
   boolean keptOpen;
   Proof proof = Proof.NONE;
+  @Nullable Details details;
   private @Nullable Cost cost;
   private EndedHold.@Nullable Link link;
 
@@ -39,6 +40,11 @@ final class CommandRow {
     Tag first = Tag.read(in);
     grounds = first == Tag.MAY_CLAIM ? DenialGrounds.read(in) : null;
     tag = first == Tag.MAY_CLAIM ? Tag.read(in) : first;
+    details = null;
+    if (tag == Tag.DETAILS) {
+      details = Details.read(in);
+      tag = Tag.read(in);
+    }
     position = Position.read(in);
     other = null;
     switch (tag) {
@@ -105,11 +111,11 @@ final class CommandRow {
   /** Without the leave to become a claim. */
   Command.OnKey onKey() {
     return switch (tag) {
-      case CHARGE -> new Command.Admit(position, rank, cost(), 0, NO_KEY, "", proof);
+      case CHARGE -> new Command.Admit(position, rank, cost(), 0, NO_KEY, "", proof, details);
       case RESERVE, OWNED_RESERVE ->
-          new Command.Admit(position, rank, cost(), ttlMs, key, owner, proof);
-      case RECORD -> new Command.RecordWork(position, rank, cost(), proof, null);
-      case ADD_WORK -> new Command.RecordWork(position, rank, cost(), proof, link);
+          new Command.Admit(position, rank, cost(), ttlMs, key, owner, proof, details);
+      case RECORD -> new Command.RecordWork(position, rank, cost(), proof, null, details);
+      case ADD_WORK -> new Command.RecordWork(position, rank, cost(), proof, link, details);
       case COMMIT, VERSION_1_COMMIT, FINAL_REPORT ->
           new Command.Commit(position, cost(), keptOpen, proof, commitForm());
       case REPORT -> new Command.Report(position, cost(), ttlMs);

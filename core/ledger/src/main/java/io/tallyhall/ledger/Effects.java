@@ -78,14 +78,14 @@ final class Effects {
   }
 
   /** Brings the key to that state. A record's retention begins at {@code endedAtMs}. */
-  <T extends KeyState> T become(Position key, T state, long endedAtMs) {
+  <T extends KeyState> T become(Position key, @Nullable Details details, T state, long endedAtMs) {
     switch (state) {
       case Hold hold -> holds.put(hold);
       case KeyRecord record -> {
         if (record instanceof KeyRecord.HoldEnd) {
           holds.remove(key);
         }
-        (ledger.isUpgraded() ? record : record.asFormat2()).write(endedAtMs, payload);
+        (ledger.isUpgraded() ? record : record.asFormat2()).write(endedAtMs, details, payload);
         store(record.positionFor(key), endedAtMs);
       }
     }
@@ -93,14 +93,15 @@ final class Effects {
   }
 
   /** As {@link #become}, for the commonest record, with no object made. */
-  void becomeCharged(Position key, Cost cost) {
-    RecordCodec.writeCharge(cost, payload);
+  void becomeCharged(Position key, @Nullable Details details, Cost cost) {
+    RecordCodec.writeCharge(cost, RecordCodec.writeDetails(details, payload));
     store(key, ledger.timeMs());
   }
 
   /** Likewise, for a hold with no report that covers its commit. */
   void becomeCommitted(HoldTerms hold, Cost asked) {
     holds.remove(hold.position());
+    RecordCodec.writeDetails(hold.details(), payload);
     RecordCodec.writeWholeCommit(hold, asked, ledger.timeMs(), payload);
     store(hold.position(), ledger.timeMs());
   }

@@ -21,7 +21,12 @@ public record Fit(Cost charged, int passedLimit) {
 
   /** What that granted verdict leaves of the work. */
   static Fit of(Cost work, Needs needs, Verdict verdict, LimitSet limitSet) {
-    Fit fit = of(work);
+    return of(work).after(work, needs, verdict, limitSet);
+  }
+
+  /** What a further verdict on the same work leaves of this. */
+  Fit after(Cost work, Needs needs, Verdict verdict, LimitSet limitSet) {
+    Fit fit = this;
     for (int i = 0; i < verdict.overages().size(); i++) {
       Limit limit = limitSet.limit(needs.limit(i));
       fit = fit.within(limit, work.on(limit.meter()) - verdict.overage(i));

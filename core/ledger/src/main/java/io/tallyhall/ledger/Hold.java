@@ -34,15 +34,17 @@ public record Hold(
     List<Period> periods,
     long decidedAtMs,
     long expiresAtMs,
-    @Nullable Progress progress)
+    @Nullable Progress progress,
+    @Nullable Details details)
     implements KeyState {
   /** No hold has 0 limits, so that count says that flags and their fields come first. */
   private static final int FLAGS_FOLLOW = 0;
 
   private static final int HAS_PROGRESS = 1;
+  private static final int HAS_DETAILS = 2;
 
   public HoldTerms terms() {
-    return new HoldTerms(position, rank, cost, limits, decidedAtMs, expiresAtMs, progress);
+    return new HoldTerms(position, rank, cost, limits, decidedAtMs, expiresAtMs, progress, details);
   }
 
   /** Never an earlier expiry, or one beyond the longest life. */
@@ -67,7 +69,17 @@ public record Hold(
 
   private Hold with(Cost newCost, long untilMs, @Nullable Progress newProgress) {
     return new Hold(
-        position, rank, key, owner, newCost, limits, periods, decidedAtMs, untilMs, newProgress);
+        position,
+        rank,
+        key,
+        owner,
+        newCost,
+        limits,
+        periods,
+        decidedAtMs,
+        untilMs,
+        newProgress,
+        details);
   }
 
   /** Whether it names only limits and meters of that set, and agrees with itself. */
@@ -82,21 +94,41 @@ public record Hold(
   /** In another cluster, which may rank its account otherwise. */
   Hold ranked(int newRank) {
     return new Hold(
-        position, newRank, key, owner, cost, limits, periods, decidedAtMs, expiresAtMs, progress);
+        position,
+        newRank,
+        key,
+        owner,
+        cost,
+        limits,
+        periods,
+        decidedAtMs,
+        expiresAtMs,
+        progress,
+        details);
   }
 
   /** Adds what version 1 did not write. */
   Hold with(List<Period> newPeriods, String newOwner) {
     return new Hold(
-        position, rank, key, newOwner, cost, limits, newPeriods, decidedAtMs, expiresAtMs, null);
+        position,
+        rank,
+        key,
+        newOwner,
+        cost,
+        limits,
+        newPeriods,
+        decidedAtMs,
+        expiresAtMs,
+        null,
+        null);
   }
 
   void write(ByteWriter out) {
     position.write(out);
     out.varint(rank).bytes(key);
     cost.write(out);
-    if (progress != null) {
-      progress.write(out.varint(FLAGS_FOLLOW).varint(HAS_PROGRESS));
+    if (progress != null || details != null) {
+      writeFlagged(out);
     }
     out.varint(limits.length);
     for (int limit : limits) {
@@ -107,6 +139,17 @@ public record Hold(
       out.varint(decidedAtMs - period.startMs()).varint(period.endMs() - decidedAtMs);
     }
     out.string(owner);
+  }
+
+  private void writeFlagged(ByteWriter out) {
+    out.varint(FLAGS_FOLLOW)
+        .varint((progress == null ? 0 : HAS_PROGRESS) | (details == null ? 0 : HAS_DETAILS));
+    if (progress != null) {
+      progress.write(out);
+    }
+    if (details != null) {
+      details.write(out);
+    }
   }
 
   static Hold read(ByteReader in) {
@@ -147,22 +190,26 @@ public record Hold(
         List.of(periods),
         decidedAtMs,
         terms.expiresAtMs(),
-        terms.progress());
+        terms.progress(),
+        terms.details());
   }
 
   private static HoldTerms readAfterKey(Position position, int rank, ByteReader in) {
     Cost cost = Cost.read(in);
     int count = in.count();
     Progress progress = null;
+    Details details = null;
     if (count == FLAGS_FOLLOW) {
-      if (in.varint() != HAS_PROGRESS) {
+      long flags = in.varint();
+      if (flags <= 0 || flags > (HAS_PROGRESS | HAS_DETAILS)) {
         throw new MalformedException("a hold has flags that are unknown to this release");
       }
-      progress = Progress.read(in);
+      progress = (flags & HAS_PROGRESS) == 0 ? null : Progress.read(in);
+      details = (flags & HAS_DETAILS) == 0 ? null : Details.read(in);
       count = in.count();
     }
     int[] limits = readLimits(count, in);
-    return new HoldTerms(position, rank, cost, limits, in.varint(), in.varint(), progress);
+    return new HoldTerms(position, rank, cost, limits, in.varint(), in.varint(), progress, details);
   }
 
   private static int[] readLimits(int count, ByteReader in) {

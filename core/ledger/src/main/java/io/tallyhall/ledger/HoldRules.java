@@ -55,7 +55,7 @@ final class HoldRules {
 
   private Outcome commitInTime(HoldTerms hold, CommandRow commit, long timeMs) {
     Outcome outcome = commit(hold, commit.cost(), commit.commitForm(), commit.proof, timeMs);
-    if (outcome == Outcome.Plain.SHORT && ledger.allowsForOutages()) {
+    if (mustWait(outcome) && ledger.allowsForOutages()) {
       if (hold.isReportedBy(commit.commitForm())) {
         become(whole(hold).reporting(commit.cost()));
       }
@@ -74,7 +74,7 @@ final class HoldRules {
     }
     Cost totals = hold.progress().totals();
     Outcome outcome = commit(hold, totals, Command.Commit.Form.PLAIN, Proof.WITHHELD, timeMs);
-    if (outcome == Outcome.Plain.SHORT) {
+    if (mustWait(outcome)) {
       keepCommit(hold, totals, timeMs);
       return Outcome.Plain.CLAIMED;
     }
@@ -82,6 +82,10 @@ final class HoldRules {
     return outcome == Outcome.Plain.AS_ASKED
         ? hold.committed(totals, Command.Commit.Form.PLAIN)
         : outcome;
+  }
+
+  private static boolean mustWait(Outcome outcome) {
+    return outcome == Outcome.Plain.SHORT || outcome == Outcome.Plain.UNSETTLED;
   }
 
   private void keepCommit(HoldTerms hold, Cost asked, long timeMs) {
@@ -103,7 +107,8 @@ final class HoldRules {
       effects.becomeCommitted(hold, work);
       return Outcome.Plain.AS_ASKED;
     }
-    KeyRecord record = effects.become(hold.position(), hold.committed(asked, form), timeMs);
+    KeyRecord record =
+        effects.become(hold.position(), hold.details(), hold.committed(asked, form), timeMs);
     return work.equals(asked) ? Outcome.Plain.AS_ASKED : record;
   }
 
@@ -118,13 +123,17 @@ final class HoldRules {
       work = fittedAsVersion1(account, hold, work, ledger.forWork(account, proof));
     }
     Ask ask = hold.askToEnd(work);
-    Verdict verdict = ledger.judgeAlone(account, ask, proof);
-    if (verdict.kind() == Verdict.Kind.AGAIN) {
+    PartyBudgets own = budgetsOf(account, hold);
+    Verdict verdict = own.judge(ask, ledger.judgeAlone(account, ask, proof), hold.position());
+    if (verdict == null) {
+      return Outcome.Plain.UNSETTLED;
+    } else if (verdict.kind() == Verdict.Kind.AGAIN) {
       return Outcome.Plain.SHORT;
     }
     effects.countAlone(account, ask, verdict);
     Fit fit = Fit.of(work, ask, verdict, account.limitSet());
-    return effects.become(hold.position(), wanted.with(fit), ledger.timeMs());
+    own.count(ask, fit.charged());
+    return effects.become(hold.position(), hold.details(), wanted.with(fit), ledger.timeMs());
   }
 
   /** Version 1 cut a commit down to the least room that was known on each meter. */
@@ -145,7 +154,7 @@ final class HoldRules {
       return Outcome.Plain.SHORT;
     }
     countCoveredEnd(account, hold, null);
-    KeyRecord record = effects.become(hold.position(), hold.unused(state), timeMs);
+    KeyRecord record = effects.become(hold.position(), hold.details(), hold.unused(state), timeMs);
     return state == HoldState.RELEASED ? Outcome.Plain.AS_ASKED : record;
   }
 
@@ -157,11 +166,15 @@ final class HoldRules {
       return Outcome.Plain.NOT_GROWN;
     }
     Ask ask = hold.askToGrow(size);
-    Verdict verdict = ledger.judgeAlone(account, ask, proof);
-    if (verdict.kind() != Verdict.Kind.GRANTED) {
+    PartyBudgets own = budgetsOf(account, hold);
+    Verdict verdict = own.judge(ask, ledger.judgeAlone(account, ask, proof), hold.position());
+    if (verdict == null) {
+      return Outcome.Plain.UNSETTLED;
+    } else if (verdict.kind() != Verdict.Kind.GRANTED) {
       return verdict.kind() == Verdict.Kind.AGAIN ? Outcome.Plain.SHORT : Outcome.Plain.NOT_GROWN;
     }
     effects.countAlone(account, ask, verdict);
+    own.count(ask, null);
     return become(whole(hold).grownTo(size));
   }
 
@@ -174,6 +187,13 @@ final class HoldRules {
         hold.cost(),
         work,
         Verdict.GRANTED);
+    if (hold.details() != null) {
+      budgetsOf(account, hold).count(hold.askToEnd(work), work);
+    }
+  }
+
+  private PartyBudgets budgetsOf(Account account, HoldTerms hold) {
+    return new PartyBudgets(ledger, account, Details.partyOf(hold.details()));
   }
 
   private Account withPeriodsOf(HoldTerms hold) {
@@ -192,6 +212,6 @@ final class HoldRules {
   }
 
   private Hold become(Hold hold) {
-    return effects.become(hold.position(), hold, ledger.timeMs());
+    return effects.become(hold.position(), hold.details(), hold, ledger.timeMs());
   }
 }

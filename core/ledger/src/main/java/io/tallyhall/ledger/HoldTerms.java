@@ -19,7 +19,8 @@ public record HoldTerms(
     int[] limits,
     long decidedAtMs,
     long expiresAtMs,
-    @Nullable Progress progress) {
+    @Nullable Progress progress,
+    @Nullable Details details) {
   /** What its reserve asked for. */
   public Cost reserved() {
     return progress == null ? cost : progress.reserved();

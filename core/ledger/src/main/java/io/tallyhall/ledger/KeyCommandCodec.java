@@ -6,6 +6,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.limits.Cost;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the commands about one key. {@link CommandRow} reads them, with no object made. */
 public final class KeyCommandCodec {
@@ -15,6 +16,7 @@ public final class KeyCommandCodec {
     switch (command) {
       case Command.Admit admit -> writeAdmit(admit, out);
       case Command.RecordWork work -> {
+        writeDetails(work.details(), out);
         Tag tag = work.link() == null ? Tag.RECORD : Tag.ADD_WORK;
         work.cost().write(start(tag, work.position(), out).varint(work.rank()));
         work.proof().write(out);
@@ -45,6 +47,7 @@ public final class KeyCommandCodec {
 
   /** A charge leaves out the key and the owner. */
   public static void writeAdmit(Command.Admit admit, ByteWriter out) {
+    writeDetails(admit.details(), out);
     Tag tag = tagOf(admit.ttlMs(), admit.owner());
     admit.cost().write(start(tag, admit.position(), out).varint(admit.rank()));
     if (tag != Tag.CHARGE) {
@@ -69,6 +72,12 @@ public final class KeyCommandCodec {
 
   public static void writeRelease(Position position, ByteWriter out) {
     start(Tag.RELEASE, position, out);
+  }
+
+  private static void writeDetails(@Nullable Details details, ByteWriter out) {
+    if (details != null) {
+      details.write(out.u8(Tag.DETAILS.code));
+    }
   }
 
   private static Tag tagOf(long ttlMs, String owner) {

@@ -31,6 +31,13 @@ public sealed interface KeyRecord extends KeyState {
   /** A finish-only resend or a release came before any original. */
   record Voided(long decidedAtMs) implements KeyRecord {}
 
+  /**
+   * At a key's own position: the key is a subject's, and is decided with that subject's counters.
+   *
+   * @param decidedAtMs when its retention begins
+   */
+  record Bound(long decidedAtMs, long offset) implements KeyRecord {}
+
   /** How a hold ended. */
   sealed interface HoldEnd extends KeyRecord {
     long expiresAtMs();
@@ -130,6 +137,11 @@ public sealed interface KeyRecord extends KeyState {
     RecordCodec.write(this, endedAtMs, out);
   }
 
+  default void write(long endedAtMs, @Nullable Details details, ByteWriter out) {
+    write(endedAtMs, RecordCodec.writeDetails(details, out));
+  }
+
+  /** It passes over any {@link Details}. */
   static KeyRecord read(long storedAtMs, ByteReader in) {
     return RecordCodec.read(storedAtMs, in);
   }

@@ -1,6 +1,7 @@
 package io.tallyhall.ledger;
 
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
@@ -29,13 +30,17 @@ public final class LedgerImage {
     HOLD,
     PENDING_CLAIMS,
     VERDICTS,
-    WAITING_COMMIT;
+    WAITING_COMMIT,
+    SUBJECT,
+    PINNED_BINDING;
 
     private LedgerPart<?> partOf(Ledger ledger) {
       return switch (this) {
         case ACCOUNT -> ledger.accounts();
         case HOLD, WAITING_COMMIT -> ledger.holds();
         case PENDING_CLAIMS, VERDICTS -> ledger.claims();
+        case SUBJECT -> ledger.subjects();
+        case PINNED_BINDING -> ledger.pinnedBindings();
       };
     }
   }
@@ -139,6 +144,19 @@ public final class LedgerImage {
       return version1 == null
           ? Account.read(this, into.timeMs())
           : version1.readAccount(this, into.records(), into.timeMs());
+    }
+
+    /** Accounts come first in an image. */
+    Account accountAt(Position slot) {
+      Account account = into.accounts().at(slot, (int) slot.keyLow());
+      if (account == null) {
+        throw new MalformedException("an item of an image has no account");
+      }
+      return account;
+    }
+
+    long timeMs() {
+      return into.timeMs();
     }
 
     Hold hold() {

@@ -95,7 +95,7 @@ final class LimitChanges {
       return conflict;
     } else if (replaced != null && !put.replace()) {
       return new Answer.Conflict(
-          "a PUT changes only the size; to change the meter, period, time_zone or anchor, add \"replace\": true",
+          "a PUT changes only the size; to change the meter, period, per, time_zone or anchor, add \"replace\": true",
           null);
     } else if (live != null && replaced == null && live.size() == put.size() && !resumesCut(live)) {
       return live.view();
@@ -156,6 +156,9 @@ final class LimitChanges {
     Limit live = account.limitSet().live(grant.name());
     if (live == null) {
       return noSuchLimit(grant.name());
+    } else if (live.spec().hasOptions()) {
+      return invalid(
+          "name: a limit that is per subject or member takes no grants; override its size instead");
     } else if (!account.hasPeriod(live.id(), nowMs)) {
       return null;
     }
@@ -193,7 +196,7 @@ final class LimitChanges {
         : new Answer.Conflict("if_version is " + wanted + ", but the version is " + version, null);
   }
 
-  private static Answer noSuchLimit(String name) {
+  static Answer noSuchLimit(String name) {
     return new Answer.Refused(Status.NOT_FOUND, "the workspace has no limit named " + name);
   }
 

@@ -15,12 +15,14 @@ public sealed interface Outcome
     MOVED,
     /** The hold ended after the command was proposed. */
     HOLD_GONE,
-    /** A limit was deleted after the command was proposed. */
+    /** A limit was deleted after the command was proposed, or one was put that needs a subject. */
     NO_LIMIT,
     /** The entry's time lies in a period that has not been opened here. */
     NO_PERIOD,
     /** The key has a claim or a commit that waits to be judged. */
     CLAIMED,
+    /** Its subject's room depends on claims that are pending, or on holds that are overdue. */
+    UNSETTLED,
     /** There is no room for a hold to grow. */
     NOT_GROWN,
     /**

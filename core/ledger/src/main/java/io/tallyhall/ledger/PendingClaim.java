@@ -17,14 +17,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param wanted the key's state if all of the claim is granted
  */
-public record PendingClaim(Position position, Claim claim, KeyState wanted) implements Outcome {
+public record PendingClaim(
+    Position position, Claim claim, KeyState wanted, @Nullable Details details) implements Outcome {
   static PendingClaim of(Account account, Command.OnNewKey command, long timeMs) {
     Cost cost = command.cost();
     Ask ask = Ask.of(account, command.use(), cost, timeMs);
     Position position = command.position();
     if (!(command instanceof Command.Admit admit)) {
       return new PendingClaim(
-          position, ask.toClaim(account, 0), ((Command.RecordWork) command).record(timeMs));
+          position,
+          ask.toClaim(account, 0),
+          ((Command.RecordWork) command).record(timeMs),
+          command.details());
     }
     long expiresAtMs = admit.ttlMs() == 0 ? 0 : timeMs + admit.ttlMs();
     Claim claim = ask.toClaim(account, expiresAtMs);
@@ -43,14 +47,17 @@ public record PendingClaim(Position position, Claim claim, KeyState wanted) impl
                 claim.lines().stream().map(Claim.Line::period).toList(),
                 timeMs,
                 expiresAtMs,
-                null));
+                null,
+                admit.details()),
+        admit.details());
   }
 
   static PendingClaim ofGrowth(Account account, Hold hold, Cost size) {
     return new PendingClaim(
         hold.position(),
         hold.terms().askToGrow(size).toClaim(account, hold.expiresAtMs()),
-        hold.grownTo(size));
+        hold.grownTo(size),
+        hold.details());
   }
 
   /** For a command that ends the hold, or finds it expired. */
@@ -61,7 +68,8 @@ public record PendingClaim(Position position, Claim claim, KeyState wanted) impl
             ? hold.committed(commit.asked(), commit.form())
             : hold.unused(due ? HoldState.EXPIRED : HoldState.RELEASED);
     Cost asked = wanted instanceof KeyRecord.Committed committed ? committed.asked() : null;
-    return new PendingClaim(hold.position(), hold.askToEnd(asked).toClaim(account, 0), wanted);
+    return new PendingClaim(
+        hold.position(), hold.askToEnd(asked).toClaim(account, 0), wanted, hold.details());
   }
 
   /** The key's state once that verdict is copied, or null if it stays as it was. */
@@ -82,9 +90,16 @@ public record PendingClaim(Position position, Claim claim, KeyState wanted) impl
     };
   }
 
+  /** With the shortfall that its subject's and member's limits leave. */
+  PendingClaim limitedBy(Verdict ofParty, LimitSet limitSet) {
+    return ofParty.overages().isEmpty()
+        ? this
+        : new PendingClaim(position, claim, withShortfall(ofParty, limitSet), details);
+  }
+
   private KeyState withShortfall(Verdict verdict, LimitSet limitSet) {
     KeyRecord.Work reported = (KeyRecord.Work) wanted;
-    return reported.with(Fit.of(reported.asked(), claim, verdict, limitSet));
+    return reported.with(reported.fit().after(reported.asked(), claim, verdict, limitSet));
   }
 
   void write(ByteWriter out) {
@@ -92,16 +107,18 @@ public record PendingClaim(Position position, Claim claim, KeyState wanted) impl
     claim.write(out);
     switch (wanted) {
       case Hold hold -> hold.write(out);
-      case KeyRecord record -> record.write(claim.timeMs(), out);
+      case KeyRecord record -> record.write(claim.timeMs(), details, out);
     }
   }
 
   static PendingClaim read(ByteReader in) {
     Position position = Position.read(in);
     Claim claim = Claim.read(in);
-    return new PendingClaim(
-        position,
-        claim,
-        claim.isReservation() ? Hold.read(in) : KeyRecord.read(claim.timeMs(), in));
+    if (claim.isReservation()) {
+      Hold hold = Hold.read(in);
+      return new PendingClaim(position, claim, hold, hold.details());
+    }
+    Details details = Details.ofRecord(in);
+    return new PendingClaim(position, claim, KeyRecord.read(claim.timeMs(), in), details);
   }
 }

@@ -16,6 +16,7 @@ import io.tallyhall.ledger.KeyRecord.Work;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.LimitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link KeyRecord} as the store keeps it: any prefixes, its kind, and its fields. The store has
@@ -44,6 +45,10 @@ final class RecordCodec {
 
   private static final int REPORTED = 14;
   private static final int ADDITION = 15;
+  private static final int BOUND = 17;
+
+  /** A prefix with the key's {@link Details}, before any other. */
+  private static final int DETAILS = 18;
 
   /** The flags of a {@link #REPORTED} commit. */
   private static final int GROWN = 1;
@@ -68,6 +73,7 @@ final class RecordCodec {
         out.varint(denied.limit()).varint(denied.resetsAtMs() - endedAtMs);
       }
       case Voided _ -> out.u8(VOIDED);
+      case KeyRecord.Bound bound -> out.u8(BOUND).varint(bound.offset());
       case Unused unused -> {
         out.u8(unused.state() == HoldState.RELEASED ? RELEASED : EXPIRED);
         writeHold(endedAtMs, decidedAtMs, unused.expiresAtMs(), unused.cost(), out);
@@ -83,6 +89,18 @@ final class RecordCodec {
         out.varint(made.limitSetVersion());
       }
     }
+  }
+
+  /** Must come before the rest of the record. */
+  static ByteWriter writeDetails(@Nullable Details details, ByteWriter out) {
+    if (details != null) {
+      details.write(true, out.u8(DETAILS));
+    }
+    return out;
+  }
+
+  static @Nullable Details readDetails(ByteReader in) {
+    return in.skipIfNext(DETAILS) ? Details.read(true, in) : null;
   }
 
   static void writeCharge(Cost cost, ByteWriter out) {
@@ -132,6 +150,7 @@ final class RecordCodec {
   }
 
   static KeyRecord read(long storedAtMs, ByteReader in) {
+    readDetails(in);
     int kind = in.u8();
     long endedAtMs = storedAtMs;
     if (kind == LATE) {
@@ -156,6 +175,7 @@ final class RecordCodec {
       case CHARGE_DENIED, RESERVE_DENIED ->
           readDenial(endedAtMs, kind == RESERVE_DENIED, in).resettingAt(endedAtMs + in.varint());
       case VOIDED -> new Voided(endedAtMs);
+      case BOUND -> new KeyRecord.Bound(endedAtMs, in.varint());
       case RELEASED, EXPIRED -> {
         long decidedAtMs = endedAtMs - in.varint();
         yield new Unused(

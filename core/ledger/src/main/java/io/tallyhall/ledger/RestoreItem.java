@@ -12,6 +12,7 @@ import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One piece of state that a restore loads. Loading it again changes nothing. */
 public sealed interface RestoreItem {
@@ -85,7 +86,18 @@ public sealed interface RestoreItem {
     }
   }
 
-  record OfRecord(Position position, long endedAtMs, KeyRecord record) implements RestoreItem {
+  record OfRecord(Position position, long endedAtMs, KeyRecord record, @Nullable Details details)
+      implements RestoreItem {
+    public OfRecord(Position position, long endedAtMs, KeyRecord record) {
+      this(position, endedAtMs, record, null);
+    }
+
+    /** From its bytes in the store. */
+    public static OfRecord of(Position position, long endedAtMs, ByteReader payload) {
+      Details details = Details.ofRecord(payload);
+      return new OfRecord(position, endedAtMs, KeyRecord.read(endedAtMs, payload), details);
+    }
+
     public OfRecord {
       require(endedAtMs >= 0);
     }
@@ -128,7 +140,7 @@ public sealed interface RestoreItem {
       case OfHold item -> item.hold.write(out.u8(Kind.HOLD.ordinal()).string(item.workspace));
       case OfRecord item -> {
         item.position.write(out.u8(Kind.RECORD.ordinal()));
-        item.record.write(item.endedAtMs, out.varint(item.endedAtMs));
+        item.record.write(item.endedAtMs, item.details, out.varint(item.endedAtMs));
       }
       case OfLostKeys item -> item.keys.write(out.u8(Kind.LOST_KEYS.ordinal()));
     }
@@ -150,13 +162,9 @@ public sealed interface RestoreItem {
           new OfDebt(
               Position.read(in), in.string(), in.upTo(LimitSet.MAX_LIMITS_EVER), Period.read(in));
       case HOLD -> new OfHold(in.string(), Hold.read(in));
-      case RECORD -> readRecord(Position.read(in), in.varint(), in);
+      case RECORD -> OfRecord.of(Position.read(in), in.varint(), in);
       case LOST_KEYS -> new OfLostKeys(LostKeys.read(in));
     };
-  }
-
-  private static OfRecord readRecord(Position position, long endedAtMs, ByteReader in) {
-    return new OfRecord(position, endedAtMs, KeyRecord.read(endedAtMs, in));
   }
 
   private static boolean isAmount(long value) {

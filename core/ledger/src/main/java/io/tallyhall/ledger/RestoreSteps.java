@@ -72,7 +72,9 @@ final class RestoreSteps {
           ledger.setRestoreState(ledger.restoreState().with(lost.keys()));
       case RestoreItem.OfRecord record -> {
         if (record.endedAtMs() <= ledger.timeMs() && isReadable(record)) {
-          ledger.records().put(record.position(), record.endedAtMs(), record.record());
+          ledger
+              .records()
+              .put(record.position(), record.endedAtMs(), record.record(), record.details());
         }
       }
       default -> ledger.parts().forEach(part -> part.restore(item, ledger));
@@ -93,7 +95,7 @@ final class RestoreSteps {
       case KeyRecord.Charged charged -> limitSet.hasMetersOf(charged.cost());
       case KeyRecord.Denied denied ->
           limitSet.hasMetersOf(denied.cost()) && denied.limit() < limitSet.limits().size();
-      case KeyRecord.Voided _ -> true;
+      case KeyRecord.Voided _, KeyRecord.Bound _ -> true;
       case KeyRecord.Unused unused -> limitSet.hasMetersOf(unused.cost());
       case KeyRecord.Work reported ->
           limitSet.hasMetersOf(reported.asked())

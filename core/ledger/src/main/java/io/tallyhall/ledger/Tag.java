@@ -38,7 +38,13 @@ enum Tag {
   FINAL_REPORT(30),
   GROW(31),
   ADD_WORK(32),
-  EXTEND_UNTIL(33);
+  EXTEND_UNTIL(33),
+  /** A prefix to a command on a new key. */
+  DETAILS(34),
+  BIND(35),
+  UNPIN(36),
+  TIDY(37),
+  OVERRIDE(38);
 
   private static final @Nullable Tag[] BY_CODE = new Tag[256];
 

@@ -42,7 +42,7 @@ class HoldsTest {
 
     assertThat(holds.terms(KEY))
         .usingRecursiveComparison()
-        .isEqualTo(new HoldTerms(KEY, 1, hold.cost(), hold.limits(), 50, EXPIRY_MS, null));
+        .isEqualTo(new HoldTerms(KEY, 1, hold.cost(), hold.limits(), 50, EXPIRY_MS, null, null));
     assertThat(holds.get(KEY)).usingRecursiveComparison().isEqualTo(hold);
     assertThat(holds.terms(NEIGHBOUR)).isNull();
   }
@@ -60,6 +60,7 @@ class HoldsTest {
         periods,
         50,
         expiresAtMs,
+        null,
         null);
   }
 }

@@ -93,6 +93,6 @@ final class NodeContext extends TurnScheduler {
 
   @Override
   public void redispatch(RangeAttempt attempt) {
-    soon(() -> service.dispatch(attempt, false));
+    soon(() -> service.dispatch(attempt.anew(), false));
   }
 }

@@ -120,6 +120,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   final List<Range> ranges = new ArrayList<>();
   final List<SentMessage> mail = new ArrayList<>();
   final List<Runnable> diskReads = new ArrayList<>();
+  final ArrayDeque<Runnable> hops = new ArrayDeque<>();
   final RangeService service;
   Predicate<SentMessage> delivers = _ -> true;
   Function<Position, @Nullable Route> routes = _ -> null;
@@ -211,9 +212,25 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   /** Starts an attempt; the list gets its answer. */
   List<Answer> send(Request request) {
     List<Answer> answers = new ArrayList<>();
-    service.attempt(RangeAttempt.of(request, request.position(), Long.MAX_VALUE, answers::add));
+    start(request, answers);
     service.flush();
     return answers;
+  }
+
+  /** As a router does, it sends a request on where it is told to. */
+  private void start(Request request, List<Answer> answers) {
+    service.attempt(
+        RangeAttempt.of(
+            request,
+            request.position(),
+            Long.MAX_VALUE,
+            answer -> {
+              if (answer instanceof Answer.Onward onward) {
+                hops.add(() -> start(((Request.Decide) request).sentOn(onward), answers));
+              } else {
+                answers.add(answer);
+              }
+            }));
   }
 
   Answer ask(Request request) {
@@ -255,6 +272,9 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
 
   /** Commits one entry of each range and delivers the mail; false if there was none. */
   boolean step() {
+    while (!hops.isEmpty()) {
+      hops.remove().run();
+    }
     service.flush();
     boolean moved = !mail.isEmpty();
     for (Range range : List.copyOf(ranges)) {
@@ -266,7 +286,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
     List<SentMessage> due = List.copyOf(mail);
     mail.clear();
     due.stream().filter(delivers).forEach(this::deliver);
-    return moved;
+    return moved || !hops.isEmpty();
   }
 
   void deliver(SentMessage message) {

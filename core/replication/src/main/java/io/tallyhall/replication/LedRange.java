@@ -30,6 +30,11 @@ public interface LedRange {
   /** A workspace boundary that about halves the accounts, if they take more heap than that. */
   Optional<Position> accountsMidpoint(long aboveBytes);
 
+  /** Likewise for the rows of subjects, and perhaps within a workspace. */
+  default Optional<Position> subjectsMidpoint(long aboveBytes) {
+    return Optional.empty();
+  }
+
   /** Whether it has put a split off for claims that should be finished within milliseconds. */
   boolean isDrainingForSplit();
 

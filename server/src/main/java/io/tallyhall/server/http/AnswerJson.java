@@ -36,6 +36,7 @@ final class AnswerJson {
         instant("decided_at", denied.decidedAtMs());
         json.writeStringField("limit", denied.limit());
         instant("resets_at", denied.resetsAtMs());
+        party(denied.subject(), denied.member());
         replayed(denied.replayed());
       }
       case Answer.Committed committed -> {
@@ -73,6 +74,7 @@ final class AnswerJson {
         amountsIfAny("committed", found.committed());
         amountsIfAny("shortfall", found.shortfall());
         amounts("billed", found.billed());
+        party(found.party().subject(), found.party().member());
         if (found.limit() != null) {
           json.writeStringField("limit", found.limit());
         }
@@ -119,6 +121,10 @@ final class AnswerJson {
         objects("holds", page.holds(), this::openHold);
         cursor(page.next());
       }
+      case Answer.Subjects page -> {
+        objects("subjects", page.subjects(), this::subject);
+        cursor(page.next());
+      }
       case Answer.Workspaces page -> {
         json.writeFieldName("workspaces");
         json.writeArray(page.names().toArray(String[]::new), 0, page.names().size());
@@ -128,7 +134,7 @@ final class AnswerJson {
         objects("allotments", page.shares(), share -> share(page.range(), share));
         cursor(page.next());
       }
-      case Answer.Routes _, Answer.Ticket _, Answer.Time _ ->
+      case Answer.Routes _, Answer.Ticket _, Answer.Time _, Answer.Onward _ ->
           throw new IllegalArgumentException(ok + " is not served over HTTP");
     }
   }
@@ -152,6 +158,20 @@ final class AnswerJson {
     }
   }
 
+  private void subject(Answer.Subject subject) throws IOException {
+    json.writeStringField("subject", subject.name());
+    objects("usage", subject.usage(), this::usage);
+  }
+
+  private void party(@Nullable String subject, @Nullable String member) throws IOException {
+    if (subject != null) {
+      json.writeStringField("subject", subject);
+    }
+    if (member != null) {
+      json.writeStringField("member", member);
+    }
+  }
+
   private void limit(Answer.Limit limit) throws IOException {
     LimitSpec spec = limit.spec();
     json.writeStringField("name", limit.name());
@@ -161,6 +181,9 @@ final class AnswerJson {
     json.writeStringField("time_zone", spec.timeZone());
     if (spec.anchorMs() != null) {
       instant("anchor", spec.anchorMs());
+    }
+    if (!spec.isPooled()) {
+      json.writeStringField("per", spec.per().toString());
     }
     json.writeNumberField("version", limit.version());
   }

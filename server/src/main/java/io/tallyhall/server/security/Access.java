@@ -3,6 +3,7 @@ package io.tallyhall.server.security;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.Status;
 import java.util.Collections;
 import java.util.List;
@@ -49,6 +50,8 @@ public sealed interface Access {
                 decide.op() == Op.CHECK || decide.op() == Op.LOOKUP ? DECIDE_OR_READ : DECIDE,
                 decide.workspace());
         case Request.ReadUsage read -> refuse(ANY, read.workspace());
+        case Request.SubjectRead read -> refuse(READ_OR_BILLING, read.workspace());
+        case SetOverride override -> refuse(BILLING, override.workspace());
         case Request.ListLimits list -> refuse(READ_OR_BILLING, list.workspace());
         case Request.PutLimit put -> refuse(BILLING, put.workspace());
         case Request.DeleteLimit delete -> refuse(BILLING, delete.workspace());

@@ -14,7 +14,13 @@ public interface LimitKind {
   /** From {@link #shortfall}: too little is free here, but there may be more elsewhere. */
   long UNKNOWN = -2;
 
+  /** For the budget that the workspace's ranges share. */
   static LimitKind of(LimitSpec spec) {
+    return spec.isPooled() ? ofOneCounter(spec) : UnpooledLimit.KIND;
+  }
+
+  /** For the counter of the workspace, of a subject or of a member. */
+  static LimitKind ofOneCounter(LimitSpec spec) {
     return switch (spec.period()) {
       case MINUTE, HOUR, DAY, WEEK, MONTH, YEAR, LIFETIME -> HardLimit.KIND;
     };

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Party;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
@@ -26,6 +28,8 @@ public record PastChange(long id, Answer answer) {
     if (request instanceof Request.Grant grant) {
       // No limit's name begins with a plus.
       return atHome(request, "+" + grant.name() + " " + grant.key());
+    } else if (request instanceof SetOverride override) {
+      return override.changeId() == 0 ? null : withSubject(override);
     }
     return request instanceof Request.LimitChange change && !change.key().isEmpty()
         ? atHome(request, change.name() + " " + change.key())
@@ -37,7 +41,9 @@ public record PastChange(long id, Answer answer) {
    * zone in UTC, so the same body had another id than it has now.
    */
   public static List<Position> version1Positions(Request.OnWorkspace request) {
-    if (!(request instanceof Request.LimitChange change) || change.key().isEmpty()) {
+    if (!(request instanceof Request.LimitChange change)
+        || change.key().isEmpty()
+        || change instanceof SetOverride) {
       return List.of();
     }
     Position byId = requireNonNull(positionById(change));
@@ -49,6 +55,7 @@ public record PastChange(long id, Answer answer) {
   private static boolean mayHaveZoneOfAnchor(Request.PutLimit put) {
     String zone = put.spec().timeZone();
     return !put.replace()
+        && !put.spec().hasOptions()
         && put.spec().anchorMs() != null
         && (zone.startsWith("+") || zone.startsWith("-"));
   }
@@ -91,6 +98,15 @@ public record PastChange(long id, Answer answer) {
   private static Position atHome(Request.OnWorkspace request, String text) {
     Position hash = Position.of(request.workspace(), text);
     return new Position(hash.workspace(), 0, hash.keyLow());
+  }
+
+  /** Beside the party's row. No name or key has a line break. */
+  private static Position withSubject(SetOverride override) {
+    Party party = override.party();
+    String id = override.key().isEmpty() ? "\n" + override.changeId() : override.key();
+    Position hash = Position.of(override.workspace(), override.name() + "\n" + id);
+    Position row = party.rowAt(hash.workspace(), 0, party.level());
+    return new Position(row.workspace(), row.keyHigh(), row.keyLow() ^ hash.keyLow());
   }
 
   public void write(ByteWriter out) {

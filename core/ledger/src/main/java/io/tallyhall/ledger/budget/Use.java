@@ -18,4 +18,8 @@ public enum Use {
   public boolean holds() {
     return this == HOLD || this == GROW;
   }
+
+  public boolean isOnHold() {
+    return this == GROW || this == END_HOLD;
+  }
 }

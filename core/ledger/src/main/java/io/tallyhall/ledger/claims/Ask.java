@@ -43,6 +43,16 @@ public record Ask(Use use, int[] limits, long timeMs, @Nullable Cost held, @Null
     return account.periods(limits[line]).find(timeMs);
   }
 
+  @Override
+  public long held(Account account, int line) {
+    return account.limitSet().amountOn(limits[line], held);
+  }
+
+  @Override
+  public long asked(Account account, int line) {
+    return account.limitSet().amountOn(limits[line], asked);
+  }
+
   /** Its periods must be stored. For {@code expiresAtMs}, see {@link Claim}. */
   public Claim toClaim(Account account, long expiresAtMs) {
     LimitSet limitSet = account.limitSet();

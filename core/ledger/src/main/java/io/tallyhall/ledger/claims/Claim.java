@@ -75,6 +75,16 @@ public record Claim(Kind kind, long timeMs, long expiresAtMs, List<Line> lines) 
     return account.kind(line.limit).need(use(), line.held, line.asked);
   }
 
+  @Override
+  public long held(Account account, int line) {
+    return lines.get(line).held;
+  }
+
+  @Override
+  public long asked(Account account, int line) {
+    return lines.get(line).asked;
+  }
+
   public boolean isReservation() {
     return expiresAtMs != 0;
   }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id its index in the {@link LimitSet}, which never changes
  * @param meter its meter's index in the limit set
+ * @param sizes null unless each subject or member has a counter
  */
 public record Limit(
     int id,
@@ -21,14 +22,20 @@ public record Limit(
     long size,
     long version,
     boolean live,
-    Pauses pauses) {
+    Pauses pauses,
+    @Nullable Sizes sizes) {
   private static final int LIVE = 1;
   private static final int HAS_PAUSES = 2;
 
   /** One that is live, and has never been deleted. */
   public static Limit first(
       int id, String name, int meter, LimitSpec spec, long createdAtMs, long size, long version) {
-    return new Limit(id, name, meter, spec, createdAtMs, size, version, true, Pauses.NONE);
+    Sizes sizes = spec.isPooled() ? null : Sizes.of(lineage(id, version), size);
+    return new Limit(id, name, meter, spec, createdAtMs, size, version, true, Pauses.NONE, sizes);
+  }
+
+  private static long lineage(int id, long version) {
+    return version * LimitSet.MAX_LIMITS_EVER + id;
   }
 
   /** The one period of a lifetime limit; null for every other kind. */
@@ -77,13 +84,30 @@ public record Limit(
   }
 
   public Limit changed(long newSize, boolean nowLive, long newVersion) {
-    return new Limit(id, name, meter, spec, createdAtMs, newSize, newVersion, nowLive, pauses);
+    Sizes next = sizes == null ? null : sizes.resized(newSize, 0);
+    if (next != null && nowLive && !live) {
+      next = next.ofLineage(lineage(id, newVersion));
+    }
+    return new Limit(
+        id, name, meter, spec, createdAtMs, newSize, newVersion, nowLive, pauses, next);
+  }
+
+  Limit with(Sizes newSizes) {
+    return new Limit(id, name, meter, spec, createdAtMs, size, version, live, pauses, newSizes);
+  }
+
+  /** Whether it was deleted at that instant for the other, which differs only in its calendar. */
+  boolean gaveWayTo(Limit other, long nowMs) {
+    return id != other.id
+        && pauses.isOngoing()
+        && pauses.spans().getLast().startMs() == nowMs
+        && other.spec.equals(spec.withCalendar(other.spec.timeZone(), other.spec.anchorMs()));
   }
 
   /** Notes that it was deleted, or put again, at that instant. Only format 3 can store this. */
   public Limit switchedAt(long nowMs) {
     Pauses next = live ? pauses.ended(createdAtMs, nowMs) : pauses.begun(nowMs);
-    return new Limit(id, name, meter, spec, createdAtMs, size, version, live, next);
+    return new Limit(id, name, meter, spec, createdAtMs, size, version, live, next, sizes);
   }
 
   public Answer.Limit view() {
@@ -98,6 +122,9 @@ public record Limit(
     if (!pauses.isEmpty()) {
       pauses.write(out);
     }
+    if (sizes != null) {
+      sizes.write(out);
+    }
   }
 
   public static Limit read(ByteReader in) {
@@ -111,6 +138,15 @@ public record Limit(
     int flags = in.u8();
     Pauses pauses = (flags & HAS_PAUSES) == 0 ? Pauses.NONE : Pauses.read(in);
     return new Limit(
-        id, name, meter, spec, createdAtMs, size, version, (flags & LIVE) != 0, pauses);
+        id,
+        name,
+        meter,
+        spec,
+        createdAtMs,
+        size,
+        version,
+        (flags & LIVE) != 0,
+        pauses,
+        spec.isPooled() ? null : Sizes.read(in));
   }
 }

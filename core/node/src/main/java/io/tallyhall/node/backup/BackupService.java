@@ -291,7 +291,8 @@ public final class BackupService {
     Command.Restore command = Command.Restore.read(new ByteReader(encoded));
     boolean tooLarge = encoded.length > MAX_COMMAND_BYTES;
     for (RestoreItem item : command.items()) {
-      if (item instanceof RestoreItem.OfRecord(_, long endedAtMs, KeyRecord.LimitChange change)) {
+      if (item
+          instanceof RestoreItem.OfRecord(_, long endedAtMs, KeyRecord.LimitChange change, _)) {
         ByteWriter payload = new ByteWriter();
         change.write(endedAtMs, payload);
         tooLarge |= payload.size() > KeyRecords.MAX_PAYLOAD_BYTES;

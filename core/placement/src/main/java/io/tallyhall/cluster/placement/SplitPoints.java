@@ -33,7 +33,7 @@ public final class SplitPoints {
     return all;
   }
 
-  /** The points that cut a slice of one workspace into equal parts. */
+  /** The points that cut a slice of one workspace into equal parts, and divide no subject. */
   static List<Position> evenly(Bounds slice, int ways) {
     long span = slice.last().keyHigh() - slice.first().keyHigh();
     long step = Long.divideUnsigned(span, ways) + 1;
@@ -42,7 +42,9 @@ public final class SplitPoints {
     }
     return IntStream.range(1, ways)
         .mapToObj(
-            i -> new Position(slice.first().workspace(), slice.first().keyHigh() + i * step, 0))
+            i ->
+                new Position(slice.first().workspace(), slice.first().keyHigh() + i * step, 0)
+                    .firstOfSubject())
         .toList();
   }
 

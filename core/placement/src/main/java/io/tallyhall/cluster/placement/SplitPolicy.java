@@ -51,6 +51,9 @@ public final class SplitPolicy {
   /** Keeps a range's accounts small enough to move to another node, and to copy in memory. */
   private static final int RANGES_PER_STATE_BUDGET = 8;
 
+  /** About two million subjects, whose rows a move ships and loads in a second or two. */
+  private static final long MOST_SUBJECT_BYTES = 256 << 20;
+
   /**
    * Every usage read asks every slice, so only a rate that could saturate a node justifies more.
    */
@@ -104,6 +107,8 @@ public final class SplitPolicy {
         } else if (checkSize) {
           long most = site.host().memory().use().budgetBytes() / RANGES_PER_STATE_BUDGET;
           led.accountsMidpoint(most).ifPresent(home -> split(range, List.of(home), "accounts"));
+          led.subjectsMidpoint(Math.min(most, MOST_SUBJECT_BYTES))
+              .ifPresent(row -> split(range, around(row, range.bounds()), "subjects"));
         }
       }
     }
@@ -183,6 +188,12 @@ public final class SplitPolicy {
       ways *= 2;
     }
     return ways;
+  }
+
+  private static List<Position> around(Position row, Bounds bounds) {
+    return bounds.withinOneWorkspace()
+        ? SplitPoints.evenly(bounds, 2)
+        : SplitPoints.spread(row.firstOfWorkspace(), 1);
   }
 
   private List<Position> bySize(Bounds bounds) {

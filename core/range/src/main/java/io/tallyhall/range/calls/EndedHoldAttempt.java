@@ -6,6 +6,7 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Status;
 import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.Details;
 import io.tallyhall.ledger.EndedHold;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.KeyState;
@@ -34,8 +35,14 @@ final class EndedHoldAttempt extends KeyAttempt {
   /** Null unless it waits only for its place in the log. */
   private @Nullable Answer unchanged;
 
-  EndedHoldAttempt(KeyCalls calls, RangeAttempt attempt, KeyRecord.HoldEnd end, long endedAtMs) {
+  EndedHoldAttempt(
+      KeyCalls calls,
+      RangeAttempt attempt,
+      KeyRecord.HoldEnd end,
+      @Nullable Details details,
+      long endedAtMs) {
     super(calls, attempt);
+    this.details = details;
     this.endedAtMs = endedAtMs;
     ended = new EndedHold(end, null);
   }
@@ -75,7 +82,7 @@ final class EndedHoldAttempt extends KeyAttempt {
       add(totals.beyond(ended.billed()).withoutZeros());
       return;
     }
-    Answer answer = Replies.toEnded(request, ended, limitSet(), true);
+    Answer answer = Replies.withDetails(Replies.toEnded(request, ended, limitSet(), true), details);
     if (!reports() && answer instanceof Answer.Committed) {
       // The replay of a plain commit, which any leader may give.
       reply(answer);
@@ -115,7 +122,7 @@ final class EndedHoldAttempt extends KeyAttempt {
     Account account = requireNonNull(known.account);
     var work =
         new Command.RecordWork(
-            attempt.position(), account.rank(), excess, known.proof, ended.nextLink());
+            attempt.position(), account.rank(), excess, known.proof, ended.nextLink(), details);
     String refusal = KeyCalls.refusalToSpend(known, account, excess);
     if (refusal != null) {
       refuse(refusal);

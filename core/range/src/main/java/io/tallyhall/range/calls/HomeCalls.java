@@ -50,8 +50,11 @@ public final class HomeCalls {
           Account account = account(attempt, request);
           if (account == null) {
             return Replies.noLimit(request.amounts().meter(0));
-          } else if (reader.fitsInPool(account, ledger.timeMs())
-              && account.limitSet().uncappedMeter(request.amounts()) == null) {
+          }
+          Answer refusal = Replies.refusalByLimits(request, account.limitSet());
+          if (refusal != null) {
+            return refusal;
+          } else if (reader.fitsInPool(account, ledger.timeMs())) {
             return new Answer.Allowed(ledger.timeMs(), null, false);
           }
           Answer denial = reader.denialOn(grounds, account);

@@ -5,13 +5,17 @@ import static java.util.Objects.requireNonNull;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Party;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
 import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.Details;
 import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.HoldTerms;
 import io.tallyhall.ledger.Holds;
 import io.tallyhall.ledger.KeyCommandCodec;
+import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.LostKeys;
 import io.tallyhall.ledger.RestoreState;
@@ -82,6 +86,9 @@ public final class KeyCalls implements CallRows {
     if (request.op() == Op.REPORT && !term.node().usesFormat6()) {
       term.refusals().busy(attempt, AWAITS_UPGRADE);
       return;
+    } else if (request.hasOptions() && !term.node().usesFormat6()) {
+      term.refusals().busy(attempt, SubjectCalls.AWAITS_UPGRADE);
+      return;
     } else if (request.asksTime()) {
       tellTime(attempt);
       return;
@@ -101,10 +108,13 @@ public final class KeyCalls implements CallRows {
       return;
     }
     KeyRecords.Stored known = attempt.knownRecord();
+    KeyRecord.Bound pinned = ledger.pinnedBindings().get(position);
     if (onlyWaits) {
       new KeyAttempt(this, attempt).awaitCopy();
     } else if (hold != null) {
       onHold(attempt, request, hold);
+    } else if (pinned != null) {
+      new KeyAttempt(this, attempt).follow(pinned);
     } else if (known != null) {
       new KeyAttempt(this, attempt).found(known);
     } else if (records.isAbsent(position, attempt.filesRuledOut())) {
@@ -126,7 +136,7 @@ public final class KeyCalls implements CallRows {
       return null;
     }
     Account account = ledger.accounts().find(attempt.position(), request.workspace());
-    return Replies.to(request, hold, requireNonNull(account).limitSet(), false);
+    return Replies.to(request, hold, hold.details(), requireNonNull(account).limitSet(), false);
   }
 
   public boolean isCommitting(Position position) {
@@ -184,6 +194,10 @@ public final class KeyCalls implements CallRows {
       new KeyAttempt(this, attempt).propose(null);
       return;
     }
+    if ((request.hasOptions() || account.limitSet().hasUnpooled())
+        && !admitsParty(attempt, known, account, cost)) {
+      return;
+    }
     Answer noMemory = request.op() == Op.RESERVE ? admitHold(request, account, cost) : null;
     if (noMemory != null) {
       keys.reply(attempt, noMemory);
@@ -194,13 +208,39 @@ public final class KeyCalls implements CallRows {
       keys.refuse(attempt, refusal);
       return;
     }
-    Command.OnNewKey command = commandFor(attempt.position(), request, account, cost, known.proof);
+    Command.OnNewKey command = commandFor(attempt, request, account, cost, known.proof);
     if (command instanceof Command.Admit admit && paysAlone(account, cost, request.ttlMs())) {
       KeyCommandCodec.writeAdmit(admit, pipeline.nextRow());
       pipeline.submitRow(attempt, null, request.ttlMs());
     } else {
       new KeyAttempt(this, attempt).spend(account, command);
     }
+  }
+
+  /** False if the new key's attempt has been dealt with: refused, or bound to its subject first. */
+  private boolean admitsParty(
+      RangeAttempt attempt, WorkspaceFacts known, Account account, Cost cost) {
+    Request.Decide request = (Request.Decide) attempt.request();
+    Party party = request.party();
+    long offset = party.offsetFrom(attempt.position());
+    if (account.limitSet().limitsOn(cost).length == 0
+        || account.limitSet().needingMoreThan(party, cost) != null) {
+      new KeyAttempt(this, attempt).propose(null);
+    } else if (request.offset() != 0 && (offset != 0 || party.isNone())) {
+      keys.reply(
+          attempt, new Answer.Refused(Status.INVALID, "offset does not lead to the subject"));
+    } else if (!known.hasRoomForRecord) {
+      keys.refuse(attempt, NO_ROOM);
+    } else if (offset != 0) {
+      new BindingAttempt(this, attempt, offset).bind();
+    } else {
+      Answer refusal = SubjectCalls.admit(term, account, party, account.limitSet().limitsOn(cost));
+      if (refusal == null) {
+        return true;
+      }
+      keys.reply(attempt, refusal);
+    }
+    return false;
   }
 
   /** Opens the periods that the cost needs. Null, or the reason to refuse the call as busy. */
@@ -214,17 +254,21 @@ public final class KeyCalls implements CallRows {
   }
 
   private static Command.OnNewKey commandFor(
-      Position position, Request.Decide request, Account account, Cost cost, Proof proof) {
+      RangeAttempt attempt, Request.Decide request, Account account, Cost cost, Proof proof) {
+    Position position = attempt.position();
+    Details details = Details.of(request, attempt.isBesideBinding());
     int rank = account.rank();
     if (request.op() == Op.RECORD) {
-      return new Command.RecordWork(position, rank, cost, proof, null);
+      return new Command.RecordWork(position, rank, cost, proof, null, details);
     }
     byte[] key = request.op() == Op.RESERVE ? request.keyBytes() : NO_KEY;
-    return new Command.Admit(position, rank, cost, request.ttlMs(), key, request.owner(), proof);
+    return new Command.Admit(
+        position, rank, cost, request.ttlMs(), key, request.owner(), proof, details);
   }
 
   private @Nullable Answer admitHold(Request.Decide request, Account account, Cost cost) {
-    int textLength = request.keyBytes().length + request.owner().length();
+    int textLength =
+        request.keyBytes().length + request.owner().length() + request.party().hashedLength();
     int bytes = Holds.heapBytesFor(textLength, account.limitSet().limitsOn(cost).length);
     return term.node().memory().admitHold(term, account, bytes);
   }
@@ -246,12 +290,14 @@ public final class KeyCalls implements CallRows {
       boolean ends = due ? hold.progress() == null : op == Op.RELEASE;
       Account gathered = ends ? ledger.accountIfEndIsClaimed(hold, null) : null;
       if (gathered != null) {
-        new KeyAttempt(this, attempt).claim(gathered, commandFor(position, request), nowMs);
+        new KeyAttempt(this, attempt)
+            .on(hold)
+            .claim(gathered, commandFor(position, request), nowMs);
       } else if (op == Op.RELEASE) {
         KeyCommandCodec.writeRelease(position, pipeline.nextRow());
         pipeline.submitRow(attempt, Replies.RELEASED, 0);
       } else {
-        new KeyAttempt(this, attempt).propose(commandFor(position, request));
+        new KeyAttempt(this, attempt).on(hold).propose(commandFor(position, request));
       }
     }
   }

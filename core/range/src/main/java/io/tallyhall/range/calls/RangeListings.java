@@ -99,6 +99,9 @@ public final class RangeListings {
     }
     List<Answer.Share> shares = new ArrayList<>();
     for (Limit limit : account.limitSet().live()) {
+      if (!limit.spec().isPooled()) {
+        continue;
+      }
       BudgetCounters counters = account.preview(limit.id(), ledger.timeMs()).counters();
       shares.add(
           new Answer.Share(
@@ -111,7 +114,7 @@ public final class RangeListings {
   }
 
   /** The next range's first position, unless this one reaches {@code end}. */
-  private static @Nullable Position after(Ledger ledger, Position end) {
+  static @Nullable Position after(Ledger ledger, Position end) {
     Position last = ledger.bounds().last();
     return last.compareTo(end) < 0 ? last.next() : null;
   }

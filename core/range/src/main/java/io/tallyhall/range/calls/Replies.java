@@ -6,14 +6,18 @@ import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Per;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import io.tallyhall.ledger.Details;
 import io.tallyhall.ledger.EndedHold;
 import io.tallyhall.ledger.Fit;
 import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.KeyState;
 import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +47,22 @@ final class Replies {
    * {@code fresh} says that this very attempt brought the key to that state. A hold's end is taken
    * to have no additions.
    */
-  static Answer to(Request.Decide request, KeyState state, LimitSet limitSet, boolean fresh) {
+  static Answer to(
+      Request.Decide request,
+      KeyState state,
+      @Nullable Details details,
+      LimitSet limitSet,
+      boolean fresh) {
+    Party party = Details.partyOf(details);
+    boolean repeats = !fresh && (request.op().admits() || request.op() == Op.RECORD);
+    if (repeats && !(state instanceof KeyRecord.Voided) && !party.equals(request.party())) {
+      return mismatch("this key was used with " + party);
+    }
+    return withDetails(to(request, state, limitSet, fresh), details);
+  }
+
+  private static Answer to(
+      Request.Decide request, KeyState state, LimitSet limitSet, boolean fresh) {
     Op op = request.op();
     if (state instanceof KeyRecord record && readsAdditions(op) && EndedHold.takesReports(record)) {
       return toEnded(request, new EndedHold((KeyRecord.HoldEnd) record, null), limitSet, !fresh);
@@ -54,6 +73,12 @@ final class Replies {
       case LOOKUP -> found(state, limitSet);
       case CHECK -> throw new AssertionError("a check has no key");
     };
+  }
+
+  static Answer withDetails(Answer answer, @Nullable Details details) {
+    return details != null && answer instanceof Answer.Found found
+        ? found.by(details.party())
+        : answer;
   }
 
   /** Whether the answer depends on the work that was billed after a hold's end. */
@@ -93,6 +118,28 @@ final class Replies {
     return new Answer.Allowed(state.decidedAtMs(), holdOf(state), replayed);
   }
 
+  /**
+   * Null if each meter has a limit, and the request names the subject and member that they need.
+   */
+  static @Nullable Answer refusalByLimits(Request.Decide request, LimitSet limitSet) {
+    String meter = limitSet.uncappedMeter(request.amounts());
+    if (meter != null) {
+      return noLimit(meter);
+    }
+    Limit limit =
+        limitSet.needingMoreThan(
+            request.party(), requireNonNull(limitSet.costOf(request.amounts())));
+    return limit == null
+        ? null
+        : new Answer.Refused(
+            Status.INVALID,
+            "%s is required, since the limit %s is per %s"
+                .formatted(
+                    request.party().isNone() ? Per.SUBJECT : Per.MEMBER,
+                    limit.name(),
+                    limit.spec().per()));
+  }
+
   static Answer noLimit(String meter) {
     return new Answer.Refused(
         Status.NO_LIMIT, "the workspace has no limit on the meter " + meter, meter);
@@ -114,10 +161,11 @@ final class Replies {
     }
     return state instanceof KeyRecord.Denied denied
         ? new Answer.Denied(
-            denied.decidedAtMs(),
-            limitSet.limit(denied.limit()).name(),
-            denied.resetsAtMs(),
-            replayed)
+                denied.decidedAtMs(),
+                limitSet.limit(denied.limit()).name(),
+                denied.resetsAtMs(),
+                replayed)
+            .of(request.party(), limitSet.limit(denied.limit()).spec().per())
         : allowed(state, replayed);
   }
 
@@ -144,7 +192,8 @@ final class Replies {
           release
               ? NOTHING_TO_RELEASE
               : new Answer.Conflict("no hold was granted under this key", null);
-      case KeyRecord.LimitChange _, KeyRecord.Addition _ -> throw new AssertionError(state);
+      case KeyRecord.LimitChange _, KeyRecord.Addition _, KeyRecord.Bound _ ->
+          throw new AssertionError(state);
     };
   }
 
@@ -220,7 +269,8 @@ final class Replies {
       case KeyRecord.Recorded recorded -> recorded.asked();
       case KeyRecord.Denied denied -> denied.cost();
       case KeyRecord.Voided _ -> null;
-      case KeyRecord.LimitChange _, KeyRecord.Addition _ -> throw new AssertionError(state);
+      case KeyRecord.LimitChange _, KeyRecord.Addition _, KeyRecord.Bound _ ->
+          throw new AssertionError(state);
     };
   }
 
@@ -230,7 +280,8 @@ final class Replies {
           null;
       case Hold hold -> new Answer.HoldView(HoldState.OPEN, hold.expiresAtMs());
       case KeyRecord.HoldEnd end -> new Answer.HoldView(end.state(), end.expiresAtMs());
-      case KeyRecord.LimitChange _, KeyRecord.Addition _ -> throw new AssertionError(state);
+      case KeyRecord.LimitChange _, KeyRecord.Addition _, KeyRecord.Bound _ ->
+          throw new AssertionError(state);
     };
   }
 

@@ -125,9 +125,10 @@ final class UsageReader extends CensusWaiter {
   }
 
   private List<Limit> limits(Account account) {
-    return includeDeleted
-        ? account.limitSet().limits().stream().sorted(Comparator.comparing(Limit::name)).toList()
-        : account.limitSet().live();
+    return account.limitSet().limits().stream()
+        .filter(limit -> limit.spec().isPooled() && (includeDeleted || limit.live()))
+        .sorted(Comparator.comparing(Limit::name))
+        .toList();
   }
 
   private static long nextLimit(Account account, Limit limit, Allotment pool, long cap) {

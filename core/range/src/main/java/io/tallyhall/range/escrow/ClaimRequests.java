@@ -187,6 +187,14 @@ final class ClaimRequests {
     }
   }
 
+  private void parkOrRefuse(Waiting request) {
+    if (request.alone || parked.size() < request.mostParked()) {
+      parked.add(request);
+    } else {
+      request.refuse();
+    }
+  }
+
   /** A commit came before its own hold's expiry, so it never waits for that hold to end. */
   private long workSinceMs(Command.@Nullable OnKey command) {
     if (command instanceof Command.Commit commit && commit.keptOpen()) {
@@ -325,6 +333,7 @@ final class ClaimRequests {
         }
         case Outcome.Judged(PendingClaim claim, Verdict verdict) -> judged(claim, verdict);
         case Outcome.Plain.SHORT -> advance(this);
+        case Outcome.Plain.UNSETTLED -> parkOrRefuse(this);
         case Outcome.Plain.MOVED -> end(caller -> caller.applied(outcome));
         default -> claimant.applied(outcome);
       }

@@ -4,6 +4,7 @@ import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -95,6 +96,7 @@ final class DemandEstimate {
 
   private long want(Account account, int limit) {
     long want = wantAfter(account.isHome() ? recent[limit].atHome : recent[limit].elsewhere);
-    return want > 0 && account.limitSet().limit(limit).live() ? want : 0;
+    Limit known = account.limitSet().limit(limit);
+    return known.live() && known.spec().isPooled() ? want : 0;
   }
 }

@@ -56,6 +56,18 @@ public abstract class RangeAttempt {
     };
   }
 
+  /**
+   * Whether it went on from its key's binding within this range, perhaps before that is applied.
+   */
+  public boolean isBesideBinding() {
+    return false;
+  }
+
+  /** The attempt to make if this one must start over. */
+  public RangeAttempt anew() {
+    return this;
+  }
+
   /** A random number that stands for the connection that it came by. */
   public int caller() {
     return 0;

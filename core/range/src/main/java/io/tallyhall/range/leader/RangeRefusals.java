@@ -8,6 +8,8 @@ import io.tallyhall.api.Status;
 public final class RangeRefusals {
   public static final String NO_TIME = "busy: this node and its peers have not agreed on the time";
   public static final String EXPIRING = "busy: expired holds are being released";
+  public static final String INHERITED_CLAIMS =
+      "busy: a new leader is learning the outcome of earlier requests";
 
   private final LeaderContext node;
   private final RetrySchedule schedule = new RetrySchedule();

@@ -51,8 +51,7 @@ final class CallCheck {
             && answer.equals(
                 switch (attempt.answer()) {
                   case Answer.Allowed a -> new Answer.Allowed(a.decidedAtMs(), a.hold(), true);
-                  case Answer.Denied a ->
-                      new Answer.Denied(a.decidedAtMs(), a.limit(), a.resetsAtMs(), true);
+                  case Answer.Denied a -> a.asReplay();
                   case Answer.Committed a ->
                       new Answer.Committed(a.amounts(), a.shortfall(), true, a.decidedAtMs());
                   case null, default -> null;

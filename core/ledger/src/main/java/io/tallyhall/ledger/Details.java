@@ -1,0 +1,72 @@
+package io.tallyhall.ledger;
+
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a key has beyond its amounts. It goes from the first command to the hold, and from there to
+ * the records. A key that has none of it has null. From cluster format 6.
+ *
+ * @param offset leads from the key's own position, where its {@link KeyRecord.Bound} lies, to its
+ *     decision, and back; 0 if they are one
+ * @param besideBinding in a command that was proposed with its binding, before that was applied
+ */
+public record Details(Party party, long offset, boolean besideBinding) {
+  private static final int PARTY = 1;
+  private static final int OFFSET = 2;
+  private static final int BESIDE_BINDING = 4;
+  private static final int ALL_FLAGS = PARTY | OFFSET | BESIDE_BINDING;
+
+  public static @Nullable Details of(Request.Decide request, boolean besideBinding) {
+    return request.hasOptions()
+        ? new Details(request.party(), request.offset(), besideBinding)
+        : null;
+  }
+
+  public static Party partyOf(@Nullable Details details) {
+    return details == null ? Party.NONE : details.party;
+  }
+
+  /** Of a stored record. */
+  public static @Nullable Details ofRecord(ByteReader payload) {
+    return RecordCodec.readDetails(payload);
+  }
+
+  /** In a command or a hold. */
+  void write(ByteWriter out) {
+    write(false, out);
+  }
+
+  static Details read(ByteReader in) {
+    return read(false, in);
+  }
+
+  /** Records are many and seldom read, so they leave out what can be worked out. */
+  void write(boolean inRecord, ByteWriter out) {
+    out.varint(
+        (party.isNone() ? 0 : PARTY)
+            | (offset == 0 ? 0 : OFFSET)
+            | (besideBinding && !inRecord ? BESIDE_BINDING : 0));
+    if (!party.isNone() && inRecord) {
+      party.write(out);
+    } else if (!party.isNone()) {
+      party.writeHashed(out);
+    }
+    if (offset != 0) {
+      out.varint(offset);
+    }
+  }
+
+  static Details read(boolean inRecord, ByteReader in) {
+    int flags = in.upTo(ALL_FLAGS);
+    Party party = Party.NONE;
+    if ((flags & PARTY) != 0) {
+      party = inRecord ? Party.read(in) : Party.readHashed(in);
+    }
+    return new Details(
+        party, (flags & OFFSET) == 0 ? 0 : in.varint(), (flags & BESIDE_BINDING) != 0);
+  }
+}

@@ -1,0 +1,69 @@
+package io.tallyhall.ledger;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.ledger.table.SegmentedTable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bindings of keys whose holds may last long. A binding must be remembered for as long as its
+ * key's decision, so it becomes a record, and its retention begins, only once the hold has ended.
+ */
+public final class PinnedBindings extends TablePart<PinnedBindings> {
+  /** What one adds to {@link #heapBytes}. */
+  public static final int BYTES_EACH = SegmentedTable.heapBytesFor(Position.BYTES + 2 * Long.BYTES);
+
+  PinnedBindings() {
+    this(new SegmentedTable());
+  }
+
+  private PinnedBindings(SegmentedTable table) {
+    super(LedgerImage.Item.PINNED_BINDING, table);
+  }
+
+  public KeyRecord.@Nullable Bound get(Position key) {
+    ByteReader value = table.get(key);
+    if (value == null) {
+      return null;
+    }
+    value.skip(Position.BYTES);
+    return new KeyRecord.Bound(value.varint(), value.varint());
+  }
+
+  /**
+   * Pins the binding until its time, or stores its record if that has come. No pin is shortened.
+   */
+  void bind(Position key, KeyRecord.Bound wanted, Ledger ledger) {
+    KeyRecord.Bound pinned = get(key);
+    KeyRecord.Bound binding =
+        pinned != null && pinned.decidedAtMs() > wanted.decidedAtMs() ? pinned : wanted;
+    if (binding.decidedAtMs() > ledger.timeMs()) {
+      put(key, binding);
+      return;
+    } else if (pinned != null) {
+      table.remove(key);
+    }
+    scratch.clear();
+    binding.write(ledger.timeMs(), scratch);
+    ledger.records().put(key, ledger.timeMs(), scratch.array(), scratch.size());
+  }
+
+  private void put(Position key, KeyRecord.Bound binding) {
+    scratch.clear();
+    key.write(scratch);
+    table.put(
+        key, scratch.varint(binding.decidedAtMs()).varint(binding.offset()), binding.decidedAtMs());
+  }
+
+  @Override
+  public void join(LedgerImage.Item item, LedgerImage.Reader image) {
+    ByteReader in = image.get();
+    put(Position.read(in), new KeyRecord.Bound(in.varint(), in.varint()));
+  }
+
+  @Override
+  public PinnedBindings cut(Ledger ledger, Bounds upper, long generation) {
+    return new PinnedBindings(table.cutAt(upper.first()));
+  }
+}

@@ -1,0 +1,112 @@
+package io.tallyhall.ledger;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Per;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.subjects.SubjectRow;
+import io.tallyhall.ledger.table.SegmentedTable;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a range's subjects and members. Each is kept encoded, so millions take no objects.
+ */
+public final class Subjects extends TablePart<Subjects> {
+  /** Encoded, for one limit's current and last period. */
+  private static final int BYTES_PER_LIMIT = 20;
+
+  Subjects() {
+    this(new SegmentedTable());
+  }
+
+  private Subjects(SegmentedTable table) {
+    super(LedgerImage.Item.SUBJECT, table);
+  }
+
+  /** About what a new row of that party will add to {@link #heapBytes}. */
+  public static int heapBytesFor(Party party, int limits) {
+    return SegmentedTable.heapBytesFor(
+        Position.BYTES + party.subjectBytes().length + limits * BYTES_PER_LIMIT);
+  }
+
+  /** A position that about halves the rows, unless they are few. */
+  public Optional<Position> midpoint() {
+    return table.midpoint();
+  }
+
+  public boolean has(Account account, Party party, Per level) {
+    return table.get(SubjectRow.positionOf(account, party, level)) != null;
+  }
+
+  /** A copy of the row, or an empty one. */
+  public SubjectRow of(Account account, Party party, Per level) {
+    SubjectRow stored = get(SubjectRow.positionOf(account, party, level));
+    return stored == null ? SubjectRow.empty(account, party, level) : stored;
+  }
+
+  @Nullable SubjectRow get(Position position) {
+    ByteReader value = table.get(position);
+    return value == null ? null : SubjectRow.read(value);
+  }
+
+  /** Visits copies in order from {@code first}, for as long as the visitor returns true. */
+  public void scan(Position first, Predicate<SubjectRow> visitor) {
+    table.scan(first, value -> visitor.test(SubjectRow.read(value)));
+  }
+
+  /** First lets free room repay overage, and drops what can no longer be read. */
+  void store(SubjectRow row, LimitSet limitSet, Ledger ledger) {
+    row.repay(limitSet, ledger.claims().ofParties());
+    row.dropStale(limitSet, ledger.timeMs());
+    if (row.isEmpty()) {
+      table.remove(row.position());
+    } else {
+      put(row, limitSet, ledger.timeMs());
+    }
+  }
+
+  private void put(SubjectRow row, LimitSet limitSet, long nowMs) {
+    scratch.clear();
+    row.write(scratch);
+    table.put(row.position(), scratch, row.dueMs(limitSet, nowMs));
+  }
+
+  /** Loads the rows of those commands' subjects into the cache, with the misses overlapping. */
+  void prefetch(CommandRow[] commands, int count) {
+    if (size() == 0) {
+      return;
+    }
+    Position[] rows = new Position[count];
+    int found = 0;
+    for (int i = 0; i < count; i++) {
+      CommandRow command = commands[i];
+      if (command.details != null) {
+        rows[found++] =
+            command.details.party().rowAt(command.position.workspace(), command.rank, Per.SUBJECT);
+      }
+    }
+    table.prefetch(rows, 0, found);
+  }
+
+  @Override
+  public void join(LedgerImage.Item item, LedgerImage.Reader image) {
+    SubjectRow row = SubjectRow.read(image.get());
+    LimitSet limitSet =
+        image.accountAt(new Position(row.position().workspace(), 0, row.rank())).limitSet();
+    if (!row.isReadableBy(limitSet)) {
+      throw new MalformedException("a subject's row names a limit that is not here");
+    }
+    put(row, limitSet, image.timeMs());
+  }
+
+  @Override
+  public Subjects cut(Ledger ledger, Bounds upper, long generation) {
+    return new Subjects(table.cutAt(upper.first()));
+  }
+}

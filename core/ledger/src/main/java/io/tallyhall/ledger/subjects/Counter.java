@@ -1,0 +1,62 @@
+package io.tallyhall.ledger.subjects;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.limits.LimitSet;
+
+/** What one subject or member has taken of one limit in the period that ends at {@code endMs}. */
+final class Counter {
+  private static final long MINUTE_MS = 60_000;
+
+  // The flags below the limit's id.
+  private static final int HAS_HOLDS = 1;
+  private static final int HAS_OVERAGE = 2;
+  private static final int ENDS_OFF_THE_MINUTE = 4;
+  private static final int FLAG_BITS = 4;
+
+  final int limit;
+  final long endMs;
+  long used;
+  long held;
+  long holds;
+  long overage;
+
+  Counter(int limit, long endMs) {
+    this.limit = limit;
+    this.endMs = endMs;
+  }
+
+  boolean isEmpty() {
+    return (used | holds | overage) == 0;
+  }
+
+  void write(ByteWriter out) {
+    long end = endMs == Answer.NEVER ? 0 : endMs;
+    boolean onTheMinute = end % MINUTE_MS == 0;
+    int flags =
+        (holds == 0 ? 0 : HAS_HOLDS)
+            | (overage == 0 ? 0 : HAS_OVERAGE)
+            | (onTheMinute ? 0 : ENDS_OFF_THE_MINUTE);
+    out.varint(limit << FLAG_BITS | flags).varint(onTheMinute ? end / MINUTE_MS : end).varint(used);
+    if (holds != 0) {
+      out.varint(holds).varint(held);
+    }
+    if (overage != 0) {
+      out.varint(overage);
+    }
+  }
+
+  static Counter read(ByteReader in) {
+    int head = in.upTo(LimitSet.MAX_LIMITS_EVER << FLAG_BITS);
+    long end = in.varint() * ((head & ENDS_OFF_THE_MINUTE) == 0 ? MINUTE_MS : 1);
+    Counter counter = new Counter(head >> FLAG_BITS, end == 0 ? Answer.NEVER : end);
+    counter.used = in.varint();
+    if ((head & HAS_HOLDS) != 0) {
+      counter.holds = in.varint();
+      counter.held = in.varint();
+    }
+    counter.overage = (head & HAS_OVERAGE) == 0 ? 0 : in.varint();
+    return counter;
+  }
+}

@@ -1,0 +1,321 @@
+package io.tallyhall.ledger.subjects;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Per;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Rules;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.LimitKind;
+import io.tallyhall.ledger.budget.Use;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.ledger.limits.Sizes;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The counters and overrides of one subject or member. It has no budget of its own: its room is its
+ * size less what it has taken, so a change of the limit needs no visit to it.
+ */
+public final class SubjectRow {
+  /**
+   * How often a row that could stay for ever is looked at, since its limit may have been deleted.
+   */
+  private static final long REVIEW_MS = 7 * 86_400_000L;
+
+  /** With the overrides and the longest numbers, so many still fit a table's value. */
+  private static final int MOST_COUNTERS = 320;
+
+  // The flags below the number of counters.
+  private static final int HAS_RANK = 1;
+  private static final int HAS_OVERRIDES = 2;
+  private static final int FLAG_BITS = 2;
+
+  private final Position position;
+  private final int rank;
+  private final byte[] name;
+  private final List<Counter> counters;
+  private List<Sizes> overrides = List.of();
+
+  private SubjectRow(Position position, int rank, byte[] name, int counterCount) {
+    this.position = position;
+    this.rank = rank;
+    this.name = name;
+    counters = new ArrayList<>(counterCount + 2);
+  }
+
+  public static Position positionOf(Account account, Party party, Per level) {
+    return party.rowAt(account.slot().workspace(), account.rank(), level);
+  }
+
+  /** Members are never listed, so their rows have no name. */
+  public static SubjectRow empty(Account account, Party party, Per level) {
+    byte[] name = level == Per.SUBJECT ? party.subjectBytes() : new byte[0];
+    return new SubjectRow(positionOf(account, party, level), account.rank(), name, 0);
+  }
+
+  public Position position() {
+    return position;
+  }
+
+  /** With the position's workspace hash, names the account. */
+  public int rank() {
+    return rank;
+  }
+
+  /** Null for a member's row. */
+  public @Nullable String subject() {
+    return name.length == 0 ? null : new String(name, UTF_8);
+  }
+
+  public boolean isEmpty() {
+    return counters.isEmpty() && overrides.isEmpty();
+  }
+
+  /** For a hold that is open: false only if its counter was dropped for want of room. */
+  public boolean countsHolds(Limit limit, long periodEndMs) {
+    Counter counter = find(limit.id(), periodEndMs);
+    return counter != null && counter.holds > 0;
+  }
+
+  public long size(Limit limit, long periodEndMs) {
+    Sizes own = overrideOf(limit);
+    long size = own == null ? Sizes.UNSET : own.in(periodEndMs);
+    return size == Sizes.UNSET ? requireNonNull(limit.sizes()).in(periodEndMs) : size;
+  }
+
+  /** Negative by what holds must give back before anything fits. */
+  public long room(Limit limit, long periodEndMs) {
+    Counter counter = find(limit.id(), periodEndMs);
+    return size(limit, periodEndMs)
+        - (counter == null ? 0 : counter.used + counter.held + counter.overage);
+  }
+
+  public long held(Limit limit, long periodEndMs) {
+    Counter counter = find(limit.id(), periodEndMs);
+    return counter == null ? 0 : counter.held;
+  }
+
+  /**
+   * @param held by the hold that ends, or else 0
+   * @param fitted how much of the work is known to fit; {@link #repay} finds out about the rest
+   */
+  public void count(Limit limit, Period period, Use use, long held, long asked, long fitted) {
+    if (use.isOnHold() && !countsHolds(limit, period.endMs())) {
+      return;
+    }
+    Counter counter = open(limit.id(), period);
+    if (use.holds()) {
+      counter.held += asked;
+      counter.holds += use == Use.HOLD ? 1 : 0;
+      return;
+    }
+    LimitKind kind = LimitKind.ofOneCounter(limit.spec());
+    counter.used += kind.billed(fitted);
+    counter.overage = Math.min(counter.overage + kind.billed(asked - fitted), Rules.MAX_AMOUNT);
+    counter.held = Math.max(0, counter.held - held);
+    counter.holds -= use == Use.END_HOLD ? 1 : 0;
+  }
+
+  /** Turns overage into usage as far as there is room. Returns whether there was any. */
+  public boolean repay(LimitSet limitSet, Undecided undecided) {
+    boolean repaid = false;
+    for (Counter counter : counters) {
+      if (counter.overage > 0) {
+        long taken =
+            counter.used
+                + counter.held
+                + undecided.of(position, counter.limit, counter.endMs).taking();
+        long paid =
+            Math.clamp(
+                size(limitSet.limit(counter.limit), counter.endMs) - taken, 0, counter.overage);
+        counter.used += paid;
+        counter.overage -= paid;
+        repaid |= paid > 0;
+      }
+    }
+    return repaid;
+  }
+
+  public LimitUsage usage(Limit limit, Period period, long nowMs, Undecided undecided) {
+    long endMs = period.endMs();
+    Counter counter = requireNonNullElse(find(limit.id(), endMs), new Counter(limit.id(), endMs));
+    long size = size(limit, endMs);
+    long cap = Math.max(size, counter.used + counter.held);
+    boolean closed =
+        endMs <= nowMs
+            && counter.holds == 0
+            && undecided.of(position, limit.id(), endMs).claims() == 0;
+    return new LimitUsage(
+        limit.name(),
+        limit.spec().meter(),
+        cap,
+        counter.used,
+        counter.held,
+        size(limit, Answer.NEVER),
+        period.startMs(),
+        endMs,
+        closed,
+        false,
+        counter.overage,
+        cap - size);
+  }
+
+  public boolean overrides(Limit limit) {
+    Sizes own = overrideOf(limit);
+    return own != null && own.size() != Sizes.UNSET;
+  }
+
+  /** From the period that starts then. {@link Sizes#UNSET} ends the override. */
+  public void override(Limit limit, long size, long periodStartMs) {
+    Sizes before = requireNonNullElse(overrideOf(limit), Sizes.of(lineageOf(limit), Sizes.UNSET));
+    overrides = new ArrayList<>(overrides);
+    overrides.remove(before);
+    Sizes after = before.resized(size, periodStartMs);
+    if (after.size() != Sizes.UNSET || after.earlier() != Sizes.UNSET) {
+      overrides.add(after);
+    }
+  }
+
+  /** Also drops those that were ended before the last period. */
+  public void dropOverridesOfDeleted(LimitSet limitSet, long nowMs) {
+    List<Sizes> kept = new ArrayList<>();
+    for (Limit limit : limitSet.limits()) {
+      Sizes own = limit.live() && !limit.spec().isPooled() ? overrideOf(limit) : null;
+      if (own != null
+          && (own.size() != Sizes.UNSET || nowMs < readableUntilMs(limit, own.fromMs()))) {
+        kept.add(own);
+      }
+    }
+    overrides = kept;
+  }
+
+  /** A row that is too full also loses those of deleted limits, and then the oldest. */
+  public void dropStale(LimitSet limitSet, long nowMs) {
+    for (int i = counters.size() - 1; i >= 0; i--) {
+      Counter counter = counters.get(i);
+      if (counter.isEmpty()
+          || (counter.holds == 0
+              && counter.endMs <= nowMs
+              && readableUntilMs(limitSet.limit(counter.limit), counter.endMs) <= nowMs)) {
+        counters.remove(i);
+      }
+    }
+    while (counters.size() > MOST_COUNTERS) {
+      counters.remove(
+          Collections.min(
+              counters,
+              Comparator.comparing((Counter it) -> limitSet.limit(it.limit).live())
+                  .thenComparingLong(it -> it.endMs)));
+    }
+  }
+
+  /** When it should next be tidied. The end of a hold does that anyway. */
+  public long dueMs(LimitSet limitSet, long nowMs) {
+    long reviewMs = (nowMs / REVIEW_MS + 2) * REVIEW_MS;
+    long dueMs = overrides.isEmpty() ? 0 : reviewMs;
+    for (Counter counter : counters) {
+      dueMs =
+          Math.max(
+              dueMs,
+              counter.holds > 0
+                  ? reviewMs
+                  : readableUntilMs(limitSet.limit(counter.limit), counter.endMs));
+    }
+    return dueMs;
+  }
+
+  /** By then the period after the one that ends at {@code endMs} is over too. */
+  private static long readableUntilMs(Limit limit, long endMs) {
+    return endMs == Answer.NEVER ? endMs : endMs + limit.spec().longestPeriodMs();
+  }
+
+  public boolean isReadableBy(LimitSet limitSet) {
+    for (Counter counter : counters) {
+      if (counter.limit >= limitSet.limits().size()
+          || limitSet.limit(counter.limit).spec().isPooled()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static long lineageOf(Limit limit) {
+    return requireNonNull(limit.sizes()).lineage();
+  }
+
+  private @Nullable Sizes overrideOf(Limit limit) {
+    for (int i = 0; i < overrides.size(); i++) {
+      if (overrides.get(i).lineage() == lineageOf(limit)) {
+        return overrides.get(i);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Counter find(int limit, long endMs) {
+    for (int i = 0; i < counters.size(); i++) {
+      Counter counter = counters.get(i);
+      if (counter.limit == limit && counter.endMs == endMs) {
+        return counter;
+      }
+    }
+    return null;
+  }
+
+  /** A new counter takes the place of any from before the last period. */
+  private Counter open(int limit, Period period) {
+    Counter counter = find(limit, period.endMs());
+    if (counter == null) {
+      counters.removeIf(
+          old -> old.limit == limit && old.holds == 0 && old.endMs < period.startMs());
+      counter = new Counter(limit, period.endMs());
+      counters.add(counter);
+    }
+    return counter;
+  }
+
+  public void write(ByteWriter out) {
+    position.write(out);
+    out.varint(
+        counters.size() << FLAG_BITS
+            | (rank == 0 ? 0 : HAS_RANK)
+            | (overrides.isEmpty() ? 0 : HAS_OVERRIDES));
+    if (rank != 0) {
+      out.varint(rank);
+    }
+    out.bytes(name);
+    for (Counter counter : counters) {
+      counter.write(out);
+    }
+    if (!overrides.isEmpty()) {
+      out.list(overrides, Sizes::write);
+    }
+  }
+
+  public static SubjectRow read(ByteReader in) {
+    Position position = Position.read(in);
+    int head = in.upTo(Character.MAX_VALUE);
+    int rank = (head & HAS_RANK) == 0 ? 0 : in.upTo(Integer.MAX_VALUE);
+    SubjectRow row = new SubjectRow(position, rank, in.bytes(), head >> FLAG_BITS);
+    for (int left = head >> FLAG_BITS; left > 0; left--) {
+      row.counters.add(Counter.read(in));
+    }
+    if ((head & HAS_OVERRIDES) != 0) {
+      row.overrides = in.list(Sizes::read);
+    }
+    return row;
+  }
+}

@@ -1,0 +1,293 @@
+package io.tallyhall.range.calls;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.ListSubjects;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Per;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.ReadSubject;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.PartyBudgets;
+import io.tallyhall.ledger.SubjectCommand;
+import io.tallyhall.ledger.Subjects;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.LimitKind;
+import io.tallyhall.ledger.budget.Use;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.ledger.subjects.SubjectRow;
+import io.tallyhall.range.escrow.Escrow;
+import io.tallyhall.range.leader.LeaderTerm;
+import io.tallyhall.range.leader.PeriodOpener;
+import io.tallyhall.range.leader.RangeAttempt;
+import io.tallyhall.range.leader.RangeRefusals;
+import io.tallyhall.range.leader.ReadStep;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The calls without a key that go to a subject's range: checks, its usage, and the list. */
+public final class SubjectCalls {
+  static final String AWAITS_UPGRADE =
+      "busy: this call needs every node of the cluster to run release 0.6.0 or later";
+
+  /** An uneven split before release 0.6.0 does that to one subject in 2^48. */
+  private static final Answer DIVIDED =
+      new Answer.Refused(
+          Status.INVALID, "subject: its name falls on the edge of two ranges; choose another");
+
+  /** Keeps a page within a frame. */
+  private static final int MOST_ROWS_OF_USAGE = 4_000;
+
+  private final LeaderTerm term;
+  private final Ledger ledger;
+  private final Escrow escrow;
+  private final HomeCalls homeCalls;
+
+  public SubjectCalls(LeaderTerm term, Escrow escrow, HomeCalls homeCalls) {
+    this.term = term;
+    this.escrow = escrow;
+    this.homeCalls = homeCalls;
+    ledger = term.ledger();
+  }
+
+  /** Null if the party has its rows for those limits or may get them, and otherwise the refusal. */
+  static @Nullable Answer admit(LeaderTerm term, Account account, Party party, int[] limits) {
+    if (party.isNone()) {
+      return null;
+    } else if (!term.ledger()
+        .bounds()
+        .covers(Bounds.ofSubject(SubjectRow.positionOf(account, party, Per.SUBJECT)))) {
+      return DIVIDED;
+    } else if (term.node().memory().isAmple(term.node().nanos())) {
+      return null;
+    }
+    Per seen = Per.WORKSPACE;
+    for (int limit : limits) {
+      LimitSpec spec = account.limitSet().limit(limit).spec();
+      if (spec.per() != seen && PartyBudgets.applies(spec, party)) {
+        seen = spec.per();
+        if (!term.ledger().subjects().has(account, party, seen)) {
+          return term.node()
+              .memory()
+              .admitSubject(term, account, Subjects.heapBytesFor(party, limits.length));
+        }
+      }
+    }
+    return null;
+  }
+
+  /** What fits the subject and the member is then checked at the workspace's home. */
+  public void check(RangeAttempt attempt, Request.Decide request) {
+    if (request.party().isNone() || request.offset() != 0) {
+      homeCalls.check(attempt, request);
+      return;
+    }
+    inTurn(
+        attempt,
+        () -> {
+          Account account = ledger.accounts().find(attempt.position(), request.workspace());
+          if (account != null
+              && Replies.refusalByLimits(request, account.limitSet()) == null
+              && !fits(attempt, request, account)) {
+            return null;
+          }
+          Answer.Onward onward = new Answer.Onward(1);
+          Position home = attempt.position().firstOfWorkspace();
+          if (!term.pipeline().owns(home)) {
+            return onward;
+          }
+          Request.Decide next = request.sentOn(onward);
+          homeCalls.check(new OnwardAttempt(attempt, next, home), next);
+          return null;
+        });
+  }
+
+  public void read(RangeAttempt attempt, Request.SubjectRead request) {
+    inTurn(
+        attempt,
+        () -> {
+          Account account = ledger.accounts().find(attempt.position(), request.workspace());
+          if (account == null || !account.hasHadLimits()) {
+            return HomeCalls.noSuchWorkspace();
+          }
+          return switch (request) {
+            case ReadSubject read -> usage(attempt, read, account);
+            case ListSubjects list -> page(attempt, list, account);
+          };
+        });
+  }
+
+  private void inTurn(RangeAttempt attempt, Supplier<@Nullable Answer> read) {
+    if (escrow.hasInheritedClaims()) {
+      term.refusals().busy(attempt, RangeRefusals.INHERITED_CLAIMS);
+    } else {
+      ReadStep.submit(term, attempt, read);
+    }
+  }
+
+  /** If not, the attempt has been answered. */
+  private boolean fits(RangeAttempt attempt, Request.Decide check, Account account) {
+    LimitSet limitSet = account.limitSet();
+    Cost cost = requireNonNull(limitSet.costOf(check.amounts()));
+    List<Limit> limits =
+        Arrays.stream(limitSet.limitsOn(cost))
+            .mapToObj(limitSet::limit)
+            .filter(limit -> !limit.spec().isPooled())
+            .toList();
+    Map<Limit, Period> periods = periodsAt(attempt, account, limits, ledger.timeMs());
+    if (periods == null) {
+      return false;
+    }
+    PartyBudgets budgets = new PartyBudgets(ledger, account, check.party());
+    Answer.Denied denial = null;
+    boolean unsettled = false;
+    for (Limit limit : limits) {
+      Period period = requireNonNull(periods.get(limit));
+      long shortfall =
+          budgets.shortfall(limit, period, Use.HOLD, 0, cost.on(limit.meter()), attempt.position());
+      unsettled |= shortfall == LimitKind.UNKNOWN;
+      if (shortfall == LimitKind.DENIED
+          && (denial == null || period.endMs() > denial.resetsAtMs())) {
+        denial =
+            new Answer.Denied(ledger.timeMs(), limit.name(), period.endMs(), false)
+                .of(check.party(), limit.spec().per());
+      }
+    }
+    if (denial != null) {
+      attempt.reply(denial);
+    } else if (unsettled) {
+      term.refusals().busy(attempt, "busy: other requests of this subject are being decided");
+    }
+    return denial == null && !unsettled;
+  }
+
+  private @Nullable Answer usage(RangeAttempt attempt, ReadSubject read, Account account) {
+    Per level = read.party().level();
+    List<Limit> limits = limitsPer(level, account);
+    Map<Limit, Period> periods =
+        periodsAt(attempt, account, limits, requireNonNullElse(read.atMs(), ledger.timeMs()));
+    if (periods == null) {
+      return null;
+    } else if (periods.isEmpty() && !limits.isEmpty()) {
+      return new Answer.Refused(
+          Status.INVALID, "at must lie in the current period or the one before it");
+    }
+    SubjectRow row = ledger.subjects().of(account, read.party(), level);
+    return isSettled(attempt, account, List.of(row))
+        ? new Answer.Usage(usageOf(row, periods))
+        : null;
+  }
+
+  private @Nullable Answer page(RangeAttempt attempt, ListSubjects list, Account account) {
+    Map<Limit, Period> periods =
+        periodsAt(attempt, account, limitsPer(Per.SUBJECT, account), ledger.timeMs());
+    if (periods == null) {
+      return null;
+    }
+    int most = Math.min(list.max(), MOST_ROWS_OF_USAGE / Math.max(1, periods.size()));
+    List<SubjectRow> visited = new ArrayList<>();
+    List<SubjectRow> listed = new ArrayList<>();
+    ledger
+        .subjects()
+        .scan(
+            list.position(),
+            row -> {
+              if (row.position().workspace() != account.slot().workspace()) {
+                return false;
+              } else if (row.subject() != null && row.rank() == account.rank()) {
+                listed.add(row);
+              }
+              return visited.add(row)
+                  && listed.size() <= most
+                  && visited.size() <= MOST_ROWS_OF_USAGE;
+            });
+    Position next = RangeListings.after(ledger, list.position().lastOfWorkspace());
+    if (listed.size() > most || visited.size() > MOST_ROWS_OF_USAGE) {
+      next = visited.getLast().position();
+      listed.remove(visited.getLast());
+    }
+    return isSettled(attempt, account, listed)
+        ? new Answer.Subjects(
+            listed.stream()
+                .map(
+                    row -> new Answer.Subject(requireNonNull(row.subject()), usageOf(row, periods)))
+                .toList(),
+            next)
+        : null;
+  }
+
+  /**
+   * False if the attempt has been put off. Overage that a raise has made room for is first stored
+   * as used, or a later cut would make {@code used} fall again.
+   */
+  private boolean isSettled(RangeAttempt attempt, Account account, List<SubjectRow> rows) {
+    if (rows.stream()
+        .anyMatch(row -> ledger.holds().hasOverdueOfSubject(row.position(), ledger.timeMs()))) {
+      term.refusals().busy(attempt, RangeRefusals.EXPIRING);
+      return false;
+    }
+    boolean settled = true;
+    for (SubjectRow row : rows) {
+      if (row.repay(account.limitSet(), ledger.claims().ofParties())) {
+        term.pipeline().submit(new SubjectCommand.Tidy(row.position()));
+        settled = false;
+      }
+    }
+    if (!settled) {
+      term.node().redispatch(attempt);
+    }
+    return settled;
+  }
+
+  private List<LimitUsage> usageOf(SubjectRow row, Map<Limit, Period> periods) {
+    return periods.entrySet().stream()
+        .map(
+            it ->
+                row.usage(it.getKey(), it.getValue(), ledger.timeMs(), ledger.claims().ofParties()))
+        .toList();
+  }
+
+  private static List<Limit> limitsPer(Per level, Account account) {
+    return account.limitSet().live().stream().filter(limit -> limit.spec().per() == level).toList();
+  }
+
+  /**
+   * Of the limits whose current or last period holds the instant. Null if it has refused the
+   * attempt.
+   */
+  private @Nullable Map<Limit, Period> periodsAt(
+      RangeAttempt attempt, Account account, List<Limit> limits, long atMs) {
+    Map<Limit, Period> periods = new LinkedHashMap<>();
+    for (Limit limit : limits) {
+      Period period =
+          limit.lifetime() != null
+              ? limit.lifetime()
+              : term.periods().find(account, limit.id(), ledger.timeMs());
+      if (period != null && !period.contains(atMs)) {
+        period = term.periods().find(account, limit.id(), period.startMs() - 1);
+      }
+      if (period == null) {
+        term.refusals().busy(attempt, PeriodOpener.unknownZone(limit.spec()));
+        return null;
+      } else if (period.contains(atMs)) {
+        periods.put(limit, period);
+      }
+    }
+    return periods;
+  }
+}

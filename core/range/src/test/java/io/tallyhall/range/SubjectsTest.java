@@ -1,0 +1,298 @@
+package io.tallyhall.range;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.ListSubjects;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Per;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.ReadSubject;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.SetOverride;
+import io.tallyhall.api.Status;
+import io.tallyhall.api.SubjectKey;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Limits for each subject and member: the hard cases. {@link SubjectsModelTest} has the rest. */
+class SubjectsTest {
+  private static final long HOUR_MS = 3_600_000;
+  private static final long DAY_MS = 24 * HOUR_MS;
+  private static final LimitSpec DAILY =
+      LimitSpec.of("tokens", PeriodKind.DAY).withPer(Per.SUBJECT);
+
+  private Rig rig = rig(1_000_000, 4);
+  private final Party ann = partyIn(2, "ann");
+  private final Party bob = partyIn(3, "bob");
+
+  private static Rig rig(long pooled, int ways) {
+    Rig made = Rig.withLimit(pooled, ways);
+    made.ask(new Request.PutLimit(Rig.SHOP, "each", DAILY, 10, null, 0));
+    return made;
+  }
+
+  private Party partyIn(int range, String name) {
+    return IntStream.range(0, 1_000)
+        .mapToObj(i -> Party.of(name + i))
+        .filter(it -> rig.ranges.get(range).bounds.contains(it.positionIn(Rig.SHOP)))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static Request.Decide charge(String key, long amount, Party party) {
+    return Request.Decide.charge(Rig.SHOP, key, Rig.tokens(amount)).by(party);
+  }
+
+  private static Request.Decide reserve(String key, long amount, long ttlMs, Party party) {
+    return Request.Decide.reserve(Rig.SHOP, key, Rig.tokens(amount), ttlMs).by(party);
+  }
+
+  private Status status(Request request) {
+    return rig.ask(request).status();
+  }
+
+  private void resize(long size) {
+    rig.ask(new Request.PutLimit(Rig.SHOP, "each", DAILY, size, null, 0));
+  }
+
+  private LimitUsage usage(Party party) {
+    return usage(party, null);
+  }
+
+  private LimitUsage usage(Party party, @Nullable Long atMs) {
+    return ((Answer.Usage) rig.ask(new ReadSubject(Rig.SHOP, party, atMs))).limits().getFirst();
+  }
+
+  @Test
+  void twoSubjectsThatRaceForOneKeyAreChargedOnce() {
+    String key = rig.keyIn(1);
+    List<Answer> first = rig.send(charge(key, 3, ann));
+    List<Answer> second = rig.send(charge(key, 3, bob));
+
+    assertThat(rig.await(first).status()).isEqualTo(Status.ALLOWED);
+    assertThat(rig.await(second).status()).isEqualTo(Status.MISMATCH);
+    assertThat(List.of(rig.usage().used(), usage(ann).used(), usage(bob).used()))
+        .containsExactly(3L, 3L, 0L);
+  }
+
+  @Test
+  void aFinishOnlyResendVoidsAKeyThatWasOnlyBound() {
+    Request.Decide charge = charge(rig.keyIn(1), 3, ann);
+    List<Answer> original = rig.send(charge);
+    rig.step();
+    Runnable secondHalf = rig.hops.remove();
+
+    assertThat(status(charge.asFinishOnly())).isEqualTo(Status.VOIDED);
+    secondHalf.run();
+    assertThat(rig.await(original).status()).isEqualTo(Status.VOIDED);
+    assertThat(usage(ann).used()).isZero();
+  }
+
+  @Test
+  void oneRangeBindsAndDecidesInOneEntry() {
+    rig = rig(1_000, 1);
+    int before = rig.entriesLogged;
+
+    assertThat(status(charge("k", 3, ann))).isEqualTo(Status.ALLOWED);
+    assertThat(rig.entriesLogged - before).isEqualTo(1);
+  }
+
+  @Test
+  void aSplitAheadOfTheBindingTurnsItsDecisionDownToo() {
+    Party atHome = partyIn(0, "cy");
+    String key = rig.keyIn(3);
+    rig = rig(1_000, 1);
+    rig.split(4);
+
+    assertThat(status(charge(key, 3, atHome))).isEqualTo(Status.ALLOWED);
+    assertThat(status(charge(key, 3, bob))).isEqualTo(Status.MISMATCH);
+  }
+
+  @Test
+  void aRefusedRequestBindsNothing() {
+    rig.ask(new Request.PutLimit(Rig.SHOP, "keys", DAILY.withPer(Per.MEMBER), 5, null, 0));
+
+    assertThat(rig.ask(charge("k", 1, Party.NONE)))
+        .asString()
+        .contains("INVALID", "subject is required");
+    assertThat(rig.ask(charge("k", 1, ann))).asString().contains("INVALID", "member is required");
+    assertThat(status(charge("k", 1, Party.of("dee", "laptop")))).isEqualTo(Status.ALLOWED);
+  }
+
+  @Test
+  void aRequestWaitsForASiblingWhoseClaimIsThenDenied() {
+    rig = rig(7, 4);
+    rig.delivers = _ -> false;
+    List<Answer> large = rig.send(charge(SubjectKey.of(ann, "large"), 8, ann));
+    rig.pass(20);
+    rig.delivers = sent -> !sent.to().equals(Position.home(Rig.SHOP));
+    List<Answer> small = rig.send(charge(SubjectKey.of(ann, "small"), 3, ann));
+    rig.pass(20);
+    assertThat(((RangeMachine) rig.ranges.get(2).machine).hasPendingClaims()).isTrue();
+    assertThat(small).isEmpty();
+    rig.delivers = _ -> true;
+
+    assertThat(((Answer.Denied) rig.await(large)).limit()).isEqualTo("tokens");
+    assertThat(rig.await(small).status()).isEqualTo(Status.ALLOWED);
+    rig.assertSound();
+  }
+
+  @Test
+  void aNewLeaderCountsTheClaimsThatItInherits() {
+    rig = rig(30, 4);
+    rig.delivers = _ -> false;
+    rig.send(charge(SubjectKey.of(ann, "claimed"), 10, ann));
+    rig.settle();
+    rig.ranges.get(2).changeLeader(true);
+
+    assertThat(status(new ReadSubject(Rig.SHOP, ann, null))).isEqualTo(Status.BUSY);
+    assertThat(status(charge(SubjectKey.of(ann, "more"), 1, ann))).isEqualTo(Status.BUSY);
+    rig.delivers = _ -> true;
+    rig.pass(1_000);
+    assertThat(usage(ann).used()).isEqualTo(10);
+    rig.assertSound();
+  }
+
+  @Test
+  void aLongHoldsBindingIsRememberedFromItsEnd() {
+    String key = rig.keyIn(1);
+    rig.ask(reserve(key, 3, 60_000, ann));
+    rig.ask(Request.Decide.extend(Rig.SHOP, key, 20 * HOUR_MS));
+    rig.forget(key);
+    rig.ranges.get(1).changeLeader(true);
+
+    assertThat(((Answer.Found) rig.ask(Request.Decide.lookup(Rig.SHOP, key))).party())
+        .isEqualTo(ann);
+    rig.skipTo(Rig.START_MS + 21 * HOUR_MS);
+    rig.charge(rig.keyIn(1), 0);
+    rig.pass(1_000);
+    assertThat(rig.storedAtMs(key)).isGreaterThan(Rig.START_MS + 20 * HOUR_MS);
+    assertThat(((RangeMachine) rig.ranges.get(1).machine).ledger().pinnedBindings().size())
+        .isZero();
+  }
+
+  @Test
+  void usedDoesNotFallWhenARaiseIsTakenBack() {
+    rig.ask(Request.Decide.record(Rig.SHOP, "k", Rig.tokens(25)).by(ann));
+    resize(20);
+    assertThat(usage(ann))
+        .extracting(LimitUsage::used, LimitUsage::overage)
+        .containsExactly(20L, 5L);
+    resize(4);
+    assertThat(usage(ann))
+        .extracting(LimitUsage::limit, LimitUsage::used, LimitUsage::nextLimit)
+        .containsExactly(20L, 20L, 4L);
+  }
+
+  @Test
+  void theLastPeriodKeepsTheSizeThatItEndedWith() {
+    rig.ask(charge("k", 2, ann));
+    resize(7);
+    rig.ask(new SetOverride(Rig.SHOP, bob, "each", 50L, 0));
+    rig.skipTo(Rig.START_MS + DAY_MS + 1);
+    resize(5);
+    resize(3);
+    rig.ask(new SetOverride(Rig.SHOP, bob, "each", null, 0));
+
+    assertThat(usage(ann, Rig.START_MS))
+        .extracting(LimitUsage::limit, LimitUsage::used, LimitUsage::closed)
+        .containsExactly(7L, 2L, true);
+    assertThat(List.of(usage(bob, Rig.START_MS).limit(), usage(bob).limit()))
+        .containsExactly(50L, 3L);
+    assertThat(status(new ReadSubject(Rig.SHOP, ann, Rig.START_MS - 1))).isEqualTo(Status.INVALID);
+  }
+
+  @Test
+  void anOverrideOutlastsANewAnchorButNotADeletion() {
+    rig.ask(new SetOverride(Rig.SHOP, ann, "each", 50L, 0));
+    var moved =
+        new Request.PutLimit(Rig.SHOP, "each", DAILY.withCalendar("UTC", 5_000L), 10, null, 0);
+    rig.ask(moved.replacing());
+    assertThat(usage(ann).limit()).isEqualTo(50);
+
+    rig.pass(10);
+    rig.ask(new Request.DeleteLimit(Rig.SHOP, "each", null, 0));
+    rig.ask(moved);
+    assertThat(usage(ann).limit()).isEqualTo(10);
+  }
+
+  @Test
+  void aLateCopyOfAnOverrideUndoesNoLaterOne() {
+    var first = new SetOverride(Rig.SHOP, ann, "each", 50L, 1);
+    rig.ask(first);
+    rig.ask(new SetOverride(Rig.SHOP, ann, "each", 60L, 2));
+    rig.ask(first);
+
+    assertThat(usage(ann).limit()).isEqualTo(60);
+  }
+
+  @Test
+  void aRowIsDroppedOnceItCannotBeRead() {
+    rig = rig(1_000, 1);
+    rig.ask(charge("a", 1, ann));
+    rig.ask(new SetOverride(Rig.SHOP, bob, "each", 50L, 0));
+    rig.skipTo(Rig.START_MS + 20 * DAY_MS);
+    rig.usage();
+    rig.pass(1_000);
+
+    var page = (Answer.Subjects) rig.ask(new ListSubjects(Rig.SHOP, Position.home(Rig.SHOP), 10));
+    assertThat(page.subjects()).extracting(Answer.Subject::name).containsExactly(bob.subject());
+    rig.assertSound();
+  }
+
+  @Test
+  void holdsInEveryMinuteDoNotOutgrowARow() {
+    rig = rig(1_000_000, 1);
+    resize(100_000);
+    for (int i = 0; i < 4; i++) {
+      rig.ask(
+          new Request.PutLimit(
+              Rig.SHOP,
+              "m" + i,
+              LimitSpec.of("tokens", PeriodKind.MINUTE).withPer(Per.SUBJECT),
+              5,
+              null,
+              0));
+    }
+    for (int minute = 0; minute < 600; minute++) {
+      rig.skipTo(Rig.START_MS + minute * 60_000L);
+      assertThat(status(reserve("k" + minute, 1, DAY_MS, ann))).isEqualTo(Status.ALLOWED);
+    }
+
+    assertThat(status(Request.Decide.commit(Rig.SHOP, "k0", Rig.tokens(2))))
+        .isEqualTo(Status.COMMITTED);
+    assertThat(usage(ann)).extracting(LimitUsage::used, LimitUsage::held).containsExactly(2L, 599L);
+  }
+
+  @Test
+  void whenMemoryIsShortOnlyNewSubjectsAreRefused() {
+    rig = rig(1_000_000, 1);
+    rig.budgetBytes = 1 << 20;
+    rig.pass(20);
+    int subjects = 0;
+    while (subjects < 20_000
+        && status(charge("k" + subjects, 1, Party.of("u" + subjects))) == Status.ALLOWED) {
+      subjects++;
+    }
+
+    assertThat(subjects).isBetween(3_000, 10_000);
+    assertThat(status(charge("again", 1, Party.of("u0")))).isEqualTo(Status.ALLOWED);
+    assertThat(status(reserve("held", 1, 60_000, Party.of("u1")))).isEqualTo(Status.ALLOWED);
+  }
+
+  @Test
+  void nothingOfItIsLoggedBeforeFormat6() {
+    rig = Rig.withLimit(1_000, 1, 5);
+
+    assertThat(status(new Request.PutLimit(Rig.SHOP, "each", DAILY, 10, null, 0)))
+        .isEqualTo(Status.BUSY);
+    assertThat(status(charge("k", 1, ann))).isEqualTo(Status.BUSY);
+    assertThat(status(new SetOverride(Rig.SHOP, ann, "tokens", 5L, 1))).isEqualTo(Status.BUSY);
+  }
+}
