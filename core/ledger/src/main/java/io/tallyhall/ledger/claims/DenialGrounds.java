@@ -12,7 +12,7 @@ import java.util.List;
  * What home's leader knows about budget outside the pools. Apply checks that it still holds.
  *
  * @param usage what usage alone leaves of each budget
- * @param exactUntilMs after this, an expired hold might still count against a pool
+ * @param exactUntilMs only entries of release 0.5.0 and earlier have such a deadline
  * @param exact the budgets that are wholly in their pools while they keep these rounds
  */
 public record DenialGrounds(Proof usage, long exactUntilMs, List<Gathering> exact) {
@@ -20,6 +20,10 @@ public record DenialGrounds(Proof usage, long exactUntilMs, List<Gathering> exac
   public record Gathering(Budget budget, long round) {}
 
   public static final DenialGrounds NONE = new DenialGrounds(Proof.NONE, 0, List.of());
+
+  public DenialGrounds(Proof usage, List<Gathering> exact) {
+    this(usage, exact.isEmpty() ? 0 : Long.MAX_VALUE, exact);
+  }
 
   /** At home. */
   public Evidence at(long nowMs) {

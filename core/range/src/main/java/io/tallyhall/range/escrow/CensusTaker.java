@@ -126,6 +126,14 @@ final class CensusTaker {
         && (account.budgetsBeingCut().isEmpty() || !complete.countsOverdueAt(askedVersionSinceMs));
   }
 
+  Recall recall(Account account) {
+    boolean gathered = !gathering.awaitsGathering(account, exactness);
+    if (!node.usesFormat6()) {
+      return gathered ? Recall.ALL : Recall.NONE;
+    }
+    return new Recall(gathered ? exactness.exactThroughMs(account) : 0, waits.exchangeNanos());
+  }
+
   private boolean isResting() {
     return node.nanos() < restUntilNanos;
   }
@@ -323,7 +331,7 @@ final class CensusTaker {
         current.id,
         current.budgets,
         exactness.usageProof(account),
-        !gathering.awaitsExactness());
+        recall(account));
   }
 
   private void removeWhere(Predicate<CensusWaiter> chosen, Consumer<CensusWaiter> action) {

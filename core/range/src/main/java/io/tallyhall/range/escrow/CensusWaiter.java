@@ -18,7 +18,7 @@ public abstract class CensusWaiter {
   protected final LeaderTerm term;
   protected final RangeAttempt attempt;
   final long sinceNanos;
-  final long sinceMs;
+  protected final long sinceMs;
 
   protected CensusWaiter(LeaderTerm term, RangeAttempt attempt) {
     this.term = term;

@@ -2,6 +2,7 @@ package io.tallyhall.range.escrow;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.KeyState;
@@ -61,6 +62,9 @@ final class ClaimRequests {
   /** When home last put a request off, and so noted that it has to tell this holder. */
   private long putOffAtNanos;
 
+  /** From home's last {@link Recall}. */
+  private long censusNanos;
+
   ClaimRequests(LeaderTerm term, Holder holder, ClaimSender sender) {
     pipeline = term.pipeline();
     time = term.time();
@@ -98,17 +102,16 @@ final class ClaimRequests {
 
   /** As {@link ClaimBatch} has it. */
   List<Long> waitingSinceMs(long firstClaim, int claims) {
-    long[] sinceMs = null;
-    for (Waiting request : awaitingVerdict) {
+    long[] sinceMs = new long[claims];
+    for (Waiting request : awaitingVerdict.reversed()) {
       long index = request.number - firstClaim;
-      if (index >= claims) {
+      if (index < 0) {
         break;
-      } else if (index >= 0 && request.workSinceMs != 0) {
-        sinceMs = sinceMs == null ? new long[claims] : sinceMs;
-        sinceMs[(int) index] = request.workSinceMs;
+      } else if (index < claims) {
+        sinceMs[(int) index] = request.sinceMs;
       }
     }
-    return sinceMs == null ? List.of() : Arrays.stream(sinceMs).boxed().toList();
+    return LongList.of(sinceMs);
   }
 
   /** Whether a parked request needs a notice: for a period, or to learn that a budget is exact. */
@@ -124,14 +127,23 @@ final class ClaimRequests {
             awaitingVerdict.remove().judged(claim, verdict);
           }
         },
-        () -> retryParked(false));
+        this::retryParked);
   }
 
-  /** Oldest first. {@code claimAgain} also frees those that wait for a budget to become exact. */
-  void retryParked(boolean claimAgain) {
+  void receive(Recall recall) {
+    censusNanos = recall.censusNanos();
+    retryParked(recall.throughMs());
+  }
+
+  void retryParked() {
+    retryParked(0);
+  }
+
+  /** Oldest first. Of those that home has put off, it frees the ones that began to wait by then. */
+  private void retryParked(long recalledThroughMs) {
     for (int left = parked.size(); left > 0 && !parked.isEmpty(); left--) {
       Waiting request = parked.remove();
-      request.gotAgain &= !claimAgain;
+      request.gotAgain &= request.sinceMs > recalledThroughMs;
       advance(request);
     }
   }
@@ -139,7 +151,8 @@ final class ClaimRequests {
   /** True while requests wait. */
   boolean tick() {
     // Home says once when to claim again. That notice may be lost, or its leader replaced first.
-    retryParked(node.nanos() - putOffAtNanos > waits.nanos(Wait.CENSUS_ROUND));
+    boolean forgotten = node.nanos() - putOffAtNanos > waits.nanos(Wait.CENSUS_ROUND, censusNanos);
+    retryParked(forgotten ? Long.MAX_VALUE : 0);
     for (int left = awaitingVerdict.size(); left > 0; left--) {
       Waiting request = awaitingVerdict.remove();
       if (!request.hasWaited(Wait.VERDICT) || request.goOnAlone()) {
@@ -153,7 +166,7 @@ final class ClaimRequests {
 
   /** After a split, which leaves no claim pending, or the end of the term. */
   void evictUnowned() {
-    retryParked(false);
+    retryParked();
     while (!awaitingVerdict.isEmpty()) {
       awaitingVerdict.remove().claimant.abandoned(true);
     }
@@ -172,7 +185,7 @@ final class ClaimRequests {
       proposed += account.isHome() ? 0 : 1;
       request.counted = !account.isHome();
       inLog++;
-      pipeline.submit(holder.mayClaim(account, command, request.workSinceMs), request);
+      pipeline.submit(holder.mayClaim(account, command, request.sinceMs), request);
     } else if (command instanceof Command.Commit && request.isPursued() && !request.kept) {
       // It cannot be a claim yet, but the log must know of it.
       inLog++;
@@ -196,7 +209,7 @@ final class ClaimRequests {
   }
 
   /** A commit came before its own hold's expiry, so it never waits for that hold to end. */
-  private long workSinceMs(Command.@Nullable OnKey command) {
+  private long sinceMs(Command.@Nullable OnKey command) {
     if (command instanceof Command.Commit commit && commit.keptOpen()) {
       Position key = commit.position();
       WaitingCommits.Kept kept = ledger.holds().waitingCommits().get(key);
@@ -204,7 +217,7 @@ final class ClaimRequests {
           ? kept.sinceMs()
           : Math.min(time.nowMs(), requireNonNull(ledger.holds().terms(key)).expiresAtMs());
     }
-    return command instanceof Command.RecordWork ? time.nowMs() : 0;
+    return time.nowMs();
   }
 
   private final class Waiting implements LogStep {
@@ -215,8 +228,8 @@ final class ClaimRequests {
 
     final long sinceNanos = node.nanos();
 
-    /** Since when a commit that came in time, or a record, has waited. Otherwise 0. */
-    final long workSinceMs;
+    /** It is judged beside the holds that were not overdue at this time. */
+    final long sinceMs;
 
     Claimant claimant;
 
@@ -229,13 +242,16 @@ final class ClaimRequests {
     boolean wasClaim;
     long number;
     boolean counted;
+    boolean wasPutOff;
+
+    /** It was put off, and has not been recalled. */
     boolean gotAgain;
 
     Waiting(Position key, Command.@Nullable OnKey command, Claimant claimant) {
       this.key = key;
       this.command = command;
       this.claimant = claimant;
-      workSinceMs = workSinceMs(command);
+      sinceMs = sinceMs(command);
       noteIfKept();
     }
 
@@ -252,8 +268,13 @@ final class ClaimRequests {
       }
     }
 
+    boolean isWork() {
+      return command instanceof Command.RecordWork
+          || (command instanceof Command.Commit commit && commit.keptOpen());
+    }
+
     boolean isPursued() {
-      return workSinceMs != 0 && (wasClaim || command instanceof Command.Commit);
+      return isWork() && (wasClaim || command instanceof Command.Commit);
     }
 
     int mostParked() {
@@ -275,7 +296,7 @@ final class ClaimRequests {
 
     boolean mayBeProposed(Account account, Command.OnKey next) {
       if (!account.isShared()) {
-        return !ledger.holds().hasOverdue(key, workSinceMs);
+        return !isWork() || !ledger.holds().hasOverdue(key, sinceMs);
       }
       boolean waitsForExactness =
           gotAgain
@@ -295,7 +316,12 @@ final class ClaimRequests {
     }
 
     boolean hasWaited(Wait wait) {
-      return node.nanos() > Math.min(sinceNanos + waits.nanos(wait), deadlineNanos());
+      return node.nanos() > Math.min(sinceNanos + waits.nanos(wait, awaitedNanos()), deadlineNanos());
+    }
+
+    /** One that was put off waits for home's slowest holder too. */
+    private long awaitedNanos() {
+      return wasPutOff ? censusNanos : 0;
     }
 
     void refuse() {
@@ -308,9 +334,10 @@ final class ClaimRequests {
 
     void judged(PendingClaim claim, Verdict verdict) {
       Account account = requireNonNull(holder.account());
-      holder.judged(account, claim.claim(), verdict);
+      holder.judged(account, claim.claim(), sinceMs, verdict);
       if (verdict.kind() == Verdict.Kind.AGAIN) {
         gotAgain = true;
+        wasPutOff = true;
         putOffAtNanos = node.nanos();
         wasClaim = true;
         advance(this);
@@ -357,7 +384,7 @@ final class ClaimRequests {
 
     @Override
     public long deadlineNanos() {
-      long slackNanos = waits.slackNanos(Wait.PARKED);
+      long slackNanos = waits.overrunNanos(awaitedNanos());
       long deadline = claimant.deadlineNanos();
       return deadline < Long.MAX_VALUE - slackNanos ? deadline + slackNanos : deadline;
     }

@@ -67,7 +67,6 @@ sealed interface EscrowMessage
    * @param limitSet left out once the holder is known to have it
    * @param census the census that this notice asks an answer for
    * @param usage what usage alone leaves of each budget
-   * @param claimAgain whether the budgets that gave {@code AGAIN} have become exact
    */
   record Notice(
       String workspace,
@@ -77,7 +76,7 @@ sealed interface EscrowMessage
       long census,
       List<Funding> fundings,
       Proof usage,
-      boolean claimAgain)
+      Recall recall)
       implements EscrowMessage {
     @Override
     public byte[] encode() {
@@ -95,7 +94,8 @@ sealed interface EscrowMessage
                 to.varint(funding.round());
               });
       usage.write(out);
-      return out.bool(claimAgain).toArray();
+      recall.write(out);
+      return out.toArray();
     }
 
     private static Notice read(ByteReader in) {
@@ -113,7 +113,7 @@ sealed interface EscrowMessage
                       TransferTotals.readTotal(from),
                       from.varint())),
           Proof.read(in),
-          in.bool());
+          Recall.read(in));
     }
   }
 

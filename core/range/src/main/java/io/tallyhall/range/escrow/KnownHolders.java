@@ -115,7 +115,7 @@ final class KnownHolders {
       long census,
       Collection<Budget> budgets,
       Proof usage,
-      boolean claimAgain) {
+      Recall recall) {
     // An earlier leader may have given to a holder that this one has not heard from.
     budgets.forEach(budget -> account.peek(budget).newestPeerAt(first).ifPresent(this::add));
     HolderName holder = stateOf(first).name;
@@ -138,7 +138,7 @@ final class KnownHolders {
             census,
             fundings,
             usage,
-            claimAgain);
+            recall);
     node.messenger().send(holder.address(), notice.encode());
   }
 

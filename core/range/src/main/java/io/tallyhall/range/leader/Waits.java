@@ -1,14 +1,14 @@
 package io.tallyhall.range.leader;
 
 /**
- * How long one leader waits for other ranges. Each wait suits near nodes, and over slow links grows
+ * How long one leader waits for other ranges. Each wait has a fixed part, and grows
  * by the <i>exchanges</i> that it must outlast. An exchange is a message to another range, which
  * logs it and answers.
  */
 public final class Waits {
   private static final long MS = 1_000_000;
 
-  /** A quicker exchange fits into every wait as it is. */
+  /** With quicker exchanges, a caller's resend finds what its last attempt began. */
   private static final long SLOW_EXCHANGE_NANOS = 200 * MS;
 
   /** Both ends confirm their time, one writes its log, and the messages travel. */
@@ -51,18 +51,35 @@ public final class Waits {
   private long exchangeNanos;
 
   public long nanos(Wait wait) {
-    return wait.nearNanos + slackNanos(wait);
+    return nanos(wait, 0);
+  }
+
+  /** For what also depends on an exchange of that length between two other ranges. */
+  public long nanos(Wait wait, long otherExchangeNanos) {
+    return wait.nearNanos + wait.exchanges * slowestNanos(otherExchangeNanos);
+  }
+
+  /** With that many times its fixed part. */
+  public long stretchedNanos(Wait wait, int times) {
+    return nanos(wait) + (times - 1) * wait.nearNanos;
   }
 
   /**
-   * What slow links add to that wait. An attempt may pass its deadline by as much, since its
-   * caller's resends could do no better, and a late answer still counts.
+   * How far an attempt may pass its deadline over slow links. Its caller's resends could do no
+   * better, and a late answer still counts.
    */
-  public long slackNanos(Wait wait) {
-    long exchange = Math.max(exchangeNanos, ROUND_TRIPS_PER_EXCHANGE * roundTripNanos);
-    return exchange < SLOW_EXCHANGE_NANOS
-        ? 0
-        : wait.exchanges * Math.min(exchange, LONGEST_EXCHANGE_NANOS);
+  public long overrunNanos(long otherExchangeNanos) {
+    long exchange = slowestNanos(otherExchangeNanos);
+    return exchange < SLOW_EXCHANGE_NANOS ? 0 : Wait.PARKED.exchanges * exchange;
+  }
+
+  /** How long this range's exchanges have lately taken. */
+  public long exchangeNanos() {
+    return Math.max(exchangeNanos, ROUND_TRIPS_PER_EXCHANGE * roundTripNanos);
+  }
+
+  private long slowestNanos(long otherExchangeNanos) {
+    return Math.min(Math.max(exchangeNanos(), otherExchangeNanos), LONGEST_EXCHANGE_NANOS);
   }
 
   /** A census, or a batch of claims, has been answered after that long. */

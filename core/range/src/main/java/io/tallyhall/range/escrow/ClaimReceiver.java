@@ -1,0 +1,144 @@
+package io.tallyhall.range.escrow;
+
+import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.HolderName;
+import io.tallyhall.ledger.claims.Claim;
+import io.tallyhall.ledger.claims.NumberedQueue;
+import io.tallyhall.ledger.claims.Verdict;
+import io.tallyhall.range.leader.LeaderContext;
+import io.tallyhall.range.leader.LeaderTerm;
+import io.tallyhall.range.leader.ProposalPipeline;
+import io.tallyhall.range.leader.RangeTime;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Home's end of each {@link ClaimSender}: logs every claim once, in order, and sends verdicts. */
+final class ClaimReceiver {
+  private static final class Sender {
+    /** Its claims before this number are judged, or on their way through the log. */
+    long submitted;
+
+    /**
+     * A claim before this number may have failed to end its hold. The holder's marks count on that
+     * end until it has copied the verdict.
+     */
+    long doubted;
+
+    Sender(long judged) {
+      submitted = judged;
+      doubted = judged;
+    }
+  }
+
+  private final ProposalPipeline pipeline;
+  private final RangeTime time;
+  private final Ledger ledger;
+  private final LeaderContext node;
+  private final Home home;
+  private final Exactness exactness;
+  private final Map<HolderName, Sender> senders = new HashMap<>();
+
+  ClaimReceiver(LeaderTerm term, Home home, Exactness exactness) {
+    pipeline = term.pipeline();
+    time = term.time();
+    ledger = term.ledger();
+    node = term.node();
+    this.home = home;
+    this.exactness = exactness;
+  }
+
+  void receive(Account account, ClaimBatch batch) {
+    long judged = ledger.claims().verdicts(account, batch.holder()).next();
+    Sender sender = senders.computeIfAbsent(batch.holder(), _ -> new Sender(judged));
+    long next = Math.max(sender.submitted, batch.copied());
+    if (batch.first() > next) {
+      // An earlier batch is lost or late, and the holder will go back to it.
+      return;
+    } else if (judged > batch.first()) {
+      sendVerdicts(account, batch);
+    }
+    ClaimBatch fresh = batch.from(next);
+    for (Claim claim : fresh.claims()) {
+      sender.submitted = ++next;
+      exactness.noteClaim(claim, time.nowMs());
+      if (claim.kind() == Claim.Kind.SETTLEMENT && lacksPeriod(account, claim)) {
+        sender.doubted = next;
+      }
+    }
+    if (!fresh.claims().isEmpty()) {
+      judge(account, fresh);
+      pipeline.afterLog(() -> judged(fresh));
+    }
+    // Only now is every later command behind the ends that the mark counts on.
+    if (batch.mark() != null && batch.copied() >= sender.doubted) {
+      exactness.noteMark(batch.holder().first(), batch.mark());
+    }
+  }
+
+  private static boolean lacksPeriod(Account account, Claim claim) {
+    for (int line = 0; line < claim.lineCount(); line++) {
+      if (claim.share(account, line) == null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** One command for each run of claims that have the same grounds, which is usually all. */
+  private void judge(Account account, ClaimBatch batch) {
+    int from = 0;
+    long latestMs = 0;
+    for (int i = 0; i < batch.claims().size(); i++) {
+      if (!ExpiryMark.onlyFrees(account, batch.claims().get(i))) {
+        long sinceMs = batch.sinceMs(i, time.nowMs());
+        if (latestMs != 0
+            && exactness.isExactFor(account, sinceMs) != exactness.isExactFor(account, latestMs)) {
+          submit(account, batch, from, i, latestMs);
+          from = i;
+          latestMs = 0;
+        }
+        latestMs = Math.max(latestMs, sinceMs);
+      }
+    }
+    submit(account, batch, from, batch.claims().size(), latestMs);
+  }
+
+  private void submit(Account account, ClaimBatch batch, int from, int to, long sinceMs) {
+    pipeline.submit(
+        new Command.Judge(
+            account.first(),
+            account.name(),
+            batch.holder(),
+            batch.copied(),
+            batch.first() + from,
+            batch.claims().subList(from, to),
+            exactness.grounds(account, sinceMs)));
+  }
+
+  private void judged(ClaimBatch batch) {
+    Account account = home.account();
+    if (account != null) {
+      List<Verdict> verdicts = sendVerdicts(account, batch);
+      for (int i = 0; i < Math.min(verdicts.size(), batch.claims().size()); i++) {
+        long sinceMs = batch.sinceMs(i, ledger.timeMs());
+        home.judged(account, batch.holder(), batch.claims().get(i), sinceMs, verdicts.get(i));
+      }
+    }
+  }
+
+  private List<Verdict> sendVerdicts(Account account, ClaimBatch batch) {
+    NumberedQueue<Verdict> stored = ledger.claims().verdicts(account, batch.holder());
+    // Otherwise the batch is a late copy, whose verdicts the holder has.
+    List<Verdict> verdicts =
+        stored.first() <= batch.first() ? stored.from(batch.first()) : List.of();
+    if (!verdicts.isEmpty()) {
+      var message =
+          new VerdictBatch(account.name(), batch.first(), verdicts, exactness.usageProof(account));
+      node.messenger().send(batch.holder().address(), message.encode());
+    }
+    return verdicts;
+  }
+}
