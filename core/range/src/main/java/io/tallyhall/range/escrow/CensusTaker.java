@@ -39,13 +39,7 @@ final class CensusTaker {
   private static final long LONGEST_QUESTION_GAP_NANOS = 320_000_000;
   private static final int MAX_READERS = 50_000;
 
-  /**
-   * A census costs a log write on every range. After a burst, reads begin one only this often, and
-   * all that arrive meanwhile share it.
-   */
-  private static final long READ_EVERY_NANOS = 50_000_000;
-
-  private static final long READ_BURST_NANOS = 16 * READ_EVERY_NANOS;
+  final ReadPace pace;
 
   private final ProposalPipeline pipeline;
   private final RangeTime time;
@@ -66,7 +60,6 @@ final class CensusTaker {
 
   private long nextCensusId;
   private long askedAtNanos;
-  private long readsPaidUntilNanos;
   private long restUntilNanos = Long.MIN_VALUE;
 
   /** The newest limit set that a census has asked about, and when the first such began. */
@@ -92,7 +85,7 @@ final class CensusTaker {
     this.holders = holders;
     this.gathering = gathering;
     this.exactness = exactness;
-    readsPaidUntilNanos = node.nanos();
+    pace = new ReadPace(node.nanos());
     // From a random start, so that no answer to another leader is taken for one to this.
     nextCensusId = node.random().nextLong(1, 1L << 62);
   }
@@ -103,6 +96,7 @@ final class CensusTaker {
       reader.giveUp();
       return false;
     }
+    pace.noteRead(holders.size());
     return waiting.add(reader);
   }
 
@@ -141,7 +135,7 @@ final class CensusTaker {
   boolean shouldBegin(Account account) {
     return round == null
         && !isResting()
-        && ((!waiting.isEmpty() && readsPaidUntilNanos - node.nanos() < READ_BURST_NANOS)
+        && ((!waiting.isEmpty() && pace.allowsCensus(node.nanos()))
             || gathering.wantsCensus()
             || (debtsInDoubt && ledger.isUpgraded())
             || account.settledVersion() < account.limitSet().version());
@@ -252,9 +246,7 @@ final class CensusTaker {
     long nowMs = time.nowMs();
     askedAtNanos = node.nanos();
     if (!waiting.isEmpty()) {
-      readsPaidUntilNanos =
-          Math.clamp(readsPaidUntilNanos, askedAtNanos, askedAtNanos + READ_BURST_NANOS)
-              + READ_EVERY_NANOS;
+      pace.censusBegan(askedAtNanos);
     }
     if (askedVersion != account.limitSet().version()) {
       askedVersion = account.limitSet().version();
