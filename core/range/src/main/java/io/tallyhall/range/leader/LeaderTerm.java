@@ -19,9 +19,10 @@ public record LeaderTerm(
     long firstTicket) {
   public static LeaderTerm begin(Ledger ledger, Replica replica, LeaderContext node) {
     var time = new RangeTime(ledger, replica, node);
+    var waits = new Waits();
     var overdue = new OverdueHolds(ledger, time);
     var promised = new PromisedMemory();
-    var pipeline = new ProposalPipeline(ledger, replica, node, time, overdue, promised);
+    var pipeline = new ProposalPipeline(ledger, replica, node, time, waits, overdue, promised);
     PeriodOpener periods = new PeriodOpener(pipeline, time, node.calendar());
     return new LeaderTerm(
         replica.group(),
@@ -33,7 +34,7 @@ public record LeaderTerm(
         promised,
         periods,
         new RangeRefusals(node),
-        new Waits(),
+        waits,
         node.tickets().next(node.nanos()));
   }
 

@@ -14,6 +14,9 @@ public final class Waits {
   /** Both ends confirm their time, one writes its log, and the messages travel. */
   private static final int ROUND_TRIPS_PER_EXCHANGE = 4;
 
+  /** The other range's, and as long again for the messages. */
+  private static final int COMMITS_PER_EXCHANGE = 2;
+
   /** At the round trip of 3 s that is promised, with some slack. */
   private static final long LONGEST_EXCHANGE_NANOS = 16_000 * MS;
 
@@ -44,6 +47,7 @@ public final class Waits {
     }
   }
 
+  private long commitNanos;
   private long roundTripNanos;
   private long lastExchangeNanos;
 
@@ -73,9 +77,20 @@ public final class Waits {
     return exchange < SLOW_EXCHANGE_NANOS ? 0 : Wait.PARKED.exchanges * exchange;
   }
 
-  /** How long this range's exchanges have lately taken. */
+  /** How long an exchange takes. This range's own log shows first that links have turned slow. */
   public long exchangeNanos() {
-    return Math.max(exchangeNanos, ROUND_TRIPS_PER_EXCHANGE * roundTripNanos);
+    return Math.max(
+        exchangeNanos,
+        Math.max(COMMITS_PER_EXCHANGE * commitNanos, ROUND_TRIPS_PER_EXCHANGE * roundTripNanos));
+  }
+
+  /** How long this range's last entry took. */
+  long commitNanos() {
+    return commitNanos;
+  }
+
+  void noteCommit(long nanos) {
+    commitNanos = nanos;
   }
 
   private long slowestNanos(long otherExchangeNanos) {
