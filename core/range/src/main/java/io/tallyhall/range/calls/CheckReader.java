@@ -90,7 +90,8 @@ final class CheckReader extends CensusWaiter {
         (_, limit, pool) -> {
           Budget budget = new Budget(limit, pool.period().startMs());
           Standing standing = requireNonNull(census.total(budget)).standing();
-          return Math.clamp(standing.limit() - standing.work(), 0, home.room(account, budget, sinceMs));
+          return Math.clamp(
+              standing.limit() - standing.work(), 0, home.room(account, budget, sinceMs));
         };
     Answer denial = denial(account, timeMs, evidence);
     Ask ask = ask(account, timeMs);

@@ -42,7 +42,9 @@ public final class HomeCalls {
       return;
     }
     DenialGrounds grounds =
-        known != null && known.isShared() ? escrow.home(known).grounds(known, term.time().nowMs()) : DenialGrounds.NONE;
+        known != null && known.isShared()
+            ? escrow.home(known).grounds(known, term.time().nowMs())
+            : DenialGrounds.NONE;
     ReadStep.submit(
         term,
         attempt,

@@ -2,7 +2,6 @@ package io.tallyhall.range.escrow;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.longs.LongList;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.KeyState;
@@ -19,8 +18,8 @@ import io.tallyhall.range.leader.ProposalPipeline;
 import io.tallyhall.range.leader.RangeTime;
 import io.tallyhall.range.leader.Waits;
 import io.tallyhall.range.leader.Waits.Wait;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -316,7 +315,8 @@ final class ClaimRequests {
     }
 
     boolean hasWaited(Wait wait) {
-      return node.nanos() > Math.min(sinceNanos + waits.nanos(wait, awaitedNanos()), deadlineNanos());
+      return node.nanos()
+          > Math.min(sinceNanos + waits.nanos(wait, awaitedNanos()), deadlineNanos());
     }
 
     /** One that was put off waits for home's slowest holder too. */

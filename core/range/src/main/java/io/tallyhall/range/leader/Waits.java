@@ -1,9 +1,9 @@
 package io.tallyhall.range.leader;
 
 /**
- * How long one leader waits for other ranges. Each wait has a fixed part, and grows
- * by the <i>exchanges</i> that it must outlast. An exchange is a message to another range, which
- * logs it and answers.
+ * How long one leader waits for other ranges. Each wait has a fixed part, and grows by the
+ * <i>exchanges</i> that it must outlast. An exchange is a message to another range, which logs it
+ * and answers.
  */
 public final class Waits {
   private static final long MS = 1_000_000;
