@@ -73,7 +73,9 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(commandLine().execute(arguments));
+    boolean isNode = arguments.length > 0 && arguments[0].equals("node");
+    System.exit(
+        (isNode ? configured(new CommandLine(new NodeOnly())) : commandLine()).execute(arguments));
   }
 
   /** The command line, with any further subcommands. */
@@ -82,6 +84,10 @@ public final class Main {
     for (Class<?> subcommand : subcommands) {
       line.addSubcommand(subcommand);
     }
+    return configured(line);
+  }
+
+  private static CommandLine configured(CommandLine line) {
     return line
         // A key or a workspace may begin with @.
         .setExpandAtFiles(false)
@@ -134,6 +140,15 @@ public final class Main {
         ? CommandLine.ExitCode.USAGE
         : CommandLine.ExitCode.SOFTWARE;
   }
+
+  /** Reading every other command's options would add 0.2 s to a node's start. */
+  @Command(
+      name = "tallyhall",
+      mixinStandardHelpOptions = true,
+      scope = ScopeType.INHERIT,
+      versionProvider = Version.class,
+      subcommands = NodeCommand.class)
+  private static final class NodeOnly {}
 
   static final class Version implements CommandLine.IVersionProvider {
     @Override

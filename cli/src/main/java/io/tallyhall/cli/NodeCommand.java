@@ -4,6 +4,7 @@ import io.tallyhall.node.NodeSettings;
 import io.tallyhall.server.MachineShare;
 import io.tallyhall.server.Server;
 import io.tallyhall.server.ServerSettings;
+import io.tallyhall.server.http.HttpWarmUp;
 import io.tallyhall.server.net.Address;
 import io.tallyhall.server.net.Beat;
 import io.tallyhall.server.runtime.BackgroundThreads;
@@ -211,7 +212,8 @@ final class NodeCommand implements Callable<Integer> {
     SettingSources.checkVariables(Objects.requireNonNull(spec), System.getenv());
     ServerSettings settings = settings();
     QueuedLog.install();
-    WarmUp warmUp = new WarmUp(settings.warmUp(), Runtime.getRuntime().maxMemory());
+    WarmUp warmUp =
+        new WarmUp(settings.warmUp(), Runtime.getRuntime().maxMemory(), HttpWarmUp::json);
     HeapTarget heap = HeapTarget.start(warmUp::allocatedBytes);
     Server server = Server.start(settings, warmUp);
     heap.startedServing();

@@ -25,11 +25,9 @@ final class FaultyPaths implements TrafficPaths {
   private final Partition partition = new Partition();
   private final Slowdown slowdown = new Slowdown();
   private final SystemClock clock;
-  private final Tokens tokens;
 
-  FaultyPaths(SystemClock clock, Tokens tokens) {
+  FaultyPaths(SystemClock clock) {
     this.clock = clock;
-    this.tokens = tokens;
   }
 
   @Override
@@ -78,7 +76,7 @@ final class FaultyPaths implements TrafficPaths {
   }
 
   @Override
-  public FrameFilter binaryFilter() {
+  public FrameFilter binaryFilter(Tokens tokens) {
     return partition.binaryFilter(tokens.forwardingToken());
   }
 

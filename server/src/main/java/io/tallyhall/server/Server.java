@@ -6,12 +6,14 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.tallyhall.cluster.membership.IdentityLostException;
+import io.tallyhall.cluster.net.RecordJson;
 import io.tallyhall.node.Node;
 import io.tallyhall.node.NodeSettings;
 import io.tallyhall.node.Tuning;
 import io.tallyhall.node.admission.ConcurrencyLimiter;
 import io.tallyhall.platform.BootNote;
 import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.Network;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.server.binary.BinaryConnection;
 import io.tallyhall.server.binary.BinaryConnections;
@@ -34,6 +36,7 @@ import io.tallyhall.server.runtime.DecisionThread;
 import io.tallyhall.server.runtime.FolderDisk;
 import io.tallyhall.server.runtime.HugePages;
 import io.tallyhall.server.runtime.JdkZones;
+import io.tallyhall.server.runtime.Meanwhile;
 import io.tallyhall.server.runtime.RequestRoom;
 import io.tallyhall.server.runtime.RunningNode;
 import io.tallyhall.server.runtime.SystemClock;
@@ -42,16 +45,20 @@ import io.tallyhall.server.runtime.WorkerThreads;
 import io.tallyhall.server.security.CertificateWatch;
 import io.tallyhall.server.security.Credentials;
 import io.tallyhall.server.security.Tokens;
+import io.tallyhall.server.security.Validity;
 import io.tallyhall.transport.LinkSettings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -113,41 +120,41 @@ public final class Server {
 
   private Server(ServerSettings settings, WarmUp warmUp) throws IOException {
     this.settings = settings;
-    credentials =
-        settings.credentials() == null
-            ? null
-            : Credentials.read(settings.credentials(), SslContext.defaultServerProvider());
-    certificate =
-        credentials == null
-            ? null
-            : new CertificateWatch(
-                credentials.validity(),
-                InstantSource.system(),
-                (level, message) -> log.atLevel(level).log(message));
     checkExposure(settings);
-    tokens = new Tokens(credentials, clock::monotonicMillis);
-    paths = settings.node().testing() ? new FaultyPaths(clock, tokens) : TrafficPaths.DIRECT;
+    Meanwhile<Optional<Credentials>> tls = Meanwhile.begin("read-tls", this::readCredentials);
+    var _ = Meanwhile.begin("load-json", () -> RecordJson.write(settings.node()));
+    if (!Files.isDirectory(settings.data())) {
+      // Bad credentials must not leave a new folder behind.
+      tls.await();
+    }
+    paths = settings.node().testing() ? new FaultyPaths(clock) : TrafficPaths.DIRECT;
     disk = new FolderDisk(settings.data());
     disk.guardLock();
     bootNotes = BootNoteFolder.on(settings.bootNotes(), settings.data(), settings.node().peer());
-    boolean hasData = !disk.list().isEmpty();
-    warmUp.start(HttpWarmUp::json);
-    metrics = new Metrics(disk, settings.indexMemoryBytes());
-    if (credentials != null) {
-      metrics.gauge(
-          "certificate_expiry_timestamp_seconds",
-          "When the node certificate, or its authority's, ends",
-          credentials.validity().end()::getEpochSecond);
+    boolean isNew = disk.list().isEmpty();
+    if (isNew) {
+      tls.await();
+      warmUp.startNow();
     }
+    metrics = new Metrics(disk, settings.indexMemoryBytes());
     Beat beat = new Beat(settings.turnMicros(), Runtime.getRuntime().availableProcessors());
     MachineWatch.start(bulk, beat::machineUsed);
     DecisionThread thread = new DecisionThread(clock, beat);
     clientSockets = Sockets.onBeat("io", settings.ioThreads(), beat, clock);
     // Not on the I/O threads, so that replication never waits behind clients.
     peerSockets = clientSockets.servedBy(thread.sockets());
-    peers = openNetwork(thread);
-    node = openNode(thread);
-    warmUp.awaitTurnToServe(hasData);
+    Meanwhile<PeerNetwork> network =
+        Meanwhile.begin("open-peers", () -> openNetwork(thread, tls.await().orElse(null)));
+    node = openNode(thread, (to, lane, frame) -> network.await().send(to, lane, frame), tls);
+    credentials = tls.await().orElse(null);
+    certificate = credentials == null ? null : watch(credentials.validity());
+    tokens = new Tokens(credentials, clock::monotonicMillis);
+    peers = network.await();
+    if (isNew) {
+      warmUp.awaitTurnToServe();
+    } else {
+      warmUp.startOnceCalm(node::isCalm);
+    }
     http = new HttpApi(node, tokens, metrics);
     paths.addControls(http, clientSockets.loops());
   }
@@ -164,13 +171,31 @@ public final class Server {
     log.info("Stopped");
   }
 
-  private PeerNetwork openNetwork(DecisionThread thread) throws IOException {
+  private Optional<Credentials> readCredentials() throws IOException {
+    if (settings.credentials() == null) {
+      return Optional.empty();
+    }
+    Credentials read = Credentials.read(settings.credentials(), SslContext.defaultServerProvider());
+    read.validity().require(Instant.now());
+    return Optional.of(read);
+  }
+
+  private CertificateWatch watch(Validity validity) throws IOException {
+    metrics.gauge(
+        "certificate_expiry_timestamp_seconds",
+        "When the node certificate, or its authority's, ends",
+        validity.end()::getEpochSecond);
+    return new CertificateWatch(
+        validity, InstantSource.system(), (level, message) -> log.atLevel(level).log(message));
+  }
+
+  private PeerNetwork openNetwork(DecisionThread thread, @Nullable Credentials tls) {
     PeerNetwork network =
         new PeerNetwork(
             thread.sockets(),
             bulk,
             settings.node().peer(),
-            tls(Credentials::toNodes),
+            tls == null ? null : tls.toNodes(),
             paths::opened,
             paths.fromPeers(frame -> node.receive(frame)),
             paths.fromPeers(loss -> node.connectionLost(loss)));
@@ -178,13 +203,15 @@ public final class Server {
     return network;
   }
 
-  private RunningNode openNode(DecisionThread thread) throws IOException {
+  private RunningNode openNode(
+      DecisionThread thread, Network network, Meanwhile<Optional<Credentials>> tls)
+      throws IOException {
     Environment environment =
         new Environment(
             clock,
             new Timers(clock),
             new SplittableRandom(new SecureRandom().nextLong()),
-            paths.toPeers(peers, thread.sockets()),
+            paths.toPeers(network, thread.sockets()),
             disk,
             paths.workers(
                 new WorkerThreads(
@@ -204,7 +231,8 @@ public final class Server {
       logic = Node.open(settings.node(), environment, tuning);
     } catch (IdentityLostException loss) {
       InetSocketAddress peerPort = bindAddress(settings, settings.node().peer());
-      LostIdentity.setDataAside(loss, settings, environment, disk, peerPort, credentials);
+      LostIdentity.setDataAside(
+          loss, settings, environment, disk, peerPort, tls.await().orElse(null));
       logic = Node.open(settings.node(), environment, tuning);
     }
     logic.limitState(
@@ -258,7 +286,7 @@ public final class Server {
               new BinaryConnection(
                   channel,
                   tls(Credentials::forBinary),
-                  paths.binaryFilter(),
+                  paths.binaryFilter(tokens),
                   memory.open(channel),
                   requireNonNull(bridges.get(channel.eventLoop())),
                   requireNonNull(relays.get(channel.eventLoop())),

@@ -8,6 +8,7 @@ import io.tallyhall.server.http.Forwarder;
 import io.tallyhall.server.http.HttpApi;
 import io.tallyhall.server.net.FrameFilter;
 import io.tallyhall.server.runtime.DecisionBridge;
+import io.tallyhall.server.security.Tokens;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -39,7 +40,7 @@ interface TrafficPaths {
   /** Sees each accepted connection, and each one to a peer, before it has any handler. */
   default void opened(Channel channel) {}
 
-  default FrameFilter binaryFilter() {
+  default FrameFilter binaryFilter(Tokens tokens) {
     return FrameFilter.NONE;
   }
 

@@ -131,6 +131,11 @@ public final class RunningNode {
         });
   }
 
+  /** Whether the node is ready and has time to spare. Waits for the decision thread. */
+  public boolean isCalm() {
+    return CompletableFuture.supplyAsync(node::isCalm, thread).join();
+  }
+
   /** Stops being ready, and completes once the node leads nothing. It goes on serving. */
   public CompletableFuture<Void> handOver() {
     stopping = true;

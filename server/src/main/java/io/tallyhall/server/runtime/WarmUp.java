@@ -15,14 +15,16 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Plays the {@link Rehearsal} on a thread of its own. The first round loads and links its code,
- * while the node reads its data folder. The later ones call it often enough to have it compiled,
- * while the node already serves.
+ * Plays the {@link Rehearsal} on a thread of its own. The first round loads and links its code, and
+ * the later ones call it often enough to have it compiled. A new node waits for the first. A
+ * restarted one has callers waiting, so it serves first.
  */
 public final class WarmUp {
   private static final Logger log = LoggerFactory.getLogger(WarmUp.class);
@@ -32,46 +34,73 @@ public final class WarmUp {
 
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(4);
 
+  /** By then the callers are back, and the compiler has done the code that serves them. */
+  private static final int CALM_LOOKS = 15;
+
   /** A smaller heap has no room for a rehearsal beside the node's own work. */
   private static final long ROOMY_HEAP_BYTES = 512 << 20;
 
   private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
   private final CompletableFuture<Void> firstRound = new CompletableFuture<>();
-  private final long startNanos = System.nanoTime();
   private final Duration limit;
   private final boolean besideNode;
+  private final Consumer<List<AdminReply>> replies;
+  private volatile long startNanos;
   private volatile long allocatedBytes;
 
-  /** With a {@code limit} of zero there is no rehearsal. */
-  public WarmUp(Duration limit, long heapBytes) {
+  /**
+   * @param limit zero for no rehearsal
+   * @param replies gets the first round's replies to admin calls, on the rehearsal's thread
+   */
+  public WarmUp(Duration limit, long heapBytes, Consumer<List<AdminReply>> replies) {
     besideNode = heapBytes >= ROOMY_HEAP_BYTES;
     this.limit = besideNode ? limit : Collections.min(List.of(limit, LONGEST_WAIT));
+    this.replies = replies;
   }
 
-  /** {@code replies} gets the first round's replies to admin calls, on the rehearsal's thread. */
-  public void start(Consumer<List<AdminReply>> replies) {
-    if (limit.isPositive()) {
+  /** For a new node, which must then {@link #awaitTurnToServe}. */
+  public void startNow() {
+    startNanos = System.nanoTime();
+    startIf(limit.isPositive(), () -> {});
+  }
+
+  public void awaitTurnToServe() {
+    CompletableFuture<Void> turn = firstRound.copy();
+    if (besideNode) {
+      var _ = turn.completeOnTimeout(null, nanosUntil(LONGEST_WAIT), TimeUnit.NANOSECONDS);
+    }
+    turn.join();
+  }
+
+  /** For a restarted node. {@code isCalm} may block. */
+  public void startOnceCalm(BooleanSupplier isCalm) {
+    startOnceCalm(isCalm, Duration.ofSeconds(1));
+  }
+
+  void startOnceCalm(BooleanSupplier isCalm, Duration lookEvery) {
+    startIf(
+        limit.isPositive() && besideNode,
+        () -> {
+          for (int calm = 0; calm < CALM_LOOKS; calm = isCalm.getAsBoolean() ? calm + 1 : 0) {
+            LockSupport.parkNanos(lookEvery.toNanos());
+          }
+          startNanos = System.nanoTime();
+        });
+  }
+
+  private void startIf(boolean plays, Runnable awaitCue) {
+    if (plays) {
       Thread.ofPlatform()
           .name("warm-up")
           .daemon()
           .uncaughtExceptionHandler(Halt::because)
-          .start(() -> runMuted(replies));
+          .start(
+              () -> {
+                awaitCue.run();
+                runMuted();
+              });
     } else {
       firstRound.complete(null);
-    }
-  }
-
-  /**
-   * A node that has data waits only if it must, since its ranges may have no majority without it.
-   */
-  public void awaitTurnToServe(boolean hasData) {
-    if (!besideNode) {
-      firstRound.join();
-    } else if (!hasData) {
-      firstRound
-          .copy()
-          .completeOnTimeout(null, nanosUntil(LONGEST_WAIT), TimeUnit.NANOSECONDS)
-          .join();
     }
   }
 
@@ -84,7 +113,7 @@ public final class WarmUp {
     return allocatedBytes;
   }
 
-  private void runMuted(Consumer<List<AdminReply>> replies) {
+  private void runMuted() {
     PrintStream logStream = System.err;
     // The rehearsal's nodes share their loggers with the real one, and would read as news of it.
     System.setErr(muting(Thread.currentThread(), logStream));

@@ -28,10 +28,7 @@ public final class CertificateWatch {
     this.validity = validity;
     this.clock = clock;
     this.log = log;
-    String problem = validity.problemAt(clock.instant());
-    if (problem != null) {
-      throw new IOException(problem);
-    }
+    validity.require(clock.instant());
   }
 
   /** From any thread. */

@@ -36,6 +36,11 @@ public record Credentials(
 
   private static final String PROTOCOL = "TLSv1.3";
 
+  /**
+   * It exists only in memory. The default kind spends 0.1 s of each start on encrypting the key.
+   */
+  private static final String KEY_STORE = "JKS";
+
   /** With the JDK's own TLS, for use with its sockets. */
   public static Credentials read(Path folder) throws IOException {
     return read(folder, SslProvider.JDK);
@@ -59,14 +64,18 @@ public record Credentials(
   private static Credentials load(Path folder, SslProvider provider) throws IOException {
     // A key of another run would only show later, as handshakes that fail.
     PrivateKey key = Pem.keyOf(folder.resolve(CERTIFICATE), folder.resolve(KEY));
-    var authority = folder.resolve(AUTHORITY).toFile();
+    List<X509Certificate> authority = Pem.certificates(folder.resolve(AUTHORITY));
     List<X509Certificate> chain = Pem.certificates(folder.resolve(CERTIFICATE));
-    var forCallers = SslContextBuilder.forServer(key, chain).protocols(PROTOCOL, "TLSv1.2");
+    var forCallers =
+        SslContextBuilder.forServer(key, chain)
+            .keyStoreType(KEY_STORE)
+            .protocols(PROTOCOL, "TLSv1.2");
     return new Credentials(
         forCallers.sslProvider(SslProvider.JDK).build(),
         forCallers.sslProvider(provider).build(),
         SslContextBuilder.forServer(key, chain)
             .sslProvider(provider)
+            .keyStoreType(KEY_STORE)
             .trustManager(authority)
             .clientAuth(ClientAuth.REQUIRE)
             .protocols(PROTOCOL)
@@ -74,6 +83,7 @@ public record Credentials(
         // The authority signs only this cluster's nodes, so its signature is the whole identity.
         SslContextBuilder.forClient()
             .sslProvider(provider)
+            .keyStoreType(KEY_STORE)
             .keyManager(key, chain)
             .trustManager(authority)
             .endpointIdentificationAlgorithm(null)

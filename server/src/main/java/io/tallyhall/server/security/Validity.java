@@ -72,6 +72,14 @@ public final class Validity {
     return null;
   }
 
+  /** Throws unless new connections would accept this node then. */
+  public void require(Instant now) throws IOException {
+    String problem = problemAt(now);
+    if (problem != null) {
+      throw new IOException(problem);
+    }
+  }
+
   String comingEnd() {
     return "the certificate in %s lasts only until %s; %s"
         .formatted(firstToEnd.file(), end(), firstToEnd.remedy());

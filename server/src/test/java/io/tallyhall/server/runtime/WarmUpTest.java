@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -21,22 +22,39 @@ class WarmUpTest {
   }
 
   @Test
-  void aRestartedNodeDoesNotWaitForTheFirstRound() {
-    WarmUp warmUp = new WarmUp(BRIEF, LARGE_HEAP_BYTES);
-    warmUp.start(_ -> released.join());
+  void aRestartedNodeRehearsesOnlyOnceItHasStayedCalm() {
+    AtomicInteger looks = new AtomicInteger();
+    WarmUp warmUp = new WarmUp(BRIEF, LARGE_HEAP_BYTES, _ -> {});
 
-    warmUp.awaitTurnToServe(true);
+    warmUp.startOnceCalm(
+        () -> {
+          released.join();
+          return looks.incrementAndGet() != 10;
+        },
+        BRIEF);
 
     assertThat(warmUp.firstRound().toCompletableFuture()).isNotDone();
+    release();
+    warmUp.firstRound().toCompletableFuture().join();
+    assertThat(looks).hasValue(25);
+  }
+
+  @Test
+  void aRestartedNodeWithASmallHeapPlaysNothing() {
+    WarmUp warmUp = new WarmUp(BRIEF, SMALL_HEAP_BYTES, _ -> released.join());
+
+    warmUp.startOnceCalm(() -> true, BRIEF);
+
+    assertThat(warmUp.firstRound().toCompletableFuture()).isCompleted();
   }
 
   @Test
   void aSmallHeapIsNeverSharedWithTheRehearsal() {
     AtomicBoolean played = new AtomicBoolean();
-    WarmUp warmUp = new WarmUp(BRIEF, SMALL_HEAP_BYTES);
-    warmUp.start(_ -> played.set(true));
+    WarmUp warmUp = new WarmUp(BRIEF, SMALL_HEAP_BYTES, _ -> played.set(true));
+    warmUp.startNow();
 
-    warmUp.awaitTurnToServe(true);
+    warmUp.awaitTurnToServe();
 
     assertThat(played).isTrue();
     assertThat(warmUp.allocatedBytes()).isPositive();
@@ -44,10 +62,10 @@ class WarmUpTest {
 
   @Test
   void aLimitOfZeroPlaysNothing() {
-    WarmUp warmUp = new WarmUp(Duration.ZERO, LARGE_HEAP_BYTES);
-    warmUp.start(_ -> released.join());
+    WarmUp warmUp = new WarmUp(Duration.ZERO, LARGE_HEAP_BYTES, _ -> released.join());
+    warmUp.startNow();
 
-    warmUp.awaitTurnToServe(false);
+    warmUp.awaitTurnToServe();
 
     assertThat(warmUp.firstRound().toCompletableFuture()).isCompleted();
     assertThat(warmUp.allocatedBytes()).isZero();

@@ -87,6 +87,20 @@ record LogFrame(LogPosition after, long run, int count, int bodyBytes) {
         bodyBytes);
   }
 
+  /**
+   * The first offset from {@code from} on at which a frame might begin, or one too near the end for
+   * any. Most of a segment can be unused, and a start looks at all of it.
+   */
+  static int nextCandidate(byte[] bytes, long segment, int from) {
+    int offset = from;
+    int last = bytes.length - SHORTEST_HEADER_BYTES;
+    // A marker begins with its version and ends with its segment.
+    while (offset <= last && (bytes[offset] == 0 || bytes[offset + FIRST - 1] != (byte) segment)) {
+      offset++;
+    }
+    return offset;
+  }
+
   private static long marker(int version, long segment) {
     return (long) version << 56 | segment;
   }

@@ -153,7 +153,7 @@ public final class LogRecovery {
     for (int offset = 0; offset <= content.length - LogFrame.SHORTEST_HEADER_BYTES; ) {
       LogFrame frame = LogFrame.at(content, number, offset);
       if (frame == null) {
-        offset++;
+        offset = LogFrame.nextCandidate(content, number, offset + 1);
         continue;
       }
       accept(new Found(frame, segment, content, offset));
