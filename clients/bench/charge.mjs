@@ -13,6 +13,10 @@ const start = performance.now() + WARM_UP_MS;
 const end = start + seconds * 1_000;
 const waits = [];
 let allowed = 0;
+let cpuBefore;
+setTimeout(() => {
+  cpuBefore = process.cpuUsage();
+}, WARM_UP_MS);
 
 async function caller() {
   for (let began = performance.now(); began < end; ) {
@@ -28,11 +32,13 @@ async function caller() {
 }
 
 await Promise.all(Array.from({ length: Number(callers) }, caller));
+const { user, system } = process.cpuUsage(cpuBefore);
 assert.equal((await client.usage(workspace)).usage[0].used, allowed);
 
 const sorted = Float64Array.from(waits).sort();
 const ms = (share) => sorted[Math.floor(sorted.length * share)].toFixed(2);
 const rate = Math.round(sorted.length / seconds);
 console.log(
-  `Node.js, ${callers} at once: ${rate} decisions/s, p50 ${ms(0.5)} ms, p99 ${ms(0.99)} ms`,
+  `Node.js, ${callers} at once: ${rate} decisions/s, p50 ${ms(0.5)} ms, p99 ${ms(0.99)} ms,`,
+  `${Math.round((user + system) / sorted.length)} us of CPU each`,
 );

@@ -18,12 +18,15 @@ END = START + SECONDS
 # When each call ended, and how long it took.
 ends: list[float] = []
 waits: list[float] = []
+cpu_at_start: list[float] = []
 
 
 def note(answer: Answer, began: float) -> None:
     if not answer.allowed:
         raise RuntimeError(answer)
     now = time.perf_counter()
+    if now >= START and not cpu_at_start:
+        cpu_at_start.append(time.process_time())
     ends.append(now)
     waits.append(now - began)
 
@@ -50,11 +53,13 @@ with Client(URLS) as client:
     else:
         with ThreadPoolExecutor(CALLERS) as threads:
             list(threads.map(blocking_caller, [client] * CALLERS))
+    cpu = time.process_time() - cpu_at_start[0]
     [usage] = client.usage(WORKSPACE).usage or []
 assert usage.used == len(waits), f"{len(waits)} were allowed, but {usage.used} charged"
 
 ms = sorted(wait * 1000 for end, wait in zip(ends, waits, strict=True) if START <= end < END)
 print(
     f"Python {KIND}, {CALLERS} at once: {len(ms) / SECONDS:.0f} decisions/s,",
-    f"p50 {ms[len(ms) // 2]:.2f} ms, p99 {ms[len(ms) * 99 // 100]:.2f} ms",
+    f"p50 {ms[len(ms) // 2]:.2f} ms, p99 {ms[len(ms) * 99 // 100]:.2f} ms,",
+    f"{cpu / len(ms) * 1e6:.0f} us of CPU each",
 )
