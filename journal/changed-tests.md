@@ -378,3 +378,4 @@ The list above had left these out:
 | The plain model and most range tests run only at format 6 | **Narrower** for a cluster that is being upgraded, which still cuts by the old rule. Run once at format 5, the two old models pass all 170 seeds |
 | The audit passes a check of 0 beside a full limit, and lets a `limit` fall while it may be what a cut kept | Follows from falling cuts |
 - `WrongClocks`: a second clock that is two days off moves some hours further once its node has lost the time, so that it no longer equals the first. A majority that starts on equally wrong clocks [cannot tell that from downtime](seeds-of-0.6.md#two-equally-wrong-clocks-passed-for-downtime). No demand has changed.
+- `test_an_exit_in_an_outage_tries_and_logs_every_clients_bill` refuses connections in the client's own transport, since httpx is no longer on that path. Its demands are the same.

@@ -12,6 +12,7 @@ import pytest
 from script import ALLOWED, COMMITTED, LOST, ONE, UNKNOWN, Script
 from tallyhall import AsyncClient, Client
 from tallyhall._batching import batch, entry
+from tallyhall._batching.batcher import Batcher
 from tallyhall._nodes import Nodes
 
 URLS = ["http://a", "http://b", "http://c"]
@@ -37,6 +38,25 @@ def test_a_node_that_decides_nothing_is_left_even_for_a_silent_one() -> None:
     nodes.fell_silent(silent := nodes.current, 0)
     nodes.answered(nodes.current, "moving")
     assert nodes.current == silent
+
+
+@pytest.mark.parametrize("code", [200, 503])
+def test_a_client_goes_back_to_its_own_node_only_once_that_is_ready(
+    monkeypatch: pytest.MonkeyPatch, code: int
+) -> None:
+    monkeypatch.setattr("time.monotonic", lambda: 100.0)
+    batcher = Batcher(nodes := Nodes(URLS))
+    nodes.fell_silent(nodes.own, 98)
+    assert batcher.take() is None
+
+    monkeypatch.setattr("time.monotonic", lambda: 130.0)
+    probe = batcher.take()
+    assert probe
+    assert probe.node + probe.path == f"{nodes.own}/health/ready"
+    assert batcher.take() is None
+    probe.begin(code, "")
+    batcher.ended(probe, None)
+    assert (nodes.current == nodes.own) == (code == 200)
 
 
 def test_a_password_is_sent_and_never_shown(caplog: pytest.LogCaptureFixture) -> None:

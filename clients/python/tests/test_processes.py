@@ -233,10 +233,10 @@ for scope in scopes:
 def test_an_exit_in_an_outage_tries_and_logs_every_clients_bill(node: Node) -> None:
     program = f"""
 import asyncio, httpx; {IMPORT}
-def refuse(transport, request):
-    print(request.headers["authorization"].split()[-1] + "\\n", end="")
+def refuse(line, endpoint, batch):
+    print(endpoint.headers["Authorization"].split()[-1] + "\\n", end="")
     raise httpx.ConnectError("down")
-httpx.HTTPTransport.handle_request = refuse
+tallyhall._http.lines.DirectLine._connect = refuse
 clients = [tallyhall.AsyncClient({node.url!r}, token=f"t{{n}}", timeout=3) for n in range(4)]
 scopes = [client.stream_reservation("w", {ONE}) for client in clients]
 loop = asyncio.new_event_loop()

@@ -7,15 +7,20 @@ const SILENT_MS = 30_000;
 const WORKING_MS = 1_000;
 const NEVER = Number.NEGATIVE_INFINITY;
 
-/** Stays with one node until it fails or refuses, then tries the next. */
+/**
+ * Stays with one node until it fails or refuses, then tries the next. It goes back to its `own`
+ * once that is ready, or restarts would leave all clients on one node.
+ */
 export class Nodes {
   current: string;
+  readonly own: string;
   /** Without any user and password, so that no message or log can show them. */
   readonly urls: string[];
   /** The `Authorization` header for each URL that had a user. */
   readonly logins = new Map<string, string>();
   readonly #silentAt = new Map<string, number>();
   readonly #decidedAt = new Map<string, number>();
+  #probeAt = 0;
 
   constructor(urls: string | readonly string[]) {
     const given = [urls].flat();
@@ -31,7 +36,16 @@ export class Nodes {
       return `${scheme}${rest}`;
     });
     this.urls = [...new Set(bare)];
-    this.current = `${this.urls[Math.floor(Math.random() * this.urls.length)]}`;
+    this.own = `${this.urls[Math.floor(Math.random() * this.urls.length)]}`;
+    this.current = this.own;
+  }
+
+  beginsProbe(): boolean {
+    if (this.current === this.own || performance.now() < this.#probeAt) {
+      return false;
+    }
+    this.#probeAt = performance.now() + SILENT_MS;
+    return true;
   }
 
   answered(url: string, answer: AnyAnswer): void {
@@ -66,6 +80,7 @@ export class Nodes {
     const [best] = others.sort((a, b) => silentAt(a) - silentAt(b));
     if (best !== undefined && (evenForSilent || silentAt(best) === forgiven)) {
       this.current = best;
+      this.#probeAt = performance.now() + SILENT_MS;
     }
   }
 }

@@ -1,10 +1,11 @@
 import { Batcher } from "./batching/batcher.js";
 import type { Attempt } from "./batching/entry.js";
+import { byFetch, byNode } from "./batching/exchange.js";
 import { Nodes } from "./nodes.js";
 import type { ClientOptions } from "./options.js";
 import { type AnyAnswer, isUndecided, undecided } from "./replies.js";
 import { type Call, isRead, safeForProxies } from "./request.js";
-import { isolatesRequests, sendsOnce } from "./runtime.js";
+import { isNode, isolatesRequests, sendsOnce } from "./runtime.js";
 
 const OPTIONS = ["token", "timeoutMs", "fetch"];
 
@@ -49,8 +50,10 @@ export class Resender {
     if (options.token !== undefined) {
       headers.set("authorization", `Bearer ${options.token.trim()}`);
     }
-    const http = { fetch: options.fetch ?? fetch, headers, logins: nodes.logins };
-    this.#fetchMayResend = !sendsOnce(http.fetch);
+    const send = options.fetch ?? (isNode() ? undefined : fetch);
+    const exchange = send ? byFetch(send) : byNode();
+    const http = { exchange, headers: Object.fromEntries(headers), logins: nodes.logins };
+    this.#fetchMayResend = send !== undefined && !sendsOnce(send);
     const shared = new Batcher(nodes, http);
     this.#batcher = isolatesRequests() ? () => new Batcher(nodes, http) : () => shared;
   }

@@ -10,11 +10,17 @@ export function isolatesRequests(): boolean {
 
 /**
  * True only of Node.js's own `fetch`. Deno's sends a request again when a reused connection breaks,
- * and shows only the second reply. Runtimes that imitate `process` give their name in `navigator`.
+ * and shows only the second reply.
  */
 export function sendsOnce(given: typeof fetch): boolean {
-  const isNode = globalThis.process?.versions?.undici && (userAgent() ?? "Node").startsWith("Node");
-  return Boolean(isNode) && given === globalThis.fetch;
+  return isNode() && given === globalThis.fetch;
+}
+
+/** Runtimes that imitate `process` give their name in `navigator`. */
+export function isNode(): boolean {
+  return (
+    Boolean(globalThis.process?.versions?.undici) && (userAgent() ?? "Node").startsWith("Node")
+  );
 }
 
 export function userAgent(): string | undefined {

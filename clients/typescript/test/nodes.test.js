@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client } from "tallyhall";
 import { Nodes } from "../dist/nodes.js";
-import { LOST, ONE } from "./script.js";
+import { ALLOWED, LOST, ONE } from "./script.js";
 
 test("refusals do not lead back to a silent node", (t) => {
   t.mock.method(performance, "now", () => 100);
@@ -17,6 +17,31 @@ test("refusals do not lead back to a silent node", (t) => {
     assert.equal(nodes.current, working);
     nodes.answered(working, { status: "busy" });
     assert.ok(![working, dead].includes(nodes.current));
+  }
+});
+
+test("a client goes back to its own node only once that is ready", async (t) => {
+  let [now, isReady] = [100, false];
+  t.mock.method(performance, "now", () => now);
+  const asked = [];
+  const fetch = async (url) => {
+    const { host, pathname } = new URL(url);
+    if (pathname === "/health/ready") {
+      return new Response("", { status: isReady ? 200 : 503 });
+    }
+    if (asked.push(host) === 1) {
+      throw LOST;
+    }
+    return Response.json({ workspace: "w", ...ALLOWED });
+  };
+  const client = new Client(["http://a.invalid", "http://b.invalid"], { fetch });
+  for (isReady of [false, true]) {
+    for (const pauseMs of [0, 30_000, 0]) {
+      now += pauseMs;
+      await client.check("w", ONE);
+      await new Promise(setImmediate);
+    }
+    assert.equal(asked.at(-1) === asked[0], isReady);
   }
 });
 

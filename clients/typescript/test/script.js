@@ -61,7 +61,7 @@ export function clientWithNodesFetch(urls, timeoutMs, fetch) {
   const real = globalThis.fetch;
   globalThis.fetch = fetch;
   try {
-    return new Client(urls, { timeoutMs });
+    return new Client(urls, { timeoutMs, fetch });
   } finally {
     globalThis.fetch = real;
   }

@@ -6,13 +6,12 @@ from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, nullcontext, suppress
 from functools import partial
 from typing import Self
-from urllib.request import getproxies
 
 import httpx
 
 from tallyhall import _exit
 from tallyhall._answers import Amounts, Answer
-from tallyhall._base import BaseClient, unbilled_noted_on
+from tallyhall._base import BaseClient, has_proxy, unbilled_noted_on
 from tallyhall._batching.batcher import Batcher
 from tallyhall._batching.entry import Attempt
 from tallyhall._call import Call
@@ -192,13 +191,11 @@ class AsyncClient(BaseClient[Awaited]):
         return self._loops[place]
 
     def _new_pool(self) -> Pool:
-        urls = self._nodes.urls
-        has_proxy = getproxies().keys() & {"http", "https", "all"}
-        if self._transport or has_proxy or any(self._nodes.headers.values()):
-            settings = self._httpx_settings()
+        if self._transport or has_proxy():
+            urls, settings = self._nodes.urls, self._httpx_settings()
             new_client = partial(httpx.AsyncClient, transport=self._transport, **settings)
             return HttpxPool(urls, new_client, shares_transport=self._transport is not None)
-        return DirectPool(urls, self._headers, self._tls())
+        return DirectPool(self._endpoints, self._tls())
 
 
 async def _in_time(attempt: Attempt, sent: asyncio.Future[Answer]) -> Answer:

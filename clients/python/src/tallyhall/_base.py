@@ -4,10 +4,11 @@ import os
 import ssl
 import uuid
 import weakref
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
 from typing import Any
+from urllib.request import getproxies
 
 import httpx
 
@@ -17,6 +18,8 @@ from tallyhall._batching.window import MAX_BATCHES
 from tallyhall._calls import BUILD, Calls, Result
 from tallyhall._exit import own_scopes, watch_exit
 from tallyhall._http.blocking_sender import BlockingSender
+from tallyhall._http.lines import DirectLine, HttpxLine, Line
+from tallyhall._http.wire import Endpoint
 from tallyhall._nodes import Nodes
 from tallyhall._resending import Resender
 from tallyhall._runner import Send
@@ -26,6 +29,10 @@ from tallyhall._threads import runtime
 
 # Enough for every request that the windows allow.
 _POOL_LIMITS = httpx.Limits(max_keepalive_connections=2 * MAX_BATCHES, keepalive_expiry=30)
+
+
+def has_proxy() -> bool:
+    return bool(getproxies().keys() & {"http", "https", "all"})
 
 
 @contextmanager
@@ -58,7 +65,10 @@ class BaseClient(Calls[Result]):
         self._resender = Resender(timeout)
         self._headers = {"Content-Type": "application/json"}
         if token is not None:
+            if not (token.isascii() and token.strip().isprintable()):
+                raise ValueError("token must be one line of ASCII")
             self._headers["Authorization"] = f"Bearer {token.strip()}"
+        self._endpoints = {url: Endpoint(url, self._headers) for url in self._nodes.urls}
         self._ca = ca
         self._contexts: dict[type, ssl.SSLContext] = {}
         # So that an unreadable `ca` is found at once.
@@ -84,16 +94,22 @@ class BaseClient(Calls[Result]):
         """One for each process: on a shared connection they would swap answers."""
         place, senders = runtime(), self._blocking_senders
         if place not in senders:
-            transport = self._blocking_transport
-            if transport and senders:
-                transport.close()
-            new_client = partial(httpx.Client, transport=transport, **self._httpx_settings())
-            batcher, is_shared = Batcher(self._nodes), transport is not None
-            senders = {place: BlockingSender(batcher, new_client, shares_transport=is_shared)}
-            ending = weakref.finalize(self, senders[place].end_threads)
+            if self._blocking_transport and senders:
+                self._blocking_transport.close()
+            senders = {place: BlockingSender(Batcher(self._nodes), self._line_maker())}
+            ending = weakref.finalize(self, senders[place].close)
             ending.atexit = False  # type: ignore[misc]
             self._blocking_senders = senders
         return senders[place]
+
+    def _line_maker(self) -> Callable[[], Line]:
+        """It must not refer to the client, whose end is what ends the sender's threads."""
+        transport, settings = self._blocking_transport, self._httpx_settings()
+        if transport is None and not has_proxy():
+            return partial(DirectLine, self._endpoints, self._tls())
+        return lambda: HttpxLine(
+            httpx.Client(transport=transport, **settings), shares_transport=transport is not None
+        )
 
     def _check_not_closed(self) -> None:
         if self._closed:
@@ -120,5 +136,7 @@ class BaseClient(Calls[Result]):
             scope.unbilled = []
         yield scopes
         self._blocking_sender().close()
+        if self._blocking_transport:
+            self._blocking_transport.close()
         if bills := [bill for scope in scopes for bill in scope.unbilled]:
             raise Unbilled(bills)

@@ -20,6 +20,7 @@ _WORKING_SECONDS = 1.0
 class Nodes:
     """Stays with one node until it fails or refuses, then tries the next.
 
+    It goes back to its `own` once that is ready, or restarts would leave all clients on one node.
     `urls` are without any user and password, so that no message or log can show them.
     """
 
@@ -32,7 +33,8 @@ class Nodes:
         self.headers = {match[1] + match[3]: _login_headers(match[2]) for match in parts}
         self.urls = list(self.headers)
         self.epoch = 0
-        self.current = random.choice(self.urls)
+        self.current = self.own = random.choice(self.urls)
+        self._probe_at = math.inf
         self._silent_at = dict.fromkeys(self.urls, -math.inf)
         self._decided_at = dict.fromkeys(self.urls, -math.inf)
 
@@ -61,6 +63,12 @@ class Nodes:
             self._silent_at[url] = now
             self._leave(url, even_for_silent=True)
 
+    def begins_probe(self, now: float) -> bool:
+        if self.current == self.own or now < self._probe_at:
+            return False
+        self._probe_at = now + _SILENT_SECONDS
+        return True
+
     def _leave(self, url: str, *, even_for_silent: bool) -> None:
         at = self.urls.index(url)
         others = self.urls[at + 1 :] + self.urls[:at]
@@ -69,6 +77,7 @@ class Nodes:
             best = min(others, key=lambda other: max(self._silent_at[other], forgiven))
             if even_for_silent or self._silent_at[best] <= forgiven:
                 self.current = best
+                self._probe_at = time.monotonic() + _SILENT_SECONDS
 
 
 def _login_headers(login: str | None) -> dict[str, str]:

@@ -1,20 +1,20 @@
 import { type AnyAnswer, parse, REFUSALS_UNREAD, readBody, readFailure } from "../replies.js";
 import { pathOf } from "../request.js";
-import { userAgent } from "../runtime.js";
 import type { Entry } from "./entry.js";
+import type { Exchange, Outgoing } from "./exchange.js";
 
 const NDJSON = "application/x-ndjson";
 const EPOCH = "tallyhall-epoch";
-/**
- * Next.js and others keep answers whatever their headers say. Cloudflare Workers obey the headers,
- * and throw on this option under compatibility dates before 2024-11-11.
- */
-const NO_CACHE = userAgent() === "Cloudflare-Workers" ? {} : { cache: "no-store" as const };
 
 export interface Http {
-  fetch: typeof fetch;
-  headers: Headers;
+  exchange: Exchange;
+  headers: Record<string, string>;
   logins: ReadonlyMap<string, string>;
+}
+
+export function headersFor({ headers, logins }: Http, node: string): Http["headers"] {
+  const authorization = logins.get(node);
+  return authorization === undefined ? { ...headers } : { ...headers, authorization };
 }
 
 /** Without an answer, the node could not read the batch as a whole, and ran none of it. */
@@ -55,17 +55,23 @@ export class Batch {
 
   /** The listener hears of each entry once, whatever the network does. True if a response began. */
   async send(http: Http, maxMs: number): Promise<boolean> {
-    let responded = false;
+    let code = 0;
     let failure: unknown = "the response ended early";
     try {
-      const response = await this.#request(http, maxMs);
-      responded = true;
-      keepHighestEpoch(http.headers, response.headers.get(EPOCH));
-      const isStream = response.headers.get("content-type")?.startsWith(NDJSON);
-      if (isStream && response.status === 200 && response.body && this.#entries.length > 1) {
-        await this.#readLines(response.body);
-      } else {
-        this.#readWhole(response.status, await response.text());
+      let [isStream, unread] = [false, ""];
+      await http.exchange(this.#request(http, maxMs), {
+        begin: (status, header) => {
+          code = status;
+          keepHighestEpoch(http.headers, header(EPOCH));
+          isStream =
+            code === 200 && this.#entries.length > 1 && header("content-type").startsWith(NDJSON);
+        },
+        read: (text) => {
+          unread = isStream ? this.#readLines(unread + text) : unread + text;
+        },
+      });
+      if (!isStream) {
+        this.#readWhole(code, unread);
       }
     } catch (error) {
       failure = error;
@@ -77,15 +83,11 @@ export class Batch {
       }
     }
     this.#answerRest(() => readFailure(failure, this.node));
-    return responded;
+    return code !== 0;
   }
 
-  #request({ fetch, headers: common, logins }: Http, maxMs: number): Promise<Response> {
-    const headers = new Headers(common);
-    const login = logins.get(this.node);
-    if (login !== undefined) {
-      headers.set("authorization", login);
-    }
+  #request(http: Http, maxMs: number): Outgoing {
+    const headers = headersFor(http, this.node);
     const { call, content, ticket } = (this.#entries[0] as Entry).first;
     let [path, body] = [pathOf(call), content];
     if (this.#entries.length > 1) {
@@ -93,11 +95,11 @@ export class Batch {
         ({ first }) => `{"op":"${first.call.op}",${first.content?.slice(1)}`,
       );
       [path, body] = ["/v1/batch", `{"requests":[${items.join(",")}]}`];
-      headers.set("accept", NDJSON);
+      headers.accept = NDJSON;
     } else if (call.changeKey !== undefined) {
-      headers.set("idempotency-key", call.changeKey);
-      headers.set("tallyhall-ticket", ticket ?? "none");
-      headers.set("prefer", "ticket-ok");
+      headers["idempotency-key"] = call.changeKey;
+      headers["tallyhall-ticket"] = ticket ?? "none";
+      headers.prefer = "ticket-ok";
     }
     let deadline = 0;
     for (const { attempts } of this.#entries) {
@@ -106,33 +108,22 @@ export class Batch {
       }
     }
     const timeoutMs = Math.ceil(Math.min(Math.max(deadline - performance.now(), 1), maxMs));
-    return fetch(this.node + path, {
-      method: call.method,
-      headers,
-      body,
-      ...NO_CACHE,
-      // A redirect is never followed. Edge runtimes throw on "error" before they send.
-      redirect: "manual",
-      signal: AbortSignal.timeout(timeoutMs),
-    });
+    return { url: this.node + path, method: call.method, headers, body, timeoutMs };
   }
 
-  async #readLines(body: ReadableStream<Uint8Array>): Promise<void> {
-    const reader = body.getReader();
-    const decoder = new TextDecoder();
-    let unread = "";
-    for (let piece = await reader.read(); !piece.done; piece = await reader.read()) {
-      const lines = (unread + decoder.decode(piece.value, { stream: true })).split("\n");
-      unread = lines.pop() ?? "";
-      for (const line of lines) {
-        const { index, resent: _, ...answer } = parse(line);
-        const entry = typeof index === "number" && this.unanswered[index];
-        if (entry) {
-          this.unanswered[index] = undefined;
-          this.#listener(entry, readBody(answer, 200, this.node, entry.first.call, line));
-        }
+  /** Gives what is left after the last whole line. */
+  #readLines(text: string): string {
+    const lines = text.split("\n");
+    const rest = lines.pop() ?? "";
+    for (const line of lines) {
+      const { index, resent: _, ...answer } = parse(line);
+      const entry = typeof index === "number" && this.unanswered[index];
+      if (entry) {
+        this.unanswered[index] = undefined;
+        this.#listener(entry, readBody(answer, 200, this.node, entry.first.call, line));
       }
     }
+    return rest;
   }
 
   #readWhole(code: number, text: string): void {
@@ -161,8 +152,8 @@ export class Batch {
 }
 
 /** A node that a restore left behind then refuses the client's requests. */
-function keepHighestEpoch(sent: Headers, seen: string | null): void {
-  if (seen !== null && /^\d{1,15}$/.test(seen) && Number(seen) > Number(sent.get(EPOCH))) {
-    sent.set(EPOCH, seen);
+function keepHighestEpoch(sent: Http["headers"], seen: string): void {
+  if (/^\d{1,15}$/.test(seen) && Number(seen) > Number(sent[EPOCH] ?? 0)) {
+    sent[EPOCH] = seen;
   }
 }

@@ -1,13 +1,14 @@
 import type { Nodes } from "../nodes.js";
 import type { AnyAnswer } from "../replies.js";
 import { isFinishOnly, joinKeyOf } from "../request.js";
-import { Batch, type Http } from "./batch.js";
+import { Batch, type Http, headersFor } from "./batch.js";
 import { type Attempt, drop, Entry } from "./entry.js";
 import { getsLonger, Patience } from "./patience.js";
 import { Window } from "./window.js";
 
 const MAX_BATCH_SIZE = 500;
 const MAX_UNSENT = 500_000;
+const PROBE_MS = 2_000;
 
 /** Looking for expired attempts visits them all, so it is done less often when there are many. */
 const SWEEP_MS = 25;
@@ -122,6 +123,19 @@ export class Batcher {
     this.#underWay.delete(batch);
     window.releaseBatch(entries);
     this.#flushSoon();
+    if (this.#nodes.beginsProbe()) {
+      await this.#probe(this.#nodes.own).catch(() => {});
+    }
+  }
+
+  /** Asks whether that node is ready again, so that no call has to find out. */
+  #probe(node: string): Promise<void> {
+    const request = { url: `${node}/health/ready`, method: "GET", timeoutMs: PROBE_MS };
+    const begin = (code: number) => {
+      this.#nodes.current = code === 200 ? node : this.#nodes.current;
+    };
+    const headers = headersFor(this.#http, node);
+    return this.#http.exchange({ ...request, headers }, { begin, read: () => {} });
   }
 
   #answered(entry: Entry, answer: AnyAnswer | undefined, batch: Batch): void {

@@ -9,10 +9,11 @@ const MAX_BATCHES_PER_WORKSPACE = 4;
 const MAX_BATCH_CHARACTERS = 256 << 10;
 
 /**
- * Behind an unanswered batch, the next waits this long for each batch that is unanswered.
- * So the slower the node, the fewer and larger the batches.
+ * Behind an unanswered batch, the next waits this long for each that is unanswered beyond the free
+ * ones. So the slower the node, the fewer and larger the batches.
  */
 const GAP_MS = 4;
+const FREE_BATCHES = 2;
 const MAX_GAP_MS = 100;
 
 /** One workspace's unsent entries, and the number of batches in which it awaits answers. */
@@ -73,7 +74,7 @@ export class Window {
     if (this.#latest === undefined || this.#readyEntries >= this.#batchSize) {
       return 0;
     }
-    return this.#latestAt + Math.min(this.#batches * GAP_MS, MAX_GAP_MS);
+    return this.#latestAt + Math.min((this.#batches - FREE_BATCHES) * GAP_MS, MAX_GAP_MS);
   }
 
   /** The next batch, if one is due. */

@@ -46,20 +46,20 @@ class Batch:
             self.headers, self.content = {"Accept": _NDJSON}, f'{{"requests":[{items}]}}'.encode()
         self.headers = self.headers | nodes.headers_for(self.node)
         self._code = 0
-        self._streams = False
-        self._unread = bytearray()
+        self.streams = False
+        self.unread = bytearray()
 
     def begin(self, code: int, content_type: str, epoch: str = "") -> None:
         self._nodes.saw_epoch(epoch)
         self._code = code
-        self._streams = code == 200 and len(self.entries) > 1 and content_type.startswith(_NDJSON)
+        self.streams = code == 200 and len(self.entries) > 1 and content_type.startswith(_NDJSON)
 
     def read(self, data: bytes) -> Answers:
         """The answers that this piece of the body completes."""
-        self._unread += data
-        if not self._streams or b"\n" not in data:
+        self.unread += data
+        if not self.streams or b"\n" not in data:
             return
-        lines, _, self._unread = self._unread.rpartition(b"\n")
+        lines, _, self.unread = self.unread.rpartition(b"\n")
         for body in _parse(b"[" + lines.replace(b"\n", b",") + b"]") or ():
             index = body.get("index") if isinstance(body, dict) else None
             if type(index) is int and (entry := self.unanswered.pop(index, None)):
@@ -72,14 +72,29 @@ class Batch:
             for entry in rest:
                 for attempt in entry.attempts:
                     attempt.timeouts += 1
-        if error or self._streams:
+        if error or self.streams:
             error = error or EOFError("the response ended early")
             return [(each, read_failure(error, self.node, each.call)) for each in rest], False
-        body = _parse(self._unread)
+        body = _parse(self.unread)
         if body is None or (len(rest) > 1 and not _refuses_batch(body)):
-            body = self._unread[:200].decode(errors="replace")
+            body = self.unread[:200].decode(errors="replace")
         answers = [(each, read_body(body, self._code, self.node, each.call)) for each in rest]
         return answers, len(rest) > 1 and answers[0][1].status == "invalid"
+
+
+class Probe(Batch):
+    """Asks the client's own node whether it is ready again, so that no call has to find out."""
+
+    def __init__(self, nodes: Nodes, now: float) -> None:
+        self._nodes, self.node, self.entries = nodes, nodes.own, []
+        self.method, self.path, self.content = "GET", "/health/ready", b""
+        self.headers = nodes.headers_for(nodes.own)
+        self.timeout, self.deadline = _MAX_SECONDS, now + _MAX_SECONDS
+        self.streams, self.unread = False, bytearray()
+
+    def begin(self, code: int, content_type: str, epoch: str = "") -> None:
+        if code == 200:
+            self._nodes.current = self.node
 
 
 def _refuses_batch(body: Any) -> bool:

@@ -4,7 +4,7 @@ import math
 import time
 
 from tallyhall._answers import Answer
-from tallyhall._batching.batch import Batch, growth_after
+from tallyhall._batching.batch import Batch, Probe, growth_after
 from tallyhall._batching.entry import Attempt, Entry
 from tallyhall._batching.window import Window
 from tallyhall._nodes import Nodes
@@ -84,6 +84,8 @@ class Batcher:
                 break
         for entry in expired:
             self._forget(entry)
+        if batch is None and self._nodes.begins_probe(now):
+            return Probe(self._nodes, now)
         return batch
 
     def received(self, batch: Batch, data: bytes) -> None:

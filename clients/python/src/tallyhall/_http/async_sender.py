@@ -57,7 +57,7 @@ class AsyncSender:
             task = self._loop.create_task(self._transmit(batch), name="tallyhall-send")
             self._tasks.add(task)
             task.add_done_callback(partial(self._stopped, batch))
-            if (entry := batch.entries[0]).call.is_change:
+            if batch.entries and (entry := batch.entries[0]).call.is_change:
                 # Hanging up is what keeps a node from making a change that was given up on.
                 answer = cast("asyncio.Future[Answer]", entry.attempts[0].waiter)
                 answer.add_done_callback(partial(_cancel_with, task))
@@ -92,7 +92,7 @@ def _cancel_with(task: asyncio.Task[None], answer: asyncio.Future[Answer]) -> No
 
 
 class HttpxPool:
-    """For what only httpx can do: a custom transport, a proxy, or a password in the URL."""
+    """For what only httpx can do: a custom transport, or a proxy."""
 
     def __init__(
         self,

@@ -1,4 +1,4 @@
-"""Sends batches through httpx, for any number of calling threads."""
+"""Sends batches for any number of calling threads."""
 
 import math
 import threading
@@ -13,11 +13,10 @@ from tallyhall._answers import Answer
 from tallyhall._batching.batch import Batch
 from tallyhall._batching.batcher import Batcher
 from tallyhall._batching.entry import Attempt
-from tallyhall._http.httpx_request import begin_response, httpx_request
+from tallyhall._http.lines import Line
+from tallyhall._http.wire import MAX_IDLE_SECONDS
 from tallyhall._threads import Inbox, start_daemon
 
-# Below the 60 s after which common load balancers drop an idle connection.
-_IDLE_THREAD_SECONDS = 30.0
 _THREAD_NAME = "tallyhall-send"
 
 
@@ -45,17 +44,14 @@ class _Waiter:
 class BlockingSender:
     """A caller only queues its attempt and waits, so it ends in time and holds no lock.
 
-    One thread at a time owns the batcher. Each batch has a thread and an httpx client to itself.
+    One thread at a time owns the batcher. Each batch has a thread and a connection to itself.
     The two stay together, since gevent's sockets cannot change threads.
     The callers and the windows bound the queue.
     """
 
-    def __init__(
-        self, batcher: Batcher, new_client: Callable[[], httpx.Client], *, shares_transport: bool
-    ) -> None:
+    def __init__(self, batcher: Batcher, new_line: Callable[[], Line]) -> None:
         self._batcher = batcher
-        self._new_client = new_client
-        self._shares_transport = shares_transport
+        self._new_line = new_line
         # A thread that is given None closes its connection and ends.
         self._idle: list[Inbox[Batch | None]] = []
         self._events: Inbox[Callable[[], object]] = Inbox()
@@ -75,11 +71,6 @@ class BlockingSender:
         self._post(partial(self._add, attempts))
 
     def close(self) -> None:
-        self.end_threads()
-        if self._shares_transport:
-            self._new_client().close()
-
-    def end_threads(self) -> None:
         """Calls and blocks that began before still finish, each on a connection of its own."""
         self._closed = True
         self._close_idle()
@@ -94,7 +85,7 @@ class BlockingSender:
         if not self._dispatching.locked() and not start_daemon(_THREAD_NAME, self._dispatch):
             self._dispatch(idle_seconds=0)
 
-    def _dispatch(self, idle_seconds: float = _IDLE_THREAD_SECONDS) -> None:
+    def _dispatch(self, idle_seconds: float = MAX_IDLE_SECONDS) -> None:
         while self._events.items and self._dispatching.acquire(blocking=False):
             try:
                 while self._take_turn(0 if self._closed else idle_seconds):
@@ -118,44 +109,38 @@ class BlockingSender:
         return True
 
     def _serve(self, batch: Batch | None, *, stays: bool) -> None:
-        client, inbox = None, Inbox[Batch | None]()
+        line, inbox = None, Inbox[Batch | None]()
         while batch:
             error = None
             try:
-                client = client or self._new_client()
-                self._exchange(client, batch)
+                line = line or self._new_line()
+                line.exchange(batch, partial(self._received, batch))
             except Exception as failure:
                 error = failure
             # What silenced one connection has probably silenced the idle ones too.
-            if isinstance(error, httpx.TimeoutException):
+            if isinstance(error, (TimeoutError, httpx.TimeoutException)):
                 self._close_idle()
             if stays := stays and not self._closed:
                 self._idle.append(inbox)
             self._post(partial(self._batcher.ended, batch, error))
             batch = self._next_batch(inbox) if stays else None
-        if client and not self._shares_transport:
-            client.close()
+        if line:
+            line.close()
+
+    def _received(self, batch: Batch, data: bytes) -> None:
+        if batch.streams:
+            self._post(partial(self._batcher.received, batch, data))
+        else:
+            batch.unread += data
 
     def _next_batch(self, inbox: Inbox[Batch | None]) -> Batch | None:
-        if not inbox.wait(_IDLE_THREAD_SECONDS):
+        if not inbox.wait(MAX_IDLE_SECONDS):
             # If it is no longer listed, it is about to be given something.
             with suppress(ValueError):
                 self._idle.remove(inbox)
                 return None
             inbox.wait(math.inf)
         return inbox.items.popleft()
-
-    def _exchange(self, client: httpx.Client, batch: Batch) -> None:
-        def check_time(step: str, _: object = None) -> None:
-            """httpx bounds each read, but not their sum, nor a name's look-up."""
-            if time.monotonic() >= batch.deadline and step.endswith(("headers.started", "body")):
-                raise TimeoutError("the call has run out of time")
-
-        with client.stream(**httpx_request(batch), extensions={"trace": check_time}) as response:
-            begin_response(batch, response)
-            for data in response.iter_bytes():
-                self._post(partial(self._batcher.received, batch, data))
-                check_time("body")
 
     def _close_idle(self) -> None:
         with suppress(IndexError):

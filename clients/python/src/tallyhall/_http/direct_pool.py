@@ -1,50 +1,38 @@
-"""Keep-alive connections on asyncio and h11, which take a third of the CPU of httpx's own."""
+"""Keep-alive connections on asyncio."""
 
 import asyncio
 import ssl
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
 import h11
 import httpx
 
 from tallyhall._batching.batch import Batch
 from tallyhall._http.resolver import Resolver
-
-# Below the 60 s after which common load balancers drop an idle connection.
-_MAX_IDLE_SECONDS = 30.0
+from tallyhall._http.wire import MAX_IDLE_SECONDS, Endpoint, Wire
 
 
 class DirectPool:
     """The most recently used connection goes first. The windows bound how many are open."""
 
-    def __init__(self, urls: list[str], headers: dict[str, str], tls: ssl.SSLContext) -> None:
-        self._urls = {url: httpx.URL(url) for url in urls}
-        self._headers = list(headers.items())
+    def __init__(self, endpoints: dict[str, Endpoint], tls: ssl.SSLContext) -> None:
+        self._endpoints = endpoints
         self._tls = tls
         self._resolver = Resolver()
-        self._idle: dict[str, list[_Connection]] = {url: [] for url in urls}
-        self._last_silent: dict[httpx.URL, str] = {}
+        self._idle: dict[str, list[_Connection]] = {url: [] for url in endpoints}
+        self._last_silent: dict[Endpoint, str] = {}
         self._closed = False
 
     async def exchange(self, batch: Batch, received: Callable[[bytes], None]) -> None:
-        url, idle = self._urls[batch.node], self._idle[batch.node]
-        request = h11.Request(
-            method=batch.method,
-            target=url.raw_path.rstrip(b"/") + batch.path.encode(),
-            headers=[
-                ("Host", url.netloc.decode()),
-                ("Content-Length", str(len(batch.content))),
-                *self._headers,
-                *batch.headers.items(),
-            ],
-        )
+        endpoint, idle = self._endpoints[batch.node], self._idle[batch.node]
         connection = None
         try:
             async with asyncio.timeout(batch.timeout):
-                connection = _reuse(idle) or await self._connect(url)
-                await connection.exchange(request, batch, received)
+                connection = _reuse(idle) or await self._connect(endpoint)
+                await connection.exchange(batch, received)
         except OSError as error:
             # What silenced one connection has probably silenced the idle ones too.
             while idle and isinstance(error, TimeoutError):
@@ -66,24 +54,27 @@ class DirectPool:
         # The loop closes the sockets in its next turn.
         await asyncio.sleep(0)
 
-    async def _connect(self, url: httpx.URL) -> "_Connection":
-        tls = self._tls if url.scheme == "https" else None
-        host = url.raw_host.decode()
-        port = url.port or (443 if tls else 80)
+    async def _connect(self, endpoint: Endpoint) -> "_Connection":
+        tls = self._tls if endpoint.has_tls else None
+        host, port = endpoint.host, endpoint.port
 
         async def connect(address: str) -> _Connection:
             try:
                 _, connection = await asyncio.get_running_loop().create_connection(
-                    _Connection, address, port, ssl=tls, server_hostname=host if tls else None
+                    partial(_Connection, endpoint),
+                    address,
+                    port,
+                    ssl=tls,
+                    server_hostname=host if tls else None,
                 )
             except asyncio.CancelledError:
-                self._last_silent[url] = address
+                self._last_silent[endpoint] = address
                 raise
             return connection
 
         addresses = list(dict.fromkeys(await self._resolver.addresses(host, port)))
         # A silent address takes a request's whole time, so the next request begins after it.
-        silent = self._last_silent.get(url, "")
+        silent = self._last_silent.get(endpoint, "")
         first = addresses.index(silent) + 1 if silent in addresses else 0
         *others, last = addresses[first:] + addresses[:first]
         for address in others:
@@ -102,26 +93,23 @@ def _reuse(idle: list["_Connection"]) -> "_Connection | None":
 
 
 class _Connection(asyncio.Protocol):
-    def __init__(self) -> None:
-        self._http = h11.Connection(h11.CLIENT)
+    def __init__(self, endpoint: Endpoint) -> None:
+        self._wire = Wire(endpoint)
         self._transport: asyncio.Transport
         self._exchange: tuple[Batch, Callable[[bytes], None], asyncio.Future[None]] | None = None
         self._idle_since = time.monotonic()
 
     def is_reusable(self) -> bool:
         return (
-            self._http.our_state is h11.IDLE
+            self._wire.is_reusable()
             and not self._transport.is_closing()
-            and time.monotonic() - self._idle_since < _MAX_IDLE_SECONDS
+            and time.monotonic() - self._idle_since < MAX_IDLE_SECONDS
         )
 
-    def exchange(
-        self, request: h11.Request, batch: Batch, received: Callable[[bytes], None]
-    ) -> asyncio.Future[None]:
+    def exchange(self, batch: Batch, received: Callable[[bytes], None]) -> asyncio.Future[None]:
         done = asyncio.get_running_loop().create_future()
         self._exchange = (batch, received, done)
-        parts = (request, h11.Data(data=batch.content), h11.EndOfMessage())
-        self._transport.write(b"".join(self._http.send(part) or b"" for part in parts))
+        self._transport.write(self._wire.request(batch))
         return done
 
     def close(self) -> None:
@@ -143,20 +131,8 @@ class _Connection(asyncio.Protocol):
             return
         batch, received, _ = self._exchange
         try:
-            self._http.receive_data(data)
-            while (event := self._http.next_event()) is not h11.NEED_DATA:
-                if type(event) is h11.Data:
-                    received(event.data)
-                elif type(event) is h11.Response:
-                    headers = dict(event.headers)
-                    content_type = headers.get(b"content-type", b"").decode("latin-1")
-                    epoch = headers.get(b"tallyhall-epoch", b"").decode("latin-1")
-                    batch.begin(event.status_code, content_type, epoch)
-                elif type(event) is h11.EndOfMessage:
-                    self._end(None)
-                    return
-                elif type(event) is not h11.InformationalResponse:
-                    raise h11.RemoteProtocolError(f"unexpected {event!r}")
+            if self._wire.read(data, batch, received):
+                self._end(None)
         except h11.RemoteProtocolError as error:
             self._end(error)
 
@@ -164,10 +140,7 @@ class _Connection(asyncio.Protocol):
         if self._exchange is None:
             return
         (_, _, done), self._exchange = self._exchange, None
-        http = self._http
-        if http.our_state is http.their_state is h11.DONE and not http.trailing_data[0]:
-            http.start_next_cycle()
-            self._idle_since = time.monotonic()
+        self._idle_since = time.monotonic()
         if done.done():
             return
         if error:
