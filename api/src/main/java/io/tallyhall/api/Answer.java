@@ -226,6 +226,8 @@ public sealed interface Answer {
     }
   }
 
+  sealed interface LineItems extends Ok permits FeedPage, HistoryPage {}
+
   record Usage(List<LimitUsage> limits) implements Ok {}
 
   record Limit(String name, LimitSpec spec, long size, long version) implements Ok {}

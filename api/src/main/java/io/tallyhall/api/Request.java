@@ -39,6 +39,7 @@ public sealed interface Request {
     // The flags of the options.
     private static final int HAS_PARTY = 1;
     private static final int HAS_OFFSET = 2;
+    private static final int HAS_LABELS = 4;
 
     private final Op op;
     private final WorkspaceName workspace;
@@ -56,6 +57,7 @@ public sealed interface Request {
     private Amounts growTo = Amounts.NONE;
     private Party party = Party.NONE;
     private long offset;
+    private Labels labels = Labels.NONE;
 
     /** Made when it is first asked for. Threads may race here, and then make two. */
     private @Nullable String keyText;
@@ -320,6 +322,23 @@ public sealed interface Request {
       return with(finishOnly, firstSentAtMs, owner).placed(newParty, offset);
     }
 
+    public Labels labels() {
+      return labels;
+    }
+
+    /** A workspace that itemises keeps these with the key, and any other ignores them. */
+    public Decide labelled(Labels newLabels) {
+      return with(finishOnly, firstSentAtMs, owner).setLabels(newLabels);
+    }
+
+    private Decide setLabels(Labels newLabels) {
+      Rules.check(
+          newLabels.isEmpty() || op.admits() || op == Op.RECORD,
+          "labels belongs only in charge, reserve and record");
+      labels = newLabels;
+      return this;
+    }
+
     /** 0 unless the request was {@link #sentOn}. */
     public long offset() {
       return offset;
@@ -332,25 +351,32 @@ public sealed interface Request {
 
     /** Whether it has fields that {@link #write} leaves to {@link #writeOptions}. */
     public boolean hasOptions() {
-      return !party.isNone() || offset != 0;
+      return !party.isNone() || offset != 0 || !labels.isEmpty();
     }
 
     public void writeOptions(ByteWriter out) {
-      out.varint((party.isNone() ? 0 : HAS_PARTY) | (offset == 0 ? 0 : HAS_OFFSET));
+      out.varint(
+          (party.isNone() ? 0 : HAS_PARTY)
+              | (offset == 0 ? 0 : HAS_OFFSET)
+              | (labels.isEmpty() ? 0 : HAS_LABELS));
       if (!party.isNone()) {
         party.write(out);
       }
       if (offset != 0) {
         out.varint(offset);
       }
+      if (!labels.isEmpty()) {
+        labels.write(out);
+      }
     }
 
     /** Only for a request that has just been {@link #read}. */
     public Decide readOptions(ByteReader in) {
-      int flags = in.upTo(HAS_PARTY | HAS_OFFSET);
+      int flags = in.upTo(HAS_PARTY | HAS_OFFSET | HAS_LABELS);
       return placed(
-          (flags & HAS_PARTY) == 0 ? Party.NONE : Party.read(in),
-          (flags & HAS_OFFSET) == 0 ? 0 : in.varint());
+              (flags & HAS_PARTY) == 0 ? Party.NONE : Party.read(in),
+              (flags & HAS_OFFSET) == 0 ? 0 : in.varint())
+          .setLabels((flags & HAS_LABELS) == 0 ? Labels.NONE : Labels.read(in));
     }
 
     private Decide placed(Party newParty, long newOffset) {
@@ -398,6 +424,7 @@ public sealed interface Request {
           && growTo.equals(that.growTo)
           && party.equals(that.party)
           && offset == that.offset
+          && labels.equals(that.labels)
           && owner.equals(that.owner);
     }
 
@@ -419,7 +446,8 @@ public sealed interface Request {
               firstSentAtMs,
               owner,
               op == Op.REPORT ? ", final=" + isFinal + ", growTo=" + growTo : "",
-              party.isNone() ? "" : ", " + party);
+              (party.isNone() ? "" : ", " + party)
+                  + (labels.isEmpty() ? "" : ", labels=" + labels));
     }
 
     public Decide withAmounts(Amounts other) {
@@ -441,6 +469,7 @@ public sealed interface Request {
       copy.growTo = growTo;
       copy.party = party;
       copy.offset = offset;
+      copy.labels = labels;
       return copy;
     }
   }
@@ -468,6 +497,9 @@ public sealed interface Request {
       Rules.checkInstant("at", atMs);
     }
   }
+
+  /** A read of what workspaces have itemised. */
+  sealed interface LineItemRead extends Request permits ReadFeed, ReadHistory {}
 
   /** A read of subjects' counters, which goes to the range that has them. */
   sealed interface SubjectRead extends OnWorkspace permits ReadSubject, ListSubjects {}

@@ -79,6 +79,7 @@ final class Refusals {
         || request instanceof Request.SubjectRead
         || request instanceof Request.ReadAllotments
         || request instanceof Request.ListWorkspaces
+        || request instanceof Request.LineItemRead
         || request instanceof Request.FindRoutes;
   }
 }

@@ -14,20 +14,26 @@ import org.jspecify.annotations.Nullable;
  *     decision, and back; 0 if they are one
  * @param besideBinding in a command that was proposed with its binding, before that was applied
  */
-public record Details(Party party, long offset, boolean besideBinding) {
+public record Details(Party party, long offset, boolean besideBinding, @Nullable LineItem item) {
   private static final int PARTY = 1;
   private static final int OFFSET = 2;
   private static final int BESIDE_BINDING = 4;
-  private static final int ALL_FLAGS = PARTY | OFFSET | BESIDE_BINDING;
+  private static final int ITEM = 8;
+  private static final int ALL_FLAGS = PARTY | OFFSET | BESIDE_BINDING | ITEM;
 
-  public static @Nullable Details of(Request.Decide request, boolean besideBinding) {
-    return request.hasOptions()
-        ? new Details(request.party(), request.offset(), besideBinding)
+  public static @Nullable Details of(
+      Request.Decide request, boolean besideBinding, @Nullable LineItem item) {
+    return item != null || !request.party().isNone()
+        ? new Details(request.party(), request.offset(), besideBinding, item)
         : null;
   }
 
   public static Party partyOf(@Nullable Details details) {
     return details == null ? Party.NONE : details.party;
+  }
+
+  public static @Nullable LineItem itemOf(@Nullable Details details) {
+    return details == null ? null : details.item;
   }
 
   /** Of a stored record. */
@@ -49,7 +55,8 @@ public record Details(Party party, long offset, boolean besideBinding) {
     out.varint(
         (party.isNone() ? 0 : PARTY)
             | (offset == 0 ? 0 : OFFSET)
-            | (besideBinding && !inRecord ? BESIDE_BINDING : 0));
+            | (besideBinding && !inRecord ? BESIDE_BINDING : 0)
+            | (item == null ? 0 : ITEM));
     if (!party.isNone() && inRecord) {
       party.write(out);
     } else if (!party.isNone()) {
@@ -57,6 +64,9 @@ public record Details(Party party, long offset, boolean besideBinding) {
     }
     if (offset != 0) {
       out.varint(offset);
+    }
+    if (item != null) {
+      item.write(out);
     }
   }
 
@@ -67,6 +77,9 @@ public record Details(Party party, long offset, boolean besideBinding) {
       party = inRecord ? Party.read(in) : Party.readHashed(in);
     }
     return new Details(
-        party, (flags & OFFSET) == 0 ? 0 : in.varint(), (flags & BESIDE_BINDING) != 0);
+        party,
+        (flags & OFFSET) == 0 ? 0 : in.varint(),
+        (flags & BESIDE_BINDING) != 0,
+        (flags & ITEM) == 0 ? null : LineItem.read(in));
   }
 }

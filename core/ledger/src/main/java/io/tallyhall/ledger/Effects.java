@@ -87,6 +87,9 @@ final class Effects {
         }
         (ledger.isUpgraded() ? record : record.asFormat2()).write(endedAtMs, details, payload);
         store(record.positionFor(key), endedAtMs);
+        if (details != null) {
+          itemise(key, details, record.billed(), record.decidedAtMs());
+        }
       }
     }
     return state;
@@ -96,6 +99,7 @@ final class Effects {
   void becomeCharged(Position key, @Nullable Details details, Cost cost) {
     RecordCodec.writeCharge(cost, RecordCodec.writeDetails(details, payload));
     store(key, ledger.timeMs());
+    itemise(key, details, cost, ledger.timeMs());
   }
 
   /** Likewise, for a hold with no report that covers its commit. */
@@ -104,6 +108,15 @@ final class Effects {
     RecordCodec.writeDetails(hold.details(), payload);
     RecordCodec.writeWholeCommit(hold, asked, ledger.timeMs(), payload);
     store(hold.position(), ledger.timeMs());
+    itemise(hold.position(), hold.details(), asked, hold.decidedAtMs());
+  }
+
+  private void itemise(
+      Position key, @Nullable Details details, @Nullable Cost work, long decidedAtMs) {
+    LineItem item = Details.itemOf(details);
+    if (item != null && work != null) {
+      ledger.histories().count(key, item, work, decidedAtMs, ledger.timeMs());
+    }
   }
 
   private void store(Position position, long endedAtMs) {

@@ -121,6 +121,16 @@ public sealed interface KeyRecord extends KeyState {
   record LimitChange(long decidedAtMs, PastChange change, long limitSetVersion)
       implements KeyRecord {}
 
+  /** The work that it billed, with any shortfall; null if it is no bill. */
+  default @Nullable Cost billed() {
+    return switch (this) {
+      case Charged charged -> charged.cost();
+      case Addition added when added.asked().isZero() -> null;
+      case Work work -> work.asked();
+      default -> null;
+    };
+  }
+
   /** Where it is stored, if it is about that key. */
   default Position positionFor(Position key) {
     return key;

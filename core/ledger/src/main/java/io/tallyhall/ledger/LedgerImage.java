@@ -32,13 +32,15 @@ public final class LedgerImage {
     VERDICTS,
     WAITING_COMMIT,
     SUBJECT,
-    PINNED_BINDING;
+    PINNED_BINDING,
+    HISTORY;
 
     private LedgerPart<?> partOf(Ledger ledger) {
       return switch (this) {
         case ACCOUNT -> ledger.accounts();
         case HOLD, WAITING_COMMIT -> ledger.holds();
         case PENDING_CLAIMS, VERDICTS -> ledger.claims();
+        case HISTORY -> ledger.histories();
         case SUBJECT -> ledger.subjects();
         case PINNED_BINDING -> ledger.pinnedBindings();
       };

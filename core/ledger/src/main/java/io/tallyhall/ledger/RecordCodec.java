@@ -94,13 +94,15 @@ final class RecordCodec {
   /** Must come before the rest of the record. */
   static ByteWriter writeDetails(@Nullable Details details, ByteWriter out) {
     if (details != null) {
-      details.write(true, out.u8(DETAILS));
+      details.write(true, out.u8(details.item() == null ? DETAILS : LineItem.RECORD_PREFIX));
     }
     return out;
   }
 
   static @Nullable Details readDetails(ByteReader in) {
-    return in.skipIfNext(DETAILS) ? Details.read(true, in) : null;
+    return in.skipIfNext(DETAILS) || in.skipIfNext(LineItem.RECORD_PREFIX)
+        ? Details.read(true, in)
+        : null;
   }
 
   static void writeCharge(Cost cost, ByteWriter out) {

@@ -103,6 +103,14 @@ public sealed interface RestoreItem {
     }
   }
 
+  /** Some of a workspace's itemised usage, summed over all holders, for home. */
+  record OfHistory(String workspace, List<LabelTotals.Cell> cells) implements RestoreItem {
+    @Override
+    public Position position() {
+      return Position.home(workspace);
+    }
+  }
+
   /** For each range that has some of those positions. */
   record OfLostKeys(LostKeys keys) implements RestoreItem {
     @Override
@@ -118,7 +126,8 @@ public sealed interface RestoreItem {
     HOLD,
     RECORD,
     LOST_KEYS,
-    DEBT
+    DEBT,
+    HISTORY
   }
 
   default void write(ByteWriter out) {
@@ -137,6 +146,10 @@ public sealed interface RestoreItem {
         item.position.write(out.u8(Kind.DEBT.ordinal()));
         item.period.write(out.string(item.workspace).varint(item.limit));
       }
+      case OfHistory item ->
+          out.u8(Kind.HISTORY.ordinal())
+              .string(item.workspace)
+              .list(item.cells, LabelTotals.Cell::write);
       case OfHold item -> item.hold.write(out.u8(Kind.HOLD.ordinal()).string(item.workspace));
       case OfRecord item -> {
         item.position.write(out.u8(Kind.RECORD.ordinal()));
@@ -161,6 +174,7 @@ public sealed interface RestoreItem {
       case DEBT ->
           new OfDebt(
               Position.read(in), in.string(), in.upTo(LimitSet.MAX_LIMITS_EVER), Period.read(in));
+      case HISTORY -> new OfHistory(in.string(), in.list(LabelTotals.Cell::read));
       case HOLD -> new OfHold(in.string(), Hold.read(in));
       case RECORD -> OfRecord.of(Position.read(in), in.varint(), in);
       case LOST_KEYS -> new OfLostKeys(LostKeys.read(in));

@@ -13,6 +13,7 @@ import io.tallyhall.replication.RangeMessenger;
 import io.tallyhall.replication.StateBudget;
 import io.tallyhall.storage.KeyRecords;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ final class NodeContext extends TurnScheduler {
   private final KeyRecords records;
   private final RangeMessenger messenger;
   private final IntSupplier clusterFormat;
+  private final LongSupplier clusterId;
   private final RangeService service;
   private @Nullable MemoryGuard memory;
   private int expiringAtOnce;
@@ -32,12 +34,14 @@ final class NodeContext extends TurnScheduler {
       KeyRecords records,
       RangeMessenger messenger,
       IntSupplier clusterFormat,
+      LongSupplier clusterId,
       RangeService service) {
     super(environment, agreedClock);
     this.random = environment.random();
     this.records = records;
     this.messenger = messenger;
     this.clusterFormat = clusterFormat;
+    this.clusterId = clusterId;
     this.service = service;
   }
 
@@ -49,6 +53,11 @@ final class NodeContext extends TurnScheduler {
   @Override
   public int clusterFormat() {
     return clusterFormat.getAsInt();
+  }
+
+  @Override
+  public long clusterId() {
+    return clusterId.getAsLong();
   }
 
   @Override

@@ -2,14 +2,18 @@ package io.tallyhall.range;
 
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.Workers;
 import io.tallyhall.range.leader.FairTickets;
 import io.tallyhall.range.leader.LeaderContext;
 import io.tallyhall.range.leader.ProposalPipeline;
 import io.tallyhall.range.periods.NodeCalendar;
 import io.tallyhall.replication.ChangeTickets;
+import io.tallyhall.storage.DiskFailures;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The per-turn part of {@link LeaderContext}: cached clocks, deferred tasks and start quotas. */
 abstract class TurnScheduler implements LeaderContext {
@@ -87,6 +91,11 @@ abstract class TurnScheduler implements LeaderContext {
   public void soon(Runnable task) {
     tasks.add(task);
     requestFlush();
+  }
+
+  @Override
+  public <T> void inWorker(Supplier<T> job, Consumer<T> done) {
+    node.workers().submit(Workers.Lane.EXPORT, job::get, done, DiskFailures::stopUnlessFull);
   }
 
   @Override

@@ -18,6 +18,7 @@ import io.tallyhall.platform.Clock;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.platform.Zones;
+import io.tallyhall.platform.inmemory.ManualWorkers;
 import io.tallyhall.range.leader.RangeAttempt;
 import io.tallyhall.replication.Replica;
 import io.tallyhall.replication.Spread;
@@ -126,6 +127,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   Function<Position, @Nullable Route> routes = _ -> null;
   Zones zones = Zones.UTC_ONLY;
   int clusterFormat;
+  long clusterId = 1;
   int entriesLogged;
   long budgetBytes = 1L << 40;
   long forgottenThroughMs;
@@ -133,6 +135,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   boolean timeAgreed = true;
   private final Map<Position, Stored> stored = new HashMap<>();
   private final Timers timers = new Timers(this);
+  private final ManualWorkers workers = new ManualWorkers();
   private long elapsedMs;
   private long skippedMs;
   private int keys;
@@ -145,6 +148,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
     clusterFormat = format;
     Environment environment =
         new Environment(this, timers, new SplittableRandom(1), null, null, null)
+            .withWorkers(workers)
             .withZones(name -> zones.find(name));
     service =
         new RangeService(
@@ -153,7 +157,8 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
             this,
             (to, message) -> mail.add(new SentMessage(to, message)),
             position -> routes.apply(position),
-            () -> clusterFormat);
+            () -> clusterFormat,
+            () -> clusterId);
     service.start(this, _ -> false, EXPIRING_AT_ONCE);
     new Range(
         Bounds.ALL, service.machines().empty(Bounds.ALL), service.machines().empty(Bounds.ALL));
@@ -276,7 +281,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
       hops.remove().run();
     }
     service.flush();
-    boolean moved = !mail.isEmpty();
+    boolean moved = workers.runAll() || !mail.isEmpty();
     for (Range range : List.copyOf(ranges)) {
       if (!range.frozen && !range.log.isEmpty()) {
         range.log.remove().run();

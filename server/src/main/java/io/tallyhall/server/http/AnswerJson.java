@@ -3,6 +3,8 @@ package io.tallyhall.server.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.FeedPage;
+import io.tallyhall.api.HistoryPage;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Position;
@@ -20,7 +22,7 @@ final class AnswerJson {
     this.json = json;
   }
 
-  private interface FieldWriter<T> {
+  interface FieldWriter<T> {
     void write(T item) throws IOException;
   }
 
@@ -117,6 +119,8 @@ final class AnswerJson {
       case Answer.Limit limit -> limit(limit);
       case Answer.Limits limits -> objects("limits", limits.limits(), this::limit);
       case Answer.Grants grants -> objects("grants", grants.grants(), this::grant);
+      case FeedPage page -> LineItemJson.write(page, json);
+      case HistoryPage page -> LineItemJson.write(page, json);
       case Answer.Holds page -> {
         objects("holds", page.holds(), this::openHold);
         cursor(page.next());
@@ -213,7 +217,7 @@ final class AnswerJson {
     json.writeNumberField("used", share.used());
   }
 
-  private <T> void objects(String name, List<T> items, FieldWriter<T> fields) throws IOException {
+  <T> void objects(String name, List<T> items, FieldWriter<T> fields) throws IOException {
     json.writeArrayFieldStart(name);
     for (T item : items) {
       json.writeStartObject();
@@ -236,7 +240,7 @@ final class AnswerJson {
     }
   }
 
-  private void amounts(String name, Amounts amounts) throws IOException {
+  void amounts(String name, Amounts amounts) throws IOException {
     json.writeObjectFieldStart(name);
     for (int i = 0; i < amounts.size(); i++) {
       json.writeNumberField(amounts.meter(i), amounts.value(i));
@@ -244,7 +248,7 @@ final class AnswerJson {
     json.writeEndObject();
   }
 
-  private void instant(String name, long epochMs) throws IOException {
+  void instant(String name, long epochMs) throws IOException {
     json.writeStringField(
         name, epochMs == Answer.NEVER ? null : Instant.ofEpochMilli(epochMs).toString());
   }

@@ -38,7 +38,7 @@ public final class DurableFiles {
     sync(requireNonNull(file.toAbsolutePath().getParent()));
   }
 
-  static void sync(Path fileOrFolder) throws IOException {
+  public static void sync(Path fileOrFolder) throws IOException {
     try (FileChannel channel = FileChannel.open(fileOrFolder)) {
       channel.force(true);
     }

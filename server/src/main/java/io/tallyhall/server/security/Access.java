@@ -2,6 +2,8 @@ package io.tallyhall.server.security;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.ReadFeed;
+import io.tallyhall.api.ReadHistory;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.Status;
@@ -58,6 +60,8 @@ public sealed interface Access {
         case Request.TakeTicket take -> refuse(BILLING, take.workspace());
         case Request.Grant grant -> refuse(BILLING, grant.workspace());
         case Request.FindGrants find -> refuse(READ_OR_BILLING, find.workspace());
+        case ReadFeed read -> refuse(READ_OR_BILLING, read.selection().workspace());
+        case ReadHistory read -> refuse(READ_OR_BILLING, read.workspace());
         case Request.ListHolds list -> refuse(READ, list.workspace());
         case Request.ReadAllotments read -> refuse(READ, read.workspace());
         case Request.ListWorkspaces _ -> refuse(READ_OR_BILLING, null);

@@ -256,7 +256,7 @@ public final class KeyCalls implements CallRows {
   private static Command.OnNewKey commandFor(
       RangeAttempt attempt, Request.Decide request, Account account, Cost cost, Proof proof) {
     Position position = attempt.position();
-    Details details = Details.of(request, attempt.isBesideBinding());
+    Details details = Details.of(request, attempt.isBesideBinding(), null);
     int rank = account.rank();
     if (request.op() == Op.RECORD) {
       return new Command.RecordWork(position, rank, cost, proof, null, details);

@@ -16,6 +16,7 @@ import io.tallyhall.ledger.Fit;
 import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.KeyState;
+import io.tallyhall.ledger.LineItem;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
@@ -57,6 +58,10 @@ final class Replies {
     boolean repeats = !fresh && (request.op().admits() || request.op() == Op.RECORD);
     if (repeats && !(state instanceof KeyRecord.Voided) && !party.equals(request.party())) {
       return mismatch("this key was used with " + party);
+    }
+    LineItem item = Details.itemOf(details);
+    if (repeats && item != null && !item.labels().equals(request.labels())) {
+      return mismatch("this key was used with the labels " + item.labels());
     }
     return withDetails(to(request, state, limitSet, fresh), details);
   }

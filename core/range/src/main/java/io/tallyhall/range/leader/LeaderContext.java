@@ -5,6 +5,8 @@ import io.tallyhall.api.Route;
 import io.tallyhall.range.periods.NodeCalendar;
 import io.tallyhall.replication.RangeMessenger;
 import io.tallyhall.storage.KeyRecords;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,11 @@ public interface LeaderContext {
   default boolean usesFormat6() {
     return clusterFormat() >= StepBatch.FORMAT_6;
   }
+
+  long clusterId();
+
+  /** Runs a job that is too long for the decision thread, and hands its result back to that. */
+  <T> void inWorker(Supplier<T> job, Consumer<T> done);
 
   /** At least one, since the caller is one. */
   int ledRanges();

@@ -1,0 +1,115 @@
+package io.tallyhall.cli.remote;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhall.api.FeedSelection;
+import io.tallyhall.api.ReadFeed;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "feed",
+    description = "Follows the line items into .jsonl files, each row exactly once.")
+public final class FeedCommand extends RemoteCommand {
+  private static final long POLL_MS = 500;
+  private static final long FILE_BYTES = 64 << 20;
+
+  @Option(
+      names = "--to",
+      required = true,
+      paramLabel = "DIR",
+      description = "Gets the files and the cursor. A later run goes on from there.")
+  Path folder = Path.of("");
+
+  @Option(names = "--workspace", paramLabel = "NAME", description = "Only this workspace's rows.")
+  @Nullable String workspace;
+
+  @Option(names = "--part", paramLabel = "I/N", description = "Only one of N parts, such as 3/16.")
+  String part = "1/1";
+
+  @Option(
+      names = "--every",
+      paramLabel = "SECONDS",
+      description = "How often to finish a file (${DEFAULT-VALUE}).")
+  int everySeconds = 5;
+
+  @Option(names = "--once", description = "Stop once it has caught up.")
+  boolean once;
+
+  @Override
+  JsonNode ask(Api api) throws IOException {
+    FeedSelection selection = FeedSelection.parse(workspace, part);
+    if (everySeconds < 1 || everySeconds > 3_600) {
+      throw new IllegalArgumentException("--every must be from 1 to 3600 seconds");
+    }
+    try (FeedFolder files = new FeedFolder(folder, selection)) {
+      return follow(api, files);
+    }
+  }
+
+  private JsonNode follow(Api api, FeedFolder files) throws IOException {
+    long rows = 0;
+    long dueNanos = System.nanoTime();
+    Instant began = Instant.now();
+    for (JsonNode page = read(api, files.cursor()); ; ) {
+      String cursor = page.path("next_cursor").asText();
+      String through = page.path("complete_through").asText();
+      boolean hasMore = page.path("has_more").asBoolean();
+      boolean ends = once && Instant.parse(through).isAfter(began);
+      files.append(page.path("rows"));
+      rows += page.path("rows").size();
+      if (ends || System.nanoTime() - dueNanos >= 0 || files.draftBytes() >= FILE_BYTES) {
+        files.commit(cursor, through);
+        dueNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(everySeconds);
+      }
+      if (ends) {
+        return Api.body().put("rows", rows).put("complete_through", through);
+      } else if (!hasMore) {
+        Api.pause(POLL_MS);
+      }
+      page = once ? read(api, cursor) : readPatiently(api, cursor);
+    }
+  }
+
+  /** A follower outlasts an outage of the cluster. */
+  private JsonNode readPatiently(Api api, String cursor) throws IOException {
+    while (true) {
+      try {
+        return read(api, cursor);
+      } catch (IOException e) {
+        if (e instanceof Api.Refusal refusal && !refusal.answer.has("retry_after_ms")) {
+          throw e;
+        }
+        Api.pause(POLL_MS);
+        err().println("Trying again: " + e.getMessage());
+      }
+    }
+  }
+
+  private JsonNode read(Api api, @Nullable String cursor) throws IOException {
+    JsonNode page =
+        api.get(
+            "/v1/feed?page_size="
+                + ReadFeed.MAX_ROWS
+                + "&part="
+                + part
+                + (workspace == null ? "" : "&workspace=" + Api.encode(workspace))
+                + (cursor == null ? "" : "&cursor=" + Api.encode(cursor)));
+    if (!page.path("rows").isArray() || !page.path("next_cursor").isTextual()) {
+      throw new IOException("the answer has no rows; is --url a Tallyhall node?");
+    }
+    return page;
+  }
+
+  @Override
+  void show(JsonNode answer, PrintWriter out) {
+    out.printf(
+        "wrote %s rows; complete through %s%n",
+        TextTable.grouped(answer.path("rows").asLong()), answer.path("complete_through").asText());
+  }
+}

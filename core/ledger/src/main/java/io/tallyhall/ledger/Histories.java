@@ -1,0 +1,123 @@
+package io.tallyhall.ledger;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.table.PagedMap;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A range's itemised usage by hour and day. At a split it stays with the lowest holder. */
+public final class Histories implements LedgerPart<Histories> {
+  private final PagedMap<LabelTotals> bySlot;
+  private Object token = new Object();
+  private long heapBytes;
+
+  /** The one edited last, which most often is the next too. */
+  private @Nullable LabelTotals last;
+
+  Histories() {
+    this(new PagedMap<>(totals -> totals.slot));
+  }
+
+  private Histories(PagedMap<LabelTotals> bySlot) {
+    this.bySlot = bySlot;
+    bySlot.forEach(totals -> heapBytes += totals.heapBytes());
+  }
+
+  /** The account's totals as they are now, which any thread may read. */
+  public LabelTotals snapshot(Account account) {
+    LabelTotals totals = bySlot.get(account.slot());
+    if (totals == null) {
+      return new LabelTotals(account.slot());
+    }
+    totals.owner = null;
+    return totals;
+  }
+
+  public long heapBytesOf(Account account) {
+    LabelTotals totals = bySlot.get(account.slot());
+    return totals == null ? 0 : totals.heapBytes();
+  }
+
+  void count(Position key, LineItem item, Cost work, long decidedAtMs, long nowMs) {
+    LabelTotals totals = edit(new Position(key.workspace(), 0, item.rank()));
+    heapBytes -= totals.heapBytes();
+    totals.add(item, work, decidedAtMs, nowMs);
+    heapBytes += totals.heapBytes();
+  }
+
+  private LabelTotals edit(Position slot) {
+    LabelTotals totals = last != null && last.slot.equals(slot) ? last : bySlot.get(slot);
+    if (totals == null) {
+      totals = new LabelTotals(slot);
+      put(totals);
+    } else if (!token.equals(totals.owner)) {
+      totals = totals.copy();
+      bySlot.put(totals);
+    }
+    totals.owner = token;
+    last = totals;
+    return totals;
+  }
+
+  private void put(LabelTotals totals) {
+    bySlot.put(totals);
+    heapBytes += totals.heapBytes();
+  }
+
+  @Override
+  public Histories cut(Ledger ledger, Bounds upper, long generation) {
+    Position first = upper.first();
+    Histories child =
+        new Histories(
+            bySlot.cutAt(first.equals(first.firstOfWorkspace()) ? first : first.lastOfWorkspace()));
+    heapBytes -= child.heapBytes;
+    last = null;
+    return child;
+  }
+
+  @Override
+  public Consumer<LedgerImage.Writer> freeze() {
+    token = new Object();
+    PagedMap<LabelTotals> frozen = bySlot.freeze();
+    return image ->
+        frozen.scan(
+            Position.MIN,
+            totals -> {
+              image.begin(LedgerImage.Item.HISTORY);
+              totals.write(image);
+              return true;
+            });
+  }
+
+  @Override
+  public void join(LedgerImage.Item item, LedgerImage.Reader image) {
+    put(LabelTotals.read(image));
+  }
+
+  @Override
+  public long heapBytes() {
+    return heapBytes;
+  }
+
+  @Override
+  public void restore(RestoreItem item, Ledger ledger) {
+    if (item instanceof RestoreItem.OfHistory history) {
+      restore(ledger.accounts().find(item.position(), history.workspace()), history.cells());
+    }
+  }
+
+  private void restore(@Nullable Account account, List<LabelTotals.Cell> cells) {
+    if (account != null) {
+      LabelTotals totals = edit(account.slot());
+      heapBytes -= totals.heapBytes();
+      cells.stream()
+          .filter(cell -> cell.meter() < account.limitSet().meters().size())
+          .forEach(totals::put);
+      heapBytes += totals.heapBytes();
+    }
+  }
+}

@@ -1,0 +1,270 @@
+package io.tallyhall.ledger;
+
+import io.tallyhall.api.Labels;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.ReadHistory;
+import io.tallyhall.api.Rules;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.limits.Cost;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One holder's itemised usage of one workspace: a <em>cell</em> for each hour or day, combination
+ * of labels and meter.
+ */
+public final class LabelTotals {
+  public static final int MAX_COMBINATIONS = 256;
+
+  /** The number of every combination that found no room. */
+  private static final int OTHER = MAX_COMBINATIONS;
+
+  /**
+   * Enough for every combination on eleven meters at all times. Beyond it only other cells are
+   * made.
+   */
+  private static final int MAX_CELLS = 1 << 18;
+
+  // A cell's key has its step, its start in steps, its combination and its meter, in this order.
+  private static final int FIELD_BITS = 12;
+  private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
+  private static final int STEP_SHIFT = 2 * FIELD_BITS + Integer.SIZE;
+  private static final ReadHistory.Step[] STEPS = ReadHistory.Step.values();
+
+  /** {@code labels} is null for the combinations that found no room. */
+  public record Cell(
+      ReadHistory.Step step, long startMs, @Nullable Labels labels, int meter, long amount) {
+    void write(ByteWriter out) {
+      out.u8(step.ordinal()).varint(startMs / step.lengthMs).bool(labels != null);
+      if (labels != null) {
+        labels.write(out);
+      }
+      out.varint(meter).varint(amount);
+    }
+
+    static Cell read(ByteReader in) {
+      ReadHistory.Step step = in.oneOf(STEPS);
+      return new Cell(
+          step,
+          step.lengthMs * in.upTo(Integer.MAX_VALUE),
+          in.bool() ? Labels.read(in) : null,
+          in.upTo(FIELD_MASK),
+          in.varint() & Rules.MAX_AMOUNT);
+    }
+  }
+
+  /** Its account's. */
+  final Position slot;
+
+  /** Who may change it in place. Anyone else must copy it, since a worker may be reading it. */
+  @Nullable Object owner;
+
+  /** By number. One that no cell has is null. */
+  private @Nullable Labels[] combinations = new Labels[0];
+
+  private long[] keys = new long[2];
+  private long[] amounts = new long[2];
+  private int size;
+  private long combinationBytes;
+  private long tidiedInHour;
+
+  public LabelTotals(Position slot) {
+    this.slot = slot;
+  }
+
+  /** Counts work in the hour and the day of its decision. */
+  public void add(LineItem item, Cost work, long decidedAtMs, long nowMs) {
+    tidy(nowMs);
+    int number = numberOf(item.labels(), item.mayTakeMemory());
+    for (ReadHistory.Step step : STEPS) {
+      for (int i = 0; i < work.size(); i++) {
+        addAt(
+            indexOf(step, decidedAtMs, number, work.meter(i), item.mayTakeMemory()),
+            work.amount(i));
+      }
+    }
+  }
+
+  /** Adds a cell of another holder. */
+  public void add(Cell cell) {
+    addAt(indexOf(cell), cell.amount);
+  }
+
+  /** A repeat changes nothing. */
+  void put(Cell cell) {
+    int index = indexOf(cell);
+    amounts[index] = cell.amount;
+  }
+
+  public List<Cell> cells() {
+    return IntStream.range(0, size).mapToObj(this::cell).toList();
+  }
+
+  long heapBytes() {
+    return 200 + 2L * Long.BYTES * keys.length + combinationBytes;
+  }
+
+  LabelTotals copy() {
+    LabelTotals copy = new LabelTotals(slot);
+    copy.combinations = combinations.clone();
+    copy.keys = keys.clone();
+    copy.amounts = amounts.clone();
+    copy.size = size;
+    copy.combinationBytes = combinationBytes;
+    copy.tidiedInHour = tidiedInHour;
+    return copy;
+  }
+
+  void write(Supplier<ByteWriter> pieces) {
+    ByteWriter head = pieces.get();
+    slot.write(head);
+    head.varint(tidiedInHour).varint(combinations.length).varint(size);
+    for (Labels labels : combinations) {
+      ByteWriter out = pieces.get().bool(labels != null);
+      if (labels != null) {
+        labels.write(out);
+      }
+    }
+    for (int i = 0; i < size; i++) {
+      pieces.get().varint(keys[i] - (i == 0 ? 0 : keys[i - 1])).varint(amounts[i]);
+    }
+  }
+
+  static LabelTotals read(Supplier<ByteReader> pieces) {
+    ByteReader head = pieces.get();
+    LabelTotals totals = new LabelTotals(Position.read(head));
+    totals.tidiedInHour = head.varint();
+    totals.combinations = new Labels[head.upTo(MAX_COMBINATIONS)];
+    int cells = head.upTo(Integer.MAX_VALUE);
+    for (int i = 0; i < totals.combinations.length; i++) {
+      ByteReader in = pieces.get();
+      totals.setCombination(i, in.bool() ? Labels.read(in) : null);
+    }
+    long key = 0;
+    for (int i = 0; i < cells; i++) {
+      ByteReader in = pieces.get();
+      key += in.varint();
+      totals.insert(i, key);
+      totals.amounts[i] = in.varint();
+    }
+    return totals;
+  }
+
+  private Cell cell(int index) {
+    long key = keys[index];
+    ReadHistory.Step step = STEPS[(int) (key >>> STEP_SHIFT)];
+    int number = numberIn(key);
+    return new Cell(
+        step,
+        step.lengthMs * (int) (key >>> (2 * FIELD_BITS)),
+        number == OTHER ? null : combinations[number],
+        (int) key & FIELD_MASK,
+        amounts[index]);
+  }
+
+  private static int numberIn(long key) {
+    return (int) (key >>> FIELD_BITS) & FIELD_MASK;
+  }
+
+  private void addAt(int index, long amount) {
+    amounts[index] = Math.min(amounts[index] + amount, Rules.MAX_AMOUNT);
+  }
+
+  private int indexOf(Cell cell) {
+    return indexOf(
+        cell.step,
+        cell.startMs,
+        cell.labels == null ? OTHER : numberOf(cell.labels, true),
+        cell.meter,
+        true);
+  }
+
+  /** Makes the cell if there is none. */
+  private int indexOf(ReadHistory.Step step, long timeMs, int number, int meter, boolean mayGrow) {
+    long key =
+        ((long) step.ordinal() << STEP_SHIFT)
+            | ((timeMs / step.lengthMs) << (2 * FIELD_BITS))
+            | ((long) number << FIELD_BITS)
+            | meter;
+    int index = Arrays.binarySearch(keys, 0, size, key);
+    if (index >= 0) {
+      return index;
+    } else if ((size >= MAX_CELLS || !mayGrow) && number != OTHER) {
+      return indexOf(step, timeMs, OTHER, meter, true);
+    }
+    insert(-index - 1, key);
+    return -index - 1;
+  }
+
+  private void insert(int index, long key) {
+    if (size == keys.length) {
+      resize();
+    }
+    System.arraycopy(keys, index, keys, index + 1, size - index);
+    System.arraycopy(amounts, index, amounts, index + 1, size - index);
+    keys[index] = key;
+    amounts[index] = 0;
+    size++;
+  }
+
+  private void resize() {
+    keys = Arrays.copyOf(keys, size + size / 4 + 2);
+    amounts = Arrays.copyOf(amounts, keys.length);
+  }
+
+  private int numberOf(Labels labels, boolean mayGrow) {
+    int free = combinations.length;
+    for (int i = 0; i < combinations.length; i++) {
+      if (labels.equals(combinations[i])) {
+        return i;
+      } else if (combinations[i] == null) {
+        free = i;
+      }
+    }
+    if (free == OTHER || !mayGrow) {
+      return OTHER;
+    }
+    combinations = Arrays.copyOf(combinations, Math.max(combinations.length, free + 1));
+    setCombination(free, labels);
+    return free;
+  }
+
+  private void setCombination(int number, @Nullable Labels labels) {
+    combinationBytes += heapBytesOf(labels) - heapBytesOf(combinations[number]);
+    combinations[number] = labels;
+  }
+
+  private static long heapBytesOf(@Nullable Labels labels) {
+    return labels == null ? 0 : 200 + 130L * labels.toMap().size() + 3L * labels.encodedBytes();
+  }
+
+  /** Once an hour, drops the cells that are too old, and the combinations that only they had. */
+  private void tidy(long nowMs) {
+    long hour = TimeUnit.MILLISECONDS.toHours(nowMs);
+    if (hour == tidiedInHour) {
+      return;
+    }
+    tidiedInHour = hour;
+    BitSet inUse = new BitSet();
+    int kept = 0;
+    for (int i = 0; i < size; i++) {
+      Cell cell = cell(i);
+      if (cell.startMs >= cell.step.oldestAt(nowMs)) {
+        inUse.set(numberIn(keys[i]));
+        keys[kept] = keys[i];
+        amounts[kept++] = amounts[i];
+      }
+    }
+    size = kept;
+    resize();
+    for (int i = inUse.nextClearBit(0); i < combinations.length; i = inUse.nextClearBit(i + 1)) {
+      setCombination(i, null);
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package io.tallyhall.range.calls;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.FeedRow;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.Accounts;
+import io.tallyhall.ledger.Details;
+import io.tallyhall.ledger.KeyRecord;
+import io.tallyhall.ledger.LineItem;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.storage.RecordPages;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Turns itemised records into the feed's rows. */
+final class FeedRows {
+  private record Names(String workspace, LimitSet limitSet) {}
+
+  private final List<RecordPages.Found> records;
+
+  /** By the account's slot. Accounts may be read only on the decision thread. */
+  private final Map<Position, Names> names = new HashMap<>();
+
+  /** {@code only} is the one workspace that is wanted, if any: another may share its hash. */
+  FeedRows(List<RecordPages.Found> records, Accounts accounts, @Nullable String only) {
+    this.records = records;
+    Position previous = null;
+    for (RecordPages.Found record : records) {
+      if (previous == null || previous.workspace() != record.position().workspace()) {
+        previous = record.position();
+        for (Account account : accounts.sharingHash(previous)) {
+          if (only == null || only.equals(account.name())) {
+            names.put(account.slot(), new Names(account.name(), account.limitSet()));
+          }
+        }
+      }
+    }
+  }
+
+  /** On any thread. */
+  List<FeedRow> decode() {
+    List<FeedRow> rows = new ArrayList<>(records.size());
+    for (RecordPages.Found found : records) {
+      ByteReader in = new ByteReader(found.payload());
+      Details details = requireNonNull(Details.ofRecord(in));
+      LineItem item = requireNonNull(details.item());
+      KeyRecord record = KeyRecord.read(found.endedAtMs(), in);
+      Cost billed = record.billed();
+      Names its = names.get(new Position(found.position().workspace(), 0, item.rank()));
+      if (billed != null && its != null) {
+        rows.add(
+            new FeedRow(
+                idOf(found.position(), record.decidedAtMs()),
+                FeedRow.Type.BILLED,
+                its.workspace,
+                new String(item.key(), UTF_8),
+                its.limitSet.amountsOf(billed),
+                record.decidedAtMs(),
+                details.party().subject(),
+                details.party().member(),
+                item.labels()));
+      }
+    }
+    return rows;
+  }
+
+  /**
+   * Readers store it, so it must never change. The time tells a forgotten key from its next use.
+   */
+  private static String idOf(Position position, long decidedAtMs) {
+    ByteWriter id = new ByteWriter(2 * Long.BYTES);
+    id.fixed64(position.keyHigh() + decidedAtMs * 0x9e3779b97f4a7c15L).fixed64(position.keyLow());
+    return HexFormat.of().formatHex(id.array());
+  }
+}

@@ -1,0 +1,70 @@
+package io.tallyhall.range.calls;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.HistoryPage;
+import io.tallyhall.api.HistorySum;
+import io.tallyhall.api.Labels;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.ReadHistory;
+import io.tallyhall.ledger.LabelTotals;
+import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.range.leader.LeaderTerm;
+import io.tallyhall.range.leader.RangeAttempt;
+import io.tallyhall.range.leader.ReadStep;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one range's share of a workspace's usage by hour or day. */
+public final class HistoryRead {
+  private HistoryRead() {}
+
+  public static void start(LeaderTerm term, RangeAttempt attempt, ReadHistory request) {
+    ReadStep.submit(term, attempt, () -> inTurn(term, attempt, request));
+  }
+
+  private static @Nullable Answer inTurn(
+      LeaderTerm term, RangeAttempt attempt, ReadHistory request) {
+    Ledger ledger = term.ledger();
+    Position position = request.position();
+    Account account = ledger.accounts().find(position, request.workspace());
+    long sinceMs = request.by().oldestAt(ledger.timeMs());
+    Position next = RangeListings.after(ledger, position.lastOfWorkspace());
+    if (account == null) {
+      return position.equals(position.firstOfWorkspace())
+          ? HomeCalls.noSuchWorkspace()
+          : new HistoryPage(List.of(), sinceMs, next);
+    }
+    LabelTotals totals = ledger.histories().snapshot(account);
+    List<String> meters = account.limitSet().meters();
+    term.node()
+        .inWorker(
+            () -> new HistoryPage(rows(request, totals, meters, sinceMs), sinceMs, next),
+            attempt::reply);
+    return null;
+  }
+
+  private static List<HistoryPage.Row> rows(
+      ReadHistory request, LabelTotals totals, List<String> meters, long sinceMs) {
+    Labels other =
+        Labels.of(
+            request.group().stream()
+                .distinct()
+                .collect(Collectors.toMap(name -> name, _ -> "other")));
+    Map<Labels, Labels> grouped = new HashMap<>();
+    HistorySum sum = new HistorySum();
+    for (LabelTotals.Cell cell : totals.cells()) {
+      if (cell.step() == request.by() && cell.startMs() >= sinceMs) {
+        Labels labels =
+            cell.labels() == null
+                ? other
+                : grouped.computeIfAbsent(cell.labels(), all -> all.only(request.group()));
+        sum.add(cell.startMs(), labels, meters.get(cell.meter()), cell.amount());
+      }
+    }
+    return sum.total().rows();
+  }
+}
