@@ -4,7 +4,6 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.cli.backup.BackupManifest.Part;
 import io.tallyhall.cli.backup.BackupManifest.RecordsFile;
 import io.tallyhall.cli.backup.Generations.Generation;
-import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.LostKeys;
 import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.backup.ImageMerger;
@@ -16,12 +15,16 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a backup as the items of a restore. It has checked every file before it gives any. */
 final class BackupReader {
+  /** Far more than one range's time can be behind another's. */
+  private static final long CLOCK_LAG_MS = 60_000;
+
   private final BackupFolder folder;
   private final BackupManifest manifest;
   private final List<Generation> generations;
@@ -97,13 +100,30 @@ final class BackupReader {
           chunk,
           (position, stored) -> {
             if (file.holds(position, stored.endedAtMs())) {
-              KeyRecord record =
-                  KeyRecord.read(stored.endedAtMs(), new ByteReader(stored.payload()));
-              records.add(new RestoreItem.OfRecord(position, stored.endedAtMs(), record));
+              records.add(
+                  RestoreItem.OfRecord.of(
+                      position, stored.endedAtMs(), new ByteReader(stored.payload())));
             }
           });
       chunks.run(records);
     }
+  }
+
+  /**
+   * The bindings of the decisions that were made while the backup ran. It may lack those, and after
+   * a loss any.
+   */
+  List<RestoreItem.OfRecord> lateBindings(List<RestoreItem.OfRecord> records) {
+    boolean isWhole =
+        damaged.isEmpty()
+            && manifest.parts().stream()
+                .allMatch(part -> part.source() == BackupManifest.Source.WHOLE);
+    long beganMs = isWhole ? manifest.beganAtMs() - CLOCK_LAG_MS : 0;
+    return records.stream()
+        .filter(record -> record.endedAtMs() >= beganMs)
+        .map(RestoreItem::binding)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   private BackupManifest newest() throws IOException {

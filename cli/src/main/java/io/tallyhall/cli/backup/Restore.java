@@ -296,6 +296,7 @@ public final class Restore {
               file,
               records -> {
                 items.addAll(records);
+                items.addAll(backup.lateBindings(records));
                 if (items.size() >= RECORDS_AT_ONCE) {
                   target.load(items);
                   items.clear();

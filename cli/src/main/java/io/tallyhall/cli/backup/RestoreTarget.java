@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Sends the steps of one restore to the leaders of a cluster, whose ranges may split meanwhile. */
 final class RestoreTarget {
@@ -75,8 +76,10 @@ final class RestoreTarget {
             .map(
                 item ->
                     item instanceof RestoreItem.OfRecord made
-                        ? new RestoreItem.OfRecord(made.position(), reachedMs, made.record())
+                        ? new RestoreItem.OfRecord(
+                            made.position(), reachedMs, made.record(), made.details())
                         : item)
+            .flatMap(item -> Stream.concat(Stream.of(item), Stream.ofNullable(item.binding())))
             .toList());
   }
 

@@ -21,6 +21,8 @@ final class ChangeColumns implements CsvColumns {
                   "period_limit",
                   "period_used",
                   "sent_at",
+                  "subject",
+                  "member",
                   "if_version"))
           .toList();
 
@@ -56,7 +58,7 @@ final class ChangeColumns implements CsvColumns {
 
   @Override
   public boolean isFreeText(String name) {
-    return limits.isFreeText(name) || name.equals("key");
+    return limits.isFreeText(name) || name.equals("key") || WorkColumns.namesParty(name);
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.SetOverride;
 import io.tallyhall.ledger.backup.ChangeLine;
 import io.tallyhall.ledger.backup.LoggedChange;
 import io.tallyhall.ledger.limits.Period;
@@ -44,6 +45,9 @@ public record ChangeFile(String thousands, @Nullable ZoneId zone) {
           new Period(timeMs(log, fields, "period_start"), timeMs(log, fields, "period_end"));
       return new LoggedChange.KnownPeriod(workspace, name, period);
     }
+    if (!WorkFile.partyOf(fields).isNone()) {
+      return new LoggedChange.OfOverride(place, override(op, fields), timeMs(log, fields, "time"));
+    }
     Request.OnWorkspace request =
         switch (op) {
           case "put" -> put(LimitRow.parse(place, fields, thousands), fields);
@@ -74,6 +78,17 @@ public record ChangeFile(String thousands, @Nullable ZoneId zone) {
             : null,
         whole(fields, "period_limit"),
         whole(fields, "period_used"));
+  }
+
+  private SetOverride override(String op, Map<String, String> fields) {
+    Long size =
+        switch (op) {
+          case "put" -> WrittenAmount.parse("limit", given(fields, "limit"), thousands);
+          case "delete" -> null;
+          default -> throw LimitRow.bad("op", op, "must be put or delete beside a subject");
+        };
+    return new SetOverride(
+        given(fields, "workspace"), WorkFile.partyOf(fields), given(fields, "name"), size, 0);
   }
 
   private Request.PutLimit put(LimitRow row, Map<String, String> fields) {

@@ -2,6 +2,7 @@ package io.tallyhall.cli.billing;
 
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
@@ -34,7 +35,7 @@ public record LimitRow(
 
   /** The fields that define a limit. */
   public static final List<String> DEFINITION =
-      Stream.concat(REQUIRED.stream(), Stream.of("meter", "time_zone", "anchor")).toList();
+      Stream.concat(REQUIRED.stream(), Stream.of("meter", "time_zone", "anchor", "per")).toList();
 
   public static final List<String> FIELDS =
       Stream.concat(DEFINITION.stream(), Stream.of("replace")).toList();
@@ -66,7 +67,8 @@ public record LimitRow(
         field.apply("workspace"),
         name,
         WrittenAmount.parse("limit", field.apply("limit"), thousands),
-        spec(meter, kind, field.apply("time_zone"), field.apply("anchor")),
+        spec(meter, kind, field.apply("time_zone"), field.apply("anchor"))
+            .withPer(per(field.apply("per"))),
         replace(field.apply("replace")));
   }
 
@@ -81,6 +83,9 @@ public record LimitRow(
     fields.put("time_zone", spec.timeZone());
     if (spec.anchorMs() != null) {
       fields.put("anchor", Instant.ofEpochMilli(spec.anchorMs()).toString());
+    }
+    if (!spec.isPooled()) {
+      fields.put("per", spec.per().toString());
     }
     if (replace) {
       fields.put("replace", true);
@@ -116,6 +121,15 @@ public record LimitRow(
           case "lifetime" -> PeriodKind.LIFETIME;
           default -> null;
         });
+  }
+
+  private static Per per(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "", "workspace" -> Per.WORKSPACE;
+      case "subject" -> Per.SUBJECT;
+      case "member" -> Per.MEMBER;
+      default -> throw bad("per", text, "must be workspace, subject or member");
+    };
   }
 
   private static boolean replace(String text) {

@@ -16,7 +16,17 @@ final class WorkColumns implements CsvColumns {
 
   private static final List<String> REQUIRED = List.of("workspace", "key", "time");
   private static final Set<String> FIXED =
-      Set.of("workspace", "key", "time", "decided_at", "op", "meter", "amount", "amounts");
+      Set.of(
+          "workspace",
+          "key",
+          "time",
+          "decided_at",
+          "op",
+          "meter",
+          "amount",
+          "amounts",
+          "subject",
+          "member");
 
   /** The meter whose amount is in that field, if the name says so. */
   static @Nullable String meterOf(String name, Collection<String> all) {
@@ -40,6 +50,11 @@ final class WorkColumns implements CsvColumns {
 
   static boolean isAnswered(String name, Collection<String> all) {
     return name.equals(ANSWERED) && meterOf(name, all) == null;
+  }
+
+  /** Where every other field is a meter, a meter of such a name must be written with its prefix. */
+  static boolean namesParty(String name) {
+    return name.equals("subject") || name.equals("member");
   }
 
   private static boolean isPlainlyAmount(String name) {
@@ -85,7 +100,10 @@ final class WorkColumns implements CsvColumns {
 
   @Override
   public boolean isFreeText(String name) {
-    return name.equals("workspace") || name.equals("key") || name.equals("meter");
+    return name.equals("workspace")
+        || name.equals("key")
+        || name.equals("meter")
+        || namesParty(name);
   }
 
   @Override

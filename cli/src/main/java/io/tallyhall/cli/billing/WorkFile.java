@@ -5,6 +5,7 @@ import static io.tallyhall.cli.billing.LogFile.given;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Party;
 import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.backup.WorkLine;
 import java.nio.file.Path;
@@ -56,7 +57,14 @@ public record WorkFile(String thousands, @Nullable ZoneId zone) {
         op,
         !fields.getOrDefault("op", "").isEmpty(),
         shortfall(fields, amounts),
-        op != Op.RELEASE && isUnanswered(fields));
+        op != Op.RELEASE && isUnanswered(fields),
+        partyOf(fields));
+  }
+
+  static Party partyOf(Map<String, String> fields) {
+    String subject = fields.getOrDefault("subject", "");
+    String member = fields.getOrDefault("member", "");
+    return Party.of(subject.isEmpty() ? null : subject, member.isEmpty() ? null : member);
   }
 
   /** A log may use the name for something else, so only {@code false} has a meaning. */

@@ -167,6 +167,8 @@ final class MemoryAccess implements ClusterAccess {
         answer -> {
           if (answer instanceof Answer.Retry) {
             cluster.inNextStep(() -> send(request, done));
+          } else if (answer instanceof Answer.Onward onward) {
+            send(((Request.Decide) request).sentOn(onward), done);
           } else {
             done.accept(answer);
           }

@@ -162,7 +162,11 @@ public sealed interface Command {
   record Review(Position position) implements OnHold {}
 
   /** Closes an unseen key, because its original may still be on its way. */
-  record Close(Position position) implements OnKey {}
+  record Close(Position position, @Nullable Details details) implements OnKey {
+    public Close(Position position) {
+      this(position, null);
+    }
+  }
 
   /** Keeps the rows of subjects and the bindings of their keys. */
   sealed interface OfSubjects extends Command permits SubjectCommand {}

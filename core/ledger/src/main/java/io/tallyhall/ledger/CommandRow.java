@@ -124,7 +124,7 @@ final class CommandRow {
       case EXTEND -> new Command.Extend(position, ttlMs);
       case EXTEND_UNTIL -> new Command.ExtendUntil(position, untilMs);
       case REVIEW -> new Command.Review(position);
-      case CLOSE -> new Command.Close(position);
+      case CLOSE -> new Command.Close(position, details);
       default -> throw new AssertionError(tag + " is about no key");
     };
   }

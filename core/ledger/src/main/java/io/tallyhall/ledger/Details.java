@@ -1,6 +1,7 @@
 package io.tallyhall.ledger;
 
 import io.tallyhall.api.Party;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
@@ -26,6 +27,15 @@ public record Details(Party party, long offset, boolean besideBinding, @Nullable
     return item != null || !request.party().isNone()
         ? new Details(request.party(), request.offset(), besideBinding, item)
         : null;
+  }
+
+  public static @Nullable Details at(long offset, Party party) {
+    return offset == 0 && party.isNone() ? null : new Details(party, offset, false, null);
+  }
+
+  /** The key's own position, from that of its decision; or the reverse. */
+  public static Position across(@Nullable Details details, Position position) {
+    return details == null ? position : position.movedBy(details.offset);
   }
 
   public static Party partyOf(@Nullable Details details) {

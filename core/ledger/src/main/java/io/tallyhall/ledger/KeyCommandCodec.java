@@ -37,7 +37,10 @@ public final class KeyCommandCodec {
       case Command.ExtendUntil(Position position, long untilMs) ->
           start(Tag.EXTEND_UNTIL, position, out).varint(untilMs);
       case Command.Review(Position position) -> start(Tag.REVIEW, position, out);
-      case Command.Close(Position position) -> start(Tag.CLOSE, position, out);
+      case Command.Close(Position position, Details details) -> {
+        writeDetails(details, out);
+        start(Tag.CLOSE, position, out);
+      }
       case Command.MayClaim mayClaim -> {
         mayClaim.grounds().write(out.u8(Tag.MAY_CLAIM.code));
         write(mayClaim.command(), out);

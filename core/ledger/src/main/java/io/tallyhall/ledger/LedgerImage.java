@@ -157,8 +157,8 @@ public final class LedgerImage {
       return account;
     }
 
-    long timeMs() {
-      return into.timeMs();
+    Ledger into() {
+      return into;
     }
 
     Hold hold() {

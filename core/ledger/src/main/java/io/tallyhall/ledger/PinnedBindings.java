@@ -4,6 +4,8 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.ledger.table.SegmentedTable;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,20 @@ public final class PinnedBindings extends TablePart<PinnedBindings> {
     }
     value.skip(Position.BYTES);
     return new KeyRecord.Bound(value.varint(), value.varint());
+  }
+
+  /** As records, for a restore. That pins anew those whose holds are still open. */
+  public List<RestoreItem> within(Bounds bounds) {
+    List<RestoreItem> items = new ArrayList<>();
+    table.scan(
+        bounds.first(),
+        value -> {
+          Position key = Position.read(value);
+          var binding = new KeyRecord.Bound(value.varint(), value.varint());
+          return bounds.contains(key)
+              && items.add(new RestoreItem.OfRecord(key, binding.decidedAtMs(), binding));
+        });
+    return items;
   }
 
   /**

@@ -11,6 +11,7 @@ import io.tallyhall.ledger.budget.Pool;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.ledger.subjects.SubjectRow;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,14 @@ import org.jspecify.annotations.Nullable;
 public sealed interface RestoreItem {
   /** It goes to the range that owns this. */
   Position position();
+
+  /**
+   * The binding that leads to it, if it needs one. A backup may lack that, since its ranges are
+   * copied at different times.
+   */
+  default @Nullable OfRecord binding() {
+    return null;
+  }
 
   /** For each range that has some of a workspace's positions. */
   sealed interface OfEveryHolder extends RestoreItem {
@@ -84,6 +93,11 @@ public sealed interface RestoreItem {
     public Position position() {
       return hold.position();
     }
+
+    @Override
+    public @Nullable OfRecord binding() {
+      return bindingOf(position(), hold.details(), hold.expiresAtMs());
+    }
   }
 
   record OfRecord(Position position, long endedAtMs, KeyRecord record, @Nullable Details details)
@@ -100,6 +114,32 @@ public sealed interface RestoreItem {
 
     public OfRecord {
       require(endedAtMs >= 0);
+    }
+
+    @Override
+    public @Nullable OfRecord binding() {
+      return record.positionFor(position).equals(position)
+          ? bindingOf(position, details, endedAtMs)
+          : null;
+    }
+
+    /** As it would lie at its key's own position, or from there back again. */
+    public OfRecord across(@Nullable Details keys) {
+      long besideKey = record.positionFor(Position.MIN).keyLow();
+      Position key =
+          new Position(position.workspace(), position.keyHigh(), position.keyLow() - besideKey);
+
+      return keys == null
+          ? this
+          : new OfRecord(record.positionFor(Details.across(keys, key)), endedAtMs, record, keys);
+    }
+  }
+
+  /** A subject's or member's row. It may come before its workspace's account. */
+  record OfSubject(String workspace, SubjectRow row, long dueMs) implements RestoreItem {
+    @Override
+    public Position position() {
+      return row.position();
     }
   }
 
@@ -127,7 +167,8 @@ public sealed interface RestoreItem {
     RECORD,
     LOST_KEYS,
     DEBT,
-    HISTORY
+    HISTORY,
+    SUBJECT
   }
 
   default void write(ByteWriter out) {
@@ -155,6 +196,10 @@ public sealed interface RestoreItem {
         item.position.write(out.u8(Kind.RECORD.ordinal()));
         item.record.write(item.endedAtMs, item.details, out.varint(item.endedAtMs));
       }
+      case OfSubject item -> {
+        item.row.write(out.u8(Kind.SUBJECT.ordinal()).string(item.workspace));
+        out.varint(item.dueMs);
+      }
       case OfLostKeys item -> item.keys.write(out.u8(Kind.LOST_KEYS.ordinal()));
     }
   }
@@ -177,8 +222,19 @@ public sealed interface RestoreItem {
       case HISTORY -> new OfHistory(in.string(), in.list(LabelTotals.Cell::read));
       case HOLD -> new OfHold(in.string(), Hold.read(in));
       case RECORD -> OfRecord.of(Position.read(in), in.varint(), in);
+      case SUBJECT -> new OfSubject(in.string(), SubjectRow.read(in), in.varint());
       case LOST_KEYS -> new OfLostKeys(LostKeys.read(in));
     };
+  }
+
+  private static @Nullable OfRecord bindingOf(
+      Position decision, @Nullable Details details, long sinceMs) {
+    return details == null || details.offset() == 0
+        ? null
+        : new OfRecord(
+            Details.across(details, decision),
+            sinceMs,
+            new KeyRecord.Bound(sinceMs, details.offset()));
   }
 
   private static boolean isAmount(long value) {

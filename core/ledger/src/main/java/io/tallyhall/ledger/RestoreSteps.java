@@ -1,6 +1,7 @@
 package io.tallyhall.ledger;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Position;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.limits.LimitSet;
 import java.util.List;
@@ -70,6 +71,9 @@ final class RestoreSteps {
     switch (item) {
       case RestoreItem.OfLostKeys lost ->
           ledger.setRestoreState(ledger.restoreState().with(lost.keys()));
+      case RestoreItem.OfRecord(Position key, long sinceMs, KeyRecord.Bound binding, _)
+          when sinceMs > ledger.timeMs() ->
+          ledger.pinnedBindings().bind(key, binding, ledger);
       case RestoreItem.OfRecord record -> {
         if (record.endedAtMs() <= ledger.timeMs() && isReadable(record)) {
           ledger

@@ -35,9 +35,7 @@ record SubjectChanges(Ledger ledger) {
       case SubjectCommand.Tidy _ -> {
         SubjectRow row = ledger.subjects().get(position);
         if (row != null) {
-          LimitSet limitSet = ledger.accounts().get(position, row.rank()).limitSet();
-          row.dropOverridesOfDeleted(limitSet, ledger.timeMs());
-          ledger.subjects().store(row, limitSet, ledger);
+          tidy(row);
         }
       }
       case SubjectCommand.Resize resize -> {
@@ -45,6 +43,16 @@ record SubjectChanges(Ledger ledger) {
       }
     }
     return Outcome.Plain.DONE;
+  }
+
+  private void tidy(SubjectRow row) {
+    LimitSet limitSet = Subjects.limitsOf(row, ledger);
+    if (limitSet == null) {
+      ledger.subjects().drop(row);
+    } else {
+      row.dropOverridesOfDeleted(limitSet, ledger.timeMs());
+      ledger.subjects().store(row, limitSet, ledger);
+    }
   }
 
   private Outcome resize(SubjectCommand.Resize resize) {

@@ -5,7 +5,6 @@ import io.tallyhall.api.Party;
 import io.tallyhall.api.Per;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
-import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.subjects.SubjectRow;
@@ -47,7 +46,9 @@ public final class Subjects extends TablePart<Subjects> {
   /** A copy of the row, or an empty one. */
   public SubjectRow of(Account account, Party party, Per level) {
     SubjectRow stored = get(SubjectRow.positionOf(account, party, level));
-    return stored == null ? SubjectRow.empty(account, party, level) : stored;
+    return stored == null || !stored.isReadableBy(account.limitSet())
+        ? SubjectRow.empty(account.slot().workspace(), account.rank(), party, level)
+        : stored;
   }
 
   @Nullable SubjectRow get(Position position) {
@@ -67,14 +68,14 @@ public final class Subjects extends TablePart<Subjects> {
     if (row.isEmpty()) {
       table.remove(row.position());
     } else {
-      put(row, limitSet, ledger.timeMs());
+      put(row, row.dueMs(limitSet, ledger.timeMs()));
     }
   }
 
-  private void put(SubjectRow row, LimitSet limitSet, long nowMs) {
+  private void put(SubjectRow row, long dueMs) {
     scratch.clear();
     row.write(scratch);
-    table.put(row.position(), scratch, row.dueMs(limitSet, nowMs));
+    table.put(row.position(), scratch, dueMs);
   }
 
   /** Loads the rows of those commands' subjects into the cache, with the misses overlapping. */
@@ -97,12 +98,26 @@ public final class Subjects extends TablePart<Subjects> {
   @Override
   public void join(LedgerImage.Item item, LedgerImage.Reader image) {
     SubjectRow row = SubjectRow.read(image.get());
-    LimitSet limitSet =
-        image.accountAt(new Position(row.position().workspace(), 0, row.rank())).limitSet();
-    if (!row.isReadableBy(limitSet)) {
-      throw new MalformedException("a subject's row names a limit that is not here");
+    LimitSet limitSet = limitsOf(row, image.into());
+    put(row, limitSet == null ? 0 : row.dueMs(limitSet, image.into().timeMs()));
+  }
+
+  /** Null if a restore has brought the row, and no account that it fits. */
+  public static @Nullable LimitSet limitsOf(SubjectRow row, Ledger ledger) {
+    Account account = ledger.accounts().at(row.position(), row.rank());
+    return account != null && row.isReadableBy(account.limitSet()) ? account.limitSet() : null;
+  }
+
+  void drop(SubjectRow row) {
+    table.remove(row.position());
+  }
+
+  @Override
+  public void restore(RestoreItem item, Ledger ledger) {
+    if (item instanceof RestoreItem.OfSubject(String workspace, SubjectRow row, long dueMs)) {
+      Account account = ledger.accounts().find(row.position(), workspace);
+      put(row.ranked(account == null ? 0 : account.rank()), dueMs);
     }
-    put(row, limitSet, image.timeMs());
   }
 
   @Override

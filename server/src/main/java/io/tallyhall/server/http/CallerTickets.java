@@ -35,7 +35,7 @@ final class CallerTickets {
   static void change(HttpCall call, Request.LimitChange change) {
     if (isWanted(call.headers())) {
       call.ask(
-          new Request.TakeTicket(change.workspace()),
+          change.ticketRequest(),
           answer ->
               call.reply(
                   answer instanceof Answer.Ticket(long number)

@@ -8,6 +8,7 @@ import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Party;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
@@ -56,8 +57,11 @@ final class DecisionEndpoints {
           case REPORT -> Stream.of("key", "amounts", "ttl_ms", "final", "hold");
           case CHECK -> Stream.of("amounts");
         };
-    return Stream.concat(
-            Stream.concat(Stream.of("workspace"), own), Stream.of("include_usage", "first_sent_at"))
+    Stream<String> of =
+        op.admits() || op == Op.RECORD || op == Op.CHECK
+            ? Stream.of("workspace", "subject", "member")
+            : Stream.of("workspace");
+    return Stream.concat(Stream.concat(of, own), Stream.of("include_usage", "first_sent_at"))
         .toList();
   }
 
@@ -161,6 +165,9 @@ final class DecisionEndpoints {
             // 0 means "not given", and 1970 or before is as much too old as its first millisecond.
             firstSentAtMs == null ? 0 : Math.max(1, firstSentAtMs),
             body.has("owner") ? body.text("owner") : "");
+    if (body.has("subject") || body.has("member")) {
+      request = request.by(Party.of(body.optionalText("subject"), body.optionalText("member")));
+    }
     if (body.has("hold")) {
       request = request.growingTo(body.amounts("hold"));
     }
@@ -183,7 +190,12 @@ final class DecisionEndpoints {
               && answer.status() != Status.FORBIDDEN) {
             call.ask(
                 new Request.ReadUsage(request.workspace(), null),
-                usage -> done.accept(new CallResult(index, echo, answer, usage)));
+                usage ->
+                    PartyUsage.add(
+                        usage,
+                        PartyUsage.readsOf(request),
+                        (read, heard) -> call.forwarded().send(read, 0, heard),
+                        all -> done.accept(new CallResult(index, echo, answer, all))));
           } else {
             done.accept(new CallResult(index, echo, answer, null));
           }

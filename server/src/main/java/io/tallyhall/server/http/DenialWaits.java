@@ -56,10 +56,11 @@ final class DenialWaits {
   /** Each is null if it was not read in time. */
   private record Reading(@Nullable Answer usage, @Nullable List<Answer.OpenHold> holds) {}
 
-  /** A workspace that was denied in this second or the last. */
+  /** A workspace, subject or member that was denied in this second or the last. */
   private static final class Denials {
     int count;
     boolean storm;
+    boolean ofParty;
     long clusterAheadMs;
     long readAtMs;
     long holdsReadAtMs;
@@ -79,7 +80,10 @@ final class DenialWaits {
   /** In milliseconds; empty if no wait helps. */
   CompletableFuture<OptionalLong> find(
       Request.Decide request, Answer.Denied denied, Reader reader) {
-    Denials denials = count(request.workspace());
+    boolean ofParty = denied.subject() != null || denied.member() != null;
+    Denials denials =
+        count(ofParty ? request.workspace() + "\n" + request.party() : request.workspace());
+    denials.ofParty = ofParty;
     if (!denied.replayed()) {
       return from(denied.decidedAtMs(), denials, request, reader);
     } else if (denials.storm && denials.reading != null) {
@@ -87,7 +91,7 @@ final class DenialWaits {
     }
     // A check tells the cluster's time, which this machine's clock may not.
     return reader
-        .read(Request.Decide.check(request.workspace(), request.amounts()))
+        .read(Request.Decide.check(request.workspace(), request.amounts()).by(request.party()))
         .thenCompose(
             checked ->
                 checked instanceof Answer.Denied still
@@ -130,6 +134,17 @@ final class DenialWaits {
 
   /** A storm's reading is shared, so it has the holds whatever this request needs. */
   private CompletableFuture<Reading> read(Request.Decide request, Denials denials, Reader reader) {
+    if (denials.ofParty) {
+      // Its own range can tell, so many subjects' denials cost no census. Its holds are not listed.
+      CompletableFuture<Reading> reading = new CompletableFuture<>();
+      reader.timer.after(PATIENCE_MS, () -> reading.complete(new Reading(null, null)));
+      PartyUsage.add(
+          new Answer.Usage(List.of()),
+          PartyUsage.readsOf(request),
+          reader.ask,
+          usage -> reading.complete(new Reading(usage, null)));
+      return reading;
+    }
     boolean shared = denials.storm;
     return reader
         .read(new Request.ReadUsage(request.workspace(), null))

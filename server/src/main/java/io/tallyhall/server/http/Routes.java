@@ -56,7 +56,7 @@ final class Routes {
   /** {@code allowed} are the methods that the path does have. */
   record Missing(List<String> allowed) implements Match {}
 
-  private static final String WORKSPACE = "workspace";
+  private static final List<String> FREE_TEXT = List.of("workspace", "subject", "member");
   private static final String NAMED_IN_QUERY = "-";
 
   private final List<Endpoint> endpoints = new ArrayList<>();
@@ -105,11 +105,13 @@ final class Routes {
       }
     }
     // A proxy may refuse a path in which a name has "..", but it leaves the query alone.
-    boolean mayNameWorkspace = parameters.remove(WORKSPACE, NAMED_IN_QUERY);
+    List<String> inQuery =
+        FREE_TEXT.stream().filter(name -> NAMED_IN_QUERY.equals(parameters.get(name))).toList();
+    inQuery.forEach(parameters::remove);
     for (String pair : query.isEmpty() ? new String[0] : query.split("&", -1)) {
       String[] nameAndValue = pair.split("=", 2);
       String name = nameAndValue[0];
-      if (!endpoint.queryNames().contains(name) && !(mayNameWorkspace && name.equals(WORKSPACE))) {
+      if (!endpoint.queryNames().contains(name) && !inQuery.contains(name)) {
         throw new InvalidRequestException(
             JsonFields.shorten(name) + " is not a query parameter of this call");
       }
@@ -119,9 +121,7 @@ final class Routes {
         throw new InvalidRequestException(name + " must be given only once");
       }
     }
-    if (mayNameWorkspace) {
-      parameters.putIfAbsent(WORKSPACE, NAMED_IN_QUERY);
-    }
+    inQuery.forEach(name -> parameters.putIfAbsent(name, NAMED_IN_QUERY));
     return parameters;
   }
 

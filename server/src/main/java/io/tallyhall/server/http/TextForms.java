@@ -3,6 +3,7 @@ package io.tallyhall.server.http;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Rules;
@@ -25,6 +26,7 @@ final class TextForms {
   static final Names<Status> STATUSES = new Names<>(Status.values());
   static final Names<HoldState> HOLDS = new Names<>(HoldState.values());
   static final Names<PeriodKind> PERIODS = new Names<>(PeriodKind.values());
+  static final Names<Per> LEVELS = new Names<>(Per.values());
 
   private static final Pattern QUOTED = Pattern.compile("\"((?:[^\"\\\\]|\\\\[\"\\\\])*+)\"");
   private static final Pattern ESCAPE = Pattern.compile("\\\\(.)");

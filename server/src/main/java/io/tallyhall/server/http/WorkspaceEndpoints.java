@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
@@ -31,11 +32,11 @@ final class WorkspaceEndpoints {
   /** A page that has taken this long ends early, however many ranges are left. */
   private static final long PAGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final String WORKSPACE = "/v1/workspaces/{workspace}";
+  static final String WORKSPACE = "/v1/workspaces/{workspace}";
   private static final String LIMIT = WORKSPACE + "/limits/{name}";
 
   /** A range lists only its own part, so a page is filled from as many as it takes. */
-  private record Page<T>(List<T> items, int size, long beganNanos) {
+  record Page<T>(List<T> items, int size, long beganNanos) {
     Page(int size) {
       this(new ArrayList<>(), size, System.nanoTime());
     }
@@ -68,6 +69,7 @@ final class WorkspaceEndpoints {
     relay.accept(
         "GET " + WORKSPACE + "/usage?at&include_deleted&ended_from&ended_before&name&period",
         WorkspaceEndpoints::usage);
+    SubjectEndpoints.addTo(routes);
     routes.add("GET " + LIMIT, Routes.Guard.TOKEN, WorkspaceEndpoints::getLimit);
     routes.add(
         "GET /v1/workspaces?cursor&page_size", Routes.Guard.TOKEN, call -> workspaces(call, node));
@@ -85,7 +87,8 @@ final class WorkspaceEndpoints {
   private static Request.LimitChange putLimit(HttpCall call) {
     JsonFields body =
         call.body()
-            .only("limit", "period", "meter", "time_zone", "anchor", "if_version", "replace");
+            .only(
+                "limit", "period", "meter", "time_zone", "anchor", "per", "if_version", "replace");
     String name = limitName(call);
     var put =
         new Request.PutLimit(
@@ -110,7 +113,8 @@ final class WorkspaceEndpoints {
         body.has("meter") ? body.text("meter") : name,
         period,
         body.has("time_zone") ? body.text("time_zone") : defaultZone,
-        anchor == null ? null : anchor.toInstant().toEpochMilli());
+        anchor == null ? null : anchor.toInstant().toEpochMilli(),
+        body.has("per") ? body.choice("per", TextForms.LEVELS) : Per.WORKSPACE);
   }
 
   /** The condition may be in the query or, as with a PUT, in a body. */
@@ -180,7 +184,7 @@ final class WorkspaceEndpoints {
   }
 
   /** An offset's plus sign is often sent unescaped, and then arrives as a space. */
-  private static @Nullable Long instant(HttpCall call, String parameter) {
+  static @Nullable Long instant(HttpCall call, String parameter) {
     String text = call.query(parameter);
     return text == null ? null : TextForms.parseInstant(parameter, text.replace(' ', '+'));
   }
@@ -257,18 +261,18 @@ final class WorkspaceEndpoints {
     return call.variable("workspace");
   }
 
-  private static String limitName(HttpCall call) {
+  static String limitName(HttpCall call) {
     String name = call.variable("name");
     Rules.checkName("name", name);
     return name;
   }
 
-  private static Position cursor(HttpCall call, Position start) {
+  static Position cursor(HttpCall call, Position start) {
     String cursor = call.query("cursor");
     return cursor == null ? start : TextForms.parseCursor(cursor);
   }
 
-  private static int pageSize(HttpCall call) {
+  static int pageSize(HttpCall call) {
     Long size = call.wholeQuery("page_size");
     return size == null
         ? DEFAULT_PAGE

@@ -5,12 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
-import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.LedgerImage;
 import io.tallyhall.ledger.LostKeys;
 import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.RestoreState;
+import io.tallyhall.ledger.Subjects;
 import io.tallyhall.ledger.Version1;
 import io.tallyhall.ledger.budget.Account;
 import java.util.ArrayList;
@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -69,6 +70,7 @@ public final class ImageMerger {
       switch (change) {
         case ChangeLine line -> changesOf(line.request().workspace()).add(line);
         case LoggedChange.KnownPeriod known -> changesOf(known.workspace()).add(known);
+        case LoggedChange.OfOverride line -> changesOf(line.request().workspace()).add(line);
         case LoggedChange.Revocation _ -> {}
       }
     }
@@ -80,14 +82,14 @@ public final class ImageMerger {
 
   /**
    * Takes the part of a range's image that lies within {@code used}. Returns the items of the
-   * workspaces that end there, each one's account first.
+   * workspaces that end there, each one's account first, and the subjects' rows that stay as they
+   * are.
    */
   public List<RestoreItem> add(Bounds bounds, List<byte[]> pieces, Bounds used) {
     Ledger.RecordSink sink =
-        (position, endedAtMs, payload, length) -> {
-          KeyRecord record = KeyRecord.read(endedAtMs, new ByteReader(payload, 0, length));
-          copied.add(new RestoreItem.OfRecord(position, endedAtMs, record));
-        };
+        (position, endedAtMs, payload, length) ->
+            copied.add(
+                RestoreItem.OfRecord.of(position, endedAtMs, new ByteReader(payload, 0, length)));
     Ledger image = LedgerImage.restore(bounds, sink, NO_CALENDAR, pieces.iterator());
     imageTimes.put(used.first(), image.timeMs());
     cutsFall = image.timeMs() == 0 ? cutsFall : image.usesFormat6();
@@ -101,7 +103,11 @@ public final class ImageMerger {
     noteEarlierRestore(image.restoreState(), used);
     copyVerdicts(image, used);
     addAccountsAndHolds(image, used, handedOver);
-    return finishUpTo(used);
+    List<RestoreItem> rows = addSubjects(image, used);
+    List<RestoreItem> items = finishUpTo(used);
+    items.addAll(rows);
+    items.addAll(image.pinnedBindings().within(used));
+    return items;
   }
 
   /**
@@ -210,6 +216,29 @@ public final class ImageMerger {
             });
   }
 
+  private List<RestoreItem> addSubjects(Ledger image, Bounds used) {
+    List<RestoreItem> unchanged = new ArrayList<>();
+    Map<Long, List<Account>> byHash = new HashMap<>();
+    image
+        .subjects()
+        .scan(
+            used.first(),
+            row -> {
+              boolean within = used.contains(row.position());
+              List<Account> accounts =
+                  byHash.computeIfAbsent(
+                      row.position().workspace(),
+                      _ -> image.accounts().sharingHash(row.position()));
+              if (within && Subjects.limitsOf(row, image) != null) {
+                MergedSubjects subjects = workspace(accounts.get(row.rank()).name()).subjects;
+                Optional.ofNullable(subjects.add(row, accounts.size() > 1, image.timeMs()))
+                    .ifPresent(unchanged::add);
+              }
+              return within;
+            });
+    return unchanged;
+  }
+
   private List<RestoreItem> finishUpTo(Bounds used) {
     for (Set<String> names : named.subMap(used.first(), true, used.last(), true).values()) {
       names.forEach(this::workspace);
@@ -240,6 +269,10 @@ public final class ImageMerger {
   }
 
   private WorkspaceMerger workspace(String name) {
-    return open.computeIfAbsent(name, _ -> new WorkspaceMerger(name, input, report, cutsFall));
+    return open.computeIfAbsent(
+        name,
+        _ ->
+            new WorkspaceMerger(
+                name, input, changes.getOrDefault(name, List.of()), report, cutsFall));
   }
 }

@@ -1,13 +1,17 @@
 package io.tallyhall.ledger.backup;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Rules;
+import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.ledger.limits.Sizes;
 
 /** One line of the callers' log of changes. */
 public sealed interface LoggedChange
-    permits ChangeLine, LoggedChange.KnownPeriod, LoggedChange.Revocation {
+    permits ChangeLine, LoggedChange.KnownPeriod, LoggedChange.Revocation, LoggedChange.OfOverride {
   /** Other content gives other bytes. */
   void write(ByteWriter out);
 
@@ -24,6 +28,15 @@ public sealed interface LoggedChange
     @Override
     public void write(ByteWriter out) {
       period.write(out.string(workspace).string(name));
+    }
+  }
+
+  /** A PUT or DELETE of an override, answered at that time. */
+  record OfOverride(String place, SetOverride request, long timeMs) implements LoggedChange {
+    @Override
+    public void write(ByteWriter out) {
+      request.party().write(out.string(request.workspace()).string(request.name()));
+      out.varint(requireNonNullElse(request.size(), Sizes.UNSET)).varint(timeMs);
     }
   }
 

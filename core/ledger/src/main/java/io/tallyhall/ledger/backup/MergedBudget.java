@@ -100,7 +100,7 @@ final class MergedBudget {
 
   void noteOpen(Hold hold, long amount) {
     noteHold(hold.decidedAtMs());
-    open.add(new Open(hold.expiresAtMs(), amount));
+    open.add(new Open(hold.expiresAtMs(), kind.need(Use.HOLD, 0, amount)));
   }
 
   boolean hasRoomForHold(long amount, PeriodLimit allowed) {
@@ -117,7 +117,7 @@ final class MergedBudget {
   }
 
   void hold(long amount) {
-    held += amount;
+    held += kind.need(Use.HOLD, 0, amount);
     holds++;
   }
 
@@ -218,18 +218,23 @@ final class MergedBudget {
   }
 
   private Work workOf(WorkLine line, long amount, long covered, boolean mayHaveHeld) {
-    boolean isCharge = line.op() == Op.CHARGE && !mayHaveHeld;
-    // Otherwise its hold may have expired first.
-    boolean endedItsHold = !line.unanswered() && line.op() != Op.REPORT;
-    long fitted =
-        isCharge ? amount : Math.max(endedItsHold ? covered : 0, line.leastFitted(meter, amount));
+
     return new Work(
         line.timeMs(),
         kind.billed(amount),
         kind.billed(covered),
-        kind.billed(fitted),
-        isCharge,
+        kind.billed(fitted(line, amount, covered, mayHaveHeld)),
+        line.op() == Op.CHARGE && !mayHaveHeld,
         mayHaveHeld);
+  }
+
+  /** The part of the line's amount that is known to be no overage. */
+  long fitted(WorkLine line, long amount, long covered, boolean mayHaveHeld) {
+    // Otherwise its hold may have expired first.
+    boolean endedItsHold = !line.unanswered() && line.op() != Op.REPORT;
+    return line.op() == Op.CHARGE && !mayHaveHeld
+        ? amount
+        : Math.max(endedItsHold ? covered : 0, line.leastFitted(meter, amount));
   }
 
   private static long sum(long one, long other) {

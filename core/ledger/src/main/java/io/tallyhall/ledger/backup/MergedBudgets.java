@@ -60,7 +60,7 @@ final class MergedBudgets {
   private final List<Account> homes = new ArrayList<>();
 
   private LimitSet imaged = LimitSet.EMPTY;
-  private LimitHistory history = new LimitHistory(imaged);
+  private LimitHistory history;
   private long homeTimeMs = Long.MIN_VALUE;
   private long imagedAtMs = Long.MIN_VALUE;
 
@@ -68,6 +68,7 @@ final class MergedBudgets {
     this.workspace = workspace;
     this.cutsFall = cutsFall;
     this.calendar = calendar;
+    history = new LimitHistory(imaged, calendar);
   }
 
   /** With the changes that have been defined. */
@@ -145,7 +146,7 @@ final class MergedBudgets {
     if (limitSet.version() > imaged.version()) {
       imaged = limitSet;
       imagedAtMs = Math.max(imagedAtMs, imageTimeMs);
-      history = new LimitHistory(limitSet);
+      history = new LimitHistory(limitSet, calendar);
     }
   }
 

@@ -6,6 +6,8 @@ import io.tallyhall.api.Amounts;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Per;
+import io.tallyhall.ledger.Details;
 import io.tallyhall.ledger.Fit;
 import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.KeyRecord;
@@ -26,7 +28,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Bills one workspace's lines of work, each unless the backup has done so or may have. */
 record WorkBiller(
-    MergedBudgets budgets, MergeInput input, KeyGaps gaps, Doubts doubts, ReportedWork reported) {
+    MergedBudgets budgets,
+    MergeInput input,
+    KeyGaps gaps,
+    Doubts doubts,
+    ReportedWork reported,
+    MergedSubjects subjects) {
   /** A line's time may be this far from its decision: by a wrong clock, or when its work ended. */
   static final long MISDATED_MS = 3_600_000;
 
@@ -44,19 +51,22 @@ record WorkBiller(
     }
     boolean isReported = reported.billOf(line) != null;
     long missingMs =
-        isReported ? Long.MIN_VALUE : gaps.missingThroughMsAt(work().recordPosition(line));
+        isReported
+            ? Long.MIN_VALUE
+            : gaps.missingThroughMsAt(line.decidedAt(work().recordPosition(line)));
     if (hold != null) {
       // Its work could have been recorded only once it had expired.
       return hold.expiresAtMs() <= missingMs ? Fate.IN_DOUBT : Fate.BILLED;
     } else if (isReported || !work().hasEnded(line)) {
-      missingMs = Math.max(missingMs, gaps.missingThroughMsAt(line.position()));
+      missingMs = Math.max(missingMs, gaps.missingThroughMsAt(line.decidedAt(line.position())));
     }
     long earliestMs = line.timeMs() - MISDATED_MS;
     if (Math.max(earliestMs, expiryMs(line)) > missingMs) {
       return Fate.BILLED;
     }
     // A salvaged image may be older than keys that have expired, and so never have seen them.
-    boolean seen = line.timeMs() + MISDATED_MS < gaps.imageTimeMsAt(line.position());
+    boolean seen =
+        line.timeMs() + MISDATED_MS < gaps.imageTimeMsAt(line.decidedAt(line.position()));
     boolean expired = gaps.forgottenThroughMs() > 0 && earliestMs <= gaps.forgottenThroughMs();
     return seen && expired ? Fate.OLDER_THAN_KEYS : Fate.IN_DOUBT;
   }
@@ -103,6 +113,10 @@ record WorkBiller(
         boolean commits = hold != null && IntStream.of(hold.limits()).anyMatch(id -> id == limit);
         long imagedHold = hold != null && commits ? limitSet.amountOn(limit, hold.cost()) : 0;
         budget.bill(line, limitSet.amountOn(limit, asked), imagedHold, held);
+      }
+      Per level = limitSet.limit(limit).spec().per();
+      if (!Details.partyOf(work().detailsOf(line, hold)).names(level)) {
+        doubts.add(limit, budget.period, "the " + level + " of " + line.place());
       }
       if (work().mayBeLoggedTwice(line)) {
         doubts.add(
@@ -177,6 +191,23 @@ record WorkBiller(
   /** The records of a billed line's keys. Once all lines are billed, and in their order. */
   List<RestoreItem.OfRecord> answer(
       WorkLine line, @Nullable Hold hold, List<MergedBudget> countedIn) {
+    return recordsOf(line, hold, countedIn).stream()
+        .map(record -> placed(record, line, hold))
+        .toList();
+  }
+
+  /** Records are made at their keys' own positions. This takes one to its subject. */
+  private RestoreItem.OfRecord placed(
+      RestoreItem.OfRecord record, WorkLine line, @Nullable Hold hold) {
+    Details details = work().detailsOf(line, hold);
+    boolean isOfRecordKey =
+        details != null && record.position().equals(work().recordPosition(line));
+    return record.across(
+        isOfRecordKey ? line.by(Details.partyOf(details)).detailsAt(record.position()) : details);
+  }
+
+  private List<RestoreItem.OfRecord> recordsOf(
+      WorkLine line, @Nullable Hold hold, List<MergedBudget> countedIn) {
     LimitSet limitSet = budgets.limitSet();
     Cost asked = requireNonNull(limitSet.costOf(line.amounts()));
     Fit fit = Fit.of(asked);
@@ -184,6 +215,11 @@ record WorkBiller(
       long amount = limitSet.amountOn(budget.limit, asked);
       long held = hold == null ? 0 : limitSet.amountOn(budget.limit, hold.cost());
       long fits = budget.answer(amount, budgets.limitOf(budget).capAt(line.timeMs()));
+      fits =
+          Math.min(
+              fits,
+              subjects.bill(
+                  line, Details.partyOf(work().detailsOf(line, hold)), budget, amount, held));
       fit = fit.within(limitSet.limit(budget.limit), Math.max(fits, held));
     }
     fit = line.shortfall().isEmpty() ? fit : asLogged(line, fit, countedIn);
@@ -248,7 +284,7 @@ record WorkBiller(
     if (cost == null || (hold == null && line.timeMs() <= gaps.forgottenThroughMs())) {
       return null;
     }
-    return released(line, hold, cost);
+    return placed(released(line, hold, cost), line, hold);
   }
 
   private static RestoreItem.OfRecord released(WorkLine line, @Nullable Hold hold, Cost cost) {
@@ -377,7 +413,7 @@ record WorkBiller(
     boolean samePeriods = hold.periods().stream().allMatch(each -> each.contains(line.timeMs()));
     long decidedAtMs = samePeriods ? hold.decidedAtMs() : line.timeMs();
     return new RestoreItem.OfRecord(
-        hold.position(),
+        line.position(),
         Math.max(hold.decidedAtMs(), line.timeMs()),
         new KeyRecord.Committed(
             decidedAtMs,

@@ -3,8 +3,11 @@ package io.tallyhall.ledger.backup;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Party;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Rules;
+import io.tallyhall.ledger.Details;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One piece of finished work, or a hold that billed nothing, as its caller logged it.
@@ -27,7 +30,31 @@ public record WorkLine(
     Op op,
     boolean namesItsCall,
     Amounts shortfall,
-    boolean unanswered) {
+    boolean unanswered,
+    Party party) {
+  public WorkLine(
+      String place,
+      String workspace,
+      String key,
+      Amounts amounts,
+      long timeMs,
+      Op op,
+      boolean namesItsCall,
+      Amounts shortfall,
+      boolean unanswered) {
+    this(
+        place,
+        workspace,
+        key,
+        amounts,
+        timeMs,
+        op,
+        namesItsCall,
+        shortfall,
+        unanswered,
+        Party.NONE);
+  }
+
   public WorkLine(String place, String workspace, String key, Amounts amounts, long timeMs, Op op) {
     this(place, workspace, key, amounts, timeMs, op, true, Amounts.NONE, false);
   }
@@ -52,6 +79,11 @@ public record WorkLine(
             });
   }
 
+  public WorkLine by(Party newParty) {
+    return new WorkLine(
+        place, workspace, key, amounts, timeMs, op, namesItsCall, shortfall, unanswered, newParty);
+  }
+
   WorkLine as(String otherKey, Amounts otherAmounts) {
     return new WorkLine(
         place,
@@ -62,13 +94,15 @@ public record WorkLine(
         op,
         namesItsCall,
         Amounts.NONE,
-        unanswered);
+        unanswered,
+        party);
   }
 
   /** One of the bills that its totals stand for. */
   WorkLine billing(Op call, Amounts part, long atMs) {
     Amounts lacked = part.equals(amounts) ? shortfall : Amounts.NONE;
-    return new WorkLine(place, workspace, key, part, atMs, call, namesItsCall, lacked, unanswered);
+    return new WorkLine(
+        place, workspace, key, part, atMs, call, namesItsCall, lacked, unanswered, party);
   }
 
   /** How much of its {@code amount} on that meter fitted every limit; 0 if the log does not say. */
@@ -82,5 +116,15 @@ public record WorkLine(
 
   Position position() {
     return Position.of(workspace, key);
+  }
+
+  /** Those that a new key at that position gets from this line. */
+  @Nullable Details detailsAt(Position key) {
+    return Details.at(party.offsetFrom(key), party);
+  }
+
+  /** Where such a key is decided. */
+  Position decidedAt(Position key) {
+    return key.movedBy(party.offsetFrom(key));
   }
 }

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Party;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.Details;
 import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.RestoreItem;
@@ -25,6 +27,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The callers' finished work, one line for each key, and the backup's records of those keys. */
@@ -128,7 +131,8 @@ public final class WorkLog {
         Op.REPORT,
         true,
         one.shortfall().atLeast(other.shortfall()),
-        one.unanswered() || other.unanswered());
+        one.unanswered() || other.unanswered(),
+        partyOf(one, other));
   }
 
   private static Position halfOf(Position position) {
@@ -152,8 +156,15 @@ public final class WorkLog {
     return List.copyOf(problems);
   }
 
-  /** Give it every record of the backup, before the images are merged. */
-  public void note(RestoreItem.OfRecord record) {
+  /**
+   * Give it every record of the backup, before the images are merged. It keeps each by its key's
+   * own position.
+   */
+  public void note(RestoreItem.OfRecord stored) {
+    RestoreItem.OfRecord record = stored.across(stored.details());
+    if (record.record() instanceof KeyRecord.Bound) {
+      return;
+    }
     if (wanted.contains(record.position())) {
       records.merge(record.position(), record, (a, b) -> a.endedAtMs() >= b.endedAtMs() ? a : b);
     } else if (record.record() instanceof KeyRecord.Addition) {
@@ -177,6 +188,9 @@ public final class WorkLog {
         ByteWriter out = new ByteWriter().string(line.workspace()).string(line.key());
         line.amounts().write(out.varint(line.timeMs()).u8(line.op().ordinal()));
         line.shortfall().write(out);
+        if (!line.party().isNone()) {
+          line.party().write(out);
+        }
         pieces.accept(out.bool(line.namesItsCall()).bool(line.unanswered()).toArray());
       }
     }
@@ -394,6 +408,23 @@ public final class WorkLog {
     return record instanceof KeyRecord.Charged || record instanceof KeyRecord.Work ? record : null;
   }
 
+  /** The parties of the lines, and of the records of their keys. */
+  Stream<Party> partiesOf(String workspace) {
+    return byWorkspace.getOrDefault(workspace, List.of()).stream()
+        .map(line -> Details.partyOf(detailsOf(line, null)));
+  }
+
+  /** The backup's word on a key counts before its line's. */
+  @Nullable Details detailsOf(WorkLine line, @Nullable Hold open) {
+    RestoreItem.OfRecord own = recordAt(line.position());
+    if (open != null) {
+      return open.details();
+    }
+    return own == null || own.record() instanceof KeyRecord.Voided
+        ? line.detailsAt(line.position())
+        : own.details();
+  }
+
   Position recordPosition(WorkLine line) {
     return Position.of(line.workspace(), recordKey.apply(line.key()));
   }
@@ -404,6 +435,11 @@ public final class WorkLog {
 
   /** A key may be logged again by a resend, or once for each meter. An answer overrules. */
   private WorkLine join(WorkLine one, WorkLine other) {
+    if (!other.party().isNone() && !partyOf(one, other).equals(other.party())) {
+      problems.add(
+          "%s: the key has %s here, and %s at %s"
+              .formatted(other.place(), other.party(), one.party(), one.place()));
+    }
     if (one.unanswered() != other.unanswered()) {
       return one.unanswered() ? other : one;
     }
@@ -416,7 +452,12 @@ public final class WorkLog {
         one.op().compareTo(other.op()) <= 0 ? one.op() : other.op(),
         one.namesItsCall() || other.namesItsCall(),
         join(one, other, WorkLine::shortfall, "a shortfall of "),
-        one.unanswered());
+        one.unanswered(),
+        partyOf(one, other));
+  }
+
+  private static Party partyOf(WorkLine one, WorkLine other) {
+    return one.party().isNone() ? other.party() : one.party();
   }
 
   private Amounts join(

@@ -2,6 +2,7 @@ package io.tallyhall.ledger.backup;
 
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Position;
+import io.tallyhall.ledger.Details;
 import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.RestoreItem;
@@ -41,16 +42,26 @@ final class WorkspaceMerger {
   private final MergeInput input;
   private final MergeReport report;
   private final MergedBudgets budgets;
+  final MergedSubjects subjects;
+
+  /** By their keys' own positions, as lines name them. */
   private final Map<Position, ImagedHold> holds = new LinkedHashMap<>();
+
   private final List<RestoreItem> keyItems = new ArrayList<>();
   private final Doubts doubts = new Doubts();
   private long countedThroughMs = Long.MIN_VALUE;
 
-  WorkspaceMerger(String name, MergeInput input, MergeReport report, boolean cutsFall) {
+  WorkspaceMerger(
+      String name,
+      MergeInput input,
+      List<LoggedChange> changes,
+      MergeReport report,
+      boolean cutsFall) {
     this.name = name;
     this.input = input;
     this.report = report;
     budgets = new MergedBudgets(name, input.calendar(), cutsFall);
+    subjects = new MergedSubjects(name, budgets, input.work(), changes);
   }
 
   String name() {
@@ -74,7 +85,9 @@ final class WorkspaceMerger {
    */
   void add(Hold hold, long imageTimeMs, boolean handedOver) {
     boolean endMayBeCounted = handedOver && countedThroughMs > imageTimeMs;
-    holds.put(hold.position(), new ImagedHold(hold, imageTimeMs, endMayBeCounted));
+    holds.put(
+        Details.across(hold.details(), hold.position()),
+        new ImagedHold(hold, imageTimeMs, endMayBeCounted));
   }
 
   void addLaterLimits(Account home, long imageTimeMs) {
@@ -99,9 +112,10 @@ final class WorkspaceMerger {
     Map<Position, Hold> released = takeReleasedHolds();
     ReportedWork reported = new ReportedWork(input.work(), budgets.limitSet());
     List<WorkLine> lines = input.work().callsOf(name, budgets.limitSet(), this::holdAt, reported);
-    WorkBiller biller = new WorkBiller(budgets, input, gaps, doubts, reported);
+    WorkBiller biller = new WorkBiller(budgets, input, gaps, doubts, reported, subjects);
     List<Judged> work = lines.stream().map(line -> judge(line, biller)).toList();
     ChangeKeys changeKeys = replay(changes, work, gaps);
+    report.changes += subjects.replayOverrides(report);
     boolean unsure =
         unsureSinceMs < Long.MAX_VALUE || work.stream().anyMatch(it -> it.fate == Fate.IN_DOUBT);
     List<Billed> billed = new ArrayList<>();
@@ -185,6 +199,7 @@ final class WorkspaceMerger {
     nameOverages();
     budgets.addItemsTo(items, changeKeys.made());
     items.addAll(keyItems);
+    subjects.addItemsTo(items, input.timeMs());
     items.addAll(changeKeys.records(budgets.limitSet().version()));
     doubtLimits();
     doubts.report(name, budgets, report);
@@ -197,7 +212,7 @@ final class WorkspaceMerger {
         continue;
       }
       String missing = budgets.limitOf(budget).missing(budget.held());
-      if (missing != null) {
+      if (missing != null && budgets.limitSet().limit(budget.limit).spec().isPooled()) {
         doubts.add(budget.limit, budget.period, missing);
       }
       if (!input.otherZoneRules().isEmpty()
@@ -300,6 +315,7 @@ final class WorkspaceMerger {
     for (MergedBudget budget : held) {
       budget.hold(budgets.limitSet().amountOn(budget.limit, hold.cost()));
     }
+    subjects.hold(hold);
     return true;
   }
 
@@ -320,6 +336,7 @@ final class WorkspaceMerger {
     return new RestoreItem.OfRecord(
         hold.position(),
         timeMs,
-        new KeyRecord.Unused(hold.decidedAtMs(), expiresAtMs, hold.cost(), HoldState.EXPIRED));
+        new KeyRecord.Unused(hold.decidedAtMs(), expiresAtMs, hold.cost(), HoldState.EXPIRED),
+        hold.details());
   }
 }

@@ -12,6 +12,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.ledger.budget.Use;
@@ -61,9 +62,9 @@ public final class SubjectRow {
   }
 
   /** Members are never listed, so their rows have no name. */
-  public static SubjectRow empty(Account account, Party party, Per level) {
+  public static SubjectRow empty(long workspaceHash, int rank, Party party, Per level) {
     byte[] name = level == Per.SUBJECT ? party.subjectBytes() : new byte[0];
-    return new SubjectRow(positionOf(account, party, level), account.rank(), name, 0);
+    return new SubjectRow(party.rowAt(workspaceHash, rank, level), rank, name, 0);
   }
 
   public Position position() {
@@ -73,6 +74,31 @@ public final class SubjectRow {
   /** With the position's workspace hash, names the account. */
   public int rank() {
     return rank;
+  }
+
+  /** In another cluster, which may rank its account otherwise. */
+  public SubjectRow ranked(int newRank) {
+    var row =
+        new SubjectRow(
+            new Position(
+                position.workspace(), position.keyHigh(), position.keyLow() - rank + newRank),
+            newRank,
+            name,
+            0);
+    row.counters.addAll(counters);
+    row.overrides = overrides;
+    return row;
+  }
+
+  /** For a restore, which counts again the holds that it keeps. Returns whether it had any. */
+  public boolean forgetHolds() {
+    boolean had = false;
+    for (Counter counter : counters) {
+      had |= counter.holds > 0;
+      counter.holds = 0;
+      counter.held = 0;
+    }
+    return had;
   }
 
   /** Null for a member's row. */
@@ -88,6 +114,10 @@ public final class SubjectRow {
   public boolean countsHolds(Limit limit, long periodEndMs) {
     Counter counter = find(limit.id(), periodEndMs);
     return counter != null && counter.holds > 0;
+  }
+
+  public boolean has(Limit limit, long periodEndMs) {
+    return find(limit.id(), periodEndMs) != null;
   }
 
   public long size(Limit limit, long periodEndMs) {
@@ -307,7 +337,7 @@ public final class SubjectRow {
 
   public static SubjectRow read(ByteReader in) {
     Position position = Position.read(in);
-    int head = in.upTo(Character.MAX_VALUE);
+    int head = in.upTo((MOST_COUNTERS + 1) << FLAG_BITS);
     int rank = (head & HAS_RANK) == 0 ? 0 : in.upTo(Integer.MAX_VALUE);
     SubjectRow row = new SubjectRow(position, rank, in.bytes(), head >> FLAG_BITS);
     for (int left = head >> FLAG_BITS; left > 0; left--) {
@@ -315,6 +345,9 @@ public final class SubjectRow {
     }
     if ((head & HAS_OVERRIDES) != 0) {
       row.overrides = in.list(Sizes::read);
+    }
+    if (row.name.length > Rules.MAX_TEXT_BYTES || row.overrides.size() > LimitSet.MAX_LIVE_LIMITS) {
+      throw new MalformedException("a subject's row is too large");
     }
     return row;
   }

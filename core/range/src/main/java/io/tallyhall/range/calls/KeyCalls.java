@@ -180,7 +180,8 @@ public final class KeyCalls implements CallRows {
 
   private void close(RangeAttempt attempt, Request.Decide request) {
     if (factsOf(attempt.position(), request).hasRoomForRecord) {
-      new KeyAttempt(this, attempt).propose(new Command.Close(attempt.position()));
+      new KeyAttempt(this, attempt)
+          .propose(new Command.Close(attempt.position(), Details.at(request.offset(), Party.NONE)));
     } else {
       keys.refuse(attempt, NO_ROOM);
     }

@@ -209,7 +209,9 @@ public final class SubjectCalls {
             row -> {
               if (row.position().workspace() != account.slot().workspace()) {
                 return false;
-              } else if (row.subject() != null && row.rank() == account.rank()) {
+              } else if (row.subject() != null
+                  && row.rank() == account.rank()
+                  && row.isReadableBy(account.limitSet())) {
                 listed.add(row);
               }
               return visited.add(row)
@@ -256,6 +258,11 @@ public final class SubjectCalls {
 
   private List<LimitUsage> usageOf(SubjectRow row, Map<Limit, Period> periods) {
     return periods.entrySet().stream()
+        .filter(
+            it ->
+                it.getKey().isLiveIn(it.getValue())
+                    || it.getValue().contains(ledger.timeMs())
+                    || row.has(it.getKey(), it.getValue().endMs()))
         .map(
             it ->
                 row.usage(it.getKey(), it.getValue(), ledger.timeMs(), ledger.claims().ofParties()))

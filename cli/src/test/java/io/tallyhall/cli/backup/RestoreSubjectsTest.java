@@ -1,0 +1,137 @@
+package io.tallyhall.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Per;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.ReadSubject;
+import io.tallyhall.api.RecordKey;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Rules;
+import io.tallyhall.api.SetOverride;
+import io.tallyhall.api.Status;
+import io.tallyhall.api.SubjectKey;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.ledger.backup.LoggedChange;
+import io.tallyhall.ledger.backup.WorkLine;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RestoreSubjectsTest {
+  private static final Party ANN = Party.of("ann", "laptop");
+  private static final Party BOB = Party.of("bob", "phone");
+
+  private final RestoreRig rig = new RestoreRig(3);
+  private final MemoryAccess source = rig.source;
+
+  RestoreSubjectsTest() throws IOException {
+    for (Per level : Per.values()) {
+      LimitSpec spec = LimitSpec.of("tokens", PeriodKind.YEAR).withPer(level);
+      source.ask(
+          new Request.PutLimit(
+              "acme", level.toString(), spec, level == Per.WORKSPACE ? 10_000 : 100, null, 0));
+    }
+    source.admin(new AdminRequest.Split("acme", 4, null, 0));
+  }
+
+  private static Amounts tokens(long amount) {
+    return Amounts.of("tokens", amount);
+  }
+
+  private static Request.Decide charge(String key, long amount, Party party) {
+    return Request.Decide.charge("acme", key, tokens(amount)).by(party);
+  }
+
+  private static Request.Decide reserve(String key, long amount, long ttlMs) {
+    return Request.Decide.reserve("acme", key, tokens(amount), ttlMs).by(ANN);
+  }
+
+  private WorkLine line(String key, long amount, Op op) {
+    return new WorkLine("the line of " + key, "acme", key, tokens(amount), rig.nowMs(), op);
+  }
+
+  private MemoryAccess restore(Restore.Options options) throws IOException {
+    MemoryAccess copy = rig.newCluster(0);
+    rig.restore(copy, options);
+    return copy;
+  }
+
+  /** The limit, used, held and overage. */
+  private static List<Long> figures(MemoryAccess cluster, Party party) {
+    LimitUsage row =
+        ((Answer.Usage) cluster.ask(new ReadSubject("acme", party, null))).limits().getFirst();
+    return List.of(row.limit(), row.used(), row.held(), row.overage());
+  }
+
+  @Test
+  void countersOverridesHoldsAndKeysComeBack() throws IOException {
+    source.ask(new SetOverride("acme", ANN, "member", 50L, 1));
+    source.ask(charge("plain", 7, ANN));
+    source.ask(charge(SubjectKey.of(ANN, "own"), 2, ANN));
+    source.ask(reserve("held", 30, Rules.MAX_TTL_MS));
+    rig.backUp(false);
+    MemoryAccess copy = restore(Restore.Options.ONLY_THE_BACKUP);
+
+    assertThat(figures(copy, ANN)).containsExactly(50L, 9L, 30L, 0L);
+    assertThat(copy.ask(charge("plain", 7, BOB)).status()).isEqualTo(Status.MISMATCH);
+    assertThat(copy.ask(charge("plain", 7, ANN))).asString().contains("replayed=true");
+    assertThat(copy.ask(Request.Decide.commit("acme", "held", tokens(20))).status())
+        .isEqualTo(Status.COMMITTED);
+    assertThat(figures(copy, Party.of("ann"))).containsExactly(100L, 29L, 0L, 0L);
+  }
+
+  @Test
+  void loggedWorkAndOverridesReachTheirSubjectsOnce() throws IOException {
+    source.ask(charge("before", 7, ANN));
+    source.ask(reserve("held", 30, 600_000));
+    source.ask(reserve("expired", 1, 1));
+    source.ask(reserve("late", 1, 1));
+    source.pause(2_000);
+    source.ask(Request.Decide.report("acme", "late", tokens(4), 1));
+    rig.backUp(false);
+    source.pause(1_000);
+    List<WorkLine> work =
+        List.of(
+            line("before", 7, Op.CHARGE).by(ANN),
+            line("held", 20, Op.COMMIT),
+            line("expired", 3, Op.RECORD),
+            line("late", 6, Op.REPORT),
+            line("after", 5, Op.CHARGE).by(BOB),
+            line("much", 200, Op.RECORD).by(BOB));
+    var raise =
+        new LoggedChange.OfOverride(
+            "", new SetOverride("acme", BOB, "member", 150L, 0), rig.nowMs());
+    MemoryAccess copy = restore(RestoreRig.billing(work).withChanges(List.of(raise)));
+
+    assertThat(copy.ask(charge("after", 5, BOB))).asString().contains("replayed=true");
+    assertThat(copy.ask(charge("after", 5, ANN)).status()).isEqualTo(Status.MISMATCH);
+    assertThat(copy.ask(Request.Decide.commit("acme", "held", tokens(20))))
+        .asString()
+        .contains("replayed=true");
+    assertThat(copy.ask(Request.Decide.finalReport("acme", "late", tokens(6))))
+        .asString()
+        .contains("replayed=true");
+    assertThat(copy.ask(Request.Decide.record("acme", RecordKey.of("expired"), tokens(3)).by(ANN)))
+        .asString()
+        .contains("replayed=true");
+    assertThat(figures(copy, ANN)).containsExactly(100L, 36L, 0L, 0L);
+    assertThat(figures(copy, BOB)).containsExactly(150L, 150L, 0L, 55L);
+    assertThat(RestoreRig.figures(copy, "acme", rig.nowMs())).containsExactly(241L, 0L, 0L);
+  }
+
+  @Test
+  void aLineWithoutItsSubjectIsNamed() throws IOException {
+    rig.backUp(false);
+
+    assertThatThrownBy(() -> restore(RestoreRig.billing(List.of(line("k", 5, Op.CHARGE)))))
+        .hasMessageContaining("the subject of the line of k");
+  }
+}

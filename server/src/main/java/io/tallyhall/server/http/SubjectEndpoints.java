@@ -1,0 +1,83 @@
+package io.tallyhall.server.http;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.ListSubjects;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.ReadSubject;
+import io.tallyhall.api.SetOverride;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** The usage and overrides of subjects and their members. */
+final class SubjectEndpoints {
+  private static final String SUBJECTS = WorkspaceEndpoints.WORKSPACE + "/subjects";
+
+  private SubjectEndpoints() {}
+
+  static void addTo(Routes routes) {
+    routes.add("GET " + SUBJECTS + "?cursor&page_size", Routes.Guard.TOKEN, SubjectEndpoints::list);
+    for (String party :
+        List.of(SUBJECTS + "/{subject}", SUBJECTS + "/{subject}/members/{member}")) {
+      routes.add("GET " + party + "/usage?at", Routes.Guard.TOKEN, SubjectEndpoints::usage);
+      routes.add(
+          "PUT " + party + "/limits/{name}",
+          Routes.Guard.TOKEN,
+          call -> override(call, call.body().only("limit").whole("limit")));
+      routes.add(
+          "DELETE " + party + "/limits/{name}", Routes.Guard.TOKEN, SubjectEndpoints::endOverride);
+    }
+  }
+
+  private static Party party(HttpCall call) {
+    return Party.of(call.variable("subject"), call.query("member"));
+  }
+
+  private static void usage(HttpCall call) {
+    call.relay(
+        new ReadSubject(
+            call.variable("workspace"), party(call), WorkspaceEndpoints.instant(call, "at")));
+  }
+
+  private static void endOverride(HttpCall call) {
+    if (call.content().length > 0) {
+      call.body().only();
+    }
+    override(call, null);
+  }
+
+  private static void override(HttpCall call, @Nullable Long size) {
+    var change =
+        new SetOverride(
+            call.variable("workspace"),
+            party(call),
+            WorkspaceEndpoints.limitName(call),
+            size,
+            ThreadLocalRandom.current().nextLong());
+    String key = call.headerKey();
+    CallerTickets.change(call, key == null ? change : change.withKey(key));
+  }
+
+  private static void list(HttpCall call) {
+    fill(
+        call,
+        new WorkspaceEndpoints.Page<>(WorkspaceEndpoints.pageSize(call)),
+        WorkspaceEndpoints.cursor(call, Position.home(call.variable("workspace"))));
+  }
+
+  private static void fill(
+      HttpCall call, WorkspaceEndpoints.Page<Answer.Subject> page, Position from) {
+    call.ask(
+        new ListSubjects(call.variable("workspace"), from, page.room()),
+        answer -> {
+          if (!(answer instanceof Answer.Subjects(List<Answer.Subject> found, Position next))) {
+            call.reply(Responses.of(answer));
+          } else if (page.takesMoreAfter(found) && next != null) {
+            fill(call, page, next);
+          } else {
+            call.reply(Responses.of(new Answer.Subjects(page.items(), next)));
+          }
+        });
+  }
+}
