@@ -294,7 +294,7 @@ public final class TargetCluster implements AutoCloseable {
     return Resending.forUpTo(
         TIMEOUT,
         () -> {
-          List<TargetNode> well = live().stream().filter(it -> it.activeFaults.get() == 0).toList();
+          List<TargetNode> well = TargetNode.leastHarmed(live());
           if (well.isEmpty()) {
             throw new IOException("no node is running");
           }

@@ -1,5 +1,6 @@
 package io.tallyhall.bench.cluster;
 
+import java.util.List;
 import java.io.IOException;
 import java.net.URI;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -11,7 +12,7 @@ public final class TargetNode {
   public final URI http;
   public final String binary;
 
-  /** How many pauses and partitions are on it now; admin calls go to nodes with none. */
+  /** How many pauses, partitions and slowdowns are on it now. */
   public final AtomicInteger activeFaults = new AtomicInteger();
 
   final @Nullable TargetProcess process;
@@ -37,5 +38,11 @@ public final class TargetNode {
 
   public boolean isRunning() {
     return process == null || process.isRunning();
+  }
+
+  /** Where admin calls go. A workload may slow every node, and still expects its splits. */
+  static List<TargetNode> leastHarmed(List<TargetNode> nodes) {
+    int fewest = nodes.stream().mapToInt(node -> node.activeFaults.get()).min().orElse(0);
+    return nodes.stream().filter(node -> node.activeFaults.get() <= fewest).toList();
   }
 }
