@@ -10,6 +10,7 @@ import io.tallyhall.simulation.world.RangeMessages.Kind;
 import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.SimulatedCluster;
 import io.tallyhall.simulation.world.World;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -19,6 +20,7 @@ import java.util.function.Consumer;
  */
 final class Scarcity {
   private static final long SPELL_MS = 4_000;
+  private static final long FARTHEST_LINK_MS = 100;
   private static final long MINUTE_MS = 60_000;
 
   private final World world;
@@ -47,6 +49,7 @@ final class Scarcity {
     run("overrun", this::overrunHolds);
     run("ending", this::endThePeriod);
     run("deposed", this::deposeAHolder);
+    run("far", this::expireFarApart);
   }
 
   private void run(String name, Consumer<ScarceWorkspace> spell) {
@@ -82,6 +85,29 @@ final class Scarcity {
     Runnable end = nemesis.muteAtTheNextVerdict();
     world.runFor(SPELL_MS * MILLI);
     end.run();
+  }
+
+  /** Home hears of each expiry long after it, and of one holder's perhaps not at all for a time. */
+  private void expireFarApart(ScarceWorkspace workspace) {
+    prepare(workspace, MINUTE_MS, workspace::holdMost);
+    workspace.abandonHolds(2 * SPELL_MS);
+    world.runFor(random.between(0, SECOND));
+    long delayMs = random.scaleBetween(10, 1_500);
+    world.trace(() -> "FAULT messages between ranges take " + delayMs + " ms");
+    Runnable endDelay = cluster.rangeMessages().delay(delayMs * MILLI);
+    long linkMs = Math.min(delayMs, FARTHEST_LINK_MS);
+    List<Runnable> links =
+        cluster.machines().stream()
+            .map(machine -> cluster.network().delay(machine, random.between(0, linkMs) * MILLI, 0))
+            .toList();
+    world.runFor(SPELL_MS / 2 * MILLI);
+    if (random.chance(0.5)) {
+      loseForASpell(Kind.CLAIMS);
+    } else {
+      world.runFor(SPELL_MS * MILLI);
+    }
+    links.forEach(Runnable::run);
+    endDelay.run();
   }
 
   private void prepare(ScarceWorkspace workspace, long periodEndsInMs, Runnable takeMost) {

@@ -1,8 +1,8 @@
 package io.tallyhall.bench.cluster;
 
-import java.util.List;
 import java.io.IOException;
 import java.net.URI;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 

@@ -69,6 +69,20 @@ public final class ScarceWorkspace {
     }
   }
 
+  /** More is asked for than is left, and only expiries make room, so each denial turns on them. */
+  public void abandonHolds(long withinMs) {
+    long amount = (LIMIT - MOST) / random.between(1, 10);
+    for (long left = random.between(40, 120); left > 0; left--) {
+      long ttlMs = random.between(100, 2_000);
+      Request check = Request.Decide.check(name, tokens(amount));
+      world.after(
+          random.between(0, withinMs * MILLI),
+          random.chance(0.8)
+              ? () -> reserve(amount, ttlMs, Amounts.NONE)
+              : () -> callers.call(check, _ -> {}));
+    }
+  }
+
   /** Small holds that fit, and reads of the first period. */
   public void reserveAndRead(long withinMs) {
     for (long left = random.between(20, 60); left > 0; left--) {

@@ -7,8 +7,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loses messages between ranges, while their logs go on. Lost frames would stop both, and never
- * part a home from a holder that the same node leads.
+ * Loses or delays messages between ranges, while their logs go on. Lost frames would stop both, and
+ * never part a home from a holder that the same node leads.
  */
 public final class RangeMessages {
   /** As numbered on the wire. */
@@ -23,7 +23,19 @@ public final class RangeMessages {
   private static final int KIND_OFFSET = 1;
 
   private final List<Set<Kind>> losses = new ArrayList<>();
+  private final World world;
   private @Nullable Machine lastClaimant;
+  private long delayNanos;
+
+  RangeMessages(World world) {
+    this.world = world;
+  }
+
+  /** Until the action returned is run. Later messages then overtake the delayed ones. */
+  public Runnable delay(long nanos) {
+    delayNanos = nanos;
+    return () -> delayNanos = 0;
+  }
 
   /** Until the action returned is run. */
   public Runnable lose(Set<Kind> kinds) {
@@ -40,8 +52,12 @@ public final class RangeMessages {
     return (to, message) -> {
       Kind kind = Kind.values()[message[KIND_OFFSET]];
       lastClaimant = kind == Kind.CLAIMS ? sender : lastClaimant;
-      if (losses.stream().noneMatch(kinds -> kinds.contains(kind))) {
+      if (losses.stream().anyMatch(kinds -> kinds.contains(kind))) {
+        return;
+      } else if (delayNanos == 0) {
         messenger.send(to, message);
+      } else {
+        world.after(delayNanos, () -> sender.input(_ -> messenger.send(to, message)));
       }
     };
   }

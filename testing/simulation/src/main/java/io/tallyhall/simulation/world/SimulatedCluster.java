@@ -31,7 +31,7 @@ public final class SimulatedCluster {
   private final int replicas;
   private final Tuner tuner;
   private final ForkCheck forkCheck = new ForkCheck();
-  private final RangeMessages rangeMessages = new RangeMessages();
+  private final RangeMessages rangeMessages;
   private final List<Machine> machines = new ArrayList<>();
   private final Map<String, Machine> byAddress = new TreeMap<>();
   private final Map<List<String>, Machine> detours = new HashMap<>();
@@ -47,6 +47,7 @@ public final class SimulatedCluster {
   /** Adds the founders without starting them. */
   public SimulatedCluster(World world, int founders, int replicas, long latencyNanos, Tuner tuner) {
     this.world = world;
+    rangeMessages = new RangeMessages(world);
     this.network = new SimulatedNetwork(world, latencyNanos);
     this.founders = founders;
     this.replicas = replicas;
