@@ -559,6 +559,34 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/RestoreStep" } } }
         4XX: { $ref: "#/components/responses/Refused" }
         5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/admin/backup/loaded:
+    post:
+      operationId: backupLoaded
+      tags: [backup]
+      summary: Whether a replica has all of a restore's keys within some bounds
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/BackupLoadedCall" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/BackupLoaded" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/admin/backup/load:
+    post:
+      operationId: backupLoad
+      tags: [backup]
+      summary: Give a replica a page of a restore's keys
+      requestBody:
+        required: true
+        content: { application/octet-stream: { schema: { type: string, format: binary } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Done" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
   /v1/admin/backup/layout:
     post:
       operationId: backupLayout
@@ -1603,6 +1631,20 @@ components:
         range: { $ref: "#/components/schemas/Long" }
         from: { type: string }
         to: { type: string }
+    BackupLoadedCall:
+      type: object
+      required: [range, bounds]
+      additionalProperties: false
+      properties:
+        range: { $ref: "#/components/schemas/Long" }
+        bounds: { $ref: "#/components/schemas/RawBounds" }
+    BackupLoaded:
+      type: object
+      required: [status, complete]
+      additionalProperties: false
+      properties:
+        status: { enum: [ok] }
+        complete: { type: boolean }
     BackupMarkCall:
       type: object
       required: [restore, step]
@@ -1662,12 +1704,13 @@ components:
     BackupLayout:
       type: object
       additionalProperties: false
-      required: [status, zone, host, takes_replicas, led]
+      required: [status, zone, host, takes_replicas, starting, led]
       properties:
         status: { enum: [ok] }
         zone: { type: string }
         host: { type: string }
         takes_replicas: { type: boolean }
+        starting: { type: boolean }
         led:
           type: array
           items:

@@ -147,6 +147,8 @@ def visit_backup(tour: Tour) -> None:
     tour.call("backupScan", "ok", {"export": 1, "page": 1} | times)
     tour.call("backupClose", "ok", {"export": 1})
     tour.call("backupRestore", "invalid", {"command": ""})
+    tour.call("backupLoaded", "ok", {"range": follower["range"], "bounds": bounds})
+    tour.call("backupLoad", "invalid")
     tour.call("backupLayout", "ok", {})
     tour.call("backupCut", "moving", {"range": follower["range"], "points": []})
     tour.call("backupMove", "invalid", {"range": follower["range"], "from": "node1", "to": "node1"})

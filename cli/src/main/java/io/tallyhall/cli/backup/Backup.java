@@ -36,7 +36,7 @@ public final class Backup {
    */
   public record Result(BackupSummary backup, long copiedBytes, List<String> silentNodes) {}
 
-  private static final long BYTES_PER_SECOND_A_NODE = 100_000_000;
+  private static final long BYTES_PER_SECOND_A_NODE = 250_000_000;
 
   /** Each buffers up to 16 MiB of keys. */
   private static final int MAX_STREAMS = 32;
@@ -86,7 +86,12 @@ public final class Backup {
       throws IOException {
     BackupFolder folder = new BackupFolder(disk);
     folder.requireNoOtherFiles();
-    return new Backup(cluster, folder, options, random, out).take();
+    try {
+      return new Backup(cluster, folder, options, random, out).take(options.salvage());
+    } catch (DamagedException _) {
+      // It needed a file whose turn had not come.
+      return new Backup(cluster, new BackupFolder(disk), options, random, out).take(true);
+    }
   }
 
   /** The files there that backups wrote. Throws if the folder has another use. */
@@ -95,15 +100,12 @@ public final class Backup {
     return disk.list().stream().filter(BackupFolder::isOwnFile).toList();
   }
 
-  private Result take() throws IOException {
+  private Result take(boolean checksAll) throws IOException {
     long id = random.nextLong(1, Long.MAX_VALUE);
     Optional<BackupManifest> before = manifestToBuildOn();
-    if (before.isPresent()) {
-      earlier.read(cluster, before.get(), progress, out);
-    }
     folder.begin(id, before);
-    if (before.isPresent() && earlier.isSound() && !options.salvage()) {
-      folder.makeRoom(before.get(), options.keepMs());
+    if (before.isPresent()) {
+      buildOn(before.get(), checksAll);
     }
     Collection<StretchCopier> copied = copyStretches();
     List<Part> parts = copied.stream().flatMap(each -> each.parts().stream()).toList();
@@ -136,6 +138,18 @@ public final class Backup {
     Set<String> silent = new TreeSet<>(map.silentNodes());
     copied.forEach(each -> silent.addAll(each.passedOver()));
     return new Result(BackupSummary.of(manifest), pace.copiedBytes(), List.copyOf(silent));
+  }
+
+  /** Earlier backups are given up for room only if all of this one is sound. */
+  private void buildOn(BackupManifest before, boolean checksAll) throws IOException {
+    boolean makesRoom = !options.salvage() && folder.keepsTooMany(before, options.keepMs());
+    Set<String> due =
+        Rotation.due(before.records(), before.beganAtMs(), map.timeMs().orElseThrow());
+    earlier.read(
+        cluster, before, file -> checksAll || makesRoom || due.contains(file), progress, out);
+    if (makesRoom && earlier.isSound()) {
+      folder.makeRoom(before, options.keepMs());
+    }
   }
 
   private Optional<BackupManifest> manifestToBuildOn() throws IOException {

@@ -9,6 +9,7 @@ import io.tallyhall.cli.backup.Generations.Generation;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.storage.DamagedException;
 import io.tallyhall.storage.PieceFile;
+import io.tallyhall.storage.records.ChunkMerge;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -125,6 +126,10 @@ final class BackupFolder {
     return new BackupFolder(disk).generations().stream().map(Generation::id).toList();
   }
 
+  boolean has(String name) {
+    return found.contains(name);
+  }
+
   static boolean isOwnFile(String name) {
     return OWN_FILE.matcher(name).matches();
   }
@@ -156,6 +161,16 @@ final class BackupFolder {
     return PieceFile.readExisting(disk, name);
   }
 
+  /** Gives the merge that file's records. */
+  void addTo(ChunkMerge merge, BackupManifest.RecordsFile file) throws IOException {
+    List<byte[]> chunks = read(file.file());
+    long[] offsets = PieceFile.offsetsOf(chunks);
+    merge.add(
+        chunks,
+        file.spans().stream().map(BackupManifest.Span::records).toList(),
+        index -> PieceFile.readAgain(disk, file.file(), offsets, index));
+  }
+
   /**
    * Begins a run, and deletes what interrupted runs left. Without a manifest to say which files
    * those are, only the runs that are marked as unfinished lose theirs.
@@ -176,11 +191,13 @@ final class BackupFolder {
    * never lets a run reach {@link #commit}.
    */
   void makeRoom(BackupManifest newest, long keepMs) throws IOException {
-    List<Generation> kept = Generations.kept(earlier, newest.beganAtMs(), keepMs);
-    if (!kept.equals(earlier)) {
-      earlier = kept;
-      keepOnly(newest, kept);
-    }
+    earlier = Generations.kept(earlier, newest.beganAtMs(), keepMs);
+    keepOnly(newest, earlier);
+  }
+
+  /** Whether {@link #makeRoom} would drop any. */
+  boolean keepsTooMany(BackupManifest newest, long keepMs) {
+    return !Generations.kept(earlier, newest.beganAtMs(), keepMs).equals(earlier);
   }
 
   /** Returns the new file's name. {@code kind} is {@code image} or {@code records}. */

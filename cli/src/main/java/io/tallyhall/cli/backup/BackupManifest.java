@@ -140,6 +140,15 @@ record BackupManifest(
       return false;
     }
 
+    boolean overlaps(Bounds bounds) {
+      for (Span span : spans) {
+        if (span.records().bounds().overlaps(bounds)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
     /** All its spans lie within these. */
     Bounds bounds() {
       List<Bounds> all = spans.stream().map(span -> span.records().bounds()).toList();

@@ -1,5 +1,7 @@
 package io.tallyhall.cli.backup;
 
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.cli.backup.BackupManifest.Part;
 import io.tallyhall.cli.backup.BackupManifest.RecordsFile;
@@ -9,14 +11,20 @@ import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.backup.ImageMerger;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.storage.DamagedException;
+import io.tallyhall.storage.KeyRecords;
+import io.tallyhall.storage.records.ChunkMerge;
 import io.tallyhall.storage.records.ExportedRecords;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,20 +33,27 @@ final class BackupReader {
   /** Far more than one range's time can be behind another's. */
   private static final long CLOCK_LAG_MS = 60_000;
 
+  static final int FILES_AT_ONCE = 8;
+
   private final BackupFolder folder;
   private final BackupManifest manifest;
   private final List<Generation> generations;
   private final ProgressLines progress;
-  private final Set<String> damaged = new HashSet<>();
+  private final Set<String> damaged = ConcurrentHashMap.newKeySet();
 
   /** Reads the newest backup, or the newest that has no decision from {@code before} or later. */
-  BackupReader(Disk disk, @Nullable Instant before, boolean skipDamagedKeys, ProgressLines progress)
+  BackupReader(
+      ClusterAccess cluster,
+      Disk disk,
+      @Nullable Instant before,
+      boolean skipDamagedKeys,
+      ProgressLines progress)
       throws IOException {
     this.progress = progress;
     folder = new BackupFolder(disk);
     generations = folder.generations();
     manifest = before == null ? newest() : lastBefore(before);
-    check(skipDamagedKeys);
+    check(cluster, skipDamagedKeys);
   }
 
   BackupManifest manifest() {
@@ -91,39 +106,60 @@ final class BackupReader {
     }
   }
 
-  /** Gives the file's records a chunk at a time. */
-  void readKeys(RecordsFile file, ClusterAccess.Task<List<RestoreItem.OfRecord>> chunks)
+  /** All the sound keys within the bounds. */
+  ChunkMerge keysWithin(Bounds bounds) throws IOException {
+    ChunkMerge merge = new ChunkMerge(bounds);
+    for (RecordsFile file : manifest.records()) {
+      if (file.overlaps(bounds) && !damaged.contains(file.file())) {
+        folder.addTo(merge, file);
+      }
+    }
+    return merge;
+  }
+
+  void readKeys(RecordsFile file, BiConsumer<Position, KeyRecords.Stored> visitor)
       throws IOException {
     for (byte[] chunk : folder.read(file.file())) {
-      List<RestoreItem.OfRecord> records = new ArrayList<>();
       ExportedRecords.forEach(
           chunk,
           (position, stored) -> {
             if (file.holds(position, stored.endedAtMs())) {
-              records.add(
-                  RestoreItem.OfRecord.of(
-                      position, stored.endedAtMs(), new ByteReader(stored.payload())));
+              visitor.accept(position, stored);
             }
           });
-      chunks.run(records);
     }
   }
 
   /**
-   * The bindings of the decisions that were made while the backup ran. It may lack those, and after
-   * a loss any.
+   * Gives the bindings of the decisions that were made while the backup ran. It may lack those, and
+   * after a loss any.
    */
-  List<RestoreItem.OfRecord> lateBindings(List<RestoreItem.OfRecord> records) {
+  void readLateBindings(ClusterAccess cluster, ClusterAccess.Task<List<RestoreItem>> ofEachFile)
+      throws IOException {
     boolean isWhole =
         damaged.isEmpty()
             && manifest.parts().stream()
                 .allMatch(part -> part.source() == BackupManifest.Source.WHOLE);
     long beganMs = isWhole ? manifest.beganAtMs() - CLOCK_LAG_MS : 0;
-    return records.stream()
-        .filter(record -> record.endedAtMs() >= beganMs)
-        .map(RestoreItem::binding)
-        .filter(Objects::nonNull)
-        .toList();
+    List<RecordsFile> files =
+        soundKeyFiles().stream().filter(file -> file.throughMs() >= beganMs).toList();
+    cluster.forEach(
+        files,
+        FILES_AT_ONCE,
+        file -> {
+          List<RestoreItem> bindings = new ArrayList<>();
+          readKeys(
+              file,
+              (position, stored) -> {
+                if (stored.endedAtMs() >= beganMs) {
+                  var record =
+                      RestoreItem.OfRecord.of(
+                          position, stored.endedAtMs(), new ByteReader(stored.payload()));
+                  Optional.ofNullable(record.binding()).ifPresent(bindings::add);
+                }
+              });
+          ofEachFile.run(bindings);
+        });
   }
 
   private BackupManifest newest() throws IOException {
@@ -156,30 +192,36 @@ final class BackupReader {
                 .formatted(before, generations.getFirst().describe().nothingAfter()));
   }
 
-  private void check(boolean skipDamagedKeys) throws IOException {
-    Set<String> keyFiles = new HashSet<>();
-    manifest.records().forEach(file -> keyFiles.add(file.file()));
+  private void check(ClusterAccess cluster, boolean skipDamagedKeys) throws IOException {
     List<String> files = manifest.files();
-    for (int i = 0; i < files.size(); i++) {
-      try {
-        folder.read(files.get(i));
-      } catch (DamagedException e) {
-        // The images come first, so all of them are sound by the first file of keys.
-        boolean onlyKeys = keyFiles.contains(files.get(i));
-        if (!onlyKeys || !skipDamagedKeys) {
-          throw new IOException(
-              "the backup is damaged, and nothing was changed%s: %s"
-                  .formatted(
-                      onlyKeys
-                          ? " (its limits and usage are sound; --skip-damaged-keys restores them)"
-                          : "",
-                      e.getMessage()),
-              e);
-        }
-        damaged.add(files.get(i));
-      }
-      int done = i + 1;
-      progress.update(() -> "checked " + done + " of " + files.size() + " files");
+    Map<String, DamagedException> found = new ConcurrentHashMap<>();
+    AtomicInteger checked = new AtomicInteger();
+    cluster.forEach(
+        files,
+        FILES_AT_ONCE,
+        file -> {
+          try {
+            folder.read(file);
+          } catch (DamagedException e) {
+            found.put(file, e);
+          }
+          int done = checked.incrementAndGet();
+          progress.update(() -> "checked " + done + " of " + files.size() + " files");
+        });
+    manifest.records().stream()
+        .map(RecordsFile::file)
+        .filter(found::containsKey)
+        .forEach(damaged::add);
+    boolean onlyKeys = damaged.size() == found.size();
+    // The images come first.
+    Optional<DamagedException> first =
+        files.stream().map(found::get).filter(Objects::nonNull).findFirst();
+    if (first.isPresent() && !(onlyKeys && skipDamagedKeys)) {
+      String advice = " (its limits and usage are sound; --skip-damaged-keys restores them)";
+      throw new IOException(
+          "the backup is damaged, and nothing was changed%s: %s"
+              .formatted(onlyKeys ? advice : "", first.get().getMessage()),
+          first.get());
     }
   }
 }

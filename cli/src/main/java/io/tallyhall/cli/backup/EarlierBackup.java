@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the folder held when a run began, as far as its files bear the manifest out. */
@@ -36,9 +37,16 @@ final class EarlierBackup {
     this.folder = folder;
   }
 
-  /** Afterwards any thread may ask. */
+  /**
+   * Takes the manifest's word for files that are there and not {@code due}. Then any thread may
+   * ask.
+   */
   void read(
-      ClusterAccess cluster, BackupManifest manifest, ProgressLines progress, Consumer<String> out)
+      ClusterAccess cluster,
+      BackupManifest manifest,
+      Predicate<String> due,
+      ProgressLines progress,
+      Consumer<String> out)
       throws IOException {
     List<String> problems = new ArrayList<>();
     for (Part part : manifest.parts()) {
@@ -62,7 +70,11 @@ final class EarlierBackup {
         FILES_AT_ONCE,
         file -> {
           try {
-            found.put(file.file(), check(file));
+            boolean trusted =
+                !due.test(file.file())
+                    && folder.has(file.file())
+                    && file.spans().stream().allMatch(BackupManifest.Span::proven);
+            found.put(file.file(), trusted ? Slice.of(file) : check(file));
           } catch (IOException | MalformedException e) {
             requireDispensable(e);
             unreadable.put(file.file(), String.valueOf(e.getMessage()));

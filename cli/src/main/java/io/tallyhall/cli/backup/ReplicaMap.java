@@ -103,6 +103,10 @@ final class ReplicaMap {
         .toList();
   }
 
+  synchronized boolean answers(String node) {
+    return inventories.containsKey(node);
+  }
+
   synchronized List<String> silentNodes() {
     return List.copyOf(silent);
   }

@@ -3,7 +3,6 @@ package io.tallyhall.cli.backup;
 import io.tallyhall.cli.backup.BackupManifest.RecordsFile;
 import io.tallyhall.cli.billing.LimitRow;
 import io.tallyhall.ledger.LostKeys;
-import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.backup.ChangeLine;
 import io.tallyhall.ledger.backup.ImageMerger;
 import io.tallyhall.ledger.backup.LoggedChange;
@@ -15,22 +14,21 @@ import io.tallyhall.platform.Zones;
 import io.tallyhall.server.security.StoredToken;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads a backup into a new cluster, through its logs. The ranges refuse every call until all is
- * loaded, and every step may be repeated, so an interrupted restore is just run again.
+ * Loads a backup into a new cluster, its limits and holds through the logs and its keys directly.
+ * The ranges refuse every call until all is loaded, and every step may be repeated, so an
+ * interrupted restore is just run again.
  */
 public final class Restore {
   /**
@@ -132,8 +130,6 @@ public final class Restore {
   public record Generation(String completeUntil, String nothingAfter) {}
 
   private static final int DOUBTS_SHOWN = 10;
-  private static final int FILES_AT_ONCE = 4;
-  private static final int RECORDS_AT_ONCE = 6_000;
 
   private final ClusterAccess cluster;
   private final Options options;
@@ -147,8 +143,8 @@ public final class Restore {
     this.cluster = cluster;
     this.options = options;
     progress = new ProgressLines(cluster, out);
-    backup = new BackupReader(disk, options.before(), options.skipDamagedKeys(), progress);
-    plan = RestorePlan.of(backup, options);
+    backup = new BackupReader(cluster, disk, options.before(), options.skipDamagedKeys(), progress);
+    plan = RestorePlan.of(cluster, backup, options);
     options
         .changesOf(LoggedChange.Revocation.class)
         .filter(
@@ -191,17 +187,20 @@ public final class Restore {
     cluster.foundForRestore();
     ReplicaMap map = new ReplicaMap(cluster);
     checkRetention(map.overview());
-    RestoreTarget target = new RestoreTarget(cluster, map, plan.id(), plan.input().timeMs());
+    KeyLoader loader = new KeyLoader(cluster, map, backup, plan.id(), progress);
+    RestoreTarget target =
+        new RestoreTarget(cluster, map, loader, plan.id(), plan.input().timeMs());
     boolean loads = begin(target, map);
     boolean finishedBefore = !loads && target.isOpen();
     if (loads) {
-      new RestoreLayout(cluster, map, progress).fit(backup);
+      KeyBytes sizes = new RestoreLayout(cluster, map, progress).fit(backup);
       ImageMerger merger = new ImageMerger(plan.input());
       backup.merge(merger, "loaded", target::loadMerged);
       for (LostKeys keys : merger.lostKeys()) {
         target.load(keys);
       }
-      loadRecords(target);
+      backup.readLateBindings(cluster, target::load);
+      loader.loadAll(sizes);
       for (Map.Entry<String, String> token : tokens().entrySet()) {
         cluster.restoreToken(token.getKey(), token.getValue());
       }
@@ -282,30 +281,6 @@ public final class Restore {
                             Instant.ofEpochMilli(line.getValue()),
                             Instant.ofEpochMilli(nowMs)))
             .toList());
-  }
-
-  private void loadRecords(RestoreTarget target) throws IOException {
-    List<RecordsFile> files = backup.soundKeyFiles();
-    AtomicLong loaded = new AtomicLong();
-    cluster.forEach(
-        files,
-        FILES_AT_ONCE,
-        file -> {
-          List<RestoreItem> items = new ArrayList<>();
-          backup.readKeys(
-              file,
-              records -> {
-                items.addAll(records);
-                items.addAll(backup.lateBindings(records));
-                if (items.size() >= RECORDS_AT_ONCE) {
-                  target.load(items);
-                  items.clear();
-                }
-                long done = loaded.addAndGet(records.size());
-                progress.update(() -> "loaded " + done + " keys");
-              });
-          target.load(items);
-        });
   }
 
   private Result result(List<String> displacedTokens, boolean finishedBefore) {

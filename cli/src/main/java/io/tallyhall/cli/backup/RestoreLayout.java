@@ -15,15 +15,17 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Cuts a new cluster's ranges where the backup's were cut, and spreads them over the nodes while
- * they are empty. Keys that are loaded first stay on their nodes even if their range moves on.
+ * they are empty.
  */
 final class RestoreLayout {
   private static final int PIECES_PER_NODE = 4;
   private static final int AT_ONCE = 8;
   private static final long POLL_MS = 50;
+  private static final long START_MS = 10_000;
 
   /** {@code ranges} are in order and cover every position. */
-  private record Survey(SortedMap<String, Layout> takers, List<LedRange> ranges) {
+  private record Survey(
+      SortedMap<String, Layout> takers, List<LedRange> ranges, boolean anyStarting) {
     boolean hasSpareNodes() {
       return ranges.stream().anyMatch(range -> range.voters().size() < takers.size());
     }
@@ -44,18 +46,28 @@ final class RestoreLayout {
   }
 
   /** It changes nothing if it is run again, or if every node has every range. */
-  void fit(BackupReader backup) throws IOException {
-    Survey first = map.retrying(_ -> survey());
-    if (!first.hasSpareNodes()) {
-      return;
+  KeyBytes fit(BackupReader backup) throws IOException {
+    Survey first = surveyOnceStarted();
+    KeyBytes keys = new KeyBytes(cluster, backup, first.edges());
+    if (first.hasSpareNodes()) {
+      long piece = Math.ceilDiv(keys.within(Bounds.ALL), PIECES_PER_NODE * first.takers().size());
+      List<Position> cuts = keys.inPiecesOf(piece).stream().map(Bounds::first).toList();
+      while (map.retrying(_ -> cutOnce(cuts))) {
+        cluster.pause(POLL_MS);
+      }
+      map.retrying(_ -> spread(keys));
     }
-    KeyCounts keys = new KeyCounts(backup, first.edges(), progress);
-    long piece = Math.ceilDiv(keys.within(Bounds.ALL), PIECES_PER_NODE * first.takers().size());
-    List<Position> cuts = keys.cutsIntoPiecesOf(piece);
-    while (map.retrying(_ -> cutOnce(cuts))) {
-      cluster.pause(POLL_MS);
+    return keys;
+  }
+
+  /** A cluster that has just been founded would otherwise be laid out on its quickest nodes. */
+  private Survey surveyOnceStarted() throws IOException {
+    for (long deadlineMs = cluster.millis() + START_MS; ; cluster.pause(POLL_MS)) {
+      Survey survey = map.retrying(_ -> survey());
+      if (!survey.anyStarting() || cluster.millis() >= deadlineMs) {
+        return survey;
+      }
     }
-    map.retrying(_ -> spread(keys));
   }
 
   /** Returns whether any cut was still to be made. One split has room for only so many. */
@@ -74,7 +86,7 @@ final class RestoreLayout {
     return anyLeft;
   }
 
-  private int spread(KeyCounts keys) throws IOException {
+  private int spread(KeyBytes keys) throws IOException {
     Survey survey = survey();
     if (survey.takers().isEmpty()) {
       throw new ClusterAccess.Unavailable("no node takes replicas");
@@ -117,8 +129,9 @@ final class RestoreLayout {
     if (!tile(ranges)) {
       throw new ClusterAccess.Unavailable("a range has no leader");
     }
+    boolean anyStarting = nodes.values().stream().anyMatch(Layout::starting);
     nodes.values().removeIf(node -> !node.takesReplicas());
-    return new Survey(nodes, ranges);
+    return new Survey(nodes, ranges, anyStarting);
   }
 
   private static boolean tile(List<LedRange> ranges) {

@@ -1,11 +1,14 @@
 package io.tallyhall.cli.backup;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tallyhall.api.RecordKey;
+import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.cli.backup.BackupManifest.RecordsFile;
 import io.tallyhall.cli.billing.BadRows;
+import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.backup.ChangeLine;
 import io.tallyhall.ledger.backup.ImageMerger;
 import io.tallyhall.ledger.backup.LoggedChange;
@@ -20,6 +23,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * What a restore will load, worked out with no cluster. The same backup and logs always give the
@@ -29,14 +33,13 @@ import java.util.Map;
  */
 record RestorePlan(long id, MergeInput input, MergeReport report) {
   /** Throws {@link IllegalArgumentException} if a line cannot be billed. */
-  static RestorePlan of(BackupReader backup, Restore.Options options) throws IOException {
+  static RestorePlan of(ClusterAccess cluster, BackupReader backup, Restore.Options options)
+      throws IOException {
     WorkLog work = new WorkLog(options.work(), RecordKey::of);
     requireNone(work.problems());
     options.changesOf(ChangeLine.class).forEach(work::want);
     if (!work.isEmpty()) {
-      for (RecordsFile file : backup.soundKeyFiles()) {
-        backup.readKeys(file, records -> records.forEach(work::note));
-      }
+      noteRecords(cluster, backup, work);
     }
     BackupManifest manifest = backup.manifest();
     List<LoggedChange> changes = new ArrayList<>(options.changes());
@@ -58,6 +61,33 @@ record RestorePlan(long id, MergeInput input, MergeReport report) {
     backup.merge(trial, "checked", _ -> {});
     requireNone(trial.report().problems());
     return new RestorePlan(idOf(backup, input), input, trial.report());
+  }
+
+  /**
+   * Reads many files at once, and notes what they have in their order, so that every run agrees.
+   */
+  private static void noteRecords(ClusterAccess cluster, BackupReader backup, WorkLog work)
+      throws IOException {
+    List<RecordsFile> files = backup.soundKeyFiles();
+    Map<String, List<RestoreItem.OfRecord>> found = new ConcurrentHashMap<>();
+    cluster.forEach(
+        files,
+        BackupReader.FILES_AT_ONCE,
+        file -> {
+          List<RestoreItem.OfRecord> records = new ArrayList<>();
+          backup.readKeys(
+              file,
+              (position, stored) -> {
+                var record =
+                    RestoreItem.OfRecord.of(
+                        position, stored.endedAtMs(), new ByteReader(stored.payload()));
+                if (work.mayNote(record)) {
+                  records.add(record);
+                }
+              });
+          found.put(file.file(), records);
+        });
+    files.forEach(file -> requireNonNull(found.get(file.file())).forEach(work::note));
   }
 
   static void requireNone(List<String> problems) {

@@ -27,15 +27,17 @@ final class RestoreTarget {
 
   private final ClusterAccess cluster;
   private final ReplicaMap map;
+  private final KeyLoader loader;
   private final long id;
   private final long timeMs;
 
   /** Every range's log has reached it. */
   private long reachedMs;
 
-  RestoreTarget(ClusterAccess cluster, ReplicaMap map, long id, long timeMs) {
+  RestoreTarget(ClusterAccess cluster, ReplicaMap map, KeyLoader loader, long id, long timeMs) {
     this.cluster = cluster;
     this.map = map;
+    this.loader = loader;
     this.id = id;
     this.timeMs = timeMs;
   }
@@ -182,9 +184,13 @@ final class RestoreTarget {
   /** Sends as many of the items as belong to the range at {@code position} and fit a command. */
   private Sent send(Step step, Position position, List<RestoreItem> items) throws IOException {
     return map.retrying(
-        _ -> {
+        attempt -> {
           ReplicaMap.Replica leader = map.leader(position);
           Bounds bounds = leader.info().bounds();
+          if (step == Step.FINISH && attempt > 0) {
+            // Its leader may be one that the keys have not reached.
+            loader.load(bounds);
+          }
           int count = 0;
           ByteWriter size = new ByteWriter();
           for (RestoreItem item : items) {

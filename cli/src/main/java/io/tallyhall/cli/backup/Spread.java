@@ -16,19 +16,19 @@ import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /**
- * The moves that give every node about as many keys. Each range, from the largest down, goes to the
- * emptiest nodes that lie apart.
+ * The moves that give every node about as many bytes of keys. Each range, from the largest down,
+ * goes to the emptiest nodes that lie apart.
  */
 final class Spread {
   /** Moves that relieve the fullest node by less than this are not worth their time. */
   private static final double LEAST_GAIN = 0.05;
 
   private final SortedMap<String, Layout> nodes;
-  private final Map<String, Long> keysOn = new TreeMap<>();
+  private final Map<String, Long> bytesOn = new TreeMap<>();
 
   private Spread(SortedMap<String, Layout> nodes) {
     this.nodes = nodes;
-    nodes.keySet().forEach(node -> keysOn.put(node, 0L));
+    nodes.keySet().forEach(node -> bytesOn.put(node, 0L));
   }
 
   /**
@@ -37,20 +37,20 @@ final class Spread {
    * @param nodes those that take replicas; a range with a voter elsewhere stays where it is
    */
   static List<List<Move>> of(
-      SortedMap<String, Layout> nodes, List<LedRange> ranges, ToLongFunction<LedRange> keysIn) {
+      SortedMap<String, Layout> nodes, List<LedRange> ranges, ToLongFunction<LedRange> bytesIn) {
     Spread now = new Spread(nodes);
-    ranges.forEach(range -> now.add(range.voters(), keysIn.applyAsLong(range)));
+    ranges.forEach(range -> now.add(range.voters(), bytesIn.applyAsLong(range)));
 
     Spread planned = new Spread(nodes);
     List<List<Move>> moves = new ArrayList<>();
     Comparator<LedRange> fixedThenLargest =
         Comparator.comparing(planned::mayMove)
-            .thenComparingLong(range -> -keysIn.applyAsLong(range));
+            .thenComparingLong(range -> -bytesIn.applyAsLong(range));
     for (LedRange range : ranges.stream().sorted(fixedThenLargest).toList()) {
-      long keys = keysIn.applyAsLong(range);
-      boolean stays = keys == 0 || !planned.mayMove(range);
+      long bytes = bytesIn.applyAsLong(range);
+      boolean stays = bytes == 0 || !planned.mayMove(range);
       List<String> voters = stays ? range.voters() : planned.emptiestApart(range.voters());
-      planned.add(voters, keys);
+      planned.add(voters, bytes);
       moves.add(planned.movesTo(voters, range));
     }
     moves.removeIf(List::isEmpty);
@@ -80,7 +80,7 @@ final class Spread {
     Comparator<String> better =
         Comparator.comparingLong((String node) -> sharing(Layout::host, node, chosen))
             .thenComparingLong(node -> sharing(Layout::zone, node, chosen))
-            .thenComparingLong(this::keysOn)
+            .thenComparingLong(this::bytesOn)
             .thenComparing(node -> !voters.contains(node));
     while (chosen.size() < voters.size()) {
       chosen.add(
@@ -101,15 +101,15 @@ final class Spread {
         && range.voters().stream().distinct().count() == range.voters().size();
   }
 
-  private void add(List<String> voters, long keys) {
-    voters.forEach(node -> keysOn.computeIfPresent(node, (_, before) -> before + keys));
+  private void add(List<String> voters, long bytes) {
+    voters.forEach(node -> bytesOn.computeIfPresent(node, (_, before) -> before + bytes));
   }
 
-  private long keysOn(String node) {
-    return keysOn.getOrDefault(node, 0L);
+  private long bytesOn(String node) {
+    return bytesOn.getOrDefault(node, 0L);
   }
 
   private long most() {
-    return Collections.max(keysOn.values());
+    return Collections.max(bytesOn.values());
   }
 }

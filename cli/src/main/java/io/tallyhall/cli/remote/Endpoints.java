@@ -1,6 +1,7 @@
 package io.tallyhall.cli.remote;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BinaryNode;
 import io.tallyhall.api.Status;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -35,6 +36,9 @@ final class Endpoints {
     REFUSING,
     SILENT
   }
+
+  /** The type of a body that is a {@link BinaryNode}. */
+  static final String BINARY = "application/octet-stream";
 
   /** A healthy node answers within 2 s, if only with "unknown". */
   private static final Duration LONGEST_SILENCE = Duration.ofMillis(2_500);
@@ -128,23 +132,35 @@ final class Endpoints {
 
   /** Cancelling the result closes the attempt's connection. */
   CompletableFuture<AttemptResult> attempt(String url, Call call) {
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create(url + call.path()))
-            .header("Content-Type", "application/json")
-            .method(
-                call.method(),
-                HttpRequest.BodyPublishers.ofString(Objects.toString(call.body(), "")));
+    HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + call.path()));
+    if (call.body() instanceof BinaryNode bytes) {
+      request
+          .header("Content-Type", BINARY)
+          .method(call.method(), HttpRequest.BodyPublishers.ofByteArray(bytes.binaryValue()));
+    } else {
+      request
+          .header("Content-Type", "application/json")
+          .method(
+              call.method(),
+              HttpRequest.BodyPublishers.ofString(Objects.toString(call.body(), "")));
+    }
     call.headers().forEach(request::header);
     if (!token.isEmpty()) {
       request.header("Authorization", "Bearer " + token);
     }
     return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
         .handle(
-            (response, failure) -> failure == null ? read(url, response) : failed(url, failure));
+            (response, failure) ->
+                failure == null ? read(url, call, response) : failed(url, failure));
   }
 
   /** A proxy's own error says nothing of what the node did, even if it is JSON. */
-  private AttemptResult read(String url, HttpResponse<byte[]> response) {
+  private AttemptResult read(String url, Call call, HttpResponse<byte[]> response) {
+    if (BINARY.equals(call.headers().get("Accept"))
+        && response.statusCode() == Status.OK.httpCode()
+        && response.headers().allValues("Content-Type").contains(BINARY)) {
+      return new AttemptResult.Answered(new BinaryNode(response.body()), true);
+    }
     AttemptResult foreign =
         lost(url, "HTTP " + response.statusCode() + " without Tallyhall's JSON");
     try {

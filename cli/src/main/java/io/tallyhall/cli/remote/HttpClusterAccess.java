@@ -2,23 +2,21 @@ package io.tallyhall.cli.remote;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.node.BinaryNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tallyhall.api.Status;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.cli.backup.ClusterAccess;
 import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -43,20 +41,7 @@ final class HttpClusterAccess implements ClusterAccess {
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .addModule(new SimpleModule().addDeserializer(byte[].class, new Base64Bytes()))
           .build();
-
-  /** Jackson's own decoder took a quarter of a backup's CPU. */
-  private static final class Base64Bytes extends JsonDeserializer<byte[]> {
-    @Override
-    public byte[] deserialize(JsonParser json, DeserializationContext context) throws IOException {
-      try {
-        return Base64.getDecoder().decode(json.getText());
-      } catch (IllegalArgumentException e) {
-        throw new IOException("a node's answer is not base64", e);
-      }
-    }
-  }
 
   /** For the calls that a healthy node answers at once. */
   private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(3);
@@ -185,16 +170,33 @@ final class HttpClusterAccess implements ClusterAccess {
   private <R extends BackupReply> R call(
       String node, String url, BackupRequest request, Class<R> reply) throws IOException {
     String path = "/v1/admin/backup/" + request.getClass().getSimpleName().toLowerCase(Locale.ROOT);
-    ObjectNode body = Api.body();
-    body.setAll(JSON.<ObjectNode>valueToTree(request));
+
     boolean slow =
         request instanceof BackupRequest.Open
             || request instanceof BackupRequest.Move
+            || request instanceof BackupRequest.Load
             || request instanceof BackupRequest.Read
             || request instanceof BackupRequest.Scan;
-    Map<String, String> meant = Map.of("Tallyhall-Cluster", Long.toString(cluster()));
-    Call call = new Call(Call.Kind.CHANGE, "POST", path, meant, body);
-    return JSON.treeToValue(send(node, url, call, slow ? timeout() : SHORT_TIMEOUT), reply);
+    Map<String, String> headers =
+        Map.of(
+            "Tallyhall-Cluster",
+            Long.toString(cluster()),
+            "Accept",
+            reply == BackupReply.Page.class ? Endpoints.BINARY : "application/json");
+    Call call = new Call(Call.Kind.CHANGE, "POST", path, headers, bodyOf(request));
+    JsonNode answer = send(node, url, call, slow ? timeout() : SHORT_TIMEOUT);
+    return answer instanceof BinaryNode page
+        ? reply.cast(BackupReply.Page.read(new ByteReader(page.binaryValue())))
+        : JSON.treeToValue(answer, reply);
+  }
+
+  private static JsonNode bodyOf(BackupRequest request) {
+    if (request instanceof BackupRequest.Load page) {
+      ByteWriter out = new ByteWriter();
+      page.write(out);
+      return new BinaryNode(out.toArray());
+    }
+    return Api.body().setAll(JSON.<ObjectNode>valueToTree(request));
   }
 
   private synchronized long cluster() throws IOException {

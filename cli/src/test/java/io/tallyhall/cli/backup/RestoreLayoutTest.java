@@ -65,7 +65,7 @@ class RestoreLayoutTest {
     MemoryAccess copy = new MemoryAccess(6, 2, rig.source.millis());
     copy.onCall =
         (_, request) -> {
-          if (request instanceof BackupRequest.Restore load && load.command().length > 1_000) {
+          if (request instanceof BackupRequest.Load load && !load.chunks().isEmpty()) {
             throw new MemoryAccess.Interrupted();
           }
         };
@@ -94,7 +94,7 @@ class RestoreLayoutTest {
   void aRangeKeepsAReplicaInEachZone() {
     SortedMap<String, Layout> nodes = new TreeMap<>();
     for (String name : List.of("a1", "a2", "a3", "b1", "b2", "c1", "c2")) {
-      nodes.put(name, new Layout(name.substring(0, 1), name, true, List.of()));
+      nodes.put(name, new Layout(name.substring(0, 1), name, true, false, List.of()));
     }
     List<LedRange> ranges =
         LongStream.range(0, 24)

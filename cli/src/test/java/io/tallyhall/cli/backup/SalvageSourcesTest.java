@@ -66,7 +66,9 @@ class SalvageSourcesTest extends LoadedCluster {
         .forEach(name -> disk.rot(name, disk.size(name) / 3));
     var salvaged = Backup.take(source, folder, SALVAGE, source.random, _ -> {}).backup().salvaged();
     assertThat(salvaged).anyMatch(part -> part.source().equals("damaged_survivor"));
-    assertThat(new BackupReader(folder, null, false, new ProgressLines(source, _ -> {})).lostKeys())
+    assertThat(
+            new BackupReader(source, folder, null, false, new ProgressLines(source, _ -> {}))
+                .lostKeys())
         .isNotEmpty();
     assertThat(keysInFolder()).isNotEmpty();
     MemoryAccess copy = new MemoryAccess(3, 2, source.millis());

@@ -290,7 +290,11 @@ public final class Cluster implements ReplicaListener {
   }
 
   public boolean isReady() {
-    return member != null && identity.isMember() && member.isReady() && !isRestoring();
+    return hasCaughtUp() && !isRestoring();
+  }
+
+  public boolean hasCaughtUp() {
+    return member != null && identity.isMember() && member.isReady();
   }
 
   /** Whether the cluster was founded for a restore, whose end this node has yet to hear of. */

@@ -32,6 +32,10 @@ public record RestoreState(Phase phase, long backup, long finishedAtMs, List<Los
     return new RestoreState(Phase.LOADING, backup, 0, List.of());
   }
 
+  public boolean isFinished() {
+    return phase == Phase.FINISHED;
+  }
+
   public boolean isLoading() {
     return phase == Phase.LOADING;
   }

@@ -94,7 +94,7 @@ final class RestoreSteps {
         || lastAccounts.stream().anyMatch(account -> isReadable(item.record(), account.limitSet()));
   }
 
-  private static boolean isReadable(KeyRecord record, LimitSet limitSet) {
+  static boolean isReadable(KeyRecord record, LimitSet limitSet) {
     return switch (record) {
       case KeyRecord.Charged charged -> limitSet.hasMetersOf(charged.cost());
       case KeyRecord.Denied denied ->

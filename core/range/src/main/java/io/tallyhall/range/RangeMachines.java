@@ -21,12 +21,12 @@ public final class RangeMachines implements StateMachine.Factory {
   /** Snapshots are restored on other threads. */
   private final AtomicLong latestStampMs = new AtomicLong();
 
-  private long version1Uses;
+  private long checkpointsWanted;
 
   RangeMachines(RangeService service, KeyRecords records, NodeCalendar calendar) {
     this.service = service;
     this.records = records;
-    version1 = new Version1(calendar, () -> version1Uses++);
+    version1 = new Version1(calendar, this::wantCheckpoint);
   }
 
   @Override
@@ -41,7 +41,7 @@ public final class RangeMachines implements StateMachine.Factory {
 
   @Override
   public long oldDataRead() {
-    return version1Uses;
+    return checkpointsWanted;
   }
 
   /** The latest time that any replica here has reached; 0 if none has been used. */
@@ -59,6 +59,11 @@ public final class RangeMachines implements StateMachine.Factory {
 
   CommandRows rows() {
     return rows;
+  }
+
+  /** For entries that a later start might not replay with the same effect. */
+  void wantCheckpoint() {
+    checkpointsWanted++;
   }
 
   void noteStamp(long stampMs) {

@@ -62,6 +62,14 @@ public interface StateMachine {
   /** Called just before {@link #split} if version 1 logged the split. */
   default void prepareVersion1Split(List<Bounds> children) {}
 
+  /**
+   * True once after this machine, or one that it was split from, has applied the end of a restore.
+   * From then on it relies on records that no entry holds.
+   */
+  default boolean takeEndOfRestore() {
+    return false;
+  }
+
   /** Takes well under a millisecond, however large the state. */
   Image freeze();
 

@@ -18,6 +18,7 @@ import java.util.zip.CRC32C;
 public final class PieceFile {
   private static final int MAGIC = 0x54485046;
   private static final int VERSION = 1;
+  private static final int HEADER_BYTES = 3 * Integer.BYTES;
   private static final int END = -1;
   private static final int WRITE_BYTES = 256 << 10;
 
@@ -103,6 +104,26 @@ public final class PieceFile {
     try (Disk.File file = disk.open(name)) {
       return new Reader(file::read, file.size(), name).readAll();
     }
+  }
+
+  /** Where each of these pieces begins in their file, and where one more would. */
+  public static long[] offsetsOf(List<byte[]> pieces) {
+    long[] offsets = new long[pieces.size() + 1];
+    offsets[0] = HEADER_BYTES + Integer.BYTES;
+    for (int i = 0; i < pieces.size(); i++) {
+      offsets[i + 1] = offsets[i] + pieces.get(i).length + Integer.BYTES;
+    }
+    return offsets;
+  }
+
+  /** One piece of a file that has been read whole. Only its own checksums guard it. */
+  public static byte[] readAgain(Disk disk, String name, long[] offsets, int index)
+      throws IOException {
+    byte[] piece = new byte[(int) (offsets[index + 1] - offsets[index]) - Integer.BYTES];
+    try (Disk.File file = disk.open(name)) {
+      file.read(offsets[index], ByteBuffer.wrap(piece));
+    }
+    return piece;
   }
 
   private static final class Writer {

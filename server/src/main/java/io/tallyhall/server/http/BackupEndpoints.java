@@ -4,9 +4,15 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Status;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupRequest;
 import io.tallyhall.server.runtime.RunningNode;
@@ -42,11 +48,19 @@ final class BackupEndpoints {
     if (meant != null && !meant.equals(Long.toString(node.cluster().id()))) {
       call.reply(Responses.refusal(Status.NOT_FOUND, "its address leads to another cluster"));
     } else {
-      node.backup(request, HttpCall.OFF_THREAD, reply -> call.replyFromAnyThread(response(reply)));
+      node.backup(
+          request, HttpCall.OFF_THREAD, reply -> call.replyFromAnyThread(response(call, reply)));
     }
   }
 
   private static BackupRequest parse(byte[] body, Class<? extends BackupRequest> type) {
+    if (type == BackupRequest.Load.class) {
+      try {
+        return BackupRequest.Load.read(new ByteReader(body));
+      } catch (MalformedException e) {
+        throw new InvalidRequestException("the body is no page of keys: " + e.getMessage());
+      }
+    }
     var snakeCase = new PropertyNamingStrategies.SnakeCaseStrategy();
     JsonFields.parse(body)
         .only(
@@ -62,7 +76,15 @@ final class BackupEndpoints {
     }
   }
 
-  private static FullHttpResponse response(BackupReply reply) {
+  private static FullHttpResponse response(HttpCall call, BackupReply reply) {
+    CharSequence binary = HttpHeaderValues.APPLICATION_OCTET_STREAM;
+    if (reply instanceof BackupReply.Page page
+        && call.headers().contains(HttpHeaderNames.ACCEPT, binary, true)) {
+      ByteWriter out = new ByteWriter();
+      page.write(out);
+      return Responses.content(
+          Status.OK.httpCode(), binary, Unpooled.wrappedBuffer(out.array(), 0, out.size()));
+    }
     return reply instanceof BackupReply.Failed failed
         ? Responses.refusal(failed.status(), failed.message())
         : Responses.ok(reply);

@@ -156,6 +156,14 @@ public final class WorkLog {
     return List.copyOf(problems);
   }
 
+  /** False if {@link #note} would not keep it. Several threads may ask at once. */
+  public boolean mayNote(RestoreItem.OfRecord stored) {
+    Position position = stored.across(stored.details()).position();
+    return wanted.contains(position)
+        || (stored.record() instanceof KeyRecord.Addition
+            && additions.containsKey(halfOf(position)));
+  }
+
   /**
    * Give it every record of the backup, before the images are merged. It keeps each by its key's
    * own position.

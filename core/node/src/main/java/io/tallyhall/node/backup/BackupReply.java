@@ -1,7 +1,11 @@
 package io.tallyhall.node.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Status;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.storage.records.RecordTally;
 import java.util.List;
 import java.util.Map;
@@ -54,8 +58,10 @@ public sealed interface BackupReply {
    * Where a node is, and the ranges that it leads.
    *
    * @param takesReplicas false if it drains, is behind, or belongs to a single cluster
+   * @param starting it has not caught up yet, and may take replicas once it has
    */
-  record Layout(String zone, String host, boolean takesReplicas, List<LedRange> led)
+  record Layout(
+      String zone, String host, boolean takesReplicas, boolean starting, List<LedRange> led)
       implements BackupReply {}
 
   /** {@code voters} are names. */
@@ -81,7 +87,29 @@ public sealed interface BackupReply {
    */
   record Page(
       List<byte[]> image, List<byte[]> records, @Nullable List<RecordTally> tallies, boolean last)
-      implements BackupReply {}
+      implements BackupReply {
+    /** For a caller that accepts it in place of JSON. */
+    public void write(ByteWriter out) {
+      out.list(image, (piece, to) -> to.bytes(piece))
+          .list(records, (chunk, to) -> to.bytes(chunk))
+          .list(
+              requireNonNull(tallies),
+              (tally, to) ->
+                  to.varint(tally.windowMs()).varint(tally.count()).fixed64(tally.digest()))
+          .bool(last);
+    }
+
+    public static Page read(ByteReader in) {
+      return new Page(
+          in.list(ByteReader::bytes),
+          in.list(ByteReader::bytes),
+          in.list(from -> new RecordTally(from.varint(), from.varint(), from.fixed64())),
+          in.bool());
+    }
+  }
+
+  /** {@code complete} if the replica needs no more of the restore's keys there. */
+  record Loaded(boolean complete) implements BackupReply {}
 
   /**
    * @param finished whether the range has finished this restore

@@ -2,6 +2,8 @@ package io.tallyhall.node.backup;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.cluster.directory.RestoreMark;
 import io.tallyhall.ledger.Command;
 import java.util.List;
@@ -51,6 +53,35 @@ public sealed interface BackupRequest {
    * @param command a {@link Command.Restore}, as it stands in the log
    */
   record Restore(byte[] command) implements BackupRequest {}
+
+  /** For a replica with those bounds; answered by {@link BackupReply.Loaded}. */
+  record Loaded(long range, Bounds bounds) implements BackupRequest {}
+
+  /**
+   * Gives one replica a page of all the keys that a restore has within some bounds; answered by
+   * {@link BackupReply.Done}. Its body is these bytes, and not JSON.
+   *
+   * @param index the replica must have applied this entry, so that it has the restore's limits
+   * @param page counts from 0, which starts over. One restore has the same pages in every run
+   * @param chunks none in the last page, which is answered once all are synced
+   */
+  record Load(long restore, long range, Bounds bounds, long index, long page, List<byte[]> chunks)
+      implements BackupRequest {
+    public void write(ByteWriter out) {
+      bounds.write(out.fixed64(restore).fixed64(range));
+      out.varint(index).varint(page).list(chunks, (chunk, to) -> to.bytes(chunk));
+    }
+
+    public static Load read(ByteReader in) {
+      return new Load(
+          in.fixed64(),
+          in.fixed64(),
+          Bounds.read(in),
+          in.varint(),
+          in.varint(),
+          in.list(ByteReader::bytes));
+    }
+  }
 
   /** Answered by {@link BackupReply.Layout}. */
   record Layout() implements BackupRequest {}

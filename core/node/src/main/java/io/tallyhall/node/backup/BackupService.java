@@ -18,7 +18,6 @@ import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.RestoreItem;
-import io.tallyhall.ledger.RestoreState;
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.range.RangeMachine;
@@ -59,6 +58,7 @@ public final class BackupService {
   private final RangeService ranges;
   private final RecordStore records;
   private final LayoutService layout;
+  private final LoadService loads;
   private final Map<Long, ReplicaExport> exports = new HashMap<>();
   private final Set<Long> recentlyRead = new HashSet<>();
 
@@ -74,6 +74,7 @@ public final class BackupService {
     this.ranges = ranges;
     this.records = records;
     this.layout = new LayoutService(cluster, host);
+    this.loads = new LoadService(environment, host, records);
   }
 
   /** Replies exactly once. */
@@ -91,6 +92,8 @@ public final class BackupService {
         reply.accept(new BackupReply.Done());
       }
       case BackupRequest.Restore restore -> restore(restore.command(), reply);
+      case BackupRequest.Loaded asked -> reply.accept(loads.loaded(asked));
+      case BackupRequest.Load page -> loads.load(page, reply);
       case BackupRequest.Layout _ -> reply.accept(layout.layout());
       case BackupRequest.Cut cut -> reply.accept(layout.cut(cut));
       case BackupRequest.Move move -> layout.move(move, reply);
@@ -262,8 +265,11 @@ public final class BackupService {
               Status.CONFLICT, "the cluster's time is before the backup's; put the clocks right"));
     } else if (!command.items().isEmpty()
         && !(records.hasRoom() && host.memory().followersTakeNewKeys(leader.range()))) {
-      reply.accept(
-          busy("no room for more key records; the cluster needs more disk or index memory"));
+      reply.accept(busy(LoadService.NO_ROOM));
+    } else if (command.step() == Command.Restore.Step.FINISH
+        && leader.ledger().restoreState().isLoading()
+        && !loads.hasAll(command.bounds())) {
+      reply.accept(busy("this node lacks keys, which a restore of release 0.6.0 or later sends"));
     } else if (growsState(command) && host.memory().freeBytes(leader.range(), 1) <= 0) {
       reply.accept(busy("no room for more workspaces or holds; the cluster needs more heap"));
     } else {
@@ -314,7 +320,7 @@ public final class BackupService {
     }
     return outcome == Outcome.Plain.DONE
         ? new BackupReply.Restored(
-            ledger.restoreState().phase() == RestoreState.Phase.FINISHED,
+            ledger.restoreState().isFinished(),
             ledger.timeMs(),
             cluster.transport().format().inUse())
         : new BackupReply.Failed(Status.MOVING, "the range has been split");

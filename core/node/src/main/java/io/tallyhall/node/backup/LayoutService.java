@@ -29,7 +29,11 @@ record LayoutService(Cluster cluster, ReplicaHost host) {
                         range.voters().stream().map(cluster.transport()::nameOf).toList()))
             .toList();
     return new BackupReply.Layout(
-        cluster.self().zone(), cluster.self().host(), cluster.load().open(), led);
+        cluster.self().zone(),
+        cluster.self().host(),
+        cluster.load().open(),
+        !cluster.hasCaughtUp(),
+        led);
   }
 
   BackupReply cut(BackupRequest.Cut cut) {

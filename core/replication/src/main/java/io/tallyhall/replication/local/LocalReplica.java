@@ -117,6 +117,7 @@ public final class LocalReplica implements Replica, RaftHost {
     this.raft = Raft.start(group, host.self(), start, this, host.environment().random());
     this.markedIndex = raft.lastIndex();
     this.notedIndex = raft.committed();
+    checkRestoredRecords();
   }
 
   @Override
@@ -359,11 +360,20 @@ public final class LocalReplica implements Replica, RaftHost {
     Object token =
         next != null && next.index() == entry.index() ? proposals.remove().token() : null;
     List<AppliedState.Child> children = requireNonNull(state).apply(entry, token);
+    checkRestoredRecords();
     if (!children.isEmpty()) {
       owner.splitApplied(this, entry, children);
     }
     if (entry.kind() != AppliedState.COMMAND) {
       raft.announceCommit();
+    }
+  }
+
+  /** A restore's records are in no entry, so whoever is behind its end needs all of them. */
+  private void checkRestoredRecords() {
+    if (state != null && state.machine().unwrapped().takeEndOfRestore()) {
+      recordMarks.clear();
+      host.records().requireRestored(state.bounds());
     }
   }
 

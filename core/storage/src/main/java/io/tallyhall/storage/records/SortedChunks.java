@@ -13,6 +13,7 @@ public final class SortedChunks {
   private long chunks;
   private long windowMs;
   private int runRecords;
+  private long ageMs;
 
   public SortedChunks(Consumer<byte[]> out) {
     this.out = out;
@@ -20,7 +21,12 @@ public final class SortedChunks {
 
   /** A run becomes a file. Its records lie in the window of that time, and are about that many. */
   public void beginRun(long timeMs, long records) {
+    beginRun(timeMs, records, RecordFile.UNKNOWN_AGE_MS);
+  }
+
+  void beginRun(long timeMs, long records, long runAgeMs) {
     flush();
+    ageMs = runAgeMs;
     windowMs = Row.windowOf(timeMs);
     runRecords = Math.clamp(records, 1, (int) RecordFile.MAX_RECORDS);
     block = new Blocks.Writer(windowMs);
@@ -47,7 +53,8 @@ public final class SortedChunks {
   public void flush() {
     if (block.size() > 0) {
       block.endBlock();
-      out.accept(new ExportChunk(chunks++, windowMs, runRecords, 0, block.toArray()).encode());
+      out.accept(
+          new ExportChunk(chunks++, windowMs, runRecords, 0, block.toArray(), ageMs).encode());
       block.take();
       runRecords = 0;
     }
