@@ -321,6 +321,126 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/UsageAnswer" } } }
         4XX: { $ref: "#/components/responses/Refused" }
         5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/workspaces/{workspace}/subjects:
+    get:
+      operationId: listSubjects
+      tags: [limits]
+      summary: List the subjects that have usage or an override, in pages
+      parameters:
+        - $ref: "#/components/parameters/workspace"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/page_size"
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Subjects" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/workspaces/{workspace}/subjects/{subject}/usage:
+    get:
+      operationId: readSubjectUsage
+      tags: [limits]
+      summary: Read a subject's usage, in this period or the last
+      parameters:
+        - $ref: "#/components/parameters/workspace"
+        - $ref: "#/components/parameters/subject"
+        - $ref: "#/components/parameters/at"
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/UsageAnswer" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/workspaces/{workspace}/subjects/{subject}/limits/{name}:
+    put:
+      operationId: putSubjectLimit
+      tags: [limits]
+      summary: Give one subject another size of a limit
+      parameters:
+        - $ref: "#/components/parameters/workspace"
+        - $ref: "#/components/parameters/subject"
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/idempotency_key"
+        - $ref: "#/components/parameters/ticket"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/PutOverride" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/LimitAnswer" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+    delete:
+      operationId: deleteSubjectLimit
+      tags: [limits]
+      summary: Return one subject to the limit's own size
+      parameters:
+        - $ref: "#/components/parameters/workspace"
+        - $ref: "#/components/parameters/subject"
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/idempotency_key"
+        - $ref: "#/components/parameters/ticket"
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/LimitAnswer" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/workspaces/{workspace}/subjects/{subject}/members/{member}/usage:
+    get:
+      operationId: readMemberUsage
+      tags: [limits]
+      summary: Read a member's usage, in this period or the last
+      parameters:
+        - $ref: "#/components/parameters/workspace"
+        - $ref: "#/components/parameters/subject"
+        - $ref: "#/components/parameters/member"
+        - $ref: "#/components/parameters/at"
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/UsageAnswer" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/workspaces/{workspace}/subjects/{subject}/members/{member}/limits/{name}:
+    put:
+      operationId: putMemberLimit
+      tags: [limits]
+      summary: Give one member another size of a limit
+      parameters:
+        - $ref: "#/components/parameters/workspace"
+        - $ref: "#/components/parameters/subject"
+        - $ref: "#/components/parameters/member"
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/idempotency_key"
+        - $ref: "#/components/parameters/ticket"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/PutOverride" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/LimitAnswer" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+    delete:
+      operationId: deleteMemberLimit
+      tags: [limits]
+      summary: Return one member to the limit's own size
+      parameters:
+        - $ref: "#/components/parameters/workspace"
+        - $ref: "#/components/parameters/subject"
+        - $ref: "#/components/parameters/member"
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/idempotency_key"
+        - $ref: "#/components/parameters/ticket"
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/LimitAnswer" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
   /v1/workspaces/{workspace}/holds:
     get:
       operationId: listHolds
@@ -763,6 +883,18 @@ components:
       required: true
       description: "`-` stands for the name in the query parameter `workspace`."
       schema: { $ref: "#/components/schemas/Text" }
+    subject:
+      name: subject
+      in: path
+      required: true
+      description: "`-` stands for the name in the query parameter `subject`."
+      schema: { $ref: "#/components/schemas/Text" }
+    member:
+      name: member
+      in: path
+      required: true
+      description: "`-` stands for the name in the query parameter `member`."
+      schema: { $ref: "#/components/schemas/Text" }
     name:
       name: name
       in: path
@@ -867,6 +999,17 @@ components:
       maxLength: 255
       description: 1 to 255 bytes of UTF-8 without control characters, compared byte for byte. `maxLength` counts characters, so it allows more.
     Echo: { type: string, description: "As in the request, so that a caller can tell that the answer is its own. Of the decisions, only that of a check has no key." }
+    Subject:
+      type: string
+      minLength: 1
+      maxLength: 255
+      description: A user, team or the like within the workspace. Needed if a meter has a limit for each subject.
+    Member:
+      type: string
+      minLength: 1
+      maxLength: 255
+      description: An API key, user or the like within the subject. Needed if a meter has a limit for each member.
+    Per: { enum: [workspace, subject, member], description: Who has a counter of their own. Absent means the workspace. }
     Owner:
       type: string
       maxLength: 64
@@ -910,6 +1053,8 @@ components:
       required: [workspace, amounts]
       properties:
         workspace: { $ref: "#/components/schemas/Text" }
+        subject: { $ref: "#/components/schemas/Subject" }
+        member: { $ref: "#/components/schemas/Member" }
         key: { $ref: "#/components/schemas/Text" }
         amounts: { $ref: "#/components/schemas/SomeAmounts" }
         finish_only: { type: boolean, description: "Never charge: give the decision, or void the key." }
@@ -922,6 +1067,8 @@ components:
       required: [workspace, amounts]
       properties:
         workspace: { $ref: "#/components/schemas/Text" }
+        subject: { $ref: "#/components/schemas/Subject" }
+        member: { $ref: "#/components/schemas/Member" }
         key: { $ref: "#/components/schemas/Text" }
         amounts: { $ref: "#/components/schemas/SomeAmounts" }
         ttl_ms: { $ref: "#/components/schemas/Ttl" }
@@ -947,6 +1094,8 @@ components:
       required: [workspace, amounts]
       properties:
         workspace: { $ref: "#/components/schemas/Text" }
+        subject: { $ref: "#/components/schemas/Subject" }
+        member: { $ref: "#/components/schemas/Member" }
         key: { $ref: "#/components/schemas/Text" }
         amounts: { $ref: "#/components/schemas/SomeAmounts" }
         include_usage: { type: boolean }
@@ -989,6 +1138,8 @@ components:
       required: [workspace, amounts]
       properties:
         workspace: { $ref: "#/components/schemas/Text" }
+        subject: { $ref: "#/components/schemas/Subject" }
+        member: { $ref: "#/components/schemas/Member" }
         amounts: { $ref: "#/components/schemas/SomeAmounts" }
         include_usage: { type: boolean }
         first_sent_at: { $ref: "#/components/schemas/Instant" }
@@ -1000,6 +1151,8 @@ components:
       properties:
         op: { enum: [charge, reserve, commit, report, record, release, extend, check, lookup] }
         workspace: { $ref: "#/components/schemas/Text" }
+        subject: { $ref: "#/components/schemas/Subject" }
+        member: { $ref: "#/components/schemas/Member" }
         key: { $ref: "#/components/schemas/Text" }
         amounts: { $ref: "#/components/schemas/SomeAmounts" }
         ttl_ms: { $ref: "#/components/schemas/Ttl" }
@@ -1028,8 +1181,15 @@ components:
         meter: { $ref: "#/components/schemas/Name" }
         time_zone: { type: string }
         anchor: { $ref: "#/components/schemas/Instant" }
+        per: { $ref: "#/components/schemas/Per" }
         if_version: { $ref: "#/components/schemas/Amount" }
-        replace: { type: boolean, description: "Lets the meter, period, zone or anchor change, in one step." }
+        replace: { type: boolean, description: "Lets the other fields change too, in one step." }
+    PutOverride:
+      type: object
+      additionalProperties: false
+      required: [limit]
+      properties:
+        limit: { $ref: "#/components/schemas/Amount" }
     Grant:
       type: object
       additionalProperties: false
@@ -1131,6 +1291,8 @@ components:
         key: { $ref: "#/components/schemas/Echo" }
         decided_at: { $ref: "#/components/schemas/Instant" }
         limit: { $ref: "#/components/schemas/Name" }
+        subject: { type: string, description: Present if the limit is one for each subject. }
+        member: { type: string, description: Present if the limit is one for each member. }
         resets_at: { $ref: "#/components/schemas/End" }
         replayed: { type: boolean }
         usage: { $ref: "#/components/schemas/UsageList" }
@@ -1206,6 +1368,8 @@ components:
       properties:
         status: { enum: [found] }
         workspace: { $ref: "#/components/schemas/Echo" }
+        subject: { $ref: "#/components/schemas/Subject" }
+        member: { $ref: "#/components/schemas/Member" }
         key: { $ref: "#/components/schemas/Echo" }
         decision: { enum: [allowed, denied, voided] }
         amounts: { $ref: "#/components/schemas/Amounts" }
@@ -1282,6 +1446,7 @@ components:
         meter: { $ref: "#/components/schemas/Name" }
         time_zone: { type: string }
         anchor: { $ref: "#/components/schemas/Instant" }
+        per: { $ref: "#/components/schemas/Per" }
         version: { $ref: "#/components/schemas/Amount" }
     LimitAnswer:
       type: object
@@ -1295,6 +1460,7 @@ components:
         meter: { $ref: "#/components/schemas/Name" }
         time_zone: { type: string }
         anchor: { $ref: "#/components/schemas/Instant" }
+        per: { $ref: "#/components/schemas/Per" }
         version: { $ref: "#/components/schemas/Amount" }
     Limits:
       type: object
@@ -1358,6 +1524,21 @@ components:
       properties:
         status: { enum: [ok] }
         usage: { $ref: "#/components/schemas/UsageList" }
+    SubjectUsage:
+      type: object
+      additionalProperties: false
+      required: [subject, usage]
+      properties:
+        subject: { $ref: "#/components/schemas/Text" }
+        usage: { $ref: "#/components/schemas/UsageList" }
+    Subjects:
+      type: object
+      additionalProperties: false
+      required: [status, subjects, next_cursor]
+      properties:
+        status: { enum: [ok] }
+        subjects: { type: array, items: { $ref: "#/components/schemas/SubjectUsage" } }
+        next_cursor: { $ref: "#/components/schemas/Cursor" }
     Workspaces:
       type: object
       additionalProperties: false

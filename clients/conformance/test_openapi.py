@@ -42,7 +42,7 @@ class Tour:
         assert query.keys() <= {resolve(each)["name"] for each in operation.get("parameters", [])}
         if body is not None:
             validate(body, operation["requestBody"])
-        url = path.format(workspace=self.workspace, name="daily")
+        url = path.format(workspace=self.workspace, name="daily", subject="s", member="m")
         response = self.cluster.http.request(method, url, json=body, params=query)
         responses = operation["responses"]
         if response.status_code == 428:
@@ -63,6 +63,7 @@ def test_every_operation_answers_as_described(cluster: Cluster, workspace: str) 
     tour = Tour(cluster, workspace)
     visit_limits(tour)
     visit_decisions(tour)
+    visit_subjects(tour)
     visit_admin(tour)
     visit_backup(tour)
     assert cluster.http.get("/metrics").headers["content-type"].startswith("text/plain")
@@ -120,6 +121,20 @@ def visit_decisions(tour: Tour) -> None:
     assert {line.pop("index"): line for line in lines} == dict(enumerate(answers))
 
 
+def visit_subjects(tour: Tour) -> None:
+    for level in ("Subject", "Member"):
+        tour.call("putLimit", "ok", {"limit": 5, "period": "lifetime", "per": level.lower()})
+        tour.call(f"put{level}Limit", "ok", {"limit": 9})
+        asked = {"subject": "s", "member": "m", "amounts": {"daily": 9}}
+        tour.decide("charge", "allowed", key=level, **asked)
+        tour.decide("check", "denied", **asked)
+        tour.decide("lookup", "found", key=level)
+        assert tour.call(f"read{level}Usage", "ok")["usage"][0]["used"] == 9
+        tour.call("listSubjects", "ok", page_size=1)
+        tour.call(f"delete{level}Limit", "ok")
+        tour.call("deleteLimit", "ok")
+
+
 def visit_admin(tour: Tour) -> None:
     for name in ("live", "ready", "readStatus", "listNodes"):
         tour.call(name, "ok")
@@ -164,7 +179,7 @@ def test_the_server_knows_the_same_fields(cluster: Cluster, name: str) -> None:
     method, path, operation = OPERATIONS[name]
     schema = resolve(operation["requestBody"]["content"]["application/json"]["schema"])
     refusal = cluster.http.request(
-        method, path.format(workspace="w", name="n"), json={"x": 1}
+        method, path.format(workspace="w", name="n", subject="s", member="m"), json={"x": 1}
     ).json()
     assert (
         set(re.findall(r"\w+", refusal["message"].split("which takes")[1]))
