@@ -2,6 +2,7 @@
 
 /** Whole numbers by meter. */
 export type Amounts = Readonly<Record<string, number>>;
+export type Labels = Readonly<Record<string, string>>;
 export type Period = "minute" | "hour" | "day" | "week" | "month" | "year" | "lifetime";
 export type HoldState = "open" | "committed" | "released" | "expired";
 
@@ -29,6 +30,36 @@ export interface Limit {
   time_zone: string;
   anchor?: string;
   version: number;
+}
+
+/** One line item. */
+export interface FeedRow {
+  id: string;
+  type: "billed" | "refunded";
+  workspace: string;
+  key: string;
+  amounts: Amounts;
+  /** Says which period counts it. */
+  decided_at: string;
+  subject?: string;
+  member?: string;
+  labels?: Labels;
+}
+
+export interface FeedPage {
+  rows: FeedRow[];
+  next_cursor: string;
+  /** Every row that was made before this has now been given. */
+  complete_through: string;
+  /** If false, wait a moment before asking again. */
+  has_more: boolean;
+}
+
+/** The itemised usage of one hour or day, under some labels. */
+export interface HistoryRow {
+  start: string;
+  labels: Labels;
+  amounts: Amounts;
 }
 
 /** No decision. After `moving` or `busy` nothing was charged; after `unknown` it may have been. */

@@ -5,8 +5,10 @@ import type {
   Check,
   Decision,
   Extension,
+  FeedPage,
   Found,
   Grant,
+  HistoryRow,
   Keyed,
   Limit,
   Recording,
@@ -18,6 +20,8 @@ import type {
   ChargeOptions,
   CommitOptions,
   DecisionOptions,
+  FeedOptions,
+  InvoiceOptions,
   LimitOptions,
   RecordOptions,
   ReportOptions,
@@ -138,6 +142,45 @@ export class Calls {
       method: "GET",
       segments: segmentsOf(workspace, "usage"),
       query: fieldsOf(given, ["at", "includeDeleted"]),
+    }));
+  }
+
+  /** The figures of every period that ends in that window, also of deleted limits. */
+  invoice(
+    workspace: string,
+    endedFrom: Date,
+    endedBefore: Date,
+    options: InvoiceOptions = {},
+  ): Promise<Ok<{ usage: Usage[] }>> {
+    const window = { endedFrom: endedFrom ?? null, endedBefore };
+    return this.#ask(() => ({
+      op: "usage",
+      method: "GET",
+      segments: segmentsOf(workspace, "usage"),
+      query: fieldsOf(options, ["name", "period"], fieldsOf(window, ["endedFrom", "endedBefore"])),
+    }));
+  }
+
+  /** The next line items. Following `next_cursor` gives each exactly once. */
+  feed(options: FeedOptions = {}): Promise<Ok<FeedPage>> {
+    return this.#ask(() => ({
+      op: "feed",
+      method: "GET",
+      query: fieldsOf(options, ["cursor", "workspace", "part", "pageSize"]),
+    }));
+  }
+
+  /** Itemised usage over time. `group` names the labels to tell apart, with commas between. */
+  history(
+    workspace: string,
+    by: "hour" | "day",
+    group?: string,
+  ): Promise<Ok<{ history: HistoryRow[] }>> {
+    return this.#ask(() => ({
+      op: "history",
+      method: "GET",
+      segments: segmentsOf(workspace, "usage", "history"),
+      query: fieldsOf({ by, group }, ["by", "group"]),
     }));
   }
 

@@ -63,6 +63,22 @@ export interface UsageOptions {
   includeDeleted?: boolean;
 }
 
+export interface InvoiceOptions {
+  /** Only the limits of this name. */
+  name?: string;
+  /** Only the limits with this period. */
+  period?: Period;
+}
+
+export interface FeedOptions {
+  /** The `next_cursor` of the last page, which must have had the same workspace and part. */
+  cursor?: string;
+  workspace?: string;
+  /** Such as `"3/16"`. */
+  part?: string;
+  pageSize?: number;
+}
+
 export interface LimitOptions {
   limit: number;
   period: Period;

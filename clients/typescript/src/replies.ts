@@ -84,6 +84,8 @@ const STATUSES_BY_OP: Record<Op, Status[]> = {
   grant: ["granted", "conflict", "not_found"],
   usage: ["ok", "not_found"],
   limits: ["ok", "not_found"],
+  feed: ["ok", "conflict"],
+  history: ["ok", "not_found"],
   putLimit: ["ok", "conflict"],
   deleteLimit: ["ok", "conflict", "not_found"],
 };
@@ -159,7 +161,8 @@ function isAnswer(body: Body, code: number, call: Call): body is Body & AnyAnswe
     return false;
   }
   const [codes, fields]: [number[], string[]] = SHAPES[status];
-  const result = call.method === "GET" ? call.op : "version";
+  const list = call.op === "feed" ? "rows" : call.op;
+  const result = call.method === "GET" ? list : "version";
   return (
     // Some gateways pass every body on under 200.
     (codes.includes(code) || code === 200) &&

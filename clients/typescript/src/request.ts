@@ -5,13 +5,14 @@
 
 export type Decide =
   "charge" | "reserve" | "commit" | "report" | "record" | "release" | "extend" | "check" | "lookup";
-export type Op = Decide | "grant" | "usage" | "limits" | "putLimit" | "deleteLimit";
+export type Op =
+  Decide | "grant" | "usage" | "limits" | "putLimit" | "deleteLimit" | "feed" | "history";
 export type Fields = Record<string, unknown>;
 
 export interface Call {
   op: Op;
   method: "GET" | "POST" | "PUT" | "DELETE";
-  /** The path below `/v1/workspaces`. A decision has none. */
+  /** The path below `/v1/workspaces`. A decision or the feed has none. */
   segments?: string[];
   query?: Fields;
   body?: Fields;
@@ -34,6 +35,12 @@ const TYPES = {
   period: "string",
   meter: "string",
   timeZone: "string",
+  name: "string",
+  cursor: "string",
+  part: "string",
+  by: "string",
+  group: "string",
+  pageSize: "number",
   amount: "number",
   limit: "number",
   ttlMs: "number",
@@ -45,6 +52,8 @@ const TYPES = {
   replace: "boolean",
   at: "Date",
   anchor: "Date",
+  endedFrom: "Date",
+  endedBefore: "Date",
   firstSentAt: "Date",
   amounts: "object",
   hold: "object",
@@ -113,12 +122,14 @@ export function changeKeyOf(key: unknown): string {
   return key;
 }
 
-export function pathOf({ op, segments, query = {} }: Call): string {
-  if (segments === undefined) {
-    return `/v1/${op}`;
-  }
-  const search = String(new URLSearchParams(query as Record<string, string>));
-  return `/v1/workspaces/${segments.map(encodeURIComponent).join("/")}${search && `?${search}`}`;
+export function pathOf({ op, segments, query }: Call): string {
+  const path = segments ? `workspaces/${segments.map(encodeURIComponent).join("/")}` : op;
+  const search = query ? String(new URLSearchParams(query as Record<string, string>)) : "";
+  return `/v1/${path}${search && `?${search}`}`;
+}
+
+export function isDecision({ method, segments }: Call): boolean {
+  return method === "POST" && segments === undefined;
 }
 
 /** nginx decodes a path's slashes, and then lets no `..` climb above the root. */

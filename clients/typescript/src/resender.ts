@@ -4,7 +4,7 @@ import { byFetch, byNode } from "./batching/exchange.js";
 import { Nodes } from "./nodes.js";
 import type { ClientOptions } from "./options.js";
 import { type AnyAnswer, isUndecided, undecided } from "./replies.js";
-import { type Call, isRead, safeForProxies } from "./request.js";
+import { type Call, isDecision, isRead, safeForProxies } from "./request.js";
 import { isNode, isolatesRequests, sendsOnce } from "./runtime.js";
 
 const OPTIONS = ["token", "timeoutMs", "fetch"];
@@ -129,7 +129,7 @@ function mayHideEffect(answer: AnyAnswer, { call, dropped }: Attempt): boolean {
 /** True if the answer comes from the key's record, which also governs a late attempt. */
 function resolvesDoubt(answer: AnyAnswer, call: Call): boolean {
   return answer.status === "conflict"
-    ? call.segments === undefined
+    ? isDecision(call)
     : isRead(call) || !REFUSALS.has(answer.status);
 }
 

@@ -6,6 +6,7 @@ from datetime import datetime
 from typing import Any, Literal
 
 Amounts = Mapping[str, int]
+Labels = Mapping[str, str]
 Period = Literal["minute", "hour", "day", "week", "month", "year", "lifetime"]
 Status = Literal[
     "ok", "allowed", "denied", "voided", "committed", "released", "extended", "expired",
@@ -15,7 +16,10 @@ Status = Literal[
 
 UNDECIDED = {"moving", "busy", "unknown"}
 _SUCCESSES = {"ok", "allowed", "committed", "released", "extended", "found", "granted", "reported"}
-_INSTANTS = {"decided_at", "expires_at", "resets_at", "period_start", "period_end", "anchor"}
+_INSTANTS = {
+    "decided_at", "expires_at", "resets_at", "period_start", "period_end", "anchor", "start",
+    "complete_through",
+}  # fmt: skip
 
 
 @dataclass(frozen=True)
@@ -53,6 +57,30 @@ class Limit:
 
 
 @dataclass(frozen=True)
+class FeedRow:
+    """One line item. `decided_at` says which period counts it."""
+
+    id: str
+    type: Literal["billed", "refunded"]
+    workspace: str
+    key: str
+    amounts: Amounts
+    decided_at: datetime
+    subject: str | None = None
+    member: str | None = None
+    labels: Labels = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class HistoryRow:
+    """The itemised usage of one hour or day, under some labels."""
+
+    start: datetime
+    labels: Labels
+    amounts: Amounts
+
+
+@dataclass(frozen=True)
 class Answer:
     """How a call ended. It is true only if the call succeeded; `status` says what happened.
 
@@ -84,6 +112,11 @@ class Answer:
     usage: list[Usage] | None = None
     limits: list[Limit] | None = None
     ticket: str | None = None
+    rows: list[FeedRow] | None = None
+    next_cursor: str | None = None
+    complete_through: datetime | None = None
+    has_more: bool = False
+    history: list[HistoryRow] | None = None
 
     @property
     def allowed(self) -> bool:
@@ -134,8 +167,9 @@ class Unbilled(Exception):
         return f"closing gave up on work that may be unbilled: {self.bills}"
 
 
+_LISTS = {"usage": Usage, "limits": Limit, "rows": FeedRow, "history": HistoryRow}
 _FIELDS: dict[type, set[str]] = {
-    kind: {each.name for each in fields(kind)} for kind in (Answer, Usage, Limit)
+    kind: {each.name for each in fields(kind)} for kind in (Answer, *_LISTS.values())
 }
 _DEFAULTS = vars(Answer("ok"))
 
@@ -146,7 +180,7 @@ def parse_answer(body: dict[str, Any], key: str | None) -> Answer:
     values = {**_DEFAULTS, "amounts": {}, "committed": {}, "shortfall": {}, "billed": {}}
     _read_fields(Answer, body, values)
     values["key"] = key
-    for name, kind in (("usage", Usage), ("limits", Limit)):
+    for name, kind in _LISTS.items():
         if name in body:
             values[name] = [kind(**_read_fields(kind, item, {})) for item in body[name]]
     # A frozen dataclass's constructor would take longer than all the rest of this function.

@@ -12,7 +12,7 @@ _HEADER_KEY = re.compile(r"[!#-~]+")
 
 
 class Call:
-    """`segments` are the path below `/v1/workspaces`, and are empty for a decision.
+    """`segments` are the path below `/v1/workspaces`, and are empty for a decision or the feed.
 
     Calls may share one request only if they have the same `join_key`.
     """
@@ -46,6 +46,10 @@ class Call:
         return self.op in _SETTLEMENTS or "finish_only" in self.body
 
     @property
+    def is_decision(self) -> bool:
+        return self.method == "POST" and not self.segments
+
+    @property
     def is_change(self) -> bool:
         return self.method in ("PUT", "DELETE")
 
@@ -55,9 +59,11 @@ class Call:
 
     @property
     def path(self) -> str:
-        if not self.segments:
-            return f"/v1/{self.op}"
-        path = "/v1/workspaces/" + "/".join(quote(each, safe="") for each in self.segments)
+        path = f"/v1/{self.op}"
+        if self.is_decision:
+            return path
+        if self.segments:
+            path = "/v1/workspaces/" + "/".join(quote(each, safe="") for each in self.segments)
         query = urlencode({name: _query_text(value) for name, value in (self.query or {}).items()})
         return f"{path}?{query}" if query else path
 

@@ -4,7 +4,7 @@ import uuid
 from abc import ABC, abstractmethod
 from collections.abc import Mapping
 from datetime import UTC, datetime
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, Literal, TypeVar
 
 from tallyhall._answers import Amounts, Period
 from tallyhall._call import Call
@@ -136,6 +136,39 @@ class Calls(ABC, Generic[Result]):
         """The figures of the current periods, or of those that hold `at`."""
         query = _without_none(at=_instant(at), include_deleted=include_deleted or None)
         return self._run(Call("usage", "GET", (workspace, "usage"), query=query))
+
+    def invoice(
+        self,
+        workspace: str,
+        ended_from: datetime,
+        ended_before: datetime,
+        *,
+        name: str | None = None,
+        period: Period | None = None,
+    ) -> Result:
+        """The `usage` of every period that ends in that window, also of deleted limits."""
+        window = {"ended_from": _instant(ended_from), "ended_before": _instant(ended_before)}
+        query = window | _without_none(name=name, period=period)
+        return self._run(Call("usage", "GET", (workspace, "usage"), query=query))
+
+    def feed(
+        self,
+        cursor: str | None = None,
+        *,
+        workspace: str | None = None,
+        part: str | None = None,
+        page_size: int | None = None,
+    ) -> Result:
+        """The next line items, as `rows`. Following `next_cursor` gives each exactly once."""
+        query = _without_none(cursor=cursor, workspace=workspace, part=part, page_size=page_size)
+        return self._run(Call("feed", "GET", (), query=query))
+
+    def history(
+        self, workspace: str, by: Literal["hour", "day"], *, group: str | None = None
+    ) -> Result:
+        """Itemised usage over time. `group` names the labels to tell apart, with commas between."""
+        query = _without_none(by=by, group=group)
+        return self._run(Call("history", "GET", (workspace, "usage", "history"), query=query))
 
     def limits(self, workspace: str) -> Result:
         return self._run(Call("limits", "GET", (workspace, "limits")))

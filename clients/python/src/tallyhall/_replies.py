@@ -54,13 +54,15 @@ _STATUSES_BY_OP = {
     "grant": {"granted", "conflict", "not_found"},
     "usage": {"ok", "not_found"},
     "limits": {"ok", "not_found"},
+    "feed": {"ok", "conflict"},
+    "history": {"ok", "not_found"},
     "put_limit": {"ok", "conflict"},
     "delete_limit": {"ok", "conflict", "not_found"},
 }
 REFUSALS_UNREAD = ("moving", "busy", "unknown", "invalid", "unauthorized", "forbidden")
 _CUT_SHORT = "the body ended early"
 _TICKET = re.compile(r"[0-9]+")
-_RESULT_FIELDS = {"put_limit": "version", "delete_limit": "version"}
+_RESULT_FIELDS = {"put_limit": "version", "delete_limit": "version", "feed": "rows"}
 
 
 def read_failure(error: Exception, url: str, call: Call) -> Answer:

@@ -89,5 +89,5 @@ def _headers(call: Call, ticket: str | None) -> dict[str, str]:
 def _resolves_doubt(answer: Answer, call: Call) -> bool:
     """True if the answer comes from the key's record, which also governs a late attempt."""
     if answer.status == "conflict":
-        return not call.segments
+        return call.is_decision
     return call.is_read or bool(answer) or answer.status in ("denied", "voided", "expired")

@@ -1,6 +1,6 @@
 import type { Nodes } from "../nodes.js";
 import type { AnyAnswer } from "../replies.js";
-import { isFinishOnly, joinKeyOf } from "../request.js";
+import { isDecision, isFinishOnly, joinKeyOf } from "../request.js";
 import { Batch, type Http, headersFor } from "./batch.js";
 import { type Attempt, drop, Entry } from "./entry.js";
 import { getsLonger, Patience } from "./patience.js";
@@ -63,7 +63,7 @@ export class Batcher {
         this.#joinable.set(joinKey, entry);
       }
       const window = getsLonger(attempt.timeouts) ? this.#patient : this.#batched;
-      (call.segments ? this.#single : window).add(entry);
+      (isDecision(call) ? window : this.#single).add(entry);
     }
   };
 

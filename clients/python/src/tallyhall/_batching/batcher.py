@@ -60,7 +60,7 @@ class Batcher:
         elif join_key and not call.is_finish_only:
             self._joinable[join_key] = entry
         window = self._patient if growth_after(attempt.timeouts) > 1 else self._batched
-        (self._single if call.segments else window).add(entry)
+        (window if call.is_decision else self._single).add(entry)
 
     def wake_at(self) -> float:
         # An attempt that travels alone is ended by its request's own timeout.

@@ -4,16 +4,24 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.FeedSelection;
+import io.tallyhall.api.HistoryPage;
+import io.tallyhall.api.HistorySum;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.ReadFeed;
+import io.tallyhall.api.ReadHistory;
 import io.tallyhall.api.RecordKey;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import io.tallyhall.api.UsageWindow;
 import io.tallyhall.routing.Resender;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -23,6 +31,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A connection to a Tallyhall cluster, for any number of threads. It routes, batches and resends by
@@ -212,6 +221,35 @@ public final class TallyhallClient implements AutoCloseable {
   /** {@link #putLimit}, but the meter, period, zone and anchor may change too. */
   public Answer replaceLimit(String workspace, String name, LimitSpec spec, long size) {
     return send(newPut(workspace, name, spec, size).replacing());
+  }
+
+  /** The {@link Answer.Usage} of every period that ends in that window, also of deleted limits. */
+  public Answer invoice(String workspace, Instant endedFrom, Instant endedBefore) {
+    UsageWindow window =
+        new UsageWindow(endedFrom.toEpochMilli(), endedBefore.toEpochMilli(), "", Set.of());
+    return send(new Request.ReadUsage(workspace, null, true, window));
+  }
+
+  /** The next line items, as a {@link FeedPage}. A null cursor begins with the oldest. */
+  public Answer feed(FeedSelection selection, @Nullable String cursor) {
+    return send(ReadFeed.of(selection, cursor, ReadFeed.DEFAULT_ROWS));
+  }
+
+  /**
+   * A {@link HistoryPage} with all the workspace's itemised usage, by the labels in {@code group}.
+   */
+  public Answer history(String workspace, ReadHistory.Step by, String... group) {
+    ReadHistory read = new ReadHistory(workspace, by, List.of(group));
+    HistorySum sum = new HistorySum();
+    for (Position next = read.position(); next != null; ) {
+      Answer answer = send(read.from(next));
+      if (!(answer instanceof HistoryPage page)) {
+        return answer;
+      }
+      sum.add(page);
+      next = page.next();
+    }
+    return sum.total();
   }
 
   /** Any request at all, resent until it is answered or the timeout has passed. */
