@@ -6,6 +6,8 @@ import io.tallyhall.bench.DemoCommand;
 import io.tallyhall.cli.remote.BackupCommands;
 import io.tallyhall.cli.remote.ClusterCommands;
 import io.tallyhall.cli.remote.ExportCommand;
+import io.tallyhall.cli.remote.FeedCommand;
+import io.tallyhall.cli.remote.HistoryCommand;
 import io.tallyhall.cli.remote.InitCommand;
 import io.tallyhall.cli.remote.KeyCommands;
 import io.tallyhall.cli.remote.LimitsCommand;
@@ -48,6 +50,8 @@ import picocli.CommandLine.ScopeType;
       WorkspaceCommands.Holds.class,
       WorkspaceCommands.Workspaces.class,
       ExportCommand.class,
+      FeedCommand.class,
+      HistoryCommand.class,
       ClusterCommands.ShowStatus.class,
       ClusterCommands.Nodes.class,
       ClusterCommands.Ranges.class,

@@ -157,6 +157,11 @@ public final class AuditedKey {
     finished = true;
     recorder.open.remove(this);
     recorder.effects.decided(workspace, outcome);
+    Request.Decide admission = outcome.admission;
+    if (admission != null && !admission.labels().isEmpty()) {
+      recorder.findings.itemised.add(
+          workspace.name(), admission.key(), admission.labels(), outcome.billed());
+    }
   }
 
   private KeyOutcome outcome() {

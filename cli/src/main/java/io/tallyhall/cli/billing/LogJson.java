@@ -5,12 +5,14 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.api.Labels;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Reads a log in JSON: one object after another, or a list of them. */
 final class LogJson {
@@ -41,6 +43,22 @@ final class LogJson {
     } catch (JsonProcessingException _) {
       throw notAmounts(cell);
     }
+  }
+
+  /** A {@code labels} object as text, or nothing. */
+  static Labels labels(String cell) {
+    try {
+      JsonNode labels = LimitJson.JSON.readTree(cell.isEmpty() ? "{}" : cell);
+      if (labels.isObject() && labels.valueStream().allMatch(JsonNode::isTextual)) {
+        return Labels.of(
+            labels
+                .propertyStream()
+                .collect(Collectors.toMap(Map.Entry::getKey, label -> label.getValue().asText())));
+      }
+    } catch (JsonProcessingException _) {
+      // It is refused below.
+    }
+    throw LimitRow.bad(WorkColumns.LABELS, cell, "must be like {\"model\": \"large\"}");
   }
 
   private static Map<String, String> amounts(JsonNode amounts) {
@@ -83,7 +101,8 @@ final class LogJson {
 
   /** A name that was written as 5e6 has lost its spelling, and an amount has no fraction. */
   private static String text(CsvColumns columns, String name, JsonNode value) {
-    if (value.isObject() && name.equals(WorkColumns.SHORTFALL)) {
+    if (value.isObject()
+        && (name.equals(WorkColumns.SHORTFALL) || name.equals(WorkColumns.LABELS))) {
       return value.toString();
     } else if (value.isTextual()
         || value.isNull()

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class WorkColumns implements CsvColumns {
   static final String PER_METER = "amounts.";
   static final String SHORTFALL = "shortfall";
+  static final String LABELS = "labels";
   static final String ANSWERED = "answered";
 
   private static final List<String> REQUIRED = List.of("workspace", "key", "time");
@@ -26,7 +27,8 @@ final class WorkColumns implements CsvColumns {
           "amount",
           "amounts",
           "subject",
-          "member");
+          "member",
+          LABELS);
 
   /** The meter whose amount is in that field, if the name says so. */
   static @Nullable String meterOf(String name, Collection<String> all) {

@@ -58,7 +58,8 @@ public record WorkFile(String thousands, @Nullable ZoneId zone) {
         !fields.getOrDefault("op", "").isEmpty(),
         shortfall(fields, amounts),
         op != Op.RELEASE && isUnanswered(fields),
-        partyOf(fields));
+        partyOf(fields),
+        LogJson.labels(fields.getOrDefault(WorkColumns.LABELS, "")));
   }
 
   static Party partyOf(Map<String, String> fields) {

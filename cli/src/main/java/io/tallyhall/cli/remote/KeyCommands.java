@@ -6,11 +6,14 @@ import io.tallyhall.cli.billing.WrittenAmount;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -19,6 +22,19 @@ public final class KeyCommands {
   private static final String AMOUNT = "METER=AMOUNT";
 
   private KeyCommands() {}
+
+  static final class LabelOptions {
+    @Option(
+        names = "--label",
+        paramLabel = "NAME=VALUE",
+        description = "For its line item; repeatable.")
+    Map<String, String> byName = new LinkedHashMap<>();
+
+    ObjectNode addTo(ObjectNode body) {
+      byName.forEach((name, value) -> body.withObjectProperty("labels").put(name, value));
+      return body;
+    }
+  }
 
   abstract static class OnKey extends RemoteCommand {
     @Parameters(index = "0", paramLabel = "WORKSPACE")
@@ -125,17 +141,21 @@ public final class KeyCommands {
       name = "record",
       description = "Bills work that is done, exactly once. What does not fit becomes overage.")
   public static final class RecordWork extends OnKey {
+    @Mixin LabelOptions labels = new LabelOptions();
+
     @Parameters(index = "2..*", arity = "1..*", paramLabel = AMOUNT)
     List<String> amounts = new ArrayList<>();
 
     @Override
     JsonNode ask(Api api) throws IOException {
-      return api.decide("record", body(amounts));
+      return api.decide("record", labels.addTo(body(amounts)));
     }
   }
 
   @Command(name = "reserve", description = "Holds budget for work that is about to be done.")
   public static final class Reserve extends OnKey {
+    @Mixin LabelOptions labels = new LabelOptions();
+
     @Parameters(index = "2..*", arity = "1..*", paramLabel = AMOUNT)
     List<String> amounts = new ArrayList<>();
 
@@ -150,7 +170,7 @@ public final class KeyCommands {
 
     @Override
     JsonNode ask(Api api) throws IOException {
-      ObjectNode body = body(amounts);
+      ObjectNode body = labels.addTo(body(amounts));
       if (ttlMs != null) {
         body.put("ttl_ms", ttlMs);
       }

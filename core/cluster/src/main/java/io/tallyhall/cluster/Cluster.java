@@ -16,6 +16,7 @@ import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.LocalRanges;
 import io.tallyhall.cluster.load.ResourceMeter;
 import io.tallyhall.cluster.load.Traffic;
+import io.tallyhall.cluster.membership.Adoption;
 import io.tallyhall.cluster.membership.InitCommand;
 import io.tallyhall.cluster.membership.JoinResponse;
 import io.tallyhall.cluster.membership.JoinService;
@@ -90,6 +91,12 @@ public final class Cluster implements ReplicaListener {
   public long id() {
     JoinResponse joined = file.content().admission();
     return joined == null ? 0 : joined.cluster();
+  }
+
+  /** As {@link #id}, but an adoption does not change it. */
+  public long foundingId() {
+    JoinResponse joined = file.content().admission();
+    return joined == null ? 0 : Adoption.foundingIdOf(joined);
   }
 
   /** Rises when the cluster is restored or adopted. Any thread may ask. */

@@ -46,6 +46,13 @@ public record Details(Party party, long offset, boolean besideBinding, @Nullable
     return details == null ? null : details.item;
   }
 
+  public static @Nullable Details with(@Nullable Details details, @Nullable LineItem item) {
+    long offset = details == null ? 0 : details.offset;
+    return item == null
+        ? at(offset, partyOf(details))
+        : new Details(partyOf(details), offset, false, item);
+  }
+
   /** Of a stored record. */
   public static @Nullable Details ofRecord(ByteReader payload) {
     return RecordCodec.readDetails(payload);

@@ -93,6 +93,7 @@ public record Hold(
 
   /** In another cluster, which may rank its account otherwise. */
   Hold ranked(int newRank) {
+    LineItem item = Details.itemOf(details);
     return new Hold(
         position,
         newRank,
@@ -104,7 +105,7 @@ public record Hold(
         decidedAtMs,
         expiresAtMs,
         progress,
-        details);
+        item == null ? details : Details.with(details, item.ranked(newRank)));
   }
 
   /** Adds what version 1 did not write. */

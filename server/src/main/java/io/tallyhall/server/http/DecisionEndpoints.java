@@ -49,9 +49,10 @@ final class DecisionEndpoints {
   private static List<String> fieldsOf(Op op) {
     Stream<String> own =
         switch (op) {
-          case CHARGE -> Stream.of("key", "amounts", "finish_only");
-          case RESERVE -> Stream.of("key", "amounts", "ttl_ms", "owner", "finish_only");
-          case COMMIT, RECORD -> Stream.of("key", "amounts");
+          case CHARGE -> Stream.of("key", "amounts", "labels", "finish_only");
+          case RESERVE -> Stream.of("key", "amounts", "labels", "ttl_ms", "owner", "finish_only");
+          case RECORD -> Stream.of("key", "amounts", "labels");
+          case COMMIT -> Stream.of("key", "amounts");
           case RELEASE, LOOKUP -> Stream.of("key");
           case EXTEND -> Stream.of("key", "ttl_ms");
           case REPORT -> Stream.of("key", "amounts", "ttl_ms", "final", "hold");
@@ -167,6 +168,9 @@ final class DecisionEndpoints {
             body.has("owner") ? body.text("owner") : "");
     if (body.has("subject") || body.has("member")) {
       request = request.by(Party.of(body.optionalText("subject"), body.optionalText("member")));
+    }
+    if (body.has("labels")) {
+      request = request.labelled(body.labels());
     }
     if (body.has("hold")) {
       request = request.growingTo(body.amounts("hold"));

@@ -25,6 +25,7 @@ public final class HttpApi {
     metrics.gauge("http_body_bytes", "Heap for large bodies of running requests", bodies::taken);
     DecisionEndpoints.addTo(routes);
     WorkspaceEndpoints.addTo(routes, node);
+    LineItemEndpoints.addTo(routes);
     AdminEndpoints.addTo(routes, node);
     BackupEndpoints.addTo(routes, node);
     TokenEndpoints.addTo(routes, node, tokens);

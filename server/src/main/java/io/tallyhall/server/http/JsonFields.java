@@ -16,6 +16,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.api.Labels;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -210,6 +211,19 @@ final class JsonFields {
     Map<String, Long> amounts = new HashMap<>();
     byMeter.object.fieldNames().forEachRemaining(m -> amounts.put(m, byMeter.whole(name, m)));
     return Amounts.of(amounts);
+  }
+
+  Labels labels() {
+    Map<String, String> byName = new HashMap<>();
+    for (Map.Entry<String, JsonNode> label :
+        new JsonFields("labels", required("labels")).object.properties()) {
+      String field = "labels." + shorten(label.getKey());
+      if (!once(field, label.getValue()).isTextual()) {
+        throw new InvalidRequestException(field + " must be a string");
+      }
+      byName.put(label.getKey(), label.getValue().textValue());
+    }
+    return Labels.of(byName);
   }
 
   private long whole(String parent, String name) {

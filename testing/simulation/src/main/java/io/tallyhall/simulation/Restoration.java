@@ -164,6 +164,8 @@ final class Restoration {
       world.reached("restore made changes again");
     }
     complete("reading restored usage", each -> each.checkUsage(told));
+    complete("reading the restored feed", RestoredWorkspace::readLineItems);
+    complete("checking restored line items", each -> each.checkLineItems(told));
     if (job == null) {
       complete("spending the rest after the restore", RestoredWorkspace::spendTheRest);
     } else {

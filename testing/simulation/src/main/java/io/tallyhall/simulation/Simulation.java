@@ -137,6 +137,7 @@ final class Simulation {
 
   private void spendTheRestAndStop() {
     complete("spending the rest", workload::spendTheRest);
+    complete("reading all line items", workload::readAllLineItems);
     progress.demand("answering every attempt", workload::nothingIsUnanswered);
     cluster.machines().forEach(Machine::kill);
     history.check();
@@ -145,6 +146,7 @@ final class Simulation {
   /** The history is judged first, since the last calls can never be followed to their outcome. */
   private void loseAMajorityUnderLoad() {
     complete("borrowing the rest", workload::borrowTheRest);
+    complete("reading all line items", workload::readAllLineItems);
     progress.demand("answering every attempt", workload::nothingIsUnanswered);
     history.check();
     long duration = random.between(SECOND, 4 * SECOND);
@@ -221,6 +223,7 @@ final class Simulation {
     progress.demand("ending the calls under way", workload::isIdle);
     complete("putting limits", workload::putMissingLimits);
     complete("settling keys", workload::settleKeys);
+    complete("reading the feed", workload::readTheFeed);
     complete("reading usage", () -> workload.auditSince(startMs));
     progress.demand("getting ready", cluster::isReady);
   }

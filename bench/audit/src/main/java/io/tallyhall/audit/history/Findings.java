@@ -46,6 +46,10 @@ public final class Findings {
   public final Map<Promise, Long> counts = new TreeMap<>();
   public final List<Finding> examples = new ArrayList<>();
   public final Map<String, Tally> tallies = new TreeMap<>();
+
+  /** Of the keys that had labels. */
+  public final BillDigest itemised = new BillDigest();
+
   public long keys;
 
   /** Keys whose outcome was never learned. They loosen the bounds and are no finding. */
@@ -64,6 +68,7 @@ public final class Findings {
     other.counts.forEach((promise, count) -> counts.merge(promise, count, Long::sum));
     other.tallies.forEach((label, tally) -> tally(label).add(tally));
     keys += other.keys;
+    itemised.add(other.itemised);
     keysInDoubt += other.keysInDoubt;
   }
 

@@ -11,6 +11,8 @@ public enum Promise {
   P7,
   P8,
   P9,
+  /** The feed has each bill exactly once. */
+  FEED,
   /** An answer that the API does not allow for that request. */
   API
 }

@@ -178,6 +178,16 @@ public final class KeyOutcome {
         : commit.amounts();
   }
 
+  /** All the work that its answers show to be billed, or empty. */
+  public Amounts billed() {
+    if (reports != null) {
+      return reports.mostShown(Reports.Shown::billed);
+    } else if (decision == Status.ALLOWED && admission != null && admission.op() == Op.CHARGE) {
+      return admission.amounts();
+    }
+    return committed == null ? Amounts.NONE : reported();
+  }
+
   /** Until then nothing can have ended the hold. */
   public long surelyOpenUntil() {
     if (committed != null) {

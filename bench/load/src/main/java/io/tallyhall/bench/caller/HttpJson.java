@@ -181,6 +181,9 @@ final class HttpJson {
     }
     writeIfAny("amounts", request.amounts(), json);
     writeIfAny("hold", request.growTo(), json);
+    if (!request.labels().isEmpty()) {
+      json.writeObjectField("labels", request.labels().toMap());
+    }
     if (request.isFinal()) {
       json.writeBooleanField("final", true);
     }

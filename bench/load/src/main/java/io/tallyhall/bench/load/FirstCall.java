@@ -1,6 +1,5 @@
 package io.tallyhall.bench.load;
 
-import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request.Decide;
@@ -115,7 +114,7 @@ final class FirstCall extends KeyedCall {
         ? Client.ResendKind.BLIND
         : resend.kind()) {
       case BLIND -> then(decide, delayNanos);
-      case CHANGED -> then(asking(load.plan.amounts(asked, 1)), delayNanos);
+      case CHANGED -> then(decide.withAmounts(load.plan.amounts(asked, 1)), delayNanos);
       case FINISH_ONLY -> {
         resentEvenIfUndecided = true;
         resendAt(afterSending, decide.asFinishOnly());
@@ -130,17 +129,6 @@ final class FirstCall extends KeyedCall {
   private void resendAt(long at, Decide request) {
     load.unlessOver(
         at, () -> new KeyedCall(load, CallKind.RESENDS, request, position, auditedKey, at).start());
-  }
-
-  private Decide asking(Amounts amounts) {
-    return new Decide(
-        decide.op(),
-        decide.workspace(),
-        decide.key(),
-        amounts,
-        decide.ttlMs(),
-        false,
-        decide.firstSentAtMs());
   }
 
   private void then(Decide request, long delayNanos) {

@@ -134,14 +134,15 @@ final class GroupLoad {
   Decide newRequest(Tenant tenant, Op op, long amount, long startAt) {
     Group.Holds holds = holdsOf(op);
     long epochMs = lane.epochMs(startAt);
-    return new Decide(
-        op,
-        tenant.workspace(),
-        plan.newKey(tenant, lane.nextKeyNumber(), epochMs),
-        plan.amounts(amount, 0),
-        holds == null ? 0 : Math.round(holds.ttlS() * 1_000),
-        false,
-        epochMs);
+    return plan.labelled(
+        new Decide(
+            op,
+            tenant.workspace(),
+            plan.newKey(tenant, lane.nextKeyNumber(), epochMs),
+            plan.amounts(amount, 0),
+            holds == null ? 0 : Math.round(holds.ttlS() * 1_000),
+            false,
+            epochMs));
   }
 
   void sendOrphan(Tenant tenant, Decide request, long startAt) {

@@ -3,8 +3,10 @@ package io.tallyhall.bench.plan;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Labels;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.audit.limits.AuditedWorkspace;
 import io.tallyhall.bench.workload.Group;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * A group as this process runs it. Each limit has a meter of its own, so that each can be spent
@@ -37,11 +40,13 @@ public final class GroupPlan {
   private final Weights[] traffic;
   private final int[] hottest;
   private final Weights history;
+  private final Labels[] labels;
 
   GroupPlan(RunPlan plan, Group group, Popularity popularity, Tenant.Sender[] senders, long seed) {
     this.plan = plan;
     this.group = group;
     keyHead = group.keys().head();
+    labels = IntStream.range(0, group.labels()).mapToObj(plan::labelsOf).toArray(Labels[]::new);
     stretchS = popularity.stretchS;
     hottest = popularity.hottest();
     Map<String, Long> historyMeters = new TreeMap<>();
@@ -118,6 +123,13 @@ public final class GroupPlan {
       byMeter.put(specs.get(i).meter(), limits.get(i).cost(amount) + more);
     }
     return Amounts.of(byMeter);
+  }
+
+  /** The same key always gets the same labels. */
+  public Request.Decide labelled(Request.Decide request) {
+    return labels.length == 0
+        ? request
+        : request.labelled(labels[Math.floorMod(request.key().hashCode(), labels.length)]);
   }
 
   /** One of this process's own, by an index below {@link #ownHistory}. */

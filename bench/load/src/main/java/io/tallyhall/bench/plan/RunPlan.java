@@ -1,5 +1,6 @@
 package io.tallyhall.bench.plan;
 
+import io.tallyhall.api.Labels;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.audit.Audit;
 import io.tallyhall.bench.workload.Event;
@@ -10,6 +11,7 @@ import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 
 /**
@@ -30,6 +32,10 @@ public final class RunPlan {
   public final List<GroupPlan> groups = new ArrayList<>();
 
   final long periodsBeginMs;
+
+  /** The value of a label that tells this process's rows from any others in the feed. */
+  private final String sender;
+
   private volatile long zeroMs;
 
   /**
@@ -48,6 +54,7 @@ public final class RunPlan {
     this.scale = scale;
     this.part = part;
     this.runName = runName;
+    sender = runName + "-" + part.number();
     this.periodsBeginMs = periodsBeginMs;
     this.zeroMs = zeroMs;
     this.audit = audit;
@@ -131,5 +138,13 @@ public final class RunPlan {
           lightest == part.number() - 1 ? Tenant.Sender.THIS_PART : Tenant.Sender.ANOTHER_PART;
     }
     return senders;
+  }
+
+  public boolean hasSent(Labels labels) {
+    return sender.equals(labels.toMap().get("sender"));
+  }
+
+  Labels labelsOf(int model) {
+    return Labels.of(Map.of("model", "model-" + model, "sender", sender));
   }
 }

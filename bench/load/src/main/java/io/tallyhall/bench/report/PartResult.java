@@ -37,11 +37,12 @@ public record PartResult(
     NodeUsage usage,
     Map<String, GroupStats> groups,
     Map<String, List<Spread>> spreads,
+    FeedFigures feed,
     List<PerformedEvent> events,
     List<String> skipped,
     Findings findings,
     List<WorkspaceEvidence> shared) {
-  public static final int FORMAT = 4;
+  public static final int FORMAT = 5;
 
   private static final ObjectMapper JSON =
       StrictJson.MAPPER.copy().registerModule(PackedNumbers.module());

@@ -33,6 +33,7 @@ public record Report(
     GeneratorSummary generator,
     List<PartResult.PerformedEvent> events,
     Map<String, GroupReport> groups,
+    @Nullable FeedFigures feed,
     Map<String, Map<String, ThreadShares>> threads) {
   /** Beyond this share of a wait, the report says that the generator was slow. */
   private static final double MOST_LAG = 0.2;
@@ -106,6 +107,9 @@ public record Report(
         generator.lagP99Ms());
     if (cpuUsPerDecision != null) {
       out.println(eachNode.describe());
+    }
+    if (feed != null) {
+      out.println(feed.describe());
     }
     String fullest = ThreadShares.describeFullest(threads, (int) Math.ceil(warmupS));
     if (!fullest.isEmpty()) {

@@ -41,6 +41,7 @@ public final class ReportMerger {
 
   private NodeUsage usage = NodeUsage.NONE;
   private int clients;
+  private FeedFigures feed = FeedFigures.NONE;
 
   public ReportMerger(PartResult first) {
     common = first.setting();
@@ -86,6 +87,7 @@ public final class ReportMerger {
       usage = part.usage();
     }
     clients += part.clients();
+    feed = feed.and(part.feed());
   }
 
   public Report report() {
@@ -184,6 +186,7 @@ public final class ReportMerger {
             lag.percentileMs(100)),
         events,
         reports,
+        feed.rows() == 0 ? null : feed,
         usage.threads());
   }
 

@@ -216,6 +216,7 @@ public final class Run {
       threads.execute(() -> attempt(eventLog, progress::watchRanges));
       threads.execute(() -> attempt(eventLog, () -> runSteps(runner, generator)));
     }
+    FeedFollower follower = new FeedFollower(plan, cluster.clientSettings(), generator);
     progress.print();
     out.println("arrivals are over; waiting for retries, holds and events");
     while (!generator.isDrained() || !events.isDone()) {
@@ -230,11 +231,13 @@ public final class Run {
     attempt(eventLog, reconciliation::settleKeys);
     Thread.sleep(part.of() == 1 ? 0 : (long) Math.ceil(3 * options.clockErrorMs));
     attempt(eventLog, reconciliation::readUsage);
+    attempt(eventLog, follower::finish);
     attempt(eventLog, this::checkClock);
     generator.close();
     out.println("auditing");
     AuditSettings sharedSettings = auditSettings.withTick(sharedTickNanos(plan));
     Audit.AuditResult verdict = plan.audit.finish(workload.seconds(), sharedSettings);
+    follower.judge(verdict.findings());
     PartResult.Setting setting =
         new PartResult.Setting(
             workload.name(),
@@ -257,6 +260,7 @@ public final class Run {
         usage.state() == Future.State.SUCCESS ? usage.resultNow() : NodeUsage.NONE,
         generator.stats(),
         progress.spreads,
+        follower.figures,
         eventLog.done,
         eventLog.skipped,
         verdict.findings(),

@@ -65,7 +65,16 @@ final class SetUp {
     if (plan.groups.stream().anyMatch(group -> group.group.history() > 0)) {
       chargeHistory();
     }
+    generator.runForTenants((_, group, tenant) -> itemise(group, tenant));
     generator.connect();
+  }
+
+  private static Stream<UnmeasuredCall> itemise(GroupPlan group, Tenant tenant) {
+    if (group.group.labels() == 0) {
+      return Stream.of();
+    }
+    Request put = new Request.ListLimits(tenant.workspace());
+    return Stream.of(UnmeasuredCall.expecting(Status.OK, put, (_, _, _) -> {}));
   }
 
   /**

@@ -21,7 +21,8 @@ public record Group(
     @Nullable Holds holds,
     @JsonProperty(required = true) KeyShapes keys,
     @JsonProperty(required = true) Client client,
-    long history) {
+    long history,
+    int labels) {
   private static final int REHEARSAL_WORKSPACES = 200;
 
   public Group {
@@ -33,6 +34,7 @@ public record Group(
         "shift_every_s", shiftEveryS == null ? 1 : shiftEveryS, 0.001, Checks.MAX_SECONDS);
     Checks.within("tick_ms", tickMs == null ? 1 : tickMs, 0.001, Checks.MAX_MILLIS);
     Checks.within("the number of limits", limits.size(), 1, 32);
+    Checks.within("labels", labels, 0, 100_000);
     Checks.within("history", (double) history, 0, 1e11);
     Checks.that(holds != null || mix.reserve() == 0, "holds is required with reserve");
   }
@@ -110,7 +112,8 @@ public record Group(
         holds,
         keys,
         client,
-        0);
+        0,
+        labels);
   }
 
   /** With the settlements and resends that follow, but without retries. */

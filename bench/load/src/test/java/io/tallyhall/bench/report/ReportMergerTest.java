@@ -141,6 +141,7 @@ class ReportMergerTest {
             usage,
             Map.of("g", stats),
             Map.of(),
+            FeedFigures.NONE,
             List.of(),
             List.of(),
             verdict.findings(),

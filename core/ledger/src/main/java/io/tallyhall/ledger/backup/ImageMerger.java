@@ -195,6 +195,9 @@ public final class ImageMerger {
                 // An image from before a split may be used twice, but its counters count once.
                 boolean counts = used.contains(account.first());
                 workspace.add(account, counts, image.timeMs());
+                if (counts) {
+                  workspace.history.add(image.histories().snapshot(account));
+                }
                 bySlot.put(account.slot(), workspace);
                 if (counts && account.isHome() && account.isShared()) {
                   verdicts.put(account.name(), new StoredVerdicts(image, account));

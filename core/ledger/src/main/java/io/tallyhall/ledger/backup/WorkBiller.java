@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Amounts;
@@ -11,6 +12,7 @@ import io.tallyhall.ledger.Details;
 import io.tallyhall.ledger.Fit;
 import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.KeyRecord;
+import io.tallyhall.ledger.LineItem;
 import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.backup.MergeReport.Fate;
 import io.tallyhall.ledger.limits.Cost;
@@ -200,10 +202,27 @@ record WorkBiller(
   private RestoreItem.OfRecord placed(
       RestoreItem.OfRecord record, WorkLine line, @Nullable Hold hold) {
     Details details = work().detailsOf(line, hold);
-    boolean isOfRecordKey =
-        details != null && record.position().equals(work().recordPosition(line));
+    boolean isOfRecordKey = record.position().equals(work().recordPosition(line));
+    Details placing =
+        isOfRecordKey ? line.by(Details.partyOf(details)).detailsAt(record.position()) : details;
+    // Such an addition only guards against a report. Its work has another record.
+    boolean isNoBill =
+        record.record() instanceof KeyRecord.Addition && reported.billOf(line) == null;
     return record.across(
-        isOfRecordKey ? line.by(Details.partyOf(details)).detailsAt(record.position()) : details);
+        Details.with(placing, isNoBill ? null : itemOf(line, hold, isOfRecordKey)));
+  }
+
+  /** A key that the backup has stays as it was. Any other is itemised if the workspace now is. */
+  private @Nullable LineItem itemOf(WorkLine line, @Nullable Hold hold, boolean isOfRecordKey) {
+    LineItem known = Details.itemOf(work().detailsOf(line, hold));
+    if (!isOfRecordKey && (hold != null || work().recordAt(line.position()) != null)) {
+      return known;
+    } else if (!budgets.limitSet().itemises()) {
+      return null;
+    }
+    String key = isOfRecordKey ? work().recordKeyOf(line) : line.key();
+    return new LineItem(
+        0, key.getBytes(UTF_8), known == null ? line.labels() : known.labels(), true);
   }
 
   private List<RestoreItem.OfRecord> recordsOf(

@@ -2,6 +2,7 @@ package io.tallyhall.ledger.backup;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.api.Labels;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Position;
@@ -31,7 +32,8 @@ public record WorkLine(
     boolean namesItsCall,
     Amounts shortfall,
     boolean unanswered,
-    Party party) {
+    Party party,
+    Labels labels) {
   public WorkLine(
       String place,
       String workspace,
@@ -52,7 +54,8 @@ public record WorkLine(
         namesItsCall,
         shortfall,
         unanswered,
-        Party.NONE);
+        Party.NONE,
+        Labels.NONE);
   }
 
   public WorkLine(String place, String workspace, String key, Amounts amounts, long timeMs, Op op) {
@@ -81,7 +84,32 @@ public record WorkLine(
 
   public WorkLine by(Party newParty) {
     return new WorkLine(
-        place, workspace, key, amounts, timeMs, op, namesItsCall, shortfall, unanswered, newParty);
+        place,
+        workspace,
+        key,
+        amounts,
+        timeMs,
+        op,
+        namesItsCall,
+        shortfall,
+        unanswered,
+        newParty,
+        labels);
+  }
+
+  public WorkLine labelled(Labels newLabels) {
+    return new WorkLine(
+        place,
+        workspace,
+        key,
+        amounts,
+        timeMs,
+        op,
+        namesItsCall,
+        shortfall,
+        unanswered,
+        party,
+        newLabels);
   }
 
   WorkLine as(String otherKey, Amounts otherAmounts) {
@@ -95,14 +123,15 @@ public record WorkLine(
         namesItsCall,
         Amounts.NONE,
         unanswered,
-        party);
+        party,
+        labels);
   }
 
   /** One of the bills that its totals stand for. */
   WorkLine billing(Op call, Amounts part, long atMs) {
     Amounts lacked = part.equals(amounts) ? shortfall : Amounts.NONE;
     return new WorkLine(
-        place, workspace, key, part, atMs, call, namesItsCall, lacked, unanswered, party);
+        place, workspace, key, part, atMs, call, namesItsCall, lacked, unanswered, party, labels);
   }
 
   /** How much of its {@code amount} on that meter fitted every limit; 0 if the log does not say. */

@@ -3,6 +3,7 @@ package io.tallyhall.ledger.backup;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Labels;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Position;
@@ -132,7 +133,8 @@ public final class WorkLog {
         true,
         one.shortfall().atLeast(other.shortfall()),
         one.unanswered() || other.unanswered(),
-        partyOf(one, other));
+        partyOf(one, other),
+        labelsOf(one, other));
   }
 
   private static Position halfOf(Position position) {
@@ -198,6 +200,9 @@ public final class WorkLog {
         line.shortfall().write(out);
         if (!line.party().isNone()) {
           line.party().write(out);
+        }
+        if (!line.labels().isEmpty()) {
+          line.labels().write(out);
         }
         pieces.accept(out.bool(line.namesItsCall()).bool(line.unanswered()).toArray());
       }
@@ -433,8 +438,12 @@ public final class WorkLog {
         : own.details();
   }
 
+  String recordKeyOf(WorkLine line) {
+    return recordKey.apply(line.key());
+  }
+
   Position recordPosition(WorkLine line) {
-    return Position.of(line.workspace(), recordKey.apply(line.key()));
+    return Position.of(line.workspace(), recordKeyOf(line));
   }
 
   RestoreItem.@Nullable OfRecord recordAt(Position position) {
@@ -461,7 +470,12 @@ public final class WorkLog {
         one.namesItsCall() || other.namesItsCall(),
         join(one, other, WorkLine::shortfall, "a shortfall of "),
         one.unanswered(),
-        partyOf(one, other));
+        partyOf(one, other),
+        labelsOf(one, other));
+  }
+
+  private static Labels labelsOf(WorkLine one, WorkLine other) {
+    return one.labels().isEmpty() ? other.labels() : one.labels();
   }
 
   private static Party partyOf(WorkLine one, WorkLine other) {

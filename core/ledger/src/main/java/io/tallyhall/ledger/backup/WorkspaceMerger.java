@@ -43,6 +43,7 @@ final class WorkspaceMerger {
   private final MergeReport report;
   private final MergedBudgets budgets;
   final MergedSubjects subjects;
+  final MergedHistory history;
 
   /** By their keys' own positions, as lines name them. */
   private final Map<Position, ImagedHold> holds = new LinkedHashMap<>();
@@ -60,6 +61,7 @@ final class WorkspaceMerger {
     this.name = name;
     this.input = input;
     this.report = report;
+    history = new MergedHistory(name);
     budgets = new MergedBudgets(name, input.calendar(), cutsFall);
     subjects = new MergedSubjects(name, budgets, input.work(), changes);
   }
@@ -193,12 +195,17 @@ final class WorkspaceMerger {
     keepHolds();
     for (Billed each : billed) {
       if (each.work.getsRecord()) {
-        keyItems.addAll(biller.answer(each.work.line, each.work.hold, each.budgets));
+        var records = biller.answer(each.work.line, each.work.hold, each.budgets);
+        keyItems.addAll(records);
+        if (each.work.fate == Fate.BILLED) {
+          records.forEach(record -> history.add(record, input.timeMs()));
+        }
       }
     }
     nameOverages();
     budgets.addItemsTo(items, changeKeys.made());
     items.addAll(keyItems);
+    history.addItemsTo(items);
     subjects.addItemsTo(items, input.timeMs());
     items.addAll(changeKeys.records(budgets.limitSet().version()));
     doubtLimits();

@@ -41,14 +41,24 @@ public record Adoption(String node, long cluster, boolean isRepeat) {
         isRepeat
             ? before
             : before.adoptedAs(
-                derive(before.cluster(), name),
+                before.cluster() ^ maskOf(names, name),
                 Stream.concat(names.stream(), Stream.of(name)).toList());
     NodeFile.write(disk, found.adoptedBy(after));
     return new Adoption(found.self().name(), after.cluster(), isRepeat);
   }
 
-  private static long derive(long cluster, String name) {
-    UUID hash = UUID.nameUUIDFromBytes((cluster + "/" + name).getBytes(UTF_8));
+  /** The id that the cluster had before any adoption. */
+  public static long foundingIdOf(JoinResponse joined) {
+    long id = joined.cluster();
+    List<String> names = joined.adoptions();
+    for (int i = 0; i < names.size(); i++) {
+      id ^= maskOf(names.subList(0, i), names.get(i));
+    }
+    return id;
+  }
+
+  private static long maskOf(List<String> earlier, String name) {
+    UUID hash = UUID.nameUUIDFromBytes((earlier.size() + "/" + name).getBytes(UTF_8));
     return Math.max(1, (hash.getMostSignificantBits() ^ hash.getLeastSignificantBits()) >>> 1);
   }
 }

@@ -11,7 +11,6 @@ import io.tallyhall.ledger.Accounts;
 import io.tallyhall.ledger.Details;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.LineItem;
-import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.storage.RecordPages;
@@ -27,22 +26,24 @@ final class FeedRows {
   private record Names(String workspace, LimitSet limitSet) {}
 
   private final List<RecordPages.Found> records;
+  private final @Nullable String only;
 
-  /** By the account's slot. Accounts may be read only on the decision thread. */
-  private final Map<Position, Names> names = new HashMap<>();
+  /** By the workspace's hash. Accounts may be read only on the decision thread. */
+  private final Map<Long, List<Names>> names = new HashMap<>();
 
   /** {@code only} is the one workspace that is wanted, if any: another may share its hash. */
   FeedRows(List<RecordPages.Found> records, Accounts accounts, @Nullable String only) {
     this.records = records;
+    this.only = only;
     Position previous = null;
     for (RecordPages.Found record : records) {
       if (previous == null || previous.workspace() != record.position().workspace()) {
         previous = record.position();
-        for (Account account : accounts.sharingHash(previous)) {
-          if (only == null || only.equals(account.name())) {
-            names.put(account.slot(), new Names(account.name(), account.limitSet()));
-          }
-        }
+        names.put(
+            previous.workspace(),
+            accounts.sharingHash(previous).stream()
+                .map(account -> new Names(account.name(), account.limitSet()))
+                .toList());
       }
     }
   }
@@ -56,14 +57,18 @@ final class FeedRows {
       LineItem item = requireNonNull(details.item());
       KeyRecord record = KeyRecord.read(found.endedAtMs(), in);
       Cost billed = record.billed();
-      Names its = names.get(new Position(found.position().workspace(), 0, item.rank()));
-      if (billed != null && its != null) {
+      String key = new String(item.key(), UTF_8);
+      Names its = namesOf(Details.across(details, found.position()), key);
+      if (billed != null
+          && its != null
+          && its.limitSet.hasMetersOf(billed)
+          && (only == null || only.equals(its.workspace))) {
         rows.add(
             new FeedRow(
                 idOf(found.position(), record.decidedAtMs()),
                 FeedRow.Type.BILLED,
                 its.workspace,
-                new String(item.key(), UTF_8),
+                key,
                 its.limitSet.amountsOf(billed),
                 record.decidedAtMs(),
                 details.party().subject(),
@@ -81,5 +86,16 @@ final class FeedRows {
     ByteWriter id = new ByteWriter(2 * Long.BYTES);
     id.fixed64(position.keyHigh() + decidedAtMs * 0x9e3779b97f4a7c15L).fixed64(position.keyLow());
     return HexFormat.of().formatHex(id.array());
+  }
+
+  /** Null if the workspace has been forgotten. Of two with one hash, the key's hash tells. */
+  private @Nullable Names namesOf(Position position, String key) {
+    List<Names> sharing = requireNonNull(names.get(position.workspace()));
+    for (Names each : sharing) {
+      if (sharing.size() == 1 || Position.of(each.workspace, key).keyHigh() == position.keyHigh()) {
+        return each;
+      }
+    }
+    return null;
   }
 }

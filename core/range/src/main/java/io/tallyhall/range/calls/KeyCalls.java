@@ -17,6 +17,7 @@ import io.tallyhall.ledger.Holds;
 import io.tallyhall.ledger.KeyCommandCodec;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.LineItem;
 import io.tallyhall.ledger.LostKeys;
 import io.tallyhall.ledger.RestoreState;
 import io.tallyhall.ledger.budget.Account;
@@ -254,10 +255,10 @@ public final class KeyCalls implements CallRows {
     return !account.isShared() || escrow.holder(account).spendsFree(account, cost, ttlMs);
   }
 
-  private static Command.OnNewKey commandFor(
+  private Command.OnNewKey commandFor(
       RangeAttempt attempt, Request.Decide request, Account account, Cost cost, Proof proof) {
     Position position = attempt.position();
-    Details details = Details.of(request, attempt.isBesideBinding(), null);
+    Details details = Details.of(request, attempt.isBesideBinding(), itemOf(request, account));
     int rank = account.rank();
     if (request.op() == Op.RECORD) {
       return new Command.RecordWork(position, rank, cost, proof, null, details);
@@ -267,9 +268,23 @@ public final class KeyCalls implements CallRows {
         position, rank, cost, request.ttlMs(), key, request.owner(), proof, details);
   }
 
+  private @Nullable LineItem itemOf(Request.Decide request, Account account) {
+    if (!account.limitSet().itemises()) {
+      return null;
+    }
+    return new LineItem(
+        account.rank(),
+        request.keyBytes(),
+        request.labels(),
+        term.node().memory().hasRoomForLabels(term, account));
+  }
+
   private @Nullable Answer admitHold(Request.Decide request, Account account, Cost cost) {
     int textLength =
         request.keyBytes().length + request.owner().length() + request.party().hashedLength();
+    if (account.limitSet().itemises()) {
+      textLength += request.keyBytes().length + request.labels().encodedBytes();
+    }
     int bytes = Holds.heapBytesFor(textLength, account.limitSet().limitsOn(cost).length);
     return term.node().memory().admitHold(term, account, bytes);
   }

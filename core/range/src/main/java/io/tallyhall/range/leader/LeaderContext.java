@@ -37,6 +37,7 @@ public interface LeaderContext {
     return clusterFormat() >= StepBatch.FORMAT_6;
   }
 
+  /** It stays through a move of the whole cluster. */
   long clusterId();
 
   /** Runs a job that is too long for the decision thread, and hands its result back to that. */

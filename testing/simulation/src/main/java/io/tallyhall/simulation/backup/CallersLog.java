@@ -118,7 +118,8 @@ public final class CallersLog {
   private static WorkLine line(KeyOutcome key, Amounts amounts, long timeMs, Op op) {
     Request.Decide admission = requireNonNull(key.admission);
     return new WorkLine(
-        admission.key(), admission.workspace(), admission.key(), amounts, timeMs, op);
+            admission.key(), admission.workspace(), admission.key(), amounts, timeMs, op)
+        .labelled(admission.labels());
   }
 
   /** When the first such change was sent to a limit on one of these meters. */

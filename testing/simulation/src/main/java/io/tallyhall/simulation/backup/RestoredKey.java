@@ -373,14 +373,15 @@ sealed class RestoredKey permits RestoredStream {
   /** Never finish-only, which could not charge anyway. */
   private Request.Decide resend() {
     return new Request.Decide(
-        admission.op(),
-        admission.workspace(),
-        admission.key(),
-        admission.amounts(),
-        admission.ttlMs(),
-        false,
-        admission.firstSentAtMs(),
-        admission.owner());
+            admission.op(),
+            admission.workspace(),
+            admission.key(),
+            admission.amounts(),
+            admission.ttlMs(),
+            false,
+            admission.firstSentAtMs(),
+            admission.owner())
+        .labelled(admission.labels());
   }
 
   void require(boolean condition, String complaint) {

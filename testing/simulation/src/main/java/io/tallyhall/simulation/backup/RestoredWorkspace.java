@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Judges one workspace of a restored cluster by the old cluster's history. */
 public final class RestoredWorkspace {
@@ -35,6 +36,7 @@ public final class RestoredWorkspace {
   private final CallersLog log;
   private final List<RestoredKey> keys = new ArrayList<>();
   private final RestoredUsage usage;
+  private @Nullable RestoredLineItems lineItems;
 
   /** Those that the restored cluster would take for new. */
   private final List<Request.Grant> unknownGrants = new ArrayList<>();
@@ -74,6 +76,19 @@ public final class RestoredWorkspace {
   /** Once the keys have answered. */
   public void checkUsage(Restore.Result restore) {
     usage.check(inquiry, restore, unknownGrants);
+  }
+
+  /** Once the keys have answered. */
+  public void readLineItems() {
+    if (old.itemisesFrom() < backup.completeUntil(old.bounds())) {
+      lineItems = new RestoredLineItems(old.name(), inquiry);
+    }
+  }
+
+  public void checkLineItems(Restore.Result restore) {
+    if (lineItems != null) {
+      lineItems.check(keys, restore.unsureUsage().isEmpty());
+    }
   }
 
   public long holdsLostToASplit() {

@@ -32,9 +32,14 @@ public final class History {
 
   private final Map<String, List<Exchange>> attemptsByWorkspace = new TreeMap<>();
   private final Map<List<String>, List<Exchange>> callsByKey = new HashMap<>();
+  private final LineItemCheck lineItems = new LineItemCheck();
   private final LoggedPeriods periods = new LoggedPeriods();
   private final Map<Exchange, Exchange> callsByAttempt = new LinkedHashMap<>();
   private final Map<Exchange, List<Exchange>> attemptsByCall = new HashMap<>();
+
+  public LineItemCheck lineItems() {
+    return lineItems;
+  }
 
   public LoggedPeriods periods() {
     return periods;
@@ -44,7 +49,13 @@ public final class History {
   public List<WorkspaceHistory> workspaces() {
     sortAttempts();
     return attemptsByWorkspace.entrySet().stream()
-        .map(each -> new WorkspaceHistory(each.getKey(), each.getValue(), SETTINGS))
+        .map(
+            each ->
+                new WorkspaceHistory(
+                    each.getKey(),
+                    each.getValue(),
+                    SETTINGS,
+                    lineItems.itemisesFrom(each.getKey())))
         .toList();
   }
 
@@ -114,6 +125,9 @@ public final class History {
       Finding first = found.getFirst();
       throw new Violation(first.promise().name(), first.workspace() + ": " + first.detail());
     }
+    workspaces()
+        .forEach(
+            each -> lineItems.check(each, requireNonNull(attemptsByWorkspace.get(each.name()))));
   }
 
   private void sortAttempts() {

@@ -45,13 +45,16 @@ public final class WorkspaceHistory {
   }
 
   private final String name;
+  private final long itemisesFrom;
   private final List<KeyOutcome> keys = new ArrayList<>();
   private final Map<Limit, SentChanges> limits = new LinkedHashMap<>();
   private final List<Exchange> grants = new ArrayList<>();
   private final List<Change> changes = new ArrayList<>();
 
   /** {@code attempts} are in the order in which they began. */
-  WorkspaceHistory(String name, List<Exchange> attempts, AuditSettings settings) {
+  WorkspaceHistory(
+      String name, List<Exchange> attempts, AuditSettings settings, long itemisesFrom) {
+    this.itemisesFrom = itemisesFrom;
     this.name = name;
     Map<String, List<Exchange>> byKey = new LinkedHashMap<>();
     Map<Long, List<Exchange>> byChange = new LinkedHashMap<>();
@@ -71,6 +74,11 @@ public final class WorkspaceHistory {
         .collect(groupingBy(Exchange::request, LinkedHashMap::new, toList()))
         .values()
         .forEach(ofGrant -> changes.add(changeOf(ofGrant, Status.GRANTED)));
+  }
+
+  /** When it was acknowledged that the workspace itemises, if it does. */
+  public long itemisesFrom() {
+    return itemisesFrom;
   }
 
   public String name() {

@@ -88,6 +88,18 @@ final class Callers {
     send(random.pick(callers), call, MAX_TIMEOUT_MS, a -> !(a instanceof Answer.Retry), done);
   }
 
+  /** They are not idle meanwhile, since {@code next} is still to be sent. */
+  void afterAPause(Request next, Runnable send) {
+    Pending call = new Pending(next);
+    pending.add(call);
+    world.after(
+        500 * MILLI,
+        () -> {
+          pending.remove(call);
+          send.run();
+        });
+  }
+
   boolean areIdle() {
     return pending.isEmpty();
   }

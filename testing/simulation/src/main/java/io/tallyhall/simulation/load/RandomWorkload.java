@@ -31,6 +31,7 @@ public final class RandomWorkload {
   private final World world;
   private final SeededRandom random;
   private final Callers callers;
+  private final Itemising itemising;
   private final List<Workspace> workspaces = new ArrayList<>();
 
   /** Signed up in this round. They are audited with it, and used in the next. */
@@ -59,6 +60,7 @@ public final class RandomWorkload {
     changeShare = random.pickInt(0, 1, 5) / 100.0;
     grantShare = random.pickInt(0, 1, 5) / 100.0;
     streamShare = random.pickInt(0, 20, 70) / 100.0;
+    itemising = new Itemising(world, callers, history.lineItems());
   }
 
   public List<String> workspaces() {
@@ -69,6 +71,17 @@ public final class RandomWorkload {
     workspaces.addAll(newcomers);
     newcomers.clear();
     workspaces.forEach(Workspace::putMissingLimits);
+    workspaces.forEach(workspace -> itemising.drawFor(workspace.name));
+  }
+
+  public void readTheFeed() {
+    itemising.catchUp();
+  }
+
+  /** Once nothing more will be billed. */
+  public void readAllLineItems() {
+    itemising.catchUp();
+    itemising.readHistories();
   }
 
   /** Makes about that many new keys, in bursts, spread over the duration. */
@@ -117,6 +130,7 @@ public final class RandomWorkload {
 
   /** It gets no random load, but its keys are settled with the rest. */
   public ScarceWorkspace addScarceWorkspace(String name) {
+    itemising.drawFor(name);
     return new ScarceWorkspace(name, world, callers, keys::add);
   }
 
@@ -254,6 +268,7 @@ public final class RandomWorkload {
     maybe(grantShare, workspace::grant);
     maybe(0.12, workspace::read);
     maybe(0.02, workspace::browse);
+    itemising.sometimesRead();
     maybe(
         0.06,
         () -> callers.call(Request.Decide.check(workspace.name, workspace.someAmounts()), _ -> {}));
@@ -309,7 +324,8 @@ public final class RandomWorkload {
 
   private Request.Decide admission(Workspace workspace, Op op, Amounts amounts, long ttlMs) {
     return new Request.Decide(
-        op, workspace.name, "k" + ++keysMade, amounts, ttlMs, false, world.epochMillis());
+            op, workspace.name, "k" + ++keysMade, amounts, ttlMs, false, world.epochMillis())
+        .labelled(itemising.someLabels());
   }
 
   /** The whole hold, or on each meter anything from nothing to three times as much. */
