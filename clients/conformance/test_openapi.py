@@ -172,7 +172,12 @@ def visit_backup(tour: Tour) -> None:
 
 
 @pytest.mark.parametrize(
-    "name", [name for name, (_, _, op) in OPERATIONS.items() if "requestBody" in op]
+    "name",
+    [
+        name
+        for name, (_, _, op) in OPERATIONS.items()
+        if "application/json" in op.get("requestBody", {}).get("content", {})
+    ],
 )
 def test_the_server_knows_the_same_fields(cluster: Cluster, name: str) -> None:
     """It lists them when it refuses an unknown one."""
