@@ -20,6 +20,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import io.tallyhall.api.FeedPage;
+import io.tallyhall.api.FeedSelection;
+import io.tallyhall.api.HistoryPage;
+import io.tallyhall.api.Labels;
+import io.tallyhall.api.ReadHistory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -79,7 +85,10 @@ final class Driver {
                 : client.report(workspace, key, amounts(fields), ttl);
         yield json(decision.answer());
       }
-      case "grant" -> {
+      case "invoice" -> json(client.invoice(workspace, Instant.parse(fields.path("ended_from").asText()), Instant.parse(fields.path("ended_before").asText())));
+case "feed" -> json(client.feed(new FeedSelection(workspace, 1, 1), fields.path("cursor").textValue()));
+case "history" -> json(client.history(workspace, ReadHistory.Step.DAY, fields.path("group").asText()));
+case "grant" -> {
         long amount = fields.path("amount").asLong();
         String key = fields.path("key").asText();
         yield json(client.send(new Request.Grant(workspace, name, key, amount)));
@@ -205,7 +214,7 @@ final class Driver {
     return Amounts.of(amounts);
   }
 
-  private static Request.Decide request(Op op, JsonNode fields) {
+  private static Request.Decide request(Op op, JsonNode fields) { Map<String, String> labels = new HashMap<>(); fields.path("labels").forEachEntry((name, value) -> labels.put(name, value.asText()));
     return new Request.Decide(
         op,
         fields.path("workspace").asText(),
@@ -214,7 +223,7 @@ final class Driver {
         fields.path("ttl_ms").asLong(),
         fields.has("finish_only"),
         0,
-        fields.path("owner").asText());
+        fields.path("owner").asText()).labelled(Labels.of(labels));
   }
 
   /** The fields that the scenarios look at. */
@@ -231,7 +240,12 @@ final class Driver {
       json.put("decision", word(found.decision())).putPOJO("amounts", found.amounts().toMap());
     } else if (answer instanceof Answer.Usage usage) {
       json.putPOJO("usage", usage.limits());
-    }
+    } else if (answer instanceof FeedPage page) {
+ArrayNode rows = json.put("next_cursor", page.nextCursor()).putArray("rows");
+page.rows().forEach(row -> rows.addObject().put("key", row.key()).putPOJO("amounts", row.amounts().toMap()).putPOJO("labels", row.labels().toMap()));
+} else if (answer instanceof HistoryPage page) {
+ArrayNode rows = json.putArray("history");
+page.rows().forEach(row -> rows.addObject().putPOJO("amounts", row.amounts()).putPOJO("labels", row.labels().toMap())); }
     return json;
   }
 

@@ -17,7 +17,7 @@ async function wait(gate) {
 async function scope(client, fields) {
   const { workspace, amounts, key, owner, ttl_ms: ttlMs, include_usage: includeUsage } = fields;
   const signal = fields.cancel_after_ms && AbortSignal.timeout(fields.cancel_after_ms);
-  const options = { key, owner, ttlMs, includeUsage, signal };
+  const options = { key, owner, ttlMs, includeUsage, signal, labels: fields.labels };
   const result = { status: "returned", ran: false };
   const remaining = (hold) => hold.usage?.find(({ name }) => name === "tokens").remaining;
   try {
@@ -88,7 +88,12 @@ for await (const line of createInterface({ input: process.stdin })) {
     token: fields.token,
     timeoutMs: fields.timeout_ms,
   });
-  const options = { key, finishOnly: fields.finish_only, includeUsage: fields.include_usage };
+  const options = {
+    key,
+    finishOnly: fields.finish_only,
+    includeUsage: fields.include_usage,
+    labels: fields.labels,
+  };
   const calls = {
     charge: () => client.charge(workspace, amounts, options),
     reserve: () => client.reserve(workspace, amounts, { ...options, ttlMs, owner }),
@@ -102,6 +107,10 @@ for await (const line of createInterface({ input: process.stdin })) {
     usage: () => client.usage(workspace, { includeDeleted: fields.include_deleted }),
     put_limit: () => client.putLimit(workspace, name, { limit, period, replace }),
     grant: () => client.grant(workspace, name, fields.amount, key),
+    invoice: () =>
+      client.invoice(workspace, new Date(fields.ended_from), new Date(fields.ended_before)),
+    feed: () => client.feed({ workspace, cursor: fields.cursor }),
+    history: () => client.history(workspace, fields.by, fields.group),
     burst: () => burst(client, fields.charges),
     scope: () => scope(client, fields),
   };

@@ -12,6 +12,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -144,6 +145,8 @@ async def run(call: str, token: str, timeout_ms: int, **fields: Any) -> object:
     client = connect(token, timeout_ms)
     if "ttl_ms" in fields:
         fields["ttl"] = fields.pop("ttl_ms") / 1000
+    for name in fields.keys() & {"ended_from", "ended_before"}:
+        fields[name] = datetime.fromisoformat(fields[name])
     if call == "burst":
         return await burst(client, fields["charges"])
     if call == "scope":

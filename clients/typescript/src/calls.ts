@@ -44,9 +44,9 @@ type Ok<Result> = Answer<{ status: "ok" } & Result>;
 
 const COMMON: Argument[] = ["includeUsage", "firstSentAt"];
 const OPTIONS: Record<Decide, Argument[]> = {
-  charge: ["key", "finishOnly", ...COMMON],
-  reserve: ["key", "finishOnly", "ttlMs", "owner", ...COMMON],
-  record: ["key", ...COMMON],
+  charge: ["key", "labels", "finishOnly", ...COMMON],
+  reserve: ["key", "labels", "finishOnly", "ttlMs", "owner", ...COMMON],
+  record: ["key", "labels", ...COMMON],
   commit: COMMON,
   report: ["ttlMs", "final", "hold", ...COMMON],
   release: COMMON,

@@ -1,4 +1,4 @@
-import type { Amounts, Period } from "./answers.js";
+import type { Amounts, Labels, Period } from "./answers.js";
 
 export interface ClientOptions {
   /** A bearer token. */
@@ -37,6 +37,8 @@ export interface ReportOptions extends CommitOptions {
 export interface RecordOptions extends CommitOptions {
   /** Made for you unless given. */
   key?: string;
+  /** Up to four, for its line item. */
+  labels?: Labels;
 }
 
 export interface ChargeOptions extends RecordOptions {

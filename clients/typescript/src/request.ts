@@ -57,6 +57,7 @@ const TYPES = {
   firstSentAt: "Date",
   amounts: "object",
   hold: "object",
+  labels: "object",
 } as const;
 
 export type Argument = keyof typeof TYPES;
@@ -171,13 +172,14 @@ function encode(name: Argument, value: unknown): unknown {
     return (value as Date).toISOString();
   }
   if (type === "object") {
+    const each = name === "labels" ? "string" : "number";
     if (!isRecord(value)) {
-      refuse(`${name} must be an object of numbers, not ${show(value)}`);
+      refuse(`${name} must be an object of ${each}s, not ${show(value)}`);
     }
     const copy = flatten(value as object) as Fields;
-    for (const meter of Object.keys(copy)) {
-      if (!Number.isFinite(copy[meter])) {
-        refuse(`${name}.${meter} must be a number, not ${show(copy[meter])}`);
+    for (const field of Object.keys(copy)) {
+      if (each === "string" ? typeof copy[field] !== each : !Number.isFinite(copy[field])) {
+        refuse(`${name}.${field} must be a ${each}, not ${show(copy[field])}`);
       }
     }
     return copy;

@@ -1,10 +1,18 @@
 import type { Amounts, Decision, Extension } from "./answers.js";
+import type { RecordOptions } from "./options.js";
 import { isBilled, isUndecided } from "./replies.js";
-import type { Call } from "./request.js";
+import { type Call, flatten } from "./request.js";
 import type { Settled } from "./reservation.js";
 import { type Bill, sumOf } from "./unbilled.js";
 
 const MAX_LINES = 1_000;
+
+/** The options of its reserve that a scope's bills, records and lines repeat. */
+export type Details = Pick<RecordOptions, "labels">;
+
+export function detailsOf({ labels }: Details): Details {
+  return { ...(labels && { labels: flatten(Object(labels)) }) };
+}
 
 export function billedBy(answer: Settled): Amounts {
   return ("billed" in answer && answer.billed) || ("amounts" in answer ? answer.amounts : {});
@@ -20,6 +28,7 @@ export class ScopeLog {
     readonly workspace: string,
     readonly key: string,
     readonly reserved: Amounts,
+    readonly details: Details,
   ) {}
 
   /** Answers may come in any order. */
@@ -55,6 +64,13 @@ export class ScopeLog {
   }
 
   #line(op: string, key: string, amounts: Amounts, at: Date | string = this.admittedAt) {
-    return { workspace: this.workspace, key, op, amounts, decided_at: new Date(at) };
+    return {
+      workspace: this.workspace,
+      key,
+      op,
+      amounts,
+      ...this.details,
+      decided_at: new Date(at),
+    };
   }
 }

@@ -7,7 +7,7 @@ import { resendInRounds } from "./resend-round.js";
 import type { Resender } from "./resender.js";
 import { RefusedError, type Reservation, type Settled, type Work } from "./reservation.js";
 import { unlessAborted, unrefTimer } from "./runtime.js";
-import { billedBy, ScopeLog } from "./scope-log.js";
+import { billedBy, detailsOf, ScopeLog } from "./scope-log.js";
 import { beyond, recordKey, Tally, withoutMeter } from "./tally.js";
 import { type Bill, logUnbilled, sumOf, unsettled } from "./unbilled.js";
 
@@ -50,7 +50,7 @@ export class Scope implements Reservation {
     this.key = options.key ?? crypto.randomUUID();
     this.#options = { ...options, key: this.key, owner, firstSentAt };
     [this.#ttlMs, this.#isResumable] = [ttlMs, options.owner !== undefined];
-    this.#log = new ScopeLog(workspace, this.key, flatten(Object(amounts)));
+    this.#log = new ScopeLog(workspace, this.key, flatten(Object(amounts)), detailsOf(options));
     this.#tally = new Tally(this.#log);
     this.#reported = this.#tally.totals;
   }
@@ -266,7 +266,7 @@ export class Scope implements Reservation {
       return this.#calls().release(workspace, key, options);
     }
     return call === "record"
-      ? this.#calls().record(workspace, amounts, { ...options, key })
+      ? this.#calls().record(workspace, amounts, { ...options, ...this.#log.details, key })
       : this.#calls().report(workspace, key, amounts, { ...options, final: true });
   }
 

@@ -43,12 +43,19 @@ export class Tally {
   }
 
   bill(totals = this.totals): Bill {
-    const { workspace, key, expiresAt } = this.log;
+    const { workspace, key, expiresAt, details } = this.log;
     // After a long suspension, the key may have been billed at its expiry and forgotten.
     const isStale = this.counts && Date.now() - +expiresAt > 3_600_000;
     this.#firstSentAt ??= (isStale ? expiresAt : new Date()).toISOString();
     const firstSentAt = this.#firstSentAt;
-    const report: Bill = { call: "report", workspace, key, amounts: totals, firstSentAt };
+    const report: Bill = {
+      call: "report",
+      workspace,
+      key,
+      amounts: totals,
+      firstSentAt,
+      ...details,
+    };
     return this.nextRecordKey && this.covered
       ? {
           ...report,

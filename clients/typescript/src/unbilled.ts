@@ -1,6 +1,7 @@
 /** Tells of work that could not be billed. */
 import type { Amounts } from "./answers.js";
 import type { Scope } from "./scope.js";
+import type { Details } from "./scope-log.js";
 
 const EXIT_WAIT_MS = 10_000;
 const PAUSE_MS = 5;
@@ -11,7 +12,7 @@ const node = globalThis.process;
 const queuedLines: string[] = [];
 
 /** The final report or record that a scope's work needs. Making it twice bills once. */
-export interface Bill {
+export interface Bill extends Details {
   call: "report" | "record";
   workspace: string;
   key: string;

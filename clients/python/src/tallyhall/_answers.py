@@ -154,6 +154,10 @@ class Bill:
     key: str
     amounts: Amounts
     first_sent_at: str | None = field(default=None, compare=False)
+    labels: Labels | None = None
+
+    def __repr__(self) -> str:
+        return f"Bill({', '.join(f'{k}={v!r}' for k, v in vars(self).items() if v is not None)})"
 
 
 class Unbilled(Exception):

@@ -10,7 +10,7 @@ from typing import Self
 import httpx
 
 from tallyhall import _exit
-from tallyhall._answers import Amounts, Answer
+from tallyhall._answers import Amounts, Answer, Labels
 from tallyhall._base import BaseClient, has_proxy, unbilled_noted_on
 from tallyhall._batching.batcher import Batcher
 from tallyhall._batching.entry import Attempt
@@ -53,13 +53,14 @@ class AsyncClient(BaseClient[Awaited]):
         ttl: float = 60,
         key: str | None = None,
         owner: str | None = None,
+        labels: Labels | None = None,
         include_usage: bool = False,
     ) -> AsyncIterator[AsyncReservation]:
         """Holds budget for a block. Raises `Refused` unless the hold is open, or is not settled.
 
         Of several blocks with one `key`, only one runs. To resume a hold, give its `owner`.
         """
-        options = {"ttl": ttl, "key": key, "include_usage": include_usage}
+        options = {"ttl": ttl, "key": key, "labels": labels, "include_usage": include_usage}
         # Running reports bypass the event loop, which the work may block. A transport needs it.
         sender = self._sender() if self._transport else self._blocking_sender()
         scope = self._new_scope(sender.add, workspace, amounts, owner, **options)
@@ -88,11 +89,18 @@ class AsyncClient(BaseClient[Awaited]):
         ttl: float = 60,
         key: str | None = None,
         owner: str | None = None,
+        labels: Labels | None = None,
         include_usage: bool = False,
     ) -> AsyncIterator[AsyncReservation]:
         """A `reservation` that counts from zero: it bills only what `use` adds up."""
         async with self.reservation(
-            workspace, amounts, ttl=ttl, key=key, owner=owner, include_usage=include_usage
+            workspace,
+            amounts,
+            ttl=ttl,
+            key=key,
+            owner=owner,
+            labels=labels,
+            include_usage=include_usage,
         ) as hold:
             hold._count_from_zero()
             yield hold

@@ -10,7 +10,7 @@ from typing import Self
 import httpx
 
 from tallyhall import _exit
-from tallyhall._answers import Amounts, Answer
+from tallyhall._answers import Amounts, Answer, Labels
 from tallyhall._base import BaseClient, unbilled_noted_on
 from tallyhall._batching.entry import Attempt
 from tallyhall._call import Call
@@ -51,13 +51,14 @@ class Client(BaseClient[Answer]):
         ttl: float = 60,
         key: str | None = None,
         owner: str | None = None,
+        labels: Labels | None = None,
         include_usage: bool = False,
     ) -> Iterator[Reservation]:
         """Holds budget for a block. Raises `Refused` unless the hold is open, or is not settled.
 
         Of several blocks with one `key`, only one runs. To resume a hold, give its `owner`.
         """
-        options = {"ttl": ttl, "key": key, "include_usage": include_usage}
+        options = {"ttl": ttl, "key": key, "labels": labels, "include_usage": include_usage}
         scope = self._new_scope(self._blocking_sender().add, workspace, amounts, owner, **options)
         hold = Reservation(self, scope)
         try:
@@ -82,11 +83,18 @@ class Client(BaseClient[Answer]):
         ttl: float = 60,
         key: str | None = None,
         owner: str | None = None,
+        labels: Labels | None = None,
         include_usage: bool = False,
     ) -> Iterator[Reservation]:
         """A `reservation` that counts from zero: it bills only what `use` adds up."""
         with self.reservation(
-            workspace, amounts, ttl=ttl, key=key, owner=owner, include_usage=include_usage
+            workspace,
+            amounts,
+            ttl=ttl,
+            key=key,
+            owner=owner,
+            labels=labels,
+            include_usage=include_usage,
         ) as hold:
             hold._count_from_zero()
             yield hold

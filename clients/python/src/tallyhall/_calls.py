@@ -6,7 +6,7 @@ from collections.abc import Mapping
 from datetime import UTC, datetime
 from typing import Any, Generic, Literal, TypeVar
 
-from tallyhall._answers import Amounts, Period
+from tallyhall._answers import Amounts, Labels, Period
 from tallyhall._call import Call
 
 Result = TypeVar("Result")
@@ -24,6 +24,7 @@ class Calls(ABC, Generic[Result]):
         amounts: Amounts,
         *,
         key: str | None = None,
+        labels: Labels | None = None,
         finish_only: bool = False,
         include_usage: bool = False,
         first_sent_at: datetime | None = None,
@@ -32,6 +33,7 @@ class Calls(ABC, Generic[Result]):
         fields = {
             "key": _key_or_new(key),
             "amounts": _copy_amounts(amounts),
+            "labels": _copy_labels(labels),
             "finish_only": finish_only,
         }
         return self._decide("charge", workspace, fields, include_usage, first_sent_at)
@@ -44,6 +46,7 @@ class Calls(ABC, Generic[Result]):
         ttl: float = 60,
         key: str | None = None,
         owner: str | None = None,
+        labels: Labels | None = None,
         finish_only: bool = False,
         include_usage: bool = False,
         first_sent_at: datetime | None = None,
@@ -55,9 +58,11 @@ class Calls(ABC, Generic[Result]):
         fields = {
             "key": _key_or_new(key),
             "amounts": _copy_amounts(amounts),
+            "labels": _copy_labels(labels),
             "finish_only": finish_only,
+            "ttl_ms": _milliseconds(ttl),
+            "owner": owner,
         }
-        fields |= {"ttl_ms": _milliseconds(ttl), "owner": owner}
         return self._decide("reserve", workspace, fields, include_usage, first_sent_at)
 
     def commit(
@@ -104,11 +109,16 @@ class Calls(ABC, Generic[Result]):
         amounts: Amounts,
         *,
         key: str | None = None,
+        labels: Labels | None = None,
         include_usage: bool = False,
         first_sent_at: datetime | None = None,
     ) -> Result:
         """Bills work that is already done, once for the key. What does not fit is `overage`."""
-        fields = {"key": _key_or_new(key), "amounts": _copy_amounts(amounts)}
+        fields = {
+            "key": _key_or_new(key),
+            "amounts": _copy_amounts(amounts),
+            "labels": _copy_labels(labels),
+        }
         return self._decide("record", workspace, fields, include_usage, first_sent_at)
 
     def release(self, workspace: str, key: str, *, include_usage: bool = False) -> Result:
@@ -264,6 +274,14 @@ def _copy_amounts(amounts: Amounts) -> dict[str, int]:
     if not isinstance(amounts, Mapping) or not all(isinstance(meter, str) for meter in amounts):
         raise TypeError(f"amounts must map the names of meters to whole numbers, not {amounts!r}")
     return dict(amounts)
+
+
+def _copy_labels(labels: Labels | None) -> dict[str, str] | None:
+    if labels is None:
+        return None
+    if not isinstance(labels, Mapping) or not all(isinstance(name, str) for name in labels):
+        raise TypeError(f"labels must map names to text, not {labels!r}")
+    return dict(labels)
 
 
 def _milliseconds(ttl: float) -> int:

@@ -17,7 +17,7 @@ from tallyhall._call import Call
 from tallyhall._calls import BUILD
 from tallyhall._resending import Resender, Steps
 from tallyhall._runner import Send, background
-from tallyhall._scope_log import ScopeLog
+from tallyhall._scope_log import DETAILS, ScopeLog
 from tallyhall._tally import Tally, record_key
 
 # Work that has counted and then falls silent for this long, or a time to live, is abandoned.
@@ -41,7 +41,8 @@ class Scope:
         """`send` serves the steps that run in the background. With an owner, it `is_resumable`."""
         self.resender, self.send, self.pid = resender, send, os.getpid()
         self.workspace, self.key = reserve.body["workspace"], reserve.body["key"]
-        self.log = ScopeLog(self.workspace, self.key, reserve.body["amounts"])
+        details = {name: reserve.body[name] for name in DETAILS if name in reserve.body}
+        self.log = ScopeLog(self.workspace, self.key, reserve.body["amounts"], details)
         self.tally = Tally(self.log)
         # Reentrant, since the garbage collector can end a generator's scope on any thread.
         self.lock = threading.RLock()
@@ -205,7 +206,9 @@ class Scope:
             return BUILD.release(self.workspace, self.key, **options)
         options["first_sent_at"] = datetime.fromisoformat(str(bill.first_sent_at))
         if bill.call == "record":
-            return BUILD.record(self.workspace, bill.amounts, key=bill.key, **options)
+            return BUILD.record(
+                self.workspace, bill.amounts, key=bill.key, **options, **self.log.details
+            )
         return BUILD.report(self.workspace, self.key, bill.amounts, final=True, **options)
 
     def _record_instead(self, totals: Amounts, answer: Answer) -> Bill | None:

@@ -7,6 +7,8 @@ from typing import Any
 from tallyhall._answers import UNDECIDED, Amounts, Answer, Bill
 
 _MAX_LINES = 1_000
+# The fields of its reserve that a scope's bills, records and lines repeat.
+DETAILS = ("labels",)
 
 
 def billed_by(answer: Answer) -> Amounts:
@@ -16,8 +18,11 @@ def billed_by(answer: Answer) -> Amounts:
 class ScopeLog:
     """One line for each key and time of billing. The scope's lock guards it."""
 
-    def __init__(self, workspace: str, key: str, reserved: Amounts) -> None:
+    def __init__(
+        self, workspace: str, key: str, reserved: Amounts, details: dict[str, Any]
+    ) -> None:
         self.workspace, self.key, self.reserved = workspace, key, reserved
+        self.details = details
         self.admitted_at: datetime | None = None
         self.expires_at: datetime | None = None
         self.lines: dict[object, dict[str, Any]] = {}
@@ -54,4 +59,4 @@ class ScopeLog:
         self, op: str, key: str | None, amounts: Amounts, at: datetime | None = None
     ) -> dict[str, Any]:
         call = {"workspace": self.workspace, "key": key, "op": op, "amounts": amounts}
-        return call | {"decided_at": at or self.admitted_at}
+        return call | self.details | {"decided_at": at or self.admitted_at}

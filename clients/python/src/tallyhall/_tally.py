@@ -46,8 +46,15 @@ class Tally:
             self._first_sent_at = at.isoformat()
         if self.next_record_key and self.covered:
             rest = _beyond(totals, self.covered)
-            return Bill("record", log.workspace, self.next_record_key, rest, self._first_sent_at)
-        return Bill("report", log.workspace, log.key, totals, self._first_sent_at)
+            return Bill(
+                "record",
+                log.workspace,
+                self.next_record_key,
+                rest,
+                self._first_sent_at,
+                **log.details,
+            )
+        return Bill("report", log.workspace, log.key, totals, self._first_sent_at, **log.details)
 
     def conclude(self, totals: Amounts, answer: Answer) -> Bill | None:
         """Gives the bill for whatever was not billed."""

@@ -68,7 +68,7 @@ final class ScopeLog {
   }
 
   synchronized List<String> lines() {
-    return lines.stream().map(ScopeLog::json).toList();
+    return lines.stream().map(this::json).toList();
   }
 
   /** A key has one line that is unanswered, and one for each time at which work was billed. */
@@ -84,7 +84,7 @@ final class ScopeLog {
     lines.add(line);
   }
 
-  private static String json(Line line) {
+  private String json(Line line) {
     return "{\"workspace\":%s,\"key\":%s,\"op\":%s,\"amounts\":%s,\"decided_at\":\"%s\"%s}"
         .formatted(
             json(line.call.workspace()),
@@ -92,7 +92,16 @@ final class ScopeLog {
             json(line.call.op().name().toLowerCase(Locale.ROOT)),
             json(line.amounts),
             Instant.ofEpochMilli(line.timeMs),
-            line.outcome);
+            line.outcome + details());
+  }
+
+  /** The fields of the reserve that every line repeats. */
+  private String details() {
+    return reserve.labels().isEmpty()
+        ? ""
+        : reserve.labels().toMap().entrySet().stream()
+            .map(each -> json(each.getKey()) + ":" + json(each.getValue()))
+            .collect(joining(",", ",\"labels\":{", "}"));
   }
 
   private static String json(Amounts amounts) {

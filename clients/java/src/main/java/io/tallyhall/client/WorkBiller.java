@@ -117,11 +117,17 @@ final class WorkBiller {
   private Decide nextBill() {
     Amounts totals = tally.totals();
     if (nextRecordKey != null) {
-      return Decide.record(reserve.workspace(), nextRecordKey, totals.beyond(taken));
+      return recordOf(nextRecordKey, totals.beyond(taken));
     }
     return tally.failedWithoutWork() && taken.isEmpty()
         ? Decide.release(reserve.workspace(), reserve.key())
         : Decide.finalReport(reserve.workspace(), reserve.key(), totals);
+  }
+
+  private Decide recordOf(String key, Amounts work) {
+    return Decide.record(reserve.workspace(), key, work)
+        .by(reserve.party())
+        .labelled(reserve.labels());
   }
 
   private Decide take() {
@@ -141,7 +147,7 @@ final class WorkBiller {
   /** A restore may bring a missing hold back with its totals, so that record is not resent. */
   private synchronized CompletableFuture<Decision> record(Decide report, Decision refusal) {
     nextRecordKey = TallyhallClient.newKey();
-    Decide record = Decide.record(report.workspace(), RecordKey.of(report.key()), report.amounts());
+    Decide record = recordOf(RecordKey.of(report.key()), report.amounts());
     return send(log.sentInstead(record.firstSentAt(firstSentAtMs)), !refusal.holdIsMissing());
   }
 
@@ -177,7 +183,7 @@ final class WorkBiller {
       client.scopes.giveUp(bill, decision.answer());
     } else if (!bill.amounts().beyond(done.billed()).isZero()) {
       Amounts rest = bill.amounts().beyond(done.billed());
-      Decide record = Decide.record(bill.workspace(), TallyhallClient.newKey(), rest);
+      Decide record = recordOf(TallyhallClient.newKey(), rest);
       client.scopes.giveUp(records() ? record.firstSentAt(firstSentAtMs) : bill, "no_limit");
     }
     if (decision.isUndecided() && client.scopes.billsEachUse) {
