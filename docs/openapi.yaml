@@ -16,6 +16,7 @@ security: [{ bearer: [] }, {}]
 tags:
   - name: decisions
   - name: limits
+  - name: line items
   - name: admin
   - name: backup
     description: What `tallyhall backup` and `restore` ask of one particular node, with the admin scope. Use the commands.
@@ -468,6 +469,37 @@ paths:
         "200":
           description: OK
           content: { application/json: { schema: { $ref: "#/components/schemas/Allotments" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/feed:
+    get:
+      operationId: readFeed
+      tags: [line items]
+      summary: Read the next line items. Following the cursor gives each exactly once
+      parameters:
+        - $ref: "#/components/parameters/cursor"
+        - { name: workspace, in: query, description: Only this workspace's rows., schema: { $ref: "#/components/schemas/Text" } }
+        - { name: part, in: query, description: "One of several parts, such as `3/16`.", schema: { type: string, pattern: "^[0-9]+/[0-9]+$" } }
+        - { name: page_size, in: query, schema: { type: integer, minimum: 1, maximum: 10000, default: 5000 } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/FeedPage" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/workspaces/{workspace}/usage/history:
+    get:
+      operationId: readHistory
+      tags: [line items]
+      summary: Read itemised usage for the last 48 hours or 40 UTC days
+      parameters:
+        - $ref: "#/components/parameters/workspace"
+        - { name: by, in: query, required: true, schema: { enum: [hour, day] } }
+        - { name: group, in: query, description: "The labels to tell apart, separated by commas.", schema: { type: string } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/History" } } }
         4XX: { $ref: "#/components/responses/Refused" }
         5XX: { $ref: "#/components/responses/Undecided" }
   /v1/admin/status:
@@ -1029,6 +1061,12 @@ components:
       maxProperties: 64
       propertyNames: { $ref: "#/components/schemas/Name" }
       additionalProperties: { $ref: "#/components/schemas/Amount" }
+    Labels:
+      type: object
+      description: Values of up to 64 bytes, by name. A workspace that does not itemise ignores them.
+      maxProperties: 4
+      propertyNames: { $ref: "#/components/schemas/Name" }
+      additionalProperties: { type: string, maxLength: 64 }
     Instant: { type: string, format: date-time }
     End: { type: [string, "null"], format: date-time, description: Null for a lifetime limit. }
     Cursor: { type: [string, "null"], description: Null on the last page. }
@@ -1058,6 +1096,7 @@ components:
         key: { $ref: "#/components/schemas/Text" }
         amounts: { $ref: "#/components/schemas/SomeAmounts" }
         finish_only: { type: boolean, description: "Never charge: give the decision, or void the key." }
+        labels: { $ref: "#/components/schemas/Labels" }
         include_usage: { type: boolean }
         first_sent_at: { $ref: "#/components/schemas/Instant" }
     Reserve:
@@ -1074,6 +1113,7 @@ components:
         ttl_ms: { $ref: "#/components/schemas/Ttl" }
         owner: { $ref: "#/components/schemas/Owner" }
         finish_only: { type: boolean, description: "Never charge: give the decision, or void the key." }
+        labels: { $ref: "#/components/schemas/Labels" }
         include_usage: { type: boolean }
         first_sent_at: { $ref: "#/components/schemas/Instant" }
     Commit:
@@ -1098,6 +1138,7 @@ components:
         member: { $ref: "#/components/schemas/Member" }
         key: { $ref: "#/components/schemas/Text" }
         amounts: { $ref: "#/components/schemas/SomeAmounts" }
+        labels: { $ref: "#/components/schemas/Labels" }
         include_usage: { type: boolean }
         first_sent_at: { $ref: "#/components/schemas/Instant" }
     Report:
@@ -1160,6 +1201,7 @@ components:
         hold: { $ref: "#/components/schemas/SomeAmounts" }
         owner: { $ref: "#/components/schemas/Owner" }
         finish_only: { type: boolean }
+        labels: { $ref: "#/components/schemas/Labels" }
         include_usage: { type: boolean }
         first_sent_at: { $ref: "#/components/schemas/Instant" }
     Batch:
@@ -1569,6 +1611,45 @@ components:
         status: { enum: [ok] }
         holds: { type: array, items: { $ref: "#/components/schemas/Hold" } }
         next_cursor: { $ref: "#/components/schemas/Cursor" }
+    FeedRow:
+      type: object
+      additionalProperties: false
+      required: [id, type, workspace, key, amounts, decided_at]
+      properties:
+        id: { type: string }
+        type: { enum: [billed, refunded] }
+        workspace: { $ref: "#/components/schemas/Text" }
+        key: { $ref: "#/components/schemas/Text" }
+        amounts: { $ref: "#/components/schemas/Amounts" }
+        decided_at: { $ref: "#/components/schemas/Instant" }
+        subject: { $ref: "#/components/schemas/Text" }
+        member: { $ref: "#/components/schemas/Text" }
+        labels: { $ref: "#/components/schemas/Labels" }
+    FeedPage:
+      type: object
+      additionalProperties: false
+      required: [status, rows, next_cursor, complete_through, has_more]
+      properties:
+        status: { enum: [ok] }
+        rows: { type: array, items: { $ref: "#/components/schemas/FeedRow" } }
+        next_cursor: { type: string }
+        complete_through: { $ref: "#/components/schemas/Instant", description: Every row that was made before this has been given. }
+        has_more: { type: boolean, description: "If false, wait a moment before asking again." }
+    HistoryRow:
+      type: object
+      additionalProperties: false
+      required: [start, labels, amounts]
+      properties:
+        start: { $ref: "#/components/schemas/Instant" }
+        labels: { $ref: "#/components/schemas/Labels" }
+        amounts: { type: object, additionalProperties: { $ref: "#/components/schemas/Amount" } }
+    History:
+      type: object
+      additionalProperties: false
+      required: [status, history]
+      properties:
+        status: { enum: [ok] }
+        history: { type: array, items: { $ref: "#/components/schemas/HistoryRow" } }
     Allotment:
       type: object
       additionalProperties: false

@@ -64,6 +64,7 @@ def test_every_operation_answers_as_described(cluster: Cluster, workspace: str) 
     visit_limits(tour)
     visit_decisions(tour)
     visit_subjects(tour)
+    visit_line_items(tour)
     visit_admin(tour)
     visit_backup(tour)
     assert cluster.http.get("/metrics").headers["content-type"].startswith("text/plain")
@@ -133,6 +134,12 @@ def visit_subjects(tour: Tour) -> None:
         tour.call("listSubjects", "ok", page_size=1)
         tour.call(f"delete{level}Limit", "ok")
         tour.call("deleteLimit", "ok")
+
+
+def visit_line_items(tour: Tour) -> None:
+    tour.call("readFeed", "ok", workspace=tour.workspace, part="1/1", page_size=10)
+    tour.call("readFeed", "invalid", cursor="none")
+    tour.call("readHistory", "ok", by="day", group="model")
 
 
 def visit_admin(tour: Tour) -> None:

@@ -157,7 +157,8 @@ class Bill:
     labels: Labels | None = None
 
     def __repr__(self) -> str:
-        return f"Bill({', '.join(f'{k}={v!r}' for k, v in vars(self).items() if v is not None)})"
+        shown = {k: v for k, v in vars(self).items() if v is not None or k == "first_sent_at"}
+        return f"Bill({', '.join(f'{k}={v!r}' for k, v in shown.items())})"
 
 
 class Unbilled(Exception):
