@@ -38,7 +38,7 @@ final class AdoptCommand implements Callable<Integer> {
       throw new IOException(data + " is not a folder");
     }
     try (FolderDisk disk = new FolderDisk(data)) {
-      Adoption done = Adoption.of(disk, name);
+      Adoption done = Adoption.of(disk.lanes(), name);
       requireNonNull(spec)
           .commandLine()
           .getOut()

@@ -1,5 +1,6 @@
 package io.tallyhall.cli;
 
+import io.tallyhall.cluster.net.LaneAddress;
 import io.tallyhall.node.NodeSettings;
 import io.tallyhall.server.MachineShare;
 import io.tallyhall.server.Server;
@@ -172,6 +173,14 @@ final class NodeCommand implements Callable<Integer> {
   int nodesOnMachine = Integer.getInteger(NODES_OF_DEV, 1);
 
   @Option(
+      names = "--lanes",
+      hidden = true,
+      paramLabel = "N",
+      description =
+          "Decision threads, each with its own log and records (one for every 3 cores). A folder keeps those that it has.")
+  @Nullable Integer lanes;
+
+  @Option(
       names = "--io-threads",
       paramLabel = "N",
       description = "Threads for clients' connections (half of the cores).")
@@ -228,6 +237,8 @@ final class NodeCommand implements Callable<Integer> {
     Options.checkRange("--warm-up-seconds", warmUpSeconds, 0, 60);
     Options.checkRange(NODES_ON_MACHINE, nodesOnMachine, 1, 10_000);
     MachineShare share = MachineShare.ofThisProcess(nodesOnMachine);
+    int laneCount = Objects.requireNonNullElse(lanes, 1);
+    Options.checkRange("--lanes", laneCount, 1, LaneAddress.MOST_LANES);
     int threads = Objects.requireNonNullElse(ioThreads, share.ioThreads());
     Options.checkRange("--io-threads", threads, 1, MachineShare.MOST_IO_THREADS);
     Options.checkRange("--turn-micros", Objects.requireNonNullElse(turnMicros, 0), 0, 10_000);
@@ -269,6 +280,7 @@ final class NodeCommand implements Callable<Integer> {
         credentials,
         Duration.ofSeconds(warmUpSeconds),
         (long) indexMemoryMb << 20,
+        laneCount,
         threads,
         Objects.requireNonNullElse(turnMicros, Beat.AUTOMATIC),
         maxConnections);

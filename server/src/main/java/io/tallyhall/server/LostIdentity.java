@@ -4,9 +4,13 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.tallyhall.cluster.directory.SpareFolderCheck;
 import io.tallyhall.cluster.membership.IdentityLostException;
+import io.tallyhall.cluster.membership.LaneRoster;
 import io.tallyhall.cluster.net.Member;
+import io.tallyhall.platform.Clock;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Timers;
+import io.tallyhall.platform.inmemory.HeapDisk;
+import io.tallyhall.platform.inmemory.ManualWorkers;
 import io.tallyhall.server.net.CallerMemory;
 import io.tallyhall.server.net.ConnectionRoom;
 import io.tallyhall.server.net.PeerNetwork;
@@ -15,8 +19,9 @@ import io.tallyhall.server.runtime.FolderDisk;
 import io.tallyhall.server.security.Credentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -46,15 +51,20 @@ final class LostIdentity {
   private final SpareFolderCheck check;
 
   private LostIdentity(
-      Member self, List<String> seeds, Environment world, @Nullable SslContext dialling) {
+      Member self, List<String> seeds, Clock clock, @Nullable SslContext dialling) {
     this.self = self;
     this.seeds = seeds;
-    timers = new Timers(world.clock());
+    timers = new Timers(clock);
     network = new PeerNetwork(loop, loop, self.peer(), dialling, _ -> {}, this::receive, _ -> {});
     check =
         new SpareFolderCheck(
             new Environment(
-                world.clock(), timers, world.random(), network, world.disk(), world.workers()),
+                clock,
+                timers,
+                new SplittableRandom(new SecureRandom().nextLong()),
+                network,
+                new HeapDisk(),
+                new ManualWorkers()),
             self);
   }
 
@@ -62,7 +72,7 @@ final class LostIdentity {
   static void setDataAside(
       IdentityLostException loss,
       ServerSettings settings,
-      Environment world,
+      Clock clock,
       FolderDisk disk,
       InetSocketAddress peerPort,
       @Nullable Credentials credentials)
@@ -78,20 +88,26 @@ final class LostIdentity {
         "node-1 and node-2 are damaged or missing. Asking {}, and any member that calls, whether every range decides without this node",
         seeds);
     var asker =
-        new LostIdentity(self, seeds, world, credentials == null ? null : credentials.toNodes());
-    if (!asker.isSpare(peerPort, credentials == null ? null : credentials.forPeers(), world)) {
+        new LostIdentity(self, seeds, clock, credentials == null ? null : credentials.toNodes());
+    if (!asker.isSpare(peerPort, credentials == null ? null : credentials.forPeers(), clock)) {
       throw new IOException(
           "no member has said in %d s that every range decides without this folder: %s"
               .formatted(PATIENCE_SECONDS, loss.getMessage()));
     }
-    Path aside = disk.setAside(loss.dataFiles(), "set-aside-" + world.clock().wallMillis());
-    log.warn("Joining as a new node. Its former files are kept in {}", aside);
+    String name = "set-aside-" + clock.wallMillis();
+    // The first lane's go first. After a crash, the others then still count as lost.
+    for (int lane = 0; lane < disk.lanes().count(); lane++) {
+      FolderDisk folder = disk.ofLane(lane);
+      log.warn(
+          "Joining as a new node. Its former files are kept in {}",
+          folder.setAside(LaneRoster.dataFiles(folder), name));
+    }
   }
 
-  private boolean isSpare(InetSocketAddress port, @Nullable SslContext tls, Environment world)
+  private boolean isSpare(InetSocketAddress port, @Nullable SslContext tls, Clock clock)
       throws IOException {
-    var memory = new CallerMemory(MAX_BYTES, world.clock()::nanos);
-    var room = ConnectionRoom.ofThisProcess(MAX_BYTES, world.clock()::nanos);
+    var memory = new CallerMemory(MAX_BYTES, clock::nanos);
+    var room = ConnectionRoom.ofThisProcess(MAX_BYTES, clock::nanos);
     var spare = new CompletableFuture<Boolean>();
     try {
       sockets.listen(

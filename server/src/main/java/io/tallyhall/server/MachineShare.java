@@ -1,5 +1,7 @@
 package io.tallyhall.server;
 
+import io.tallyhall.cluster.net.LaneAddress;
+
 /** The cores of a machine that runs that many nodes, and the heap of one of them. */
 public record MachineShare(int cores, int nodes, long heapBytes) {
   public static final int MOST_IO_THREADS = 256;
@@ -7,9 +9,19 @@ public record MachineShare(int cores, int nodes, long heapBytes) {
   /** Each has its own part of the heap for requests, which must still hold a large batch. */
   private static final long HEAP_BYTES_PER_IO_THREAD = 64 << 20;
 
+  /** Its decision thread, and its part of the I/O, the files and the collector. */
+  private static final int CORES_PER_LANE = 3;
+
+  private static final long HEAP_BYTES_PER_LANE = 512 << 20;
+
   public static MachineShare ofThisProcess(int nodes) {
     Runtime runtime = Runtime.getRuntime();
     return new MachineShare(runtime.availableProcessors(), nodes, runtime.maxMemory());
+  }
+
+  public int lanes() {
+    long wanted = Math.min(cores / nodes / CORES_PER_LANE, heapBytes / HEAP_BYTES_PER_LANE);
+    return Math.clamp(wanted, 1, LaneAddress.MOST_LANES);
   }
 
   /** Callers favour some nodes, so one that has neighbours may fill its whole share. */

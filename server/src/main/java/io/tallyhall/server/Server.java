@@ -6,14 +6,14 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.tallyhall.cluster.membership.IdentityLostException;
+import io.tallyhall.cluster.membership.LaneRoster;
 import io.tallyhall.cluster.net.RecordJson;
-import io.tallyhall.node.Node;
+import io.tallyhall.node.Lanes;
 import io.tallyhall.node.NodeSettings;
 import io.tallyhall.node.Tuning;
 import io.tallyhall.node.admission.ConcurrencyLimiter;
 import io.tallyhall.platform.BootNote;
 import io.tallyhall.platform.Environment;
-import io.tallyhall.platform.Network;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.server.binary.BinaryConnection;
 import io.tallyhall.server.binary.BinaryConnections;
@@ -28,7 +28,6 @@ import io.tallyhall.server.net.ConnectionLimit;
 import io.tallyhall.server.net.ConnectionRoom;
 import io.tallyhall.server.net.IoThread;
 import io.tallyhall.server.net.MachineWatch;
-import io.tallyhall.server.net.PeerNetwork;
 import io.tallyhall.server.net.Sockets;
 import io.tallyhall.server.runtime.BootNoteFolder;
 import io.tallyhall.server.runtime.DecisionBridge;
@@ -38,6 +37,7 @@ import io.tallyhall.server.runtime.HugePages;
 import io.tallyhall.server.runtime.JdkZones;
 import io.tallyhall.server.runtime.Meanwhile;
 import io.tallyhall.server.runtime.RequestRoom;
+import io.tallyhall.server.runtime.RunningLane;
 import io.tallyhall.server.runtime.RunningNode;
 import io.tallyhall.server.runtime.SystemClock;
 import io.tallyhall.server.runtime.WarmUp;
@@ -54,6 +54,7 @@ import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -106,8 +108,7 @@ public final class Server {
   private final BootNote.Shelf bootNotes;
   private final Metrics metrics;
   private final Sockets clientSockets;
-  private final Sockets peerSockets;
-  private final PeerNetwork peers;
+  private final LaneNetworks peers;
   private final RunningNode node;
   private final HttpApi http;
 
@@ -139,17 +140,25 @@ public final class Server {
     metrics = new Metrics(disk, settings.indexMemoryBytes());
     Beat beat = new Beat(settings.turnMicros(), Runtime.getRuntime().availableProcessors());
     MachineWatch.start(bulk, beat::machineUsed);
-    DecisionThread thread = new DecisionThread(clock, beat);
     clientSockets = Sockets.onBeat("io", settings.ioThreads(), beat, clock);
-    // Not on the I/O threads, so that replication never waits behind clients.
-    peerSockets = clientSockets.servedBy(thread.sockets());
-    Meanwhile<PeerNetwork> network =
-        Meanwhile.begin("open-peers", () -> openNetwork(thread, tls.await().orElse(null)));
-    node = openNode(thread, (to, lane, frame) -> network.await().send(to, lane, frame), tls);
+    List<DecisionThread> threads =
+        IntStream.range(0, countLanes(tls))
+            .mapToObj(lane -> new DecisionThread(clock, lane == 0 ? beat : beat.ofAnotherLane()))
+            .toList();
+    peers =
+        new LaneNetworks(
+            settings.node().peer(),
+            threads,
+            bulk,
+            () -> tls.await().map(Credentials::toNodes).orElse(null),
+            paths,
+            this::lane);
+    metrics.gauge("peer_unsent_bytes", "Frames that wait for peers", peers::unsentBytes);
+    node = openNode(threads);
     credentials = tls.await().orElse(null);
     certificate = credentials == null ? null : watch(credentials.validity());
     tokens = new Tokens(credentials, clock::monotonicMillis);
-    peers = network.await();
+
     if (isNew) {
       warmUp.awaitTurnToServe();
     } else {
@@ -189,55 +198,61 @@ public final class Server {
         validity, InstantSource.system(), (level, message) -> log.atLevel(level).log(message));
   }
 
-  private PeerNetwork openNetwork(DecisionThread thread, @Nullable Credentials tls) {
-    PeerNetwork network =
-        new PeerNetwork(
-            thread.sockets(),
-            bulk,
-            settings.node().peer(),
-            tls == null ? null : tls.toNodes(),
-            paths::opened,
-            paths.fromPeers(frame -> node.receive(frame)),
-            paths.fromPeers(loss -> node.connectionLost(loss)));
-    metrics.gauge("peer_unsent_bytes", "Frames that wait for peers", network::unsentBytes);
-    return network;
+  private RunningLane lane(int number) {
+    return node.lanes().get(number);
   }
 
-  private RunningNode openNode(
-      DecisionThread thread, Network network, Meanwhile<Optional<Credentials>> tls)
-      throws IOException {
-    Environment environment =
-        new Environment(
-            clock,
-            new Timers(clock),
-            new SplittableRandom(new SecureRandom().nextLong()),
-            paths.toPeers(network, thread.sockets()),
-            disk,
-            paths.workers(
-                new WorkerThreads(
-                    thread,
-                    thread::logLane,
-                    nanos -> {
-                      thread.syncEnded(nanos);
-                      metrics.timeLogWrite(nanos);
-                    })),
-            new HugePages(),
-            new JdkZones(),
-            bootNotes);
-    long heapBytes = Runtime.getRuntime().maxMemory();
-    Tuning tuning = Tuning.DEFAULTS.within(heapBytes, settings.indexMemoryBytes());
-    Node logic;
+  private int countLanes(Meanwhile<Optional<Credentials>> tls) throws IOException {
     try {
-      logic = Node.open(settings.node(), environment, tuning);
+      return LaneRoster.count(disk.lanes(), settings.node().name(), settings.lanes());
     } catch (IdentityLostException loss) {
       InetSocketAddress peerPort = bindAddress(settings, settings.node().peer());
-      LostIdentity.setDataAside(
-          loss, settings, environment, disk, peerPort, tls.await().orElse(null));
-      logic = Node.open(settings.node(), environment, tuning);
+      LostIdentity.setDataAside(loss, settings, clock, disk, peerPort, tls.await().orElse(null));
+      return LaneRoster.count(disk.lanes(), settings.node().name(), settings.lanes());
     }
-    logic.limitState(
+  }
+
+  private RunningNode openNode(List<DecisionThread> threads) throws IOException {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    Tuning tuning =
+        Tuning.DEFAULTS
+            .within(heapBytes / threads.size(), settings.indexMemoryBytes())
+            .sharingADisk(threads.size());
+    List<Lanes.Seat> seats = new ArrayList<>();
+    for (DecisionThread thread : threads) {
+      seats.add(new Lanes.Seat(environment(seats.size(), thread), tuning, thread));
+    }
+    var logic =
+        new Lanes(
+            settings.node(),
+            seats,
+            jobs ->
+                jobs.stream().map(job -> Meanwhile.begin("open-lane", job)).toList().stream()
+                    .map(Meanwhile::await)
+                    .toList());
+    logic.shareMemory(
         Math.max(LEAST_STATE_BYTES, (heapBytes - BASE_HEAP_BYTES) / HEAP_BYTES_PER_STATE_BYTE));
-    return new RunningNode(logic, thread);
+    return new RunningNode(logic, threads);
+  }
+
+  private Environment environment(int lane, DecisionThread thread) throws IOException {
+    return new Environment(
+        clock,
+        new Timers(clock),
+        new SplittableRandom(new SecureRandom().nextLong()),
+        peers.of(lane),
+        disk.ofLane(lane),
+        paths.workers(
+            new WorkerThreads(
+                thread,
+                thread::logLane,
+                nanos -> {
+                  thread.syncEnded(nanos);
+                  metrics.timeLogWrite(nanos);
+                })),
+        new HugePages(),
+        new JdkZones(),
+        bootNotes);
   }
 
   private void listen() throws IOException {
@@ -265,7 +280,6 @@ public final class Server {
     CallerMemory memory = callerMemory();
     ConnectionRoom room = connectionRoom();
     listen(
-        peerSockets,
         "peer",
         self.peer(),
         room.newPort(MAX_PEER_CONNECTIONS, tls(Credentials::forPeers)),
@@ -277,11 +291,11 @@ public final class Server {
           }
         });
     listen(
-        clientSockets,
         "binary",
         self.binary(),
         room.newPort(settings.maxConnections(), tls(Credentials::forBinary)),
         (channel, admitted) -> {
+          paths.opened(channel);
           var connection =
               new BinaryConnection(
                   channel,
@@ -296,11 +310,11 @@ public final class Server {
           requireNonNull(binary.get(channel.eventLoop())).add(channel, connection);
         });
     listen(
-        clientSockets,
         "http",
         self.http(),
         room.newPort(settings.maxConnections(), tls(Credentials::forHttp)),
         (channel, admitted) -> {
+          paths.opened(channel);
           http.serve(
               channel,
               memory.open(channel, tls(Credentials::forHttp)),
@@ -345,20 +359,16 @@ public final class Server {
   }
 
   private void listen(
-      Sockets sockets,
       String port,
       String advertised,
       ConnectionLimit connections,
       BiConsumer<Channel, Boolean> serve)
       throws IOException {
     metrics.gauge(port + "_connections", "Open connections to this port", connections::open);
-    sockets.listen(
+    clientSockets.listen(
         bindAddress(settings, advertised),
         connections,
-        channel -> {
-          paths.opened(channel);
-          serve.accept(channel, ConnectionLimit.isAdmitted(channel));
-        });
+        channel -> serve.accept(channel, ConnectionLimit.isAdmitted(channel)));
   }
 
   private ConnectionRoom connectionRoom() throws IOException {

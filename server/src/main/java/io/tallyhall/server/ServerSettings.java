@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param bootNotes a folder on a tmpfs, or null for the usual one
  * @param bindHost where to listen, or null for the host of each advertised address
  * @param credentials a {@code node} folder made by {@link CertificateAuthority}, or null for none
+ * @param lanes unless the data folder has more, or is that of a single cluster
  * @param maxConnections on each of the HTTP and binary ports
  */
 public record ServerSettings(
@@ -21,6 +22,7 @@ public record ServerSettings(
     @Nullable Path credentials,
     Duration warmUp,
     long indexMemoryBytes,
+    int lanes,
     int ioThreads,
     int turnMicros,
     int maxConnections) {}

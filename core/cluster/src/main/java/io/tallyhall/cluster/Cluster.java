@@ -28,6 +28,7 @@ import io.tallyhall.cluster.messaging.RouteFinder;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.PeerTransport;
 import io.tallyhall.cluster.net.Retry;
+import io.tallyhall.cluster.placement.LanePairer;
 import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Network;
@@ -62,16 +63,32 @@ public final class Cluster implements ReplicaListener {
   private volatile long restoredAtMs;
   private volatile boolean foundedForRestore;
 
-  /** Blocks to read or make the node's identity. */
+  /** For a node of one lane. */
   public Cluster(ClusterSettings settings, Environment environment) throws IOException {
+    this(settings, environment, NodeMembership.of(1, environment.disk()));
+  }
+
+  /** Blocks to read or make the lane's identity. */
+  public Cluster(ClusterSettings settings, Environment environment, NodeMembership node)
+      throws IOException {
     this.settings = settings;
     this.file = NodeFile.open(environment, settings.profile());
+    node.siblings().opened(file);
     this.base = new BaseServices(environment, file.content().self(), file.content().settings());
     restoredAtMs = RestoreMark.finishedAtMs(sharedSettings().values());
     base.settings.watch(changed -> restoredAtMs = RestoreMark.finishedAtMs(changed.values()));
     List<String> seeds = settings.bootstrap().seeds();
     this.identity =
-        new Identity(environment, base.book, base.transport, base.rpc, base.replicas, file, seeds);
+        new Identity(
+            environment,
+            base.book,
+            base.transport,
+            base.rpc,
+            base.replicas,
+            file,
+            node.siblings().folder(),
+            node.claims(),
+            seeds);
     this.onlyVoters =
         new OnlyVoters(base.book, base.rpc, base.replicas, base.routes, file, identity::isMember);
     base.transport.confirmOnlyVotersBy(onlyVoters::confirms);
@@ -83,7 +100,9 @@ public final class Cluster implements ReplicaListener {
             changed -> routeListener.accept(changed));
     this.coming = new ComingTraffic(base.book.selfId(), this::traffic);
     this.joinService =
-        new JoinService(environment, settings.bootstrap(), base.transport, base.rpc, file);
+        new JoinService(
+            environment, settings.bootstrap(), base.transport, base.rpc, file, node.siblings());
+    LanePairer.serve(base.rpc, node.siblings()::members);
     this.init = new InitCommand(base.timers, file, joinService, onlyVoters::mayBecomeSingle);
   }
 

@@ -233,7 +233,9 @@ final class MemberServices {
     base.routes.learn(joined.contacts());
     base.directory.useRelays(joined.relays());
     for (RangeDescriptor group : joined.founded()) {
-      host.found(group.group(), group.bounds(), group.voters(), file.isNewIdentity());
+      if (group.voters().contains(base.book.selfId())) {
+        host.found(group.group(), group.bounds(), group.voters(), file.isNewIdentity());
+      }
     }
     host.views().forEach(base.replicas::changed);
     meter.openWhile(() -> readiness.takesLoad() && !replicas.isSingle());

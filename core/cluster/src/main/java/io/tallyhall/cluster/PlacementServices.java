@@ -7,6 +7,7 @@ import io.tallyhall.cluster.placement.BalancePlanner;
 import io.tallyhall.cluster.placement.Balancer;
 import io.tallyhall.cluster.placement.FailureDetector;
 import io.tallyhall.cluster.placement.HandoffHook;
+import io.tallyhall.cluster.placement.LanePairer;
 import io.tallyhall.cluster.placement.LeadershipTransfer;
 import io.tallyhall.cluster.placement.MoveExecutor;
 import io.tallyhall.cluster.placement.MoveRequester;
@@ -78,6 +79,14 @@ final class PlacementServices {
     var splitPolicy = new SplitPolicy(site, base.settings, splitter, tolerance, settings);
     placement =
         new Placement(
-            site, relocations, handover, settings, repairer, regrouper, balancer, splitPolicy);
+            site,
+            relocations,
+            handover,
+            settings,
+            repairer,
+            regrouper,
+            new LanePairer(site, offers, moveRequester, relocations, regrouper),
+            balancer,
+            splitPolicy);
   }
 }

@@ -10,6 +10,7 @@ import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.placement.PlacementSettings;
 import io.tallyhall.storage.records.RecordStore;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * How a node is started. The same settings serve an empty data folder and a used one.
@@ -95,11 +96,14 @@ public record NodeSettings(
         0, 0, name, http, binary, peer, zone, host, ClusterFormat.NEWEST, retentionMs);
   }
 
-  ClusterSettings forCluster(PlacementSettings placement) {
+  ClusterSettings forCluster(PlacementSettings placement, int lane, int lanes) {
+    // After a move, the first lane's is the one address that the others are sure of.
+    List<String> known =
+        lane == 0 ? seeds : Stream.concat(seeds.stream(), Stream.of(peer)).toList();
     return new ClusterSettings(
-        profile(),
+        profile().inLane(lane, lanes),
         new BootstrapSettings(
-            seeds, founders, foundsUnasked, replicas, placement.rangesPerFounder()),
+            known, founders, foundsUnasked, replicas, placement.rangesPerFounder()),
         maxClockJumpMs,
         testing,
         moveIsVouchedFor,

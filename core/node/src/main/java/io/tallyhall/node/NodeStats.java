@@ -27,4 +27,23 @@ public record NodeStats(
     double fullness,
     @Nullable SlowResource slow,
     StateStats state,
-    RecordStore.Stats records) {}
+    RecordStore.Stats records) {
+
+  /** Of a whole node: its lanes' counts added up, and otherwise the worst of them. */
+  public NodeStats plus(NodeStats lane) {
+    return new NodeStats(
+        replicas + lane.replicas,
+        leaders + lane.leaders,
+        sleeping + lane.sleeping,
+        leaderless + lane.leaderless,
+        recovering + lane.recovering,
+        Math.max(peers, lane.peers),
+        clockKnown && (lane.clockKnown || lane.replicas == 0),
+        clockErrorMs,
+        Math.max(price, lane.price),
+        Math.max(fullness, lane.fullness),
+        slow == null ? lane.slow : slow,
+        state.plus(lane.state),
+        records.plus(lane.records));
+  }
+}

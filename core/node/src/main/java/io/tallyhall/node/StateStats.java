@@ -19,6 +19,25 @@ import java.util.Map;
  */
 public record StateStats(
     long usedBytes, long budgetBytes, Map<String, Long> items, Map<String, Long> refusals) {
+  private static final String SETTING = "setting";
+
+  /** A lane's budget is the node's less what the others use, and each lane has all the settings. */
+  StateStats plus(StateStats lane) {
+    Map<String, Long> allItems = sum(items, lane.items);
+    allItems.put(SETTING, items.getOrDefault(SETTING, 0L));
+    return new StateStats(
+        usedBytes + lane.usedBytes,
+        budgetBytes + lane.usedBytes,
+        allItems,
+        sum(refusals, lane.refusals));
+  }
+
+  private static Map<String, Long> sum(Map<String, Long> some, Map<String, Long> more) {
+    Map<String, Long> all = new LinkedHashMap<>(some);
+    more.forEach((kind, count) -> all.merge(kind, count, Long::sum));
+    return all;
+  }
+
   static StateStats of(ReplicaHost host, RangeService ranges, long settings) {
     Footprint sum = Footprint.NONE;
     long holds = 0;
@@ -35,7 +54,7 @@ public record StateStats(
     items.put("grant", sum.grants());
     items.put("change", sum.changes());
     items.put("hold", holds);
-    items.put("setting", settings);
+    items.put(SETTING, settings);
     Map<String, Long> refusals = new LinkedHashMap<>();
     for (Map.Entry<MemoryGuard.Growth, Long> refused : ranges.refusals().entrySet()) {
       refusals.put(refused.getKey().name().toLowerCase(Locale.ROOT), refused.getValue());

@@ -60,6 +60,18 @@ public record Tuning(
         UnaryOperator.identity());
   }
 
+  /** Each of that many lanes needs its own reserve on the one disk. */
+  public Tuning sharingADisk(int lanes) {
+    return new Tuning(
+        storage.withReserveBytes(storage.reserveBytes() * lanes),
+        replication,
+        placement,
+        wrapRanges,
+        observer,
+        expiringAtOnce,
+        wrapMessenger);
+  }
+
   /** With buffers that fit the heap, and that much memory outside it for the records' filters. */
   public Tuning within(long heapBytes, long indexMemoryBytes) {
     return new Tuning(

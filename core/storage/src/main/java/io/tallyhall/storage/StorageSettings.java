@@ -58,6 +58,17 @@ public record StorageSettings(
         Math.min(waitingLogBytes, heapBytes / 32));
   }
 
+  public StorageSettings withReserveBytes(long bytes) {
+    return new StorageSettings(
+        minSegmentBytes,
+        maxSegmentBytes,
+        tableRecords,
+        blockBytes,
+        memoryBytes,
+        bytes,
+        waitingLogBytes);
+  }
+
   public StorageSettings withMemoryBytes(long bytes) {
     return new StorageSettings(
         minSegmentBytes,

@@ -119,6 +119,7 @@ public final class Metrics {
 
   private void addNodeGauges() {
     gauge("ready", "1 if this node has caught up", () -> state().ready() ? 1 : 0);
+    gauge("lanes", "Decision threads, each with its own log", () -> state().lanes());
     gauge("replicas", "Replicas on this node", () -> state().stats().replicas());
     gauge("replicas_asleep", "Those that are idle", () -> state().stats().sleeping());
     gauge("price", "Time for the same work, over a usual machine's", () -> state().stats().price());
@@ -161,7 +162,7 @@ public final class Metrics {
         () -> state().waitingRequests());
     counter(
         "tallyhall_decision_thread_busy_seconds_total",
-        "CPU time of the decision thread",
+        "CPU time of a decision thread, on average",
         () -> state().busyNanos() / NANOS_PER_SECOND);
   }
 

@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
  * short, and lengthens as the room runs out. The I/O threads keep to the same beat, and answer as
  * soon as a turn ends. See journal/waiting.md.
  *
- * <p>It is the decision thread's, except where a method says otherwise.
+ * <p>Each lane has one. It is that lane's decision thread's, except where a method says otherwise.
  */
 public final class Beat {
   /** Asks for a beat that follows the room. */
@@ -43,7 +43,6 @@ public final class Beat {
   private static final int BEATS_PER_PACE = 8;
 
   private static final long WINDOW_NANOS = 20_000_000;
-  private static final double SMOOTHING = 0.25;
 
   /** An I/O thread's rounds gather too little to pay for a sleep if they are closer. */
   private static final long LEAST_ROUND_GAP_NANOS = 400_000;
@@ -53,9 +52,11 @@ public final class Beat {
 
   private final int turnMicros;
   private final int cores;
-  private final List<Share> threads = new CopyOnWriteArrayList<>();
+  private final IoShares ioThreads;
+  private final List<Beat> lanes;
   private final AtomicLong pacedMicros = new AtomicLong();
-  private Share decisionThread = new Share(() -> 0);
+  private ThreadShare decisionThread = new ThreadShare(() -> 0);
+  private volatile double decisionShare;
   private volatile long usualSyncNanos = 200_000;
   private volatile long gapNanos;
   private volatile double machineShare = 1;
@@ -66,24 +67,34 @@ public final class Beat {
   private long windowStartNanos;
 
   public Beat(int turnMicros, int cores) {
+    this(turnMicros, cores, new IoShares(), new CopyOnWriteArrayList<>());
+  }
+
+  private Beat(int turnMicros, int cores, IoShares ioThreads, List<Beat> lanes) {
     this.turnMicros = turnMicros;
     this.cores = cores;
+    this.ioThreads = ioThreads;
+    this.lanes = lanes;
+    lanes.add(this);
+  }
+
+  public Beat ofAnotherLane() {
+    return new Beat(turnMicros, cores, ioThreads, lanes);
   }
 
   /** Takes the thread's {@link Occupancy}. */
   public void watchDecisionThread(LongSupplier occupiedNanos) {
-    decisionThread = new Share(occupiedNanos);
-    threads.add(decisionThread);
+    decisionThread = new ThreadShare(occupiedNanos);
   }
 
   /** From any thread. */
   void watchIoThread(LongSupplier occupiedNanos) {
-    threads.add(new Share(occupiedNanos));
+    ioThreads.watch(occupiedNanos);
   }
 
   /** From any thread: the share of the cores that all programs and the kernel have lately used. */
   public void machineUsed(double share) {
-    machineShare = share;
+    lanes.forEach(lane -> lane.machineShare = share);
   }
 
   /** A request that finds the node idle has nothing to share a turn with, so it does not count. */
@@ -129,10 +140,14 @@ public final class Beat {
   /**
    * From an I/O thread: how long after the start of a round it begins the next, unless a turn's
    * answers wake it first. On a long beat that is once between two turns' ends, in time for the
-   * second. On a shorter one it is only if a turn brings no answers.
+   * second. On a shorter one it is only if a turn brings no answers. The lane with the shortest
+   * beat counts.
    */
   long roundGapNanos() {
-    long gap = gapNanos;
+    long gap = Long.MAX_VALUE;
+    for (int lane = 0; lane < lanes.size(); lane++) {
+      gap = Math.min(gap, lanes.get(lane).gapNanos);
+    }
     long betweenTurns = gap * 3 / 5;
     if (betweenTurns >= LEAST_ROUND_GAP_NANOS) {
       return betweenTurns;
@@ -142,49 +157,34 @@ public final class Beat {
 
   private long gapAfterWindow(long nowNanos) {
     long elapsedNanos = nowNanos - windowStartNanos;
-    double occupiedCores = 0;
-    for (Share thread : threads) {
-      occupiedCores += thread.measure(elapsedNanos);
+    decisionShare = decisionThread.measure(elapsedNanos);
+    // Each thread's figure takes system calls, which an idle node should not pay for.
+    boolean mayWait = overlapping > 0 || decisionShare > ROOMY_THREAD;
+    double occupiedCores = mayWait ? ioThreads.cores(nowNanos, WINDOW_NANOS) : 0;
+    for (Beat lane : lanes) {
+      occupiedCores += lane.decisionShare;
     }
     double paceNanos = 1e3 * pacedMicros.getAndSet(0) / Math.max(1, overlapping);
-    meanPaceNanos += SMOOTHING * (paceNanos - meanPaceNanos);
+    meanPaceNanos += ThreadShare.SMOOTHING * (paceNanos - meanPaceNanos);
     long gap = turnMicros == AUTOMATIC ? gapFor(occupiedCores, nowNanos) : turnMicros * 1_000L;
     // Waiting is worth its delay only if it gathers another request, or many peers' frames.
-    return overlapping * gap >= elapsedNanos || decisionThread.share > ROOMY_THREAD ? gap : 0;
+    return overlapping * gap >= elapsedNanos || decisionShare > ROOMY_THREAD ? gap : 0;
   }
 
   private long gapFor(double occupiedCores, long nowNanos) {
     double forPace = meanPaceNanos / BEATS_PER_PACE;
     if (machineShare > IDLE_MACHINE
         || occupiedCores > IDLE_NODE * cores
-        || decisionThread.share > IDLE_THREAD) {
+        || decisionShare > IDLE_THREAD) {
       busyUntilNanos = nowNanos + LEAST_BUSY_NANOS;
     } else if (nowNanos >= busyUntilNanos && forPace < SHORTEST_NANOS) {
       return 0;
     }
     double fullness =
         Math.max(
-            (decisionThread.share - ROOMY_THREAD) / (1 - ROOMY_THREAD),
+            (decisionShare - ROOMY_THREAD) / (1 - ROOMY_THREAD),
             occupiedCores / (FULL_MACHINE * cores));
     double forRoom = SHORTEST_NANOS * Math.pow((double) LONGEST_NANOS / SHORTEST_NANOS, fullness);
     return (long) Math.min(LONGEST_NANOS, Math.max(forRoom, forPace));
-  }
-
-  /** How much of its time one thread has lately been occupied. */
-  private static final class Share {
-    private final LongSupplier occupiedNanos;
-    private long lastNanos;
-    double share;
-
-    Share(LongSupplier occupiedNanos) {
-      this.occupiedNanos = occupiedNanos;
-    }
-
-    double measure(long elapsedNanos) {
-      long nanos = occupiedNanos.getAsLong();
-      share += SMOOTHING * (Math.clamp((double) (nanos - lastNanos) / elapsedNanos, 0, 1) - share);
-      lastNanos = nanos;
-      return share;
-    }
   }
 }

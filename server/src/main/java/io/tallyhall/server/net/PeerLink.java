@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
+import io.tallyhall.cluster.net.LaneAddress;
 import io.tallyhall.platform.Network;
 import java.net.ConnectException;
 import java.security.cert.CertificateExpiredException;
@@ -126,13 +127,17 @@ final class PeerLink {
     dialled = true;
     long began = System.nanoTime();
     dialledNanos = began;
+    LaneAddress target = LaneAddress.parse(address);
     Sockets.dial(
         loop,
-        Address.parse(address),
+        Address.parse(target.node()),
         null,
         channel -> {
           prepare.accept(channel);
           connection = new Connection(channel);
+          if (target.lane() > 0) {
+            channel.pipeline().addFirst(PeerDoor.naming(target.lane()));
+          }
         },
         cause -> {
           if (dialled && dialledNanos == began) {

@@ -42,19 +42,18 @@ public final class Sockets {
   private static final int LINGER_SECONDS = 2;
   private static final long LONGEST_ROUND_TRIP_MS = 3_500;
 
-  private final EventLoopGroup acceptors;
   private final EventLoopGroup loops;
   private final List<Channel> listeners = new ArrayList<>();
 
-  private Sockets(EventLoopGroup acceptors, EventLoopGroup loops) {
-    this.acceptors = acceptors;
+  private Sockets(EventLoopGroup loops) {
+
     this.loops = loops;
   }
 
   public static Sockets onThreads(String name, int threads) {
     EventLoopGroup loops =
         new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name, true), POLLERS);
-    return new Sockets(loops, loops);
+    return new Sockets(loops);
   }
 
   /** Its loops are {@link IoThread}s. */
@@ -66,17 +65,12 @@ public final class Sockets {
             return new IoLoop(this, thread, pollers, beat, clock);
           }
         };
-    return new Sockets(loops, loops);
+    return new Sockets(loops);
   }
 
   /** A loop for a thread that has other work too, and so runs it by hand. */
   public static ManualIoEventLoop manualLoop() {
     return new ManualIoEventLoop(null, POLLERS);
-  }
-
-  /** Sockets that these threads only accept, so that ports can open before that loop runs. */
-  public Sockets servedBy(EventLoop loop) {
-    return new Sockets(acceptors, loop);
   }
 
   public List<EventLoop> loops() {
@@ -91,7 +85,7 @@ public final class Sockets {
       throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(acceptors, loops)
+            .group(loops)
             .channel(LISTENER_TYPE)
             .option(ChannelOption.SO_REUSEADDR, true)
             .handler(gate(limit))

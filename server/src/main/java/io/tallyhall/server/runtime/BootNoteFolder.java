@@ -22,6 +22,7 @@ import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,6 +46,9 @@ public final class BootNoteFolder implements BootNote.Shelf {
   private static final int STATFS_WORDS = 32;
 
   private final Path folder;
+
+  /** Those of this process's lanes. To open and close one again would end its lock. */
+  private final Set<Path> own = new HashSet<>();
 
   /** A note counts only for the same boot, data folder and address. A copy elsewhere is a trial. */
   private final UUID setting;
@@ -82,7 +86,7 @@ public final class BootNoteFolder implements BootNote.Shelf {
   }
 
   @Override
-  public BootNote open(long node) {
+  public synchronized BootNote open(long node) {
     Path file = folder.resolve(Long.toString(node));
     FileChannel channel = null;
     try {
@@ -94,6 +98,7 @@ public final class BootNoteFolder implements BootNote.Shelf {
         throw new IOException("another process runs as this node, and has " + file);
       }
       LOG.info("The boot note is {}", file);
+      own.add(file);
       return new BootNoteFile(channel, setting);
     } catch (IOException e) {
       warn(e);
@@ -108,6 +113,7 @@ public final class BootNoteFolder implements BootNote.Shelf {
     try (Stream<Path> files = Files.list(folder)) {
       oldestFirst =
           files
+              .filter(file -> !own.contains(file))
               .map(file -> Map.entry(file, file.toFile().lastModified()))
               .sorted(Map.Entry.comparingByValue())
               .map(Map.Entry::getKey)

@@ -1,15 +1,17 @@
 package io.tallyhall.server.runtime;
 
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Route;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.directory.KnownSettings;
 import io.tallyhall.cluster.load.Traffic;
+import io.tallyhall.node.Lanes;
 import io.tallyhall.node.Node;
+import io.tallyhall.node.NodeReadiness;
 import io.tallyhall.node.NodeStats;
 import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupRequest;
-import io.tallyhall.platform.Network;
 import io.tallyhall.wire.ClusterName;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,44 +19,36 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A node on its decision thread, as other threads may use it. */
+/** A node on its decision threads, as other threads may use it. */
 public final class RunningNode {
-  /** The node at one instant. */
-  public record State(boolean ready, NodeStats stats, int waitingRequests, long busyNanos) {}
+  /** The node at one instant. {@code busyNanos} is the mean of its decision threads. */
+  public record State(
+      boolean ready, NodeStats stats, int waitingRequests, long busyNanos, int lanes) {}
 
-  private record Turns(Node node) implements DecisionThread.Logic {
-    @Override
-    public void startSync() {
-      node.startSync();
-    }
+  private record LaneState(
+      NodeReadiness.OfLane readiness, NodeStats stats, int waitingRequests, long busyNanos) {}
 
-    @Override
-    public boolean applyCommitted() {
-      return node.applyCommitted();
-    }
+  private final Lanes logic;
+  private final List<RunningLane> lanes;
 
-    @Override
-    public long turn() {
-      return node.turn();
-    }
-
-    @Override
-    public void slept(long nanos, long lateNanos) {
-      node.resources().slept(nanos, lateNanos);
-    }
-  }
-
+  // The first lane, which serves operators.
   private final Node node;
   private final DecisionThread thread;
   private volatile BooleanSupplier certificateHolds = () -> true;
   private volatile boolean stopping;
   private volatile boolean restoring;
 
-  public RunningNode(Node node, DecisionThread thread) {
-    this.node = node;
-    this.thread = thread;
+  public RunningNode(Lanes logic, List<DecisionThread> threads) {
+    this.logic = logic;
+    this.lanes =
+        IntStream.range(0, logic.count())
+            .mapToObj(lane -> new RunningLane(logic.lane(lane), threads.get(lane)))
+            .toList();
+    this.node = logic.lane(0);
+    this.thread = threads.getFirst();
   }
 
   /** {@code settingsListener} runs on the decision thread, and is told {@link #isRestoring} too. */
@@ -66,32 +60,17 @@ public final class RunningNode {
                   restoring = node.isRestoring();
                   settingsListener.accept(settings, restoring);
                 }));
-    thread.start(new Turns(node));
+    lanes.forEach(RunningLane::start);
   }
 
-  /** The listener runs on the decision thread. */
+  /** The listener runs on any decision thread. */
   public void watchRoutes(Consumer<List<Route>> listener) {
-    thread.execute(() -> node.watchRoutes(listener));
+    onEachLane(lane -> lane.watchRoutes(listener));
   }
 
-  /** The listener runs on the decision thread. */
+  /** The listener runs on any decision thread. */
   public void watchComingTraffic(Consumer<Traffic> listener) {
-    thread.execute(() -> node.watchComingTraffic(listener));
-  }
-
-  /** On the decision thread, between turns. */
-  public void receive(byte[] frame) {
-    try {
-      node.receive(frame);
-    } catch (RuntimeException | Error e) {
-      // Netty would only close the connection, and the logic would go on with a broken invariant.
-      Halt.because(Thread.currentThread(), e);
-    }
-  }
-
-  /** Deferred, since a send can fail in the middle of a turn. */
-  public void connectionLost(Network.Loss loss) {
-    thread.execute(() -> node.connectionLost(loss));
+    onEachLane(lane -> lane.watchComingTraffic(listener));
   }
 
   public void admin(AdminRequest request, Executor replyOn, Consumer<AdminReply> reply) {
@@ -105,21 +84,13 @@ public final class RunningNode {
   }
 
   public void backup(BackupRequest request, Executor replyOn, Consumer<BackupReply> reply) {
-    thread.execute(
-        () -> node.backup(request, result -> replyOn.execute(() -> reply.accept(result))));
+    logic.backup(request, result -> replyOn.execute(() -> reply.accept(result)));
   }
 
   public void readState(Executor replyOn, Consumer<State> reply) {
-    thread.execute(
-        () -> {
-          State state =
-              new State(
-                  !stopping && hasValidCertificate() && node.isReady(),
-                  node.stats(),
-                  thread.waitingRequests(),
-                  thread.busyNanos());
-          replyOn.execute(() -> reply.accept(state));
-        });
+    logic.<LaneState>gather(
+        (number, state) -> state.accept(stateOf(lanes.get(number))),
+        all -> replyOn.execute(() -> reply.accept(merge(all))));
   }
 
   /** The cluster's time, or null while this node does not know it. */
@@ -133,21 +104,28 @@ public final class RunningNode {
 
   /** Whether the node is ready and has time to spare. Waits for the decision thread. */
   public boolean isCalm() {
-    return CompletableFuture.supplyAsync(node::isCalm, thread).join();
+    var calm = new CompletableFuture<Boolean>();
+    logic.<Boolean>gather(
+        (number, answer) -> {
+          Node lane = logic.lane(number);
+          answer.accept(lane.isCalm() || (number > 0 && !lane.readiness().joined()));
+        },
+        all -> calm.complete(!all.contains(false)));
+    return calm.join();
   }
 
   /** Stops being ready, and completes once the node leads nothing. It goes on serving. */
   public CompletableFuture<Void> handOver() {
     stopping = true;
     CompletableFuture<Void> done = new CompletableFuture<>();
-    thread.execute(() -> node.handOver(() -> done.complete(null)));
+    logic.handOver(() -> done.complete(null));
     return done;
   }
 
   /** The node is ready, and keeps its leadership, only while this holds. */
   public void watchCertificate(BooleanSupplier holds) {
     certificateHolds = holds;
-    thread.execute(() -> node.watchCertificate(holds));
+    onEachLane(lane -> lane.watchCertificate(holds));
   }
 
   public boolean hasValidCertificate() {
@@ -166,11 +144,34 @@ public final class RunningNode {
     return restoring;
   }
 
-  Node logic() {
-    return node;
+  public List<RunningLane> lanes() {
+    return lanes;
   }
 
-  DecisionThread thread() {
-    return thread;
+  int laneOf(Position position) {
+    return logic.laneOf(position);
+  }
+
+  private void onEachLane(Consumer<Node> task) {
+    lanes.forEach(lane -> lane.execute(task));
+  }
+
+  private static LaneState stateOf(RunningLane lane) {
+    return new LaneState(
+        lane.logic().readiness(),
+        lane.logic().stats(),
+        lane.thread().waitingRequests(),
+        lane.thread().busyNanos());
+  }
+
+  private State merge(List<LaneState> all) {
+    return new State(
+        !stopping
+            && hasValidCertificate()
+            && logic.isReady(all.stream().map(LaneState::readiness).toList()),
+        all.stream().map(LaneState::stats).reduce(NodeStats::plus).orElseThrow(),
+        all.stream().mapToInt(LaneState::waitingRequests).sum(),
+        all.stream().mapToLong(LaneState::busyNanos).sum() / all.size(),
+        all.size());
   }
 }

@@ -56,6 +56,12 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "The share of seeds that back up and restore. Default: ${DEFAULT-VALUE}.")
   private double backupShare = 0.5;
 
+  @Option(
+      names = "--lanes",
+      paramLabel = "SHARE",
+      description = "The share of seeds whose nodes have several lanes. Default: ${DEFAULT-VALUE}.")
+  private double laneShare = 0;
+
   @Option(names = "--fail-fast", description = "Start no more seeds after a failure.")
   private boolean failFast;
 
@@ -68,6 +74,7 @@ public final class SimulateCommand implements Callable<Integer> {
     require(count >= 1, "--seeds must be at least 1");
     require(threads >= 1, "--threads must be at least 1");
     require(backupShare >= 0 && backupShare <= 1, "--backups must be from 0 to 1");
+    require(laneShare >= 0 && laneShare <= 1, "--lanes must be from 0 to 1");
     require(count == 1 || !trace, "--trace needs a single --seed");
     // Nodes log every fault that they meet, which is noise unless one seed is being read.
     System.setProperty("org.slf4j.simpleLogger.log.io.tallyhall", trace ? "debug" : "off");
@@ -91,7 +98,7 @@ public final class SimulateCommand implements Callable<Integer> {
     for (long i = started.getAndIncrement();
         i < count && !(failFast && summary.hasFailures());
         i = started.getAndIncrement()) {
-      summary.add(Simulation.run(first + i, allowed, backupShare, tracer), count == 1);
+      summary.add(Simulation.run(first + i, allowed, backupShare, laneShare, tracer), count == 1);
     }
   }
 

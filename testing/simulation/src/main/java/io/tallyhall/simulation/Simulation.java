@@ -40,6 +40,8 @@ final class Simulation {
   private static final double SCARCITY_CHANCE = 0.5;
   private static final List<Fault> SCARCITY_FAULTS =
       List.of(Fault.SPLIT, Fault.LOST_RANGE_MESSAGES);
+  private static final int MOST_LANES = 3;
+  private static final double OTHER_CORES_CHANCE = 0.2;
   private static final int OUTAGE_KEYS = 40;
   private static final int PROBES_PER_WORKSPACE = 6;
 
@@ -73,13 +75,31 @@ final class Simulation {
     backups = new Backups(world, scenario, cluster, progress, backupShare);
   }
 
+  /** Its own random numbers, so that a seed's faults are the same with lanes and without. */
+  private Simulation withLanes(SplittableRandom chance, double share) {
+    if (chance.nextDouble() < share) {
+      world.reached("nodes with lanes");
+      int usual = chance.nextInt(2, MOST_LANES + 1);
+      cluster.useLanes(
+          () ->
+              chance.nextDouble() < OTHER_CORES_CHANCE ? chance.nextInt(1, MOST_LANES + 1) : usual);
+    }
+    return this;
+  }
+
   static SeedResult run(
-      long seed, Set<Fault> allowed, double backupShare, @Nullable Consumer<String> trace) {
+      long seed,
+      Set<Fault> allowed,
+      double backupShare,
+      double laneShare,
+      @Nullable Consumer<String> trace) {
     long startMs = START_MS + new SplittableRandom(seed).nextLong(24 * HOUR / MILLI);
     World world = new World(seed, startMs, MAX_EVENTS, trace);
     Violation found = null;
     try {
-      new Simulation(world, allowed, backupShare).run();
+      new Simulation(world, allowed, backupShare)
+          .withLanes(new SplittableRandom(~seed), laneShare)
+          .run();
     } catch (Violation violation) {
       found = violation;
     } catch (RuntimeException | AssertionError e) {

@@ -18,12 +18,13 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = DirectoryCommand.SetSetting.class, name = "set")
 })
 public sealed interface DirectoryCommand {
-  /** Adds or updates a member. Another identity with its name is thereby replaced. */
+  /** Adds or updates a member. Another identity with its name and lane is thereby replaced. */
   record Register(Member member) implements DirectoryCommand {}
 
   /** Each descriptor counts only if it is newer than the one listed. */
   record Publish(List<RangeDescriptor> ranges) implements DirectoryCommand {}
 
+  /** Like {@link Remove}, it applies to all the lanes of that member's node. */
   record SetDraining(long node, boolean draining) implements DirectoryCommand {}
 
   record Remove(long node) implements DirectoryCommand {}

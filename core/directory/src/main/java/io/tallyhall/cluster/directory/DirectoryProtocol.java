@@ -15,6 +15,7 @@ import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.storage.Shortage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What can be asked of the directory, through {@link DirectoryClient}. */
@@ -201,7 +202,7 @@ public final class DirectoryProtocol {
   public record RangeListing(
       RangePage page, List<RangeLoad> loads, List<Long> leaderless, boolean stale) {}
 
-  /** Asks for up to {@code max} nodes, from that name on. */
+  /** Asks for the members from that name on: {@code max}, and the rest of the last one's lanes. */
   public record NodesFrom(String name, int max) {}
 
   public record ListedNode(Member member, AdminReply.NodeInfo info) {
@@ -220,6 +221,28 @@ public final class DirectoryProtocol {
               load.leaders(),
               Math.rint(load.led()),
               Math.rint(load.applied())));
+    }
+
+    /** One node's lanes as operators see them. It is no further on than its last lane. */
+    public static AdminReply.NodeInfo merge(List<ListedNode> lanes) {
+      Member first = lanes.getFirst().member();
+      List<AdminReply.NodeInfo> all = lanes.stream().map(ListedNode::info).toList();
+      List<String> states = all.stream().map(AdminReply.NodeInfo::state).toList();
+      return new AdminReply.NodeInfo(
+          first.name(),
+          Stream.of("down", "draining", "up", "drained")
+              .filter(states::contains)
+              .findFirst()
+              .orElseThrow(),
+          first.http(),
+          first.binary(),
+          first.nodeAddress(),
+          first.zone(),
+          first.host(),
+          all.stream().mapToInt(AdminReply.NodeInfo::replicas).sum(),
+          all.stream().mapToInt(AdminReply.NodeInfo::leaders).sum(),
+          all.stream().mapToDouble(AdminReply.NodeInfo::requestsPerS).sum(),
+          all.stream().mapToDouble(AdminReply.NodeInfo::appliedPerS).sum());
     }
   }
 

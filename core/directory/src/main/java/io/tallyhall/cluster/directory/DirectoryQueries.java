@@ -63,9 +63,9 @@ record DirectoryQueries(
 
   NodeListing nodes(NodesFrom from) {
     List<ListedNode> nodes = new ArrayList<>();
-    Iterator<Listed> rest = state.byName().tailMap(from.name()).values().iterator();
+    Iterator<String> rest = state.names().tailSet(from.name()).iterator();
     while (rest.hasNext() && nodes.size() < Math.min(from.max(), DirectoryProtocol.PAGE)) {
-      nodes.add(describe(rest.next()));
+      state.lanesOf(rest.next()).forEach(lane -> nodes.add(describe(lane)));
     }
     return new NodeListing(nodes, leaderName(), isStale());
   }
@@ -117,15 +117,17 @@ record DirectoryQueries(
       if (liveness.isUp(node)) {
         healthCheck.up(node, report);
         roomCheck.up(node, report);
+      } else {
+        healthCheck.silent(listed.member());
       }
     }
     List<RangeDescriptor> ranges = new ArrayList<>(Stream.ofNullable(directory).toList());
     ranges.addAll(state.ranges().within(Bounds.ALL, Integer.MAX_VALUE));
     AdminReply.Health health =
         healthCheck.health(
-            state.members().size(),
+            state.names().size(),
             healthCheck.withReported(ranges),
-            policy.wanted(state.members().size()),
+            policy.wanted(state.names().size()),
             leaderName());
     health = roomCheck.addTo(health, ranges);
     return isStale() ? health.unconfirmed(false) : health;

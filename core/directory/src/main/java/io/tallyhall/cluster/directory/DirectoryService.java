@@ -23,6 +23,7 @@ import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.host.ReplicaHost;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -183,6 +184,7 @@ public final class DirectoryService {
         !member.equals(state.member(member.id()))
             && !state.wasRemoved(member.id())
             && !isNameTaken(state, member)
+            && !awaitsItsFirstLane(state, member)
             && state.propose(
                 new DirectoryCommand.Register(member),
                 () -> {
@@ -196,11 +198,22 @@ public final class DirectoryService {
 
   /** A name passes to a new identity that has its address, or once its holder is silent. */
   private boolean isNameTaken(DirectoryState state, Member member) {
-    Listed holder = state.byName().get(member.name());
+    Listed holder =
+        state.lane(member.name(), awaitsItsFirstLane(state, member) ? 0 : member.lane());
     return holder != null
         && holder.member().id() != member.id()
-        && !holder.member().peer().equals(member.peer())
+        && !holder.member().nodeAddress().equals(member.nodeAddress())
         && liveness.isUp(holder.member().id());
+  }
+
+  /** Or a folder that has lost its name to a smaller node would keep its last lanes. */
+  private static boolean awaitsItsFirstLane(DirectoryState state, Member member) {
+    Listed first = state.lane(member.name(), 0);
+    return member.lane() > 0
+        && state.listed(member.id()) == null
+        && (first == null
+            || !first.member().nodeAddress().equals(member.nodeAddress())
+            || isSurplus(state, member));
   }
 
   private ReportReply replyTo(DirectoryState state, Report report) {
@@ -313,9 +326,15 @@ public final class DirectoryService {
   private static void registerIfUnknown(DirectoryState state, Member member) {
     if (state.listed(member.id()) == null
         && !state.isGone(member.id())
-        && !state.byName().containsKey(member.name())) {
+        && state.lane(member.name(), member.lane()) == null
+        && !isSurplus(state, member)) {
       state.propose(new DirectoryCommand.Register(member), () -> {});
     }
+  }
+
+  private static boolean isSurplus(DirectoryState state, Member member) {
+    Listed first = state.lane(member.name(), 0);
+    return first != null && member.lane() >= first.member().lanes();
   }
 
   private @Nullable String refusal(DirectoryState state, DirectoryCommand change) {
@@ -329,7 +348,8 @@ public final class DirectoryService {
       case DirectoryCommand.Remove(long node) when liveness.isBehindSilentRelays(node) ->
           "the node may be running, since its relays are silent too; try again in a minute";
       case DirectoryCommand.Remove(long node) ->
-          liveness.isUp(node) && state.listed(node) != null && !queries(state).isDrained(node)
+          idsWith(state, node).stream()
+                  .anyMatch(lane -> liveness.isUp(lane) && !queries(state).isDrained(lane))
               ? "the node is running and not drained; drain or stop it first"
               : null;
       case DirectoryCommand.SetSetting set ->
@@ -343,22 +363,28 @@ public final class DirectoryService {
     };
   }
 
+  private static List<Long> idsWith(DirectoryState state, long node) {
+    return state.lanesWith(node).stream().map(lane -> lane.member().id()).toList();
+  }
+
   private @Nullable String refusalToDrain(DirectoryState state, long node) {
     if (policy.isSingle()) {
       return ReplicationPolicy.MOVES_NOTHING;
     }
+    List<Long> leaving = idsWith(state, node);
     long staying =
         state.members().stream()
-            .filter(other -> other.member().id() != node && !other.draining())
+            .filter(other -> other.member().lane() == 0)
+            .filter(other -> !leaving.contains(other.member().id()) && !other.draining())
             .filter(other -> !drainsInTheLog.contains(other.member().id()))
             .filter(other -> liveness.isUp(other.member().id()))
             .count();
     // A range keeps its size when members are removed.
     int needed =
         state.ranges().all().stream()
-            .filter(range -> range.voters().contains(node))
+            .filter(range -> !Collections.disjoint(range.voters(), leaving))
             .mapToInt(range -> Math.min(policy.configured(), range.voters().size()))
-            .reduce(policy.wanted(state.members().size()), Math::max);
+            .reduce(policy.wanted(state.names().size()), Math::max);
     return staying >= needed
         ? null
         : "only %d nodes would be left for %d replicas; add a node first"

@@ -11,12 +11,14 @@ import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.Replica;
 import io.tallyhall.replication.StateMachine;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +45,7 @@ public final class DirectoryState implements StateMachine {
   private static final int PIECE_ITEMS = 400;
 
   private final Map<Long, Listed> members = new LinkedHashMap<>();
-  private final NavigableMap<String, Listed> byName = new TreeMap<>();
+  private final NavigableMap<String, NavigableMap<Integer, Listed>> byName = new TreeMap<>();
   private final Map<Long, Former> former = new LinkedHashMap<>();
   private final RangeIndex ranges = new RangeIndex();
   private final RangeFeed feed = new RangeFeed();
@@ -87,8 +89,23 @@ public final class DirectoryState implements StateMachine {
     return members.values();
   }
 
-  NavigableMap<String, Listed> byName() {
-    return byName;
+  /** Of the nodes, each of which has a member for each lane. */
+  NavigableSet<String> names() {
+    return byName.navigableKeySet();
+  }
+
+  List<Listed> lanesOf(String name) {
+    return List.copyOf(lanesByNumber(name).values());
+  }
+
+  /** That member and the other lanes of its node. */
+  List<Listed> lanesWith(long id) {
+    Member member = member(id);
+    return member == null ? List.of() : lanesOf(member.name());
+  }
+
+  @Nullable Listed lane(String name, int number) {
+    return lanesByNumber(name).get(number);
   }
 
   boolean isGone(long id) {
@@ -175,13 +192,12 @@ public final class DirectoryState implements StateMachine {
       case DirectoryCommand.Publish(List<RangeDescriptor> published) ->
           published.forEach(this::publish);
       case DirectoryCommand.SetDraining(long node, boolean draining) -> {
-        Listed listed = members.get(node);
-        if (listed != null) {
+        for (Listed listed : lanesWith(node)) {
           list(new Listed(listed.member(), draining, listed.predecessor()));
         }
       }
       case DirectoryCommand.Remove(long node) -> {
-        unlist(node, true);
+        lanesWith(node).forEach(lane -> unlist(lane.member().id(), true));
         agreeOnSettings();
       }
       case GoOnAlone claim -> {
@@ -263,20 +279,27 @@ public final class DirectoryState implements StateMachine {
     }
     Listed before = members.get(member.id());
     long predecessor = before == null ? Peers.NOBODY : before.predecessor();
-    Listed namesake = byName.get(member.name());
+    Listed namesake = lane(member.name(), member.lane());
     if (namesake != null && namesake.member().id() != member.id()) {
       predecessor = namesake.member().id();
       unlist(predecessor, false);
     }
+    if (member.lane() == 0) {
+      // A new folder replaces every lane, and an old one those that it lacks.
+      int kept = namesake != null && namesake.member().id() != member.id() ? 1 : member.lanes();
+      List.copyOf(lanesByNumber(member.name()).tailMap(kept).values())
+          .forEach(lane -> unlist(lane.member().id(), false));
+    }
+    Listed drainsLike = before != null ? before : lane(member.name(), 0);
     if (before != null) {
-      byName.remove(before.member().name());
+      dropName(before.member());
       // Relays learn addresses along with the ranges that name them.
       ranges.all().stream()
           .filter(range -> range.nodes().contains(member.id()))
           .forEach(range -> feed.changed(range.group()));
     }
     former.remove(member.id());
-    list(new Listed(member, before != null && before.draining(), predecessor));
+    list(new Listed(member, drainsLike != null && drainsLike.draining(), predecessor));
   }
 
   private void agreeOnSettings() {
@@ -285,13 +308,27 @@ public final class DirectoryState implements StateMachine {
 
   private void list(Listed listed) {
     members.put(listed.member().id(), listed);
-    byName.put(listed.member().name(), listed);
+    byName
+        .computeIfAbsent(listed.member().name(), _ -> new TreeMap<>())
+        .put(listed.member().lane(), listed);
+  }
+
+  private NavigableMap<Integer, Listed> lanesByNumber(String name) {
+    return byName.getOrDefault(name, Collections.emptyNavigableMap());
+  }
+
+  private void dropName(Member member) {
+    NavigableMap<Integer, Listed> lanes = lanesByNumber(member.name());
+    lanes.remove(member.lane());
+    if (lanes.isEmpty()) {
+      byName.remove(member.name());
+    }
   }
 
   private void unlist(long node, boolean removed) {
     Listed listed = members.remove(node);
     if (listed != null) {
-      byName.remove(listed.member().name());
+      dropName(listed.member());
       former.put(node, new Former(node, removed, listed.member().name()));
     }
   }

@@ -19,9 +19,11 @@ public final class FailureDomains {
   private static final int FEWEST = 3;
 
   private final List<Map<Long, String>> levels;
+  private final Map<Long, String> names;
 
   /** The members are those that may keep replicas. */
   public FailureDomains(Collection<Member> members) {
+    names = members.stream().collect(toMap(Member::id, Member::name));
     levels =
         Stream.<Function<Member, String>>of(Member::zone, Member::host)
             .map(domain -> members.stream().collect(toMap(Member::id, domain)))
@@ -31,10 +33,14 @@ public final class FailureDomains {
 
   /** Whether the loss of one zone or host would stop the group, which a better placement avoids. */
   boolean endanger(RangeDescriptor group) {
-    int voters = group.voters().size();
+    // Two lanes of one node share its vote.
+    Collection<Long> nodes =
+        group.voters().stream()
+            .collect(toMap(id -> names.getOrDefault(id, "gone " + id), id -> id, (one, _) -> one))
+            .values();
+    int voters = nodes.size();
     for (Map<Long, String> domains : levels) {
-      List<String> used =
-          group.voters().stream().map(domains::get).filter(Objects::nonNull).toList();
+      List<String> used = nodes.stream().map(domains::get).filter(Objects::nonNull).toList();
       if (used.stream().anyMatch(one -> 2 * Collections.frequency(used, one) >= voters)
           && voters >= FEWEST) {
         return true;

@@ -10,6 +10,7 @@ import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
 import io.tallyhall.cluster.directory.DirectoryProtocol.StuckReplica;
 import io.tallyhall.cluster.load.SlowResource;
+import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.replication.Arrears;
 import io.tallyhall.replication.Groups;
@@ -47,6 +48,7 @@ public final class HealthCheck {
   private final Set<Long> namingAllTheyLead = new HashSet<>();
   private final Map<Long, List<Long>> silentByReporter = new HashMap<>();
   private final Set<String> upNames = new HashSet<>();
+  private final Map<Long, String> silentMembers = new HashMap<>();
   private final List<AdminReply.SlowNode> slow = new ArrayList<>();
   private final Set<Long> withoutTime = new HashSet<>();
   private final Set<Long> expired = new HashSet<>();
@@ -108,6 +110,11 @@ public final class HealthCheck {
           .computeIfAbsent(each.group(), _ -> new ArrayList<>())
           .add(new StuckOn(node, each));
     }
+  }
+
+  /** Notes a present member that is not heard. Its node is down, even if its other lanes are up. */
+  public void silent(Member member) {
+    silentMembers.put(member.id(), member.name());
   }
 
   /** Adds what only stuck replicas know, such as a split's child that has never had a leader. */
@@ -179,7 +186,7 @@ public final class HealthCheck {
     }
     return new AdminReply.Health(
         nodes,
-        up.size(),
+        (int) upNames.stream().filter(name -> !silentMembers.containsValue(name)).count(),
         ranges,
         underReplicated,
         directoryUnderReplicated,
@@ -188,7 +195,7 @@ public final class HealthCheck {
         directoryLeader,
         waits,
         recovering,
-        slow,
+        slow.stream().distinct().toList(),
         expiredNames());
   }
 
@@ -554,6 +561,8 @@ public final class HealthCheck {
 
   /** Another identity runs under its name. */
   private boolean isReplaced(long node) {
-    return !up.contains(node) && upNames.contains(names.apply(node));
+    return !up.contains(node)
+        && !silentMembers.containsKey(node)
+        && upNames.contains(names.apply(node));
   }
 }

@@ -64,6 +64,7 @@ final class NodeLiveness {
   private double meanApplied;
   private double meanCost;
   private int members;
+  private int nodes;
   private long sinceMillis;
   private long lastReportMillis;
   private long surveyedMillis;
@@ -198,7 +199,7 @@ final class NodeLiveness {
       }
     }
     return new PeerLoads.Overview(
-        members, outageMillis(), meanLed, meanApplied, meanCost, List.copyOf(sample), gone);
+        nodes, outageMillis(), meanLed, meanApplied, meanCost, List.copyOf(sample), gone);
   }
 
   private long outageMillis() {
@@ -207,8 +208,13 @@ final class NodeLiveness {
 
   /** A member that has been replaced is no part of an outage, though nobody has removed it. */
   private void noteOutage(DirectoryState state) {
-    long unreplaced = absent.stream().filter(member -> state.replicasOn(member.id()) > 0).count();
-    boolean wide = unreplaced >= Math.max(WIDE_NODES, WIDE_SHARE * members);
+    long unreplaced =
+        absent.stream()
+            .filter(member -> state.replicasOn(member.id()) > 0)
+            .map(Member::name)
+            .distinct()
+            .count();
+    boolean wide = unreplaced >= Math.max(WIDE_NODES, WIDE_SHARE * nodes);
     if (wide && !wideOutage) {
       outageBeganMillis = clock.monotonicMillis() - overdueMillis() - NOTICE_MILLIS;
     }
@@ -225,6 +231,7 @@ final class NodeLiveness {
 
   private void survey(DirectoryState state) {
     members = state.members().size();
+    nodes = state.names().size();
     reports.keySet().removeIf(node -> state.listed(node) == null);
     relaysGiven.keySet().retainAll(reports.keySet());
     RangeDescriptor directory = state.ranges().get(Groups.DIRECTORY);

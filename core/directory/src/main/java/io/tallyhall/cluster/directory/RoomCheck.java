@@ -43,8 +43,9 @@ public final class RoomCheck {
             .toList();
     return health.withoutRoom(
         lacking.values().stream()
-            .limit(MAX_LISTED)
             .map(node -> new AdminReply.FullNode(node.name(), node.shortage().resource().label()))
+            .distinct()
+            .limit(MAX_LISTED)
             .toList(),
         Math.min(health.ranges(), health.unavailableRanges() + starved.size()),
         Stream.concat(health.unavailable().stream(), starved.stream().map(this::waitOf))

@@ -49,7 +49,8 @@ final class ClockWitnesses {
     }
     long silent = voters.stream().filter(peer -> !book.isReachable(peer)).count();
     long lacking = 2 * silent - voters.size();
-    spares.removeIf(spare -> lacking <= 0 || voters.contains(spare) || !book.isReachable(spare));
+    spares.removeIf(
+        spare -> lacking <= 0 || sharesAClock(spare, voters) || !book.isReachable(spare));
     if (lacking > 0) {
       addSpares(lacking + 1, replicas.peers());
     }
@@ -60,21 +61,36 @@ final class ClockWitnesses {
     spares.removeIf(
         spare -> !book.isReachable(spare) && book.silenceMillis(spare) > SPARE_TIMEOUT_MILLIS);
     addSpares(SPARES, Set.of());
-    voters.addAll(spares);
+    spares.forEach(spare -> addAnotherClock(spare, voters));
     RangeDescriptor directoryGroup = routes.get(Groups.DIRECTORY);
     if (voters.size() < 2 && directoryGroup != null) {
-      voters.addAll(directoryGroup.voters());
-      voters.remove(book.selfId());
+      directoryGroup.voters().forEach(voter -> addAnotherClock(voter, voters));
     }
     return voters;
   }
 
   private void addSpares(long wanted, Set<Long> excluded) {
     for (long node : peerLoads.all().keySet()) {
-      if (spares.size() < wanted && !excluded.contains(node)) {
-        spares.add(node);
+      if (spares.size() < wanted && !sharesAClock(node, excluded)) {
+        addAnotherClock(node, spares);
       }
     }
+  }
+
+  private void addAnotherClock(long node, Set<Long> chosen) {
+    if (!sharesAClock(node, chosen)) {
+      chosen.add(node);
+    }
+  }
+
+  /** Whether it is this member or one of those, or another lane of the same node. */
+  private boolean sharesAClock(long node, Set<Long> others) {
+    Member member = book.member(node);
+    return node == book.selfId()
+        || others.contains(node)
+        || (member != null
+            && (member.isSiblingOf(book.self())
+                || book.members(others).stream().anyMatch(member::isSiblingOf)));
   }
 
   /** A machine that has had several identities has one clock, and is silent at most once. */
@@ -82,8 +98,11 @@ final class ClockWitnesses {
     Map<String, Long> lastHeard = new HashMap<>();
     for (long peer : peers) {
       Member member = book.member(peer);
+      if (member != null && member.isSiblingOf(book.self())) {
+        continue;
+      }
       lastHeard.merge(
-          member == null ? Long.toString(peer) : member.peer(),
+          member == null ? Long.toString(peer) : member.nodeAddress(),
           peer,
           BinaryOperator.minBy(Comparator.comparingLong(book::silenceMillis)));
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallyhall.cluster.membership.NodeFile;
 import io.tallyhall.cluster.net.Retry;
+import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.storage.DiskFailures;
@@ -12,7 +13,10 @@ import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The file that keeps a copy of a folder out, at any address but its original's. */
+/**
+ * The file that keeps a copy of a folder out, at any address but its original's. A node's lanes
+ * share it.
+ */
 final class CopyMark {
   static final String FILE = "copy";
 
@@ -22,18 +26,20 @@ final class CopyMark {
   private static final Logger LOG = LoggerFactory.getLogger(CopyMark.class);
 
   private final Environment environment;
+  private final Disk folder;
   private final NodeFile file;
   private final boolean found;
 
   /** Blocks. */
-  CopyMark(Environment environment, NodeFile file) throws IOException {
+  CopyMark(Environment environment, Disk folder, NodeFile file) throws IOException {
     this.environment = environment;
+    this.folder = folder;
     this.file = file;
-    boolean exists = environment.disk().list().contains(FILE);
+    boolean exists = folder.list().contains(FILE);
     this.found = exists && file.content().hasMoved();
     if (exists && !found) {
       // In its original's place, it is an old disk like any other.
-      environment.disk().delete(FILE);
+      folder.delete(FILE);
     }
   }
 
@@ -63,7 +69,9 @@ final class CopyMark {
         .submit(
             Workers.Lane.FLUSH,
             () -> {
-              PieceFile.write(environment.disk(), FILE, proof.getBytes(UTF_8));
+              synchronized (folder) {
+                PieceFile.write(folder, FILE, proof.getBytes(UTF_8));
+              }
               return proof;
             },
             _ -> done.run(),

@@ -15,6 +15,7 @@ import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.PeerTransport;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.routes.LocalReplicas;
+import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.KnownLives.Known;
 import io.tallyhall.platform.Life;
@@ -23,6 +24,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Assembles this package for one node, and answers peers and operators about its identity. */
 public final class Identity {
@@ -30,6 +32,7 @@ public final class Identity {
 
   private final Environment environment;
   private final AddressBook book;
+  private final PlaceClaims claims;
   private final OwnLife life;
   private final CopyCheck copyCheck;
   private final PeerMoves peerMoves;
@@ -49,17 +52,20 @@ public final class Identity {
       RpcEndpoint rpc,
       LocalReplicas replicas,
       NodeFile file,
+      Disk nodeFolder,
+      PlaceClaims claims,
       List<String> seeds)
       throws IOException {
     this.environment = environment;
     this.book = book;
+    this.claims = claims;
     var timers = environment.timers();
     tickets = new VouchTickets(environment.clock());
     thisRun = List.of(environment.clock().nanos() + environment.clock().wallMillis());
     waitingMoves = new WaitingMoves(timers, book);
     life = new OwnLife(environment.clock(), book, transport.format());
     var rollCall = new RollCall(book, rpc);
-    var mark = new CopyMark(environment, file);
+    var mark = new CopyMark(environment, nodeFolder, file);
     staying = new StayingVoters(timers, book, rpc, rollCall, replicas, file);
     copyCheck =
         new CopyCheck(
@@ -96,6 +102,7 @@ public final class Identity {
         .every(
             SETTLE_MILLIS,
             () -> {
+              shareClaim();
               if (isReady.getAsBoolean()) {
                 copyCheck.settle();
               }
@@ -115,8 +122,9 @@ public final class Identity {
       AdminRequest request, Consumer<AdminReply> reply, Consumer<Consumer<AdminReply>> serve) {
     AdminRequest asked = request instanceof FromCaller from ? from.change() : request;
     AdminCaller caller = request instanceof FromCaller from ? from.caller() : AdminCaller.LOCAL;
-    String doubt = copyCheck.doubt();
-    if (copyCheck.seeksItsPlace()
+    PlaceClaims.Claim claim = claimOfTheNode();
+    String doubt = claim == null ? null : claim.doubt();
+    if (claim != null
         && asked instanceof AdminRequest.Vouch vouch
         && book.self().name().equals(vouch.node())) {
       tickets.confirm(thisRun, caller, reply, () -> reply.accept(vouchForPlace()));
@@ -132,13 +140,32 @@ public final class Identity {
     return health.withEachUnavailable(waitingMoves::explain);
   }
 
+  private PlaceClaims.@Nullable Claim claimOfTheNode() {
+    shareClaim();
+    return claims.ofTheNode();
+  }
+
+  private void shareClaim() {
+    int lane = book.self().lane();
+    if (claims.takeVouch(lane) && copyCheck.objectionToVouch() == null) {
+      copyCheck.vouch();
+    }
+    claims.put(
+        lane,
+        copyCheck.seeksItsPlace()
+            ? new PlaceClaims.Claim(copyCheck.doubt(), copyCheck.objectionToVouch())
+            : null);
+  }
+
   /** It goes no further, since the replicas here must still ask what the other has promised. */
   private AdminReply vouchForPlace() {
-    String objection = copyCheck.objectionToVouch();
+    PlaceClaims.Claim claim = claimOfTheNode();
+    String objection = claim == null ? copyCheck.objectionToVouch() : claim.objection();
     if (objection != null) {
       return new AdminReply.Failed(Status.CONFLICT, objection);
     }
-    copyCheck.vouch();
+    claims.vouch();
+    shareClaim();
     String done = book.self().name() + " no longer waits for the node at its other address";
     return new AdminReply.Vouched(done, List.of(), List.of());
   }

@@ -1,9 +1,11 @@
 package io.tallyhall.cluster.membership;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.cluster.membership.NodeFile.Content;
 import io.tallyhall.platform.Disk;
+import io.tallyhall.platform.LaneFolders;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
@@ -23,15 +25,31 @@ public record Adoption(String node, long cluster, boolean isRepeat) {
   private static final int MAX_ADOPTIONS = 1_000;
 
   /** Blocks. The node may then start at any address, without a vouch. */
+  public static Adoption of(LaneFolders folders, String name) throws IOException {
+    Adoption adopted = of(folders.of(0), name);
+    for (int lane = 1; lane < folders.count(); lane++) {
+      Content found = NodeFile.readAnyNode(folders.of(lane));
+      if (found != null && found.admission() != null) {
+        adopt(folders.of(lane), found, name);
+      }
+    }
+    return adopted;
+  }
+
+  /** The same for a node of one lane. */
   public static Adoption of(Disk disk, String name) throws IOException {
     if (!NAME.matcher(name).matches()) {
       throw new IllegalArgumentException("the name must match " + NAME);
     }
     Content found = NodeFile.readAnyNode(disk);
-    JoinResponse before = found == null ? null : found.admission();
-    if (found == null || before == null || !found.settled()) {
+    if (found == null || found.admission() == null || !found.settled()) {
       throw new IOException("no node has ever been ready on this folder");
     }
+    return adopt(disk, found, name);
+  }
+
+  private static Adoption adopt(Disk disk, Content found, String name) throws IOException {
+    JoinResponse before = requireNonNull(found.admission());
     List<String> names = before.adoptions();
     boolean isRepeat = !names.isEmpty() && names.getLast().equals(name);
     if (!isRepeat && names.size() == MAX_ADOPTIONS) {

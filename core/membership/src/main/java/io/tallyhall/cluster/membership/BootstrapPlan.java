@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -33,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param kind null in a plan of an earlier release
  * @param firstGroup the ranges are numbered up from here
+ * @param ring the first lane of each founder
+ * @param lanes by founder, all its lanes if it has several. They take its ranges in turn.
  */
 record BootstrapPlan(
     long cluster,
@@ -41,7 +44,8 @@ record BootstrapPlan(
     int rangesPerFounder,
     long firstGroup,
     List<Member> ring,
-    @Nullable Purpose purpose) {
+    @Nullable Purpose purpose,
+    Map<Long, List<Member>> lanes) {
   /** How far along the ring a leader looks for followers. */
   private static final int REACH = 12;
 
@@ -61,7 +65,18 @@ record BootstrapPlan(
         bootstrap.rangesPerFounder(),
         random.nextLong(1, 1L << 52),
         interleave(interleave(sorted, Member::host), Member::zone),
-        purpose);
+        purpose,
+        Map.of());
+  }
+
+  /** The lanes of a pair would have no way to hear the other node after a restart. */
+  BootstrapPlan withLanes(Collection<List<Member>> ofEachFounder) {
+    Map<Long, List<Member>> several = new TreeMap<>();
+    ofEachFounder.stream()
+        .filter(each -> each.size() > 1 && ring.size() != 2)
+        .forEach(each -> several.put(each.getFirst().id(), each));
+    return new BootstrapPlan(
+        cluster, kind, replicas, rangesPerFounder, firstGroup, ring, purpose, several);
   }
 
   boolean includes(long node) {
@@ -73,16 +88,18 @@ record BootstrapPlan(
     return ring.subList(0, Math.min(ring.size(), MAX_KEEPERS));
   }
 
-  /** By founder. The work grows with the cluster, so it is not for the decision thread. */
+  /** By lane. The work grows with the cluster, so it is not for the decision thread. */
   Map<Long, JoinResponse> responses() {
     boolean large = ring.size() > DirectoryProtocol.NODES_PER_RELAY;
     // The first names tend to be the seeds, which a large founding keeps busy.
     RangeDescriptor directory =
-        group(Groups.DIRECTORY, Bounds.ALL, voters(large ? ring.size() / 3 : 0, 1));
+        group(Groups.DIRECTORY, Bounds.ALL, voters(large ? ring.size() / 3 : 0, 0));
     List<RangeDescriptor> groups = new ArrayList<>(List.of(directory));
-    for (int round = 0; round < rangesPerFounder; round++) {
+    int rounds = rounds();
+    int ranges = rounds * ring.size();
+    for (int round = 0; round < rounds; round++) {
       for (int leader = 0; leader < ring.size(); leader++) {
-        groups.add(range(round, leader));
+        groups.add(range(round, leader, ranges));
       }
     }
     Map<Long, List<RangeDescriptor>> groupsByVoter = new HashMap<>();
@@ -91,55 +108,69 @@ record BootstrapPlan(
           .voters()
           .forEach(id -> groupsByVoter.computeIfAbsent(id, _ -> new ArrayList<>()).add(group));
     }
+    List<Member> members = ring.stream().flatMap(founder -> lanesOf(founder).stream()).toList();
     Map<Long, JoinResponse> responses = new HashMap<>();
     for (int at = 0; at < ring.size(); at++) {
-      long node = ring.get(at).id();
-      responses.put(node, responseAt(at, directory, requireNonNull(groupsByVoter.get(node))));
+      for (Member lane : lanesOf(ring.get(at))) {
+        List<RangeDescriptor> own = requireNonNull(groupsByVoter.get(lane.id()));
+        RangePage contacts = contacts(directory, own, members);
+        boolean recordsAll = ring.size() == 1 && lane.lane() == 0;
+        responses.put(lane.id(), responseAt(at, recordsAll ? groups : own, contacts, ranges));
+      }
     }
     return responses;
   }
 
-  private JoinResponse responseAt(
-      int at, RangeDescriptor directory, List<RangeDescriptor> founded) {
-    boolean large = ring.size() > DirectoryProtocol.NODES_PER_RELAY;
+  private RangePage contacts(
+      RangeDescriptor directory, List<RangeDescriptor> founded, Collection<Member> all) {
     Set<Long> named = new HashSet<>(directory.voters());
     founded.forEach(group -> named.addAll(group.voters()));
+    // Two founders share no range, but each must hear from the other after a restart.
+    return new RangePage(
+        List.of(directory),
+        all.stream().filter(member -> ring.size() == 2 || named.contains(member.id())).toList());
+  }
+
+  private JoinResponse responseAt(
+      int at, List<RangeDescriptor> founded, RangePage contacts, int ranges) {
+    boolean large = ring.size() > DirectoryProtocol.NODES_PER_RELAY;
     int blockEnd = at - at % DirectoryProtocol.NODES_PER_RELAY + DirectoryProtocol.NODES_PER_RELAY;
     Member relay = ring.get(Math.min(blockEnd, ring.size()) - 1);
-    // Two founders share no range, but each must hear from the other after a restart.
-    List<Member> members =
-        ring.stream().filter(member -> ring.size() == 2 || named.contains(member.id())).toList();
     return new JoinResponse(
         cluster,
         kind,
         replicas,
         founded,
-        new RangePage(List.of(directory), members),
-        ranges(),
+        contacts,
+        ranges,
         large ? List.of(relay) : List.of(),
         List.of(),
         purpose);
   }
 
-  private int ranges() {
-    return ring.size() * rangesPerFounder;
+  private List<Member> lanesOf(Member founder) {
+    return lanes.getOrDefault(founder.id(), List.of(founder));
   }
 
-  private RangeDescriptor range(int round, int leader) {
+  /** How many ranges each founder leads: as many in each lane of the largest. */
+  private int rounds() {
+    int most = lanes.values().stream().mapToInt(List::size).max().orElse(1);
+    return Math.ceilDiv(rangesPerFounder, most) * most;
+  }
+
+  private RangeDescriptor range(int round, int leader, int ranges) {
     int index = round * ring.size() + leader;
-    Position last = index + 1 == ranges() ? Position.MAX : start(index + 1).previous();
-    return group(
-        firstGroup + index,
-        new Bounds(start(index), last),
-        voters(leader, round % 2 == 0 ? 1 : -1));
+    Position last = index + 1 == ranges ? Position.MAX : start(index + 1, ranges).previous();
+    return group(firstGroup + index, new Bounds(start(index, ranges), last), voters(leader, round));
   }
 
-  private Position start(int index) {
-    return new Position(Long.divideUnsigned(-1, ranges()) * index, 0, 0);
+  private static Position start(int index, int ranges) {
+    return new Position(Long.divideUnsigned(-1, ranges) * index, 0, 0);
   }
 
   /** From the leader's own set, unless other founders lie further apart. The last set is larger. */
-  private List<Long> voters(int leader, int direction) {
+  private List<Long> voters(int leader, int round) {
+    int direction = round % 2 == 0 ? 1 : -1;
     int size =
         new ReplicationPolicy(replicas, () -> ClusterKind.foundedBy(ring.size()))
             .wanted(ring.size());
@@ -149,7 +180,7 @@ record BootstrapPlan(
     List<Member> inSet = nearestApart(set, leader - first, direction, size);
     List<Member> anywhere = nearestApart(ring, leader, direction, size);
     return (overlap(inSet) <= overlap(anywhere) ? inSet : anywhere)
-        .stream().map(Member::id).toList();
+        .stream().map(this::lanesOf).map(all -> all.get(round % all.size()).id()).toList();
   }
 
   private static List<Member> nearestApart(

@@ -23,7 +23,11 @@ final class Bootstrapper {
   /** A lone seed has no other to ask, so it first listens for an old cluster's heartbeats. */
   private static final long LONE_SEED_WAIT_MILLIS = 1_500;
 
-  private record Applicant(Member member, long appliedMillis) {}
+  private record Applicant(List<Member> lanes, long appliedMillis) {
+    Member member() {
+      return lanes.getFirst();
+    }
+  }
 
   private final Environment environment;
   private final BootstrapSettings bootstrap;
@@ -57,7 +61,8 @@ final class Bootstrapper {
    *
    * @param order how many founders the applicant was told to found a cluster of; 0 if it was not
    */
-  String apply(Member applicant, int order, Purpose purpose) {
+  String apply(List<Member> lanes, int order, Purpose purpose) {
+    Member applicant = lanes.getFirst();
     if (applicant.format() != self.format()) {
       // The first founder to be listed sets the cluster's format, which would shut an older one
       // out.
@@ -65,7 +70,7 @@ final class Bootstrapper {
     }
     long now = now();
     applicants.remove(applicant.name());
-    applicants.put(applicant.name(), new Applicant(applicant, now));
+    applicants.put(applicant.name(), new Applicant(lanes, now));
     while (now - requireNonNull(applicants.firstEntry()).getValue().appliedMillis()
         > APPLICATION_LIFE_MILLIS) {
       applicants.pollFirstEntry();
@@ -74,10 +79,15 @@ final class Bootstrapper {
     if (obstacle != null) {
       return obstacle;
     }
-    List<Member> founders =
-        order == 1 ? List.of(self) : applicants.values().stream().map(Applicant::member).toList();
+    List<Applicant> chosen =
+        applicants.values().stream()
+            .filter(each -> order != 1 || each.member().equals(self))
+            .toList();
+    List<Member> founders = chosen.stream().map(Applicant::member).toList();
     LOG.info("Founding a cluster of {} nodes", founders.size());
-    charter.propose(BootstrapPlan.draw(founders, purpose, bootstrap, environment.random()));
+    charter.propose(
+        BootstrapPlan.draw(founders, purpose, bootstrap, environment.random())
+            .withLanes(chosen.stream().map(Applicant::lanes).toList()));
     return Charter.BEING_STORED;
   }
 

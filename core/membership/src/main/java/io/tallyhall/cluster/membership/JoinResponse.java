@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * What lets a node into a cluster.
  *
  * @param kind null if an earlier release founded the cluster, until its kind is settled
- * @param founded the groups that it helps to found; empty for a node that joins later
+ * @param founded the groups that it helps to found; empty for a node that joins later. The first
+ *     lane of a single cluster has those of all its lanes.
  * @param contacts the directory's descriptor, and the members that the node must be able to reach
  * @param foundingRanges how many ranges the directory lists once the founding is complete
  * @param relays the nodes to call the directory through, until it names others
@@ -33,6 +34,11 @@ public record JoinResponse(
   JoinResponse withKind(ClusterKind settled) {
     return new JoinResponse(
         cluster, settled, replicas, founded, contacts, foundingRanges, relays, adoptions, purpose);
+  }
+
+  JoinResponse withoutFounded() {
+    return new JoinResponse(
+        cluster, kind, replicas, List.of(), contacts, 0, relays, adoptions, purpose);
   }
 
   JoinResponse adoptedAs(long id, List<String> names) {

@@ -12,9 +12,11 @@ import io.tallyhall.cluster.routes.ClusterKind;
 import io.tallyhall.platform.Environment;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +30,9 @@ import org.slf4j.LoggerFactory;
  * <p>Members admit nobody until every founding range has elected a leader. Before that, the
  * applicant may be a founder that a range cannot start without, and only the bootstrap plan says
  * so.
+ *
+ * <p>A node's first lane applies for all of it. The others follow that in, and ask the seeds only
+ * for their part in a founding.
  */
 public final class JoinService {
   /** What the applicant takes the receiver for. */
@@ -42,11 +47,22 @@ public final class JoinService {
    * @param receiver release 0.5.0's role, by which it would count the applicant as a founder
    * @param role null from release 0.5.0, whose nodes found nothing with this one's
    * @param order how many founders the applicant was told to found a cluster of; 0 if it was not
+   * @param lanes all of the applicant's node; empty from release 0.5.0
    */
   private record Application(
-      Member applicant, Role receiver, @Nullable Role role, int order, @Nullable Purpose purpose) {
-    static Application of(Member applicant, Role role, int order, @Nullable Purpose purpose) {
-      return new Application(applicant, Role.OTHER, role, order, purpose);
+      Member applicant,
+      Role receiver,
+      @Nullable Role role,
+      int order,
+      @Nullable Purpose purpose,
+      List<Member> lanes) {
+    Application {
+      lanes = lanes.isEmpty() ? List.of(applicant) : lanes;
+    }
+
+    static Application of(
+        Member applicant, List<Member> lanes, Role role, int order, @Nullable Purpose purpose) {
+      return new Application(applicant, Role.OTHER, role, order, purpose, lanes);
     }
   }
 
@@ -71,6 +87,7 @@ public final class JoinService {
   private final BootstrapSettings bootstrap;
   private final RpcEndpoint rpc;
   private final NodeFile file;
+  private final Siblings siblings;
   private final Member self;
   private final Sightings sightings;
   private final List<String> seeds;
@@ -91,12 +108,14 @@ public final class JoinService {
       BootstrapSettings bootstrap,
       PeerTransport transport,
       RpcEndpoint rpc,
-      NodeFile file)
+      NodeFile file,
+      Siblings siblings)
       throws IOException {
     this.environment = environment;
     this.bootstrap = bootstrap;
     this.rpc = rpc;
     this.file = file;
+    this.siblings = siblings;
     this.self = file.content().self();
     this.sightings = new Sightings(environment.clock(), rpc, self);
     this.seeds = bootstrap.seeds().isEmpty() ? List.of(self.peer()) : bootstrap.seeds();
@@ -107,7 +126,7 @@ public final class JoinService {
     rpc.serveGuests(APPLY, (_, application, reply) -> receive(application, reply));
     transport.listenToSightings(
         (sender, to) -> {
-          if (!isMember()) {
+          if (!isMember() && self.lane() == 0) {
             sightings.heard(sender, to);
           }
         });
@@ -130,6 +149,11 @@ public final class JoinService {
     JoinResponse saved = file.content().admission();
     if (saved != null) {
       admitted.accept(saved);
+    } else if (self.lane() > 0) {
+      Retry.run(
+          environment.timers(),
+          Retry.Policy.every(FIRST_PAUSE_MILLIS + bootstrap.founders()),
+          this::followFirstLane);
     } else {
       long firstPause = FIRST_PAUSE_MILLIS + bootstrap.founders();
       Retry.run(
@@ -169,7 +193,26 @@ public final class JoinService {
     return file.content().admission() != null;
   }
 
+  private void followFirstLane(Retry retry) {
+    if (isMember()) {
+      return;
+    }
+    enter(siblings.admissionOfANewLane());
+    JoinResponse first = siblings.admission();
+    // An earlier release's founding has no lanes, and its seeds would admit one as a node.
+    if (first != null && first.foundingRanges() > 0 && first.purpose() != null) {
+      Stream.of(self.nodeAddress(), seedSelector.next(now()))
+          .filter(Objects::nonNull)
+          .distinct()
+          .forEach(address -> applyTo(address, Role.OTHER, 0, Purpose.USE));
+    }
+    retry.again();
+  }
+
   private void apply(int order, Purpose purpose) {
+    if (siblings.members().size() < siblings.count()) {
+      return;
+    }
     enter(charter.responseFor(self.id()));
     String chosen = seedSelector.next(now());
     if (isSeed) {
@@ -187,7 +230,7 @@ public final class JoinService {
     rpc.callAddress(
         address,
         APPLY,
-        Application.of(self, role, order, purpose),
+        Application.of(self, siblings.members(), role, order, purpose),
         TIMEOUT_MILLIS,
         response -> {
           if (response == null || isMember()) {
@@ -204,7 +247,10 @@ public final class JoinService {
   }
 
   private void enter(@Nullable JoinResponse admission) {
-    if (admission != null && !isMember()) {
+    JoinResponse first = siblings.admission();
+    if (admission != null
+        && !isMember()
+        && (first == null || first.cluster() == admission.cluster())) {
       file.save(admission, false, false, SharedSettings.EMPTY, () -> admitted.accept(admission));
     }
   }
@@ -228,7 +274,11 @@ public final class JoinService {
         seeds.getFirst(),
         APPLY,
         Application.of(
-            application.applicant(), Role.BOOTSTRAPPER, application.order(), application.purpose()),
+            application.applicant(),
+            application.lanes(),
+            Role.BOOTSTRAPPER,
+            application.order(),
+            application.purpose()),
         PASS_TIMEOUT_MILLIS,
         forwarded -> reply.accept(forwarded == null ? judge(application) : forwarded));
   }
@@ -239,10 +289,12 @@ public final class JoinService {
       Purpose purpose = requireNonNullElse(application.purpose(), Purpose.USE);
       boolean convenes = application.role() == Role.BOOTSTRAPPER;
       return new ApplicationReply(
-          true, null, convenes ? bootstrapper.apply(applicant, application.order(), purpose) : "");
+          true,
+          null,
+          convenes ? bootstrapper.apply(application.lanes(), application.order(), purpose) : "");
     }
     JoinResponse asFounder = charter.responseFor(applicant.id());
-    if (asFounder != null || !isMember()) {
+    if (asFounder != null || !isMember() || applicant.lane() > 0) {
       return new ApplicationReply(false, asFounder, Charter.BEING_STORED);
     }
     if (file.content().kind() == ClusterKind.SINGLE || mayBecomeSingle.getAsBoolean()) {

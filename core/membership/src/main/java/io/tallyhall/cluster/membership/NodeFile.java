@@ -193,6 +193,11 @@ public final class NodeFile {
   }
 
   /** Blocks. Null if the folder has no data. */
+  static @Nullable Content read(Disk disk, String name) throws IOException {
+    return NodeFileChoice.choose(disk, readCopies(disk), name);
+  }
+
+  /** The same, whatever the node's name. */
   static @Nullable Content readAnyNode(Disk disk) throws IOException {
     List<Content> copies = readCopies(disk);
     if (copies.stream().map(copy -> copy.self().name()).distinct().count() > 1) {

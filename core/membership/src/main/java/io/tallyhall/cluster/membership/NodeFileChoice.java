@@ -16,7 +16,7 @@ final class NodeFileChoice {
   private static final Pattern DATA_FILE =
       Pattern.compile(
           "node-[12]|charter|control|checkpoint|records|(log|records|snapshot|expired)-\\p{XDigit}{16}");
-  private static final String ADVICE =
+  static final String ADVICE =
       ", so this node's identity is lost; put the right ones back, or keep this folder and"
           + " start on a new one to rejoin as a new node";
   private static final Comparator<Content> BY_AGE =
@@ -35,11 +35,10 @@ final class NodeFileChoice {
    */
   static @Nullable Content choose(Disk disk, List<Content> intact, String name) throws IOException {
     if (intact.isEmpty()) {
-      List<String> data = disk.list().stream().filter(DATA_FILE.asMatchPredicate()).toList();
-      if (data.isEmpty()) {
+      if (dataFiles(disk).isEmpty()) {
         return null;
       }
-      throw new IdentityLostException("node-1 and node-2 are damaged or missing" + ADVICE, data);
+      throw new IdentityLostException("node-1 and node-2 are damaged or missing" + ADVICE);
     }
     List<Content> own = intact.stream().filter(copy -> copy.self().name().equals(name)).toList();
     if (own.isEmpty()) {
@@ -58,11 +57,16 @@ final class NodeFileChoice {
         .orElseThrow(() -> lost("node-1 and node-2 name different nodes"));
   }
 
+  static List<String> dataFiles(Disk disk) throws IOException {
+    return disk.list().stream().filter(DATA_FILE.asMatchPredicate()).toList();
+  }
+
   private static boolean knowsNoOtherNode(Content copy) {
     JoinResponse admission = copy.admission();
     return admission == null
         || (copy.pastRuns().alone()
-            && admission.contacts().members().stream().allMatch(m -> m.id() == copy.self().id()));
+            && admission.contacts().members().stream()
+                .allMatch(m -> m.id() == copy.self().id() || m.isSiblingOf(copy.self())));
   }
 
   private static DamagedException lost(String why) {

@@ -11,7 +11,6 @@ import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.directory.DirectoryProtocol.ListedNode;
 import io.tallyhall.cluster.operations.VouchService.Scope;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -86,9 +85,10 @@ public final class AdminService {
           changes.pin(split, caller, reply, () -> splits.run(split, reply));
       case AdminRequest.Drain drain ->
           listings.named(
-              drain.node(), reply, member -> changes.drain(member, !drain.undo(), caller, reply));
+              drain.node(), reply, lanes -> changes.drain(lanes, !drain.undo(), caller, reply));
       case AdminRequest.Remove remove ->
-          listings.named(remove.node(), reply, member -> changes.remove(member, caller, reply));
+          listings.named(
+              remove.node(), reply, lanes -> changes.remove(lanes.getFirst(), caller, reply));
       case AdminRequest.PutSetting put when put.terms() != null && put.value() == null ->
           revocations.revoke(put, caller, reply);
       case AdminRequest.PutSetting put ->
@@ -99,8 +99,7 @@ public final class AdminService {
   private void vouch(
       @Nullable String name, Scope scope, AdminCaller caller, Consumer<AdminReply> reply) {
     if (name != null) {
-      listings.named(
-          name, reply, member -> vouchCommand.vouch(List.of(member), scope, caller, reply));
+      listings.named(name, reply, lanes -> vouchCommand.vouch(lanes, scope, caller, reply));
     } else {
       listings.nodes(
           all ->

@@ -81,21 +81,20 @@ public final class ClusterListings {
     nodesFrom("", new TreeMap<>(), done);
   }
 
-  /** Gives the member of that name, or replies that there is none. */
-  void named(String name, Consumer<AdminReply> reply, Consumer<Member> then) {
-    member(
+  /** Gives the lanes of the node of that name, in order, or replies that there is none. */
+  void named(String name, Consumer<AdminReply> reply, Consumer<List<Member>> then) {
+    lanesOf(
         name,
-        member -> {
-          if (member == null) {
+        lanes -> {
+          if (lanes.isEmpty()) {
             reply.accept(new AdminReply.Failed(Status.NOT_FOUND, "no node is named " + name));
           } else {
-            then.accept(member);
+            then.accept(lanes);
           }
         });
   }
 
-  /** Gives null if no such node is known. */
-  private void member(String name, Consumer<@Nullable Member> done) {
+  private void lanesOf(String name, Consumer<List<Member>> done) {
     directory.callUntilAnswered(
         DirectoryProtocol.LIST_NODES,
         new NodesFrom(name, 1),
@@ -109,7 +108,11 @@ public final class ClusterListings {
           if (listing == null || listing.leader() == null) {
             known.addAll(knownMembers());
           }
-          done.accept(known.stream().filter(m -> m.name().equals(name)).findFirst().orElse(null));
+          Map<Integer, Member> lanes = new TreeMap<>();
+          known.stream()
+              .filter(member -> member.name().equals(name))
+              .forEach(member -> lanes.putIfAbsent(member.lane(), member));
+          done.accept(List.copyOf(lanes.values()));
         });
   }
 
@@ -123,19 +126,25 @@ public final class ClusterListings {
     return peerLoads.overview().members();
   }
 
-  /** This node and those that its routes name; of two with one name, the one heard last. */
+  /**
+   * This node and those that its routes name; of two with one name and lane, the one heard last.
+   */
   List<Member> knownMembers() {
     Set<Long> ids = new TreeSet<>(replicas.peers());
     routes.all().forEach(range -> ids.addAll(range.nodes()));
     ids.add(book.selfId());
-    Map<String, Member> byName = new TreeMap<>();
+    Map<Seat, Member> byName = new TreeMap<>();
     for (Member member : book.members(ids)) {
       byName.merge(
-          member.name(),
+          Seat.of(member),
           member,
           BinaryOperator.minBy(Comparator.comparingLong(it -> book.silenceMillis(it.id()))));
     }
-    return List.copyOf(byName.values());
+    return byName.values().stream()
+        .filter(
+            member ->
+                member.lane() < byName.getOrDefault(new Seat(member.name(), 0), member).lanes())
+        .toList();
   }
 
   AdminReply.RangeInfo describe(RangeDescriptor range, @Nullable RangeLoad load) {
@@ -202,14 +211,14 @@ public final class ClusterListings {
         });
   }
 
-  private void nodesFrom(String name, Map<String, ListedNode> found, Consumer<NodeListing> done) {
+  private void nodesFrom(String name, Map<Seat, ListedNode> found, Consumer<NodeListing> done) {
     directory.callUntilAnswered(
         DirectoryProtocol.LIST_NODES,
         new NodesFrom(name, DirectoryProtocol.PAGE),
         TIMEOUT_MILLIS,
         listing -> {
           List<ListedNode> page = listing == null ? List.of() : listing.nodes();
-          page.forEach(listed -> found.put(listed.member().name(), listed));
+          page.forEach(listed -> found.put(Seat.of(listed.member()), listed));
           if (page.size() == DirectoryProtocol.PAGE) {
             nodesFrom(page.getLast().member().name(), found, done);
             return;
@@ -222,7 +231,7 @@ public final class ClusterListings {
                         listing == null
                             || replicas.peers().contains(member.id())
                             || member.id() == book.selfId())
-                .forEach(member -> found.put(member.name(), describe(member)));
+                .forEach(member -> found.put(Seat.of(member), describe(member)));
           }
           boolean stale = leader == null || (listing != null && listing.stale());
           done.accept(new NodeListing(List.copyOf(found.values()), leader, stale));

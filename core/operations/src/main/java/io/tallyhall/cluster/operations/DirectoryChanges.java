@@ -41,18 +41,21 @@ public final class DirectoryChanges {
     this.sharedSettings = sharedSettings;
   }
 
-  void drain(Member member, boolean draining, AdminCaller caller, Consumer<AdminReply> reply) {
+  void drain(List<Member> lanes, boolean draining, AdminCaller caller, Consumer<AdminReply> reply) {
+    Member member = lanes.getFirst();
     change(
         new DirectoryCommand.SetDraining(member.id(), draining),
         caller,
         reply,
         () -> {
-          rpc.call(
-              member.id(),
-              NodeReporter.REPORT_NOW,
-              RpcMethod.NOTHING,
-              REPORT_TIMEOUT_MILLIS,
-              _ -> {});
+          for (Member lane : lanes) {
+            rpc.call(
+                lane.id(),
+                NodeReporter.REPORT_NOW,
+                RpcMethod.NOTHING,
+                REPORT_TIMEOUT_MILLIS,
+                _ -> {});
+          }
           reply.accept(
               new Done(member.name() + (draining ? " is draining" : " takes replicas again")));
         });

@@ -14,9 +14,12 @@ import io.tallyhall.cluster.routes.ReplicationPolicy;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.Timers;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Carries out an operator's move of a replica or of leadership. */
 public final class MoveCommand {
@@ -67,7 +70,8 @@ public final class MoveCommand {
         });
   }
 
-  private void move(AdminRequest.Move move, Member from, Member to, Consumer<AdminReply> reply) {
+  private void move(
+      AdminRequest.Move move, List<Member> giver, List<Member> taker, Consumer<AdminReply> reply) {
     if (policy.isSingle()) {
       reply.accept(new Failed(Status.CONFLICT, ReplicationPolicy.MOVES_NOTHING));
       return;
@@ -76,6 +80,8 @@ public final class MoveCommand {
         LONGEST_WAIT_MILLIS,
         () -> reply.accept(new Failed(Status.UNKNOWN, "the move is still under way")));
     RangeDescriptor range = routes.get(move.range());
+    Member from = laneWith(range, giver).orElse(giver.getFirst());
+    Member to = laneWith(range, taker).orElse(taker.get(from.lane() % taker.size()));
     if (range != null && move.leaderOnly() && !range.voters().contains(to.id())) {
       reply.accept(new Failed(Status.CONFLICT, move.to() + " has no replica of that range"));
       return;
@@ -88,6 +94,14 @@ public final class MoveCommand {
             to.id(),
             move.leaderOnly() || (range != null && range.leader() == from.id())),
         state -> timers.after(PUBLICATION_MILLIS, () -> reply.accept(outcome(move, state))));
+  }
+
+  /** The leader before another voter, and that before a learner. */
+  private static Optional<Member> laneWith(@Nullable RangeDescriptor range, List<Member> lanes) {
+    return Stream.ofNullable(range)
+        .flatMap(known -> Stream.concat(Stream.of(known.leader()), known.nodes().stream()))
+        .flatMap(id -> lanes.stream().filter(lane -> lane.id() == id))
+        .findFirst();
   }
 
   private AdminReply outcome(AdminRequest.Move move, Move.State state) {

@@ -7,6 +7,7 @@ import io.tallyhall.cluster.gossip.NodeReporter;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.RangeLoad;
 import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.RangeDescriptor;
@@ -30,6 +31,7 @@ final class Survey {
   private final Set<Long> asked;
   private final Set<String> askedNames = new HashSet<>();
   private final Map<Long, Report> reports = new TreeMap<>();
+  private final Map<Seat, Report> bySeat = new HashMap<>();
   private final Map<Long, Lead> leads = new HashMap<>();
 
   private Survey(Set<Long> asked) {
@@ -96,12 +98,17 @@ final class Survey {
     return 2 * working > group.voters().size();
   }
 
+  /** Whether it was asked, and neither it nor an identity in its place has answered. */
+  boolean isSilent(Member member) {
+    return asked(member.id()) && !bySeat.containsKey(Seat.of(member));
+  }
+
+  int nodesHeard() {
+    return (int) bySeat.keySet().stream().map(Seat::name).distinct().count();
+  }
+
   ListedNode correct(ListedNode listed) {
-    Report report =
-        reports.values().stream()
-            .filter(each -> each.member().name().equals(listed.member().name()))
-            .findFirst()
-            .orElse(null);
+    Report report = bySeat.get(Seat.of(listed.member()));
     if (report == null) {
       return asked(listed.member().id())
           ? ListedNode.of(listed.member(), "down", Load.NONE)
@@ -126,6 +133,7 @@ final class Survey {
 
   private void hear(long node, Report report) {
     reports.put(node, report);
+    bySeat.put(Seat.of(report.member()), report);
     report.led().forEach(load -> leads.put(load.group(), new Lead(report.member().name(), load)));
   }
 }

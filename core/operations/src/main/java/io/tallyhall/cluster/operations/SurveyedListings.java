@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -153,13 +154,14 @@ public final class SurveyedListings {
                   new FailureDomains(members),
                   LeaderInquiry.doubtedIn(survey.reports().values()));
           survey.reports().forEach(healthCheck::up);
+          members.stream().filter(survey::isSilent).forEach(healthCheck::silent);
           RoomCheck roomCheck = new RoomCheck();
           survey.reports().forEach(roomCheck::up);
           List<RangeDescriptor> known = healthCheck.withReported(knownGroups());
           // A replica of the directory that does not lead may be old, and lack members.
           boolean isConfirmed = listed != null && listed.directoryLeader() != null;
-          int nodes =
-              Math.max(members.size(), isConfirmed ? survey.reports().size() : survey.size());
+          int named = (int) members.stream().map(Member::name).distinct().count();
+          int nodes = Math.max(named, isConfirmed ? survey.nodesHeard() : survey.size());
           boolean whole =
               routes.isWhole()
                   && members.stream().allMatch(member -> survey.asked(member.id()))
@@ -217,7 +219,11 @@ public final class SurveyedListings {
   }
 
   private static AdminReply describe(Stream<ListedNode> nodes, NodeListing listing) {
-    return new AdminReply.Nodes(nodes.map(ListedNode::info).toList(), listing.leader());
+    Map<String, List<ListedNode>> lanes =
+        nodes.collect(
+            Collectors.groupingBy(lane -> lane.member().name(), TreeMap::new, Collectors.toList()));
+    return new AdminReply.Nodes(
+        lanes.values().stream().map(ListedNode::merge).toList(), listing.leader());
   }
 
   /** A survey of part of the cluster, joined with a directory replica's doubtful view of all. */

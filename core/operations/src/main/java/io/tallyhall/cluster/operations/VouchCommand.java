@@ -49,9 +49,13 @@ public final class VouchCommand {
   void vouch(List<Member> members, Scope scope, AdminCaller caller, Consumer<AdminReply> reply) {
     VouchReport report = new VouchReport();
     List<Target> targets = new ArrayList<>();
-    Runnable end = () -> reply.accept(report.reply(members.size()));
+    Runnable end = () -> reply.accept(report.reply(!targets.isEmpty()));
     Runnable vouch =
-        () -> inBatches(targets, (target, next) -> vouch(target, scope, report, next), end);
+        () ->
+            inBatches(
+                concerned(targets, scope, report),
+                (target, next) -> vouch(target, scope, report, next),
+                end);
     inBatches(
         members,
         (member, next) -> {
@@ -59,6 +63,27 @@ public final class VouchCommand {
           prepare(identitiesOf(member), scope, targets, report, next);
         },
         () -> tickets.confirm(runsOf(targets), caller, reply, vouch));
+  }
+
+  /** A scope is about a whole node, whose lanes each see only their own replicas. */
+  private static List<Target> concerned(List<Target> lanes, Scope scope, VouchReport report) {
+    if (scope.range() != null) {
+      List<Target> holders =
+          lanes.stream().filter(lane -> !lane.peers().ranges().isEmpty()).toList();
+      return holders.isEmpty() ? lanes.stream().limit(1).toList() : holders;
+    }
+    if (scope.alone()
+        && lanes.stream().flatMap(lane -> lane.peers().voters().stream()).distinct().count() > 1) {
+      for (Target lane : lanes) {
+        for (long range : lane.peers().ranges()) {
+          report.add(
+              lane.member().name(),
+              new VouchService.Result(range, false, VouchService.LACKS_SEVERAL));
+        }
+      }
+      return List.of();
+    }
+    return lanes;
   }
 
   private static List<Long> runsOf(List<Target> targets) {

@@ -38,7 +38,7 @@ final class VouchReport {
     inDoubt.add(node);
   }
 
-  AdminReply reply(int nodesAsked) {
+  AdminReply reply(boolean anyAnswered) {
     List<String> parts = new ArrayList<>(sentences("", changed));
     parts.addAll(sentences("refused: ", refused));
     if (!silent.isEmpty()) {
@@ -53,7 +53,7 @@ final class VouchReport {
           parts.isEmpty() ? "nothing changed: no replica waits for this" : "nothing changed");
     }
     String message = String.join("; ", parts);
-    if (silent.size() == nodesAsked) {
+    if (!anyAnswered) {
       return new AdminReply.Failed(Status.BUSY, message);
     }
     return changed.isEmpty() && !refused.isEmpty()

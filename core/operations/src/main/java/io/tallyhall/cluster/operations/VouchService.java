@@ -30,8 +30,14 @@ public final class VouchService {
   /** A null {@code range} means all of the node's. */
   record Scope(@Nullable Long range, boolean alone) {}
 
-  /** The other members of the replicas in scope, and where to reach those that are known. */
-  record Prepared(long run, List<Long> ids, List<Member> members) {}
+  /**
+   * The other members of the replicas in scope, and where to reach those that are known.
+   *
+   * @param ranges those replicas' ranges; empty from release 0.5.0
+   * @param voters the names of their other voters
+   */
+  record Prepared(
+      long run, List<Long> ids, List<Member> members, List<Long> ranges, List<String> voters) {}
 
   record Nodes(List<Long> ids) {}
 
@@ -43,6 +49,9 @@ public final class VouchService {
 
   /** Leaves out the replicas that waited for nothing. */
   record Results(List<Result> results) {}
+
+  static final String LACKS_SEVERAL =
+      "lacks different voters in different ranges, so name the range";
 
   static final RpcMethod<Scope, Prepared> PREPARE =
       new RpcMethod<>("vouch.prepare", Scope.class, Prepared.class);
@@ -91,8 +100,14 @@ public final class VouchService {
   }
 
   private Prepared peers(Scope scope) {
-    List<Long> ids = within(scope).stream().flatMap(this::others).distinct().toList();
-    return new Prepared(run, ids, book.members(ids));
+    List<ReplicaView> replicas = within(scope);
+    List<Long> ids = replicas.stream().flatMap(this::others).distinct().toList();
+    return new Prepared(
+        run,
+        ids,
+        book.members(ids),
+        replicas.stream().map(ReplicaView::group).toList(),
+        replicas.stream().flatMap(this::otherVoters).distinct().map(book::nameOf).toList());
   }
 
   private Nodes heard(Nodes asked) {
@@ -113,10 +128,12 @@ public final class VouchService {
       reply.accept(new Results(replicas.stream().flatMap(view -> vouch(view, statement)).toList()));
     } else if (range == null
         && replicas.stream().flatMap(this::otherVoters).distinct().count() > 1) {
-      String detail = "lacks different voters in different ranges, so name the range";
+
       reply.accept(
           new Results(
-              replicas.stream().map(view -> new Result(view.group(), false, detail)).toList()));
+              replicas.stream()
+                  .map(view -> new Result(view.group(), false, LACKS_SEVERAL))
+                  .toList()));
     } else {
       List<Result> results = new ArrayList<>();
       AsyncSteps.forAll(

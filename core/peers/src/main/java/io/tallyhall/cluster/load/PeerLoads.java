@@ -22,6 +22,7 @@ public final class PeerLoads {
   /**
    * The directory's view of the whole cluster.
    *
+   * @param members how many nodes it has, whatever their lanes
    * @param outageMillis how long ago many members may have fallen silent together; 0 if none did
    * @param gone silent peers that were removed, or replaced by an empty node of their name
    */

@@ -3,12 +3,13 @@ package io.tallyhall.cluster.net;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One identity and where to reach it.
+ * One identity and where to reach it. Each lane of a node is a member, under the node's name.
  *
  * @param revision rises whenever the node starts with any other field changed, or returns after
  *     another run of its identity
  * @param format the newest {@link ClusterFormat} that its release reads
  * @param retentionMs how long it was told to remember keys; 0 from a release of format 1
+ * @param lanes how many its node runs
  */
 public record Member(
     long id,
@@ -20,13 +21,51 @@ public record Member(
     String zone,
     String host,
     int format,
-    long retentionMs) {
+    long retentionMs,
+    int lanes) {
   /** What a move adds to the revision, so that other changes elsewhere never catch up with it. */
   public static final long REVISIONS_PER_MOVE = 1 << 16;
 
   public Member {
     // Format 1 had no such field.
     format = Math.max(1, format);
+    lanes = Math.max(1, lanes);
+  }
+
+  /** A node's only lane. */
+  public Member(
+      long id,
+      long revision,
+      String name,
+      String http,
+      String binary,
+      String peer,
+      String zone,
+      String host,
+      int format,
+      long retentionMs) {
+    this(id, revision, name, http, binary, peer, zone, host, format, retentionMs, 1);
+  }
+
+  /** Counts from 0. */
+  public int lane() {
+    return LaneAddress.parse(peer).lane();
+  }
+
+  /** The peer address that all its node's lanes share. */
+  public String nodeAddress() {
+    return LaneAddress.parse(peer).node();
+  }
+
+  /** Whether that is another lane of this node, or of one that had its name. */
+  public boolean isSiblingOf(Member other) {
+    return name.equals(other.name) && lane() != other.lane();
+  }
+
+  public Member inLane(int lane, int count) {
+    String address = new LaneAddress(nodeAddress(), lane).toString();
+    return new Member(
+        id, revision, name, http, binary, address, zone, host, format, retentionMs, count);
   }
 
   /** The member's name, or for an identity that no longer has one, a stand-in. */
@@ -52,6 +91,6 @@ public record Member(
 
   public Member as(long newId, long newRevision) {
     return new Member(
-        newId, newRevision, name, http, binary, peer, zone, host, format, retentionMs);
+        newId, newRevision, name, http, binary, peer, zone, host, format, retentionMs, lanes);
   }
 }

@@ -158,7 +158,8 @@ public final class RouteCache {
     ReplicaView local = replicas.view(range.group());
     long successor = local != null && local.serving() ? local.successor() : Peers.NOBODY;
     Member leader = book.member(successor != Peers.NOBODY ? successor : range.leader());
-    List<String> addresses = book.members(range.nodes()).stream().map(Member::binary).toList();
+    List<Member> known = book.members(range.nodes());
+    List<String> addresses = known.stream().map(Member::binary).distinct().toList();
     Route route =
         new Route(
             range.group(),
@@ -167,7 +168,7 @@ public final class RouteCache {
             range.term(),
             leader == null ? null : leader.binary(),
             addresses);
-    hint.route = addresses.size() == range.nodes().size() ? route : null;
+    hint.route = known.size() == range.nodes().size() ? route : null;
     hint.routeBookChanges = book.changes();
     return route;
   }

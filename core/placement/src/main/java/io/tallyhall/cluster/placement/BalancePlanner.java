@@ -191,6 +191,10 @@ public final class BalancePlanner {
     if (!offer.replica()) {
       return site.host().hasCaughtUp(view.group(), id) ? site.book().selfId() : Peers.NOBODY;
     }
+    if (!offer.lead() && taker.member().lane() != site.book().self().lane()) {
+      // Its leader would move it to its own lane.
+      return Peers.NOBODY;
+    }
     List<Member> voters = offer.lead() ? site.book().members(view.voters()) : List.of();
     return Stream.concat(Stream.of(site.book().self()), voters.stream())
         .filter(from -> relocations.mayReplace(taker.member(), from, view))

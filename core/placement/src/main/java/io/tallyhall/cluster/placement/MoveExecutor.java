@@ -2,11 +2,13 @@ package io.tallyhall.cluster.placement;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.ReplicationPolicy;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.ReplicaView;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -119,10 +121,17 @@ public final class MoveExecutor {
 
   private Move.State bringIn(Move move, ReplicaView view, Lease lease, boolean spareVoter) {
     long group = move.group();
-    if (!view.learners().contains(move.to())) {
-      if (move.from() != Peers.NOBODY && !view.voters().contains(move.from())) {
-        return Move.State.NO_REPLICA_TO_MOVE;
-      }
+    boolean isLearner = view.learners().contains(move.to());
+    if (!isLearner && move.from() != Peers.NOBODY && !view.voters().contains(move.from())) {
+      return Move.State.NO_REPLICA_TO_MOVE;
+    } else if (!LaneRules.twins(view, site.book()).isEmpty()) {
+      return Move.State.BLOCKED;
+    }
+    Member to = site.book().member(move.to());
+    if (to != null && !LaneRules.mayJoin(to, move.from(), view, site.book())) {
+      return Move.State.ALREADY_A_REPLICA;
+    }
+    if (!isLearner) {
       if (move.from() == Peers.NOBODY ? view.voters().size() >= policy.configured() : spareVoter) {
         return Move.State.BLOCKED;
       }
@@ -167,7 +176,8 @@ public final class MoveExecutor {
 
   private Move.State finish(Move move, ReplicaView view, Lease lease, boolean spareVoter) {
     boolean leaving = view.voters().contains(move.from());
-    if (leaving && !spareVoter) {
+    List<Long> twins = LaneRules.twins(view, site.book());
+    if (leaving && !(twins.isEmpty() ? spareVoter : twins.contains(move.from()))) {
       return Move.State.ALREADY_A_REPLICA;
     }
     if (leaving && move.from() != site.book().selfId()) {

@@ -16,6 +16,7 @@ public final class Placement {
   private final Repairer repairer;
   private final Regrouper regrouper;
 
+  private final LanePairer pairer;
   private final Balancer balancer;
   private final SplitPolicy splitPolicy;
   private long activeMillis;
@@ -28,6 +29,7 @@ public final class Placement {
       PlacementSettings settings,
       Repairer repairer,
       Regrouper regrouper,
+      LanePairer pairer,
       Balancer balancer,
       SplitPolicy splitPolicy) {
     this.site = site;
@@ -39,6 +41,7 @@ public final class Placement {
     this.repairer = repairer;
     this.regrouper = regrouper;
 
+    this.pairer = pairer;
     this.balancer = balancer;
     this.splitPolicy = splitPolicy;
     this.activeMillis = site.nowMillis();
@@ -71,6 +74,9 @@ public final class Placement {
     if (!stopping) {
       splitPolicy.tick();
       regrouper.tick();
+    }
+    if (!stopping && !leaving && !restoring) {
+      pairer.tick();
     }
     // A restore has placed the ranges by their keys, which balancing does not weigh.
     boolean balancing = settings.balance() && !leaving && !stopping && !restoring;

@@ -56,7 +56,8 @@ public final class Relocations {
 
   /** Whether the group's replicas would share no more hosts or zones. */
   boolean mayReplace(Member to, Member from, ReplicaView view) {
-    return overlap(to, view, from.id()) <= overlap(from, view, from.id());
+    return LaneRules.mayJoin(to, from.id(), view, site.book())
+        && overlap(to, view, from.id()) <= overlap(from, view, from.id());
   }
 
   /**

@@ -6,6 +6,7 @@ import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.ReplicaView;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
@@ -93,10 +94,12 @@ public final class Repairer {
     } else if (!isAbandoned(view.group())) {
       return false;
     }
+    List<Long> twins = LaneRules.twins(view, site.book());
     // The count of members may be stale or unknown, so it can add voters but never remove one.
-    if (voters > policy.configured()) {
-      moveRequester.start(
-          view.group(), dead.orElseGet(() -> leastUseful(view)), Peers.NOBODY, false, _ -> {});
+    if (voters > policy.configured() || !twins.isEmpty()) {
+      List<Long> spare = twins.isEmpty() ? view.voters() : twins;
+      long leaving = dead.filter(spare::contains).orElseGet(() -> leastUseful(spare, view));
+      moveRequester.start(view.group(), leaving, Peers.NOBODY, false, _ -> {});
     } else if (lost.isPresent() || voters < wanted || voters % 2 == 0) {
       return replace(view, lost.or(() -> dead).orElse(Peers.NOBODY));
     } else if (unfinished) {
@@ -198,21 +201,26 @@ public final class Repairer {
     return offers.of(view, lead, true, Offer.Reason.NEEDED, site.meter().actual());
   }
 
-  /** One with room; then the least overlap with the voters that stay; a copy begun; the fittest. */
+  /**
+   * One with room; then the least overlap with the voters that stay; a copy begun; one that is
+   * well; this lane's number; the emptiest.
+   */
   private Optional<MemberLoad> bestPlace(ReplicaView view, long leaving) {
     return offers.takers().stream()
         .filter(taker -> !view.voters().contains(taker.member().id()))
+        .filter(taker -> LaneRules.mayJoin(taker.member(), leaving, view, site.book()))
         .min(
             Comparator.<MemberLoad, Boolean>comparing(
                     taker -> offers.seemsFull(taker.member().id()))
                 .thenComparingInt(taker -> relocations.overlap(taker.member(), view, leaving))
                 .thenComparing(taker -> !view.learners().contains(taker.member().id()))
                 .thenComparing(taker -> taker.load().slow() != null)
+                .thenComparing(taker -> taker.member().lane() != site.book().self().lane())
                 .thenComparingDouble(taker -> taker.load().stored()));
   }
 
   /** One that takes no load, or else overlaps most; never this leader, if there is a choice. */
-  private long leastUseful(ReplicaView view) {
+  private long leastUseful(List<Long> among, ReplicaView view) {
     Map<Long, MemberLoad> nearby = site.peerLoads().all();
     ToLongFunction<Long> uselessness =
         id -> {
@@ -224,7 +232,7 @@ public final class Repairer {
               ? relocations.overlap(voter.member(), view, id)
               : Integer.MAX_VALUE;
         };
-    return view.voters().stream()
+    return among.stream()
         .filter(id -> id != site.book().selfId())
         .max(Comparator.comparingLong(uselessness))
         .orElseThrow();

@@ -4,6 +4,7 @@ import io.tallyhall.storage.Shortage;
 import io.tallyhall.storage.Shortage.Level;
 import io.tallyhall.storage.Shortage.Resource;
 import io.tallyhall.storage.StorageSettings;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Counts a store's disk and index memory, with what its tables, imports and merges will need. */
@@ -24,6 +25,7 @@ final class StoreRoom {
   private long freeDiskBytes;
   private long importingBytes;
   private long mergingBytes;
+  private long otherLanesBytes;
 
   StoreRoom(StorageSettings settings, Catalog catalog, RecentRecords recent) {
     this.settings = settings;
@@ -35,6 +37,10 @@ final class StoreRoom {
 
   void setFreeDiskBytes(long bytes) {
     freeDiskBytes = bytes;
+  }
+
+  void shareMemory(LongUnaryOperator exchange) {
+    otherLanesBytes = exchange.applyAsLong(indexBytes() - otherLanesBytes + mergingBytes);
   }
 
   @Nullable Shortage shortage() {
@@ -56,7 +62,7 @@ final class StoreRoom {
     double room =
         Math.min(
             (double) freeDiskBytes - settings.reserveBytes(),
-            storedPerIndexed * (indexShortAt - index));
+            storedPerIndexed * (indexShortAt - otherLanesBytes - index));
     double most = WORKSPACE_SHARE * room;
     return storedBytes > most ? (long) most : Long.MAX_VALUE;
   }
@@ -101,6 +107,6 @@ final class StoreRoom {
   }
 
   private long indexBytes() {
-    return catalog.wantedMemoryBytes() + recent.indexBytes() + importingBytes;
+    return catalog.wantedMemoryBytes() + recent.indexBytes() + importingBytes + otherLanesBytes;
   }
 }

@@ -169,13 +169,16 @@ public final class SimulatedAccess implements ClusterAccess {
     }
     process.onExit(refuse);
     process.input(
-        node ->
-            node.backup(
-                request,
-                reply -> {
-                  world.trace(() -> machine.name() + " replies to " + request + " with " + reply);
-                  cluster.network().carry(() -> replies.add(reply));
-                }));
+        _ ->
+            process
+                .lanes()
+                .backup(
+                    request,
+                    reply -> {
+                      world.trace(
+                          () -> machine.name() + " replies to " + request + " with " + reply);
+                      cluster.network().carry(() -> replies.add(reply));
+                    }));
   }
 
   private boolean isKilled() {

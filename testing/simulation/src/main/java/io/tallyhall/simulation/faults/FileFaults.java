@@ -58,10 +58,16 @@ final class FileFaults {
     } while (random.chance(0.4));
   }
 
+  /** In the first lane, in all, in the second, or else a whole lane. */
+  private String inSomeLanes(String group) {
+    return random.pick(List.of(group, "(.*/)?" + group, "lane-1/" + group, "lane-1/.*", "[^/]*"));
+  }
+
   private void take(Machine victim, MemoryDisk source) {
     Set<String> names = new TreeSet<>(victim.disk().list());
     names.addAll(source.list());
-    String group = random.pick(GROUPS);
+    boolean hasLanes = names.stream().anyMatch(name -> name.contains("/"));
+    String group = hasLanes ? inSomeLanes(random.pick(GROUPS)) : random.pick(GROUPS);
     List<String> chosen =
         random.chance(0.3)
             ? random.some(names, 0.2)

@@ -63,7 +63,7 @@ public final class FullUntilExpiry {
     // A retirement that began before the healing may still switch it off.
     demand.accept("reporting a full disk", () -> reported || victim.isRetired());
     world.runFor(UNTIL_THE_TIME_IS_NOTED);
-    List<String> records = disk.list().stream().filter(n -> n.startsWith("records-")).toList();
+    List<String> records = disk.list().stream().filter(n -> n.contains("records-")).toList();
     cluster.skipTime(PAST_THE_RETENTION);
     if (cluster.machinesInService().size() < 3) {
       // With no witnesses, a skip is a leap of its clocks, which must last before it drops keys.

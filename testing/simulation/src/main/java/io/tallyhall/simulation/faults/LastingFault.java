@@ -152,7 +152,7 @@ public final class LastingFault {
   /** As when a move's source and destination share a zone, and that zone goes down. */
   private Optional<Demand> bothEndsOfAMoveLost() {
     ReplicaView range = random.pick(views().filter(ReplicaView::serving).toList());
-    List<Machine> voters = running.stream().filter(m -> range.voters().contains(idOf(m))).toList();
+    List<Machine> voters = running.stream().filter(m -> m.isAmong(range.voters())).toList();
     List<Machine> spares = running.stream().filter(m -> !voters.contains(m)).toList();
     if (spares.isEmpty()) {
       return Optional.empty();
@@ -161,12 +161,16 @@ public final class LastingFault {
     Machine to = random.pick(spares);
     operator.ask(
         from, new AdminRequest.Move(range.group(), from.name(), to.name(), 0, false), _ -> {});
-    Set<Long> during = new TreeSet<>(range.voters());
-    during.add(idOf(to));
+
     for (int millis = 0; millis < 2_000; millis++) {
       world.runFor(MILLI);
       if (views()
-          .anyMatch(v -> v.group() == range.group() && during.equals(new TreeSet<>(v.voters())))) {
+          .anyMatch(
+              v ->
+                  v.group() == range.group()
+                      && v.voters().size() == voters.size() + 1
+                      && v.voters().containsAll(range.voters())
+                      && to.isAmong(v.voters()))) {
         from.cutPower();
         to.cutPower();
         return Optional.of(
@@ -256,7 +260,8 @@ public final class LastingFault {
 
   /** Every group has all its voters, running and recovered, and no move under way. */
   private boolean isSound() {
-    List<Long> ids = running.stream().map(LastingFault::idOf).toList();
+    List<Long> ids =
+        running.stream().flatMap(m -> requireNonNull(m.process()).ids().stream()).toList();
     return views()
         .allMatch(
             view ->
@@ -277,9 +282,5 @@ public final class LastingFault {
 
   private Stream<ReplicaView> views() {
     return cluster.machines().stream().flatMap(machine -> machine.replicas().stream());
-  }
-
-  private static long idOf(Machine machine) {
-    return requireNonNull(machine.process()).id();
   }
 }

@@ -11,6 +11,7 @@ import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.SimulatedCluster;
 import io.tallyhall.simulation.world.World;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
@@ -95,7 +96,7 @@ final class Outage {
     if (!victim.replicas().isEmpty()) {
       List<Long> voters = random.pick(List.copyOf(victim.replicas())).voters();
       running().stream()
-          .filter(machine -> !machine.equals(victim) && voters.contains(idOf(machine)))
+          .filter(machine -> !machine.equals(victim) && machine.isAmong(voters))
           .forEach(others::add);
     }
     return others;
@@ -128,10 +129,12 @@ final class Outage {
       return;
     }
     Machine first = random.pick(running());
-    long dead = idOf(first);
+    List<Long> dead = requireNonNull(first.process()).ids();
     first.cutPower();
     ReplicaView repair =
-        watchFor(view -> view.voters().contains(dead) && !view.learners().isEmpty(), 20 * SECOND);
+        watchFor(
+            view -> !Collections.disjoint(view.voters(), dead) && !view.learners().isEmpty(),
+            20 * SECOND);
     List<Machine> members = repair == null ? List.of() : runningBesideTheLeaderOf(repair);
     if (repair == null || members.size() != 2) {
       return;
@@ -190,12 +193,12 @@ final class Outage {
   private List<Machine> runningBesideTheLeaderOf(ReplicaView group) {
     return Stream.of(group.voters(), group.learners())
         .flatMap(ids -> runningAmong(ids).stream())
-        .filter(machine -> idOf(machine) != group.leader())
+        .filter(machine -> !machine.isAmong(List.of(group.leader())))
         .toList();
   }
 
   private List<Machine> runningAmong(List<Long> ids) {
-    return running().stream().filter(machine -> ids.contains(idOf(machine))).toList();
+    return running().stream().filter(machine -> machine.isAmong(ids)).toList();
   }
 
   private void followRunbook(List<Machine> reachable) {
@@ -212,29 +215,25 @@ final class Outage {
 
   private Optional<Machine> followerOfAPair() {
     return running().stream()
-        .filter(m -> m.replicas().stream().anyMatch(view -> followsInAPair(view, idOf(m))))
+        .filter(m -> m.replicas().stream().anyMatch(view -> followsInAPair(view, m)))
         .findFirst();
   }
 
-  private boolean followsInAPair(ReplicaView view, long self) {
+  private boolean followsInAPair(ReplicaView view, Machine machine) {
     return view.voters().size() == 2
-        && view.voters().contains(self)
-        && view.leader() != self
+        && machine.isAmong(view.voters())
+        && !machine.isAmong(List.of(view.leader()))
         && running().stream().anyMatch(other -> isFitLearner(other, view));
   }
 
   /** It has heard from both voters, so the leader can promote it without the follower. */
   private static boolean isFitLearner(Machine machine, ReplicaView pair) {
-    return pair.learners().contains(idOf(machine))
+    return machine.isAmong(pair.learners())
         && machine.replicas().stream()
             .anyMatch(v -> v.group() == pair.group() && v.waitsFor() == ReplicaView.Wait.NOTHING);
   }
 
   private List<Machine> running() {
     return cluster.machines().stream().filter(machine -> machine.process() != null).toList();
-  }
-
-  private static long idOf(Machine machine) {
-    return requireNonNull(machine.process()).id();
   }
 }

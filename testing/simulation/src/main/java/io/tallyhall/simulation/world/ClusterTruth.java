@@ -1,5 +1,6 @@
 package io.tallyhall.simulation.world;
 
+import io.tallyhall.node.Node;
 import io.tallyhall.replication.ReplicaProgress;
 import io.tallyhall.replication.ReplicaView;
 import java.util.Collection;
@@ -27,7 +28,8 @@ final class ClusterTruth {
     }
   }
 
-  record Replica(SimulatedProcess process, ReplicaView view, ReplicaProgress progress) {}
+  record Replica(
+      SimulatedProcess process, long member, ReplicaView view, ReplicaProgress progress) {}
 
   private final Map<Long, Group> groups = new TreeMap<>();
   private final Map<Long, Map<Long, Replica>> replicasByGroup = new TreeMap<>();
@@ -36,8 +38,11 @@ final class ClusterTruth {
     replicasByGroup.clear();
     for (Machine machine : machines) {
       SimulatedProcess process = machine.process();
-      if (process != null) {
-        machine.replicas().forEach(view -> note(process, view));
+      for (int lane = 0;
+          process != null && process.hasOpened() && lane < process.lanes().count();
+          lane++) {
+        Node node = process.lanes().lane(lane);
+        machine.replicasIn(lane).values().forEach(view -> note(process, node, view));
       }
     }
   }
@@ -54,14 +59,14 @@ final class ClusterTruth {
     return replicasByGroup.getOrDefault(group, Map.of()).get(node);
   }
 
-  private void note(SimulatedProcess process, ReplicaView view) {
-    ReplicaProgress progress = process.node().progress(view.group());
+  private void note(SimulatedProcess process, Node node, ReplicaView view) {
+    ReplicaProgress progress = node.progress(view.group());
     if (progress == null) {
       return;
     }
     replicasByGroup
         .computeIfAbsent(view.group(), _ -> new TreeMap<>())
-        .put(process.id(), new Replica(process, view, progress));
+        .put(node.id(), new Replica(process, node.id(), view, progress));
     if (view.bounds() != null) {
       groups.merge(view.group(), new Group(view, progress.applied()), Group::newest);
     }

@@ -12,9 +12,9 @@ final class ForkCheck {
   private final Map<GroupEpoch, String> leaderOfTerm = new HashMap<>();
   private final Map<GroupEpoch, List<Long>> votersOfGeneration = new HashMap<>();
 
-  void check(Machine machine, ReplicaView view) {
+  void check(String lane, ReplicaView view) {
     if (view.serving()) {
-      demandSame(leaderOfTerm, new GroupEpoch(view.group(), view.term()), machine.name(), "term");
+      demandSame(leaderOfTerm, new GroupEpoch(view.group(), view.term()), lane, "term");
     }
     if (view.bounds() != null) {
       GroupEpoch generation = new GroupEpoch(view.group(), view.generation());

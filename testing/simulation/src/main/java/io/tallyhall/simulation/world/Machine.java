@@ -2,15 +2,18 @@ package io.tallyhall.simulation.world;
 
 import static io.tallyhall.simulation.world.World.MICRO;
 import static io.tallyhall.simulation.world.World.MILLI;
+import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.cluster.identity.DisplacedException;
 import io.tallyhall.cluster.membership.Adoption;
+import io.tallyhall.cluster.net.LaneAddress;
 import io.tallyhall.node.Node;
 import io.tallyhall.node.NodeSettings;
 import io.tallyhall.platform.BootNote;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.fake.FailingReads;
+import io.tallyhall.platform.fake.FlatLaneFolders;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.platform.fake.MemoryNotes;
 import io.tallyhall.replication.ReplicaProgress;
@@ -37,9 +40,10 @@ public final class Machine {
   private final SeededRandom random;
   private final String name;
   private final long usualClockErrorMs;
-  private final Map<Long, ReplicaView> replicas = new TreeMap<>();
+  private final Map<Integer, Map<Long, ReplicaView>> replicas = new TreeMap<>();
   private final Set<Long> identities = new LinkedHashSet<>();
   private final MemoryNotes notes = new MemoryNotes();
+  private List<Long> latestIdentities = List.of();
   private NodeSettings settings;
   private MemoryDisk disk;
   private ZoneTable zones;
@@ -95,16 +99,26 @@ public final class Machine {
 
   /** The running process's replicas, as it last reported them. */
   public Collection<ReplicaView> replicas() {
-    return replicas.values();
+    return replicas.values().stream().flatMap(lane -> lane.values().stream()).toList();
+  }
+
+  Map<Long, ReplicaView> replicasIn(int lane) {
+    return replicas.computeIfAbsent(lane, _ -> new TreeMap<>());
   }
 
   /** Null unless a process runs here and has that replica. */
   public @Nullable ReplicaProgress progress(long group) {
-    return process == null || !process.hasOpened() ? null : process.node().progress(group);
+    return process == null || !process.hasOpened()
+        ? null
+        : process.nodes().stream()
+            .map(lane -> lane.progress(group))
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
   }
 
   public boolean isReady() {
-    return process != null && process.node().isReady();
+    return process != null && process.isReady();
   }
 
   /** It runs a folder of another history, which the checks of this one must not follow. */
@@ -128,13 +142,18 @@ public final class Machine {
     }
   }
 
+  /** Whether a process runs here, and one of its lanes is one of those members. */
+  public boolean isAmong(Collection<Long> members) {
+    return process != null && process.hasOpened() && process.isAmong(members);
+  }
+
   /** Does nothing if a process is running. */
   public void start() {
     if (process == null && !retired) {
       world.trace(() -> name() + " starts");
       powered = true;
       process = new SimulatedProcess(world, this);
-      process.open(cluster.networkOf(this), cluster.tuningOf(this));
+      process.open(cluster);
       reached(FaultPoint.RESTART);
     }
   }
@@ -154,7 +173,7 @@ public final class Machine {
             then.run();
           }
         };
-    input(node -> node.handOver(() -> world.after(0, exit)));
+    input(_ -> requireNonNull(stopping).lanes().handOver(() -> world.after(0, exit)));
   }
 
   public void cutPower() {
@@ -213,7 +232,7 @@ public final class Machine {
   /** Only while no process runs. */
   void adoptAs(String move) {
     try {
-      Adoption.of(disk, move);
+      Adoption.of(new FlatLaneFolders(disk), move);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -336,14 +355,13 @@ public final class Machine {
     cluster.reached(point, this);
   }
 
-  void opened(long id) {
-    identities.remove(id);
-    identities.add(id);
+  void opened(List<Long> ids) {
+    identities.addAll(ids);
+    latestIdentities = ids;
   }
 
   List<Long> formerIdentities() {
-    List<Long> all = List.copyOf(identities);
-    return retired || all.isEmpty() ? all : all.subList(0, all.size() - 1);
+    return identities.stream().filter(id -> retired || !latestIdentities.contains(id)).toList();
   }
 
   ZoneTable zones() {
@@ -362,9 +380,9 @@ public final class Machine {
     return chance.between(50 * MICRO, 600 * MICRO) * (mayBeSlow ? diskSlowdown : 1);
   }
 
-  void replicaChanged(ReplicaView now) {
-    ReplicaView before = replicas.put(now.group(), now);
-    world.trace(() -> name() + " " + now);
+  void replicaChanged(int lane, ReplicaView now) {
+    ReplicaView before = replicasIn(lane).put(now.group(), now);
+    world.trace(() -> new LaneAddress(name(), lane) + " " + now);
     if (before == null || now.waitsFor() != before.waitsFor()) {
       world.reached("replica waits for " + now.waitsFor());
     }
@@ -378,9 +396,9 @@ public final class Machine {
     }
   }
 
-  void replicaDropped(ReplicaView last) {
-    replicas.remove(last.group());
-    world.trace(() -> name() + " drops " + last);
+  void replicaDropped(int lane, ReplicaView last) {
+    replicasIn(lane).remove(last.group());
+    world.trace(() -> new LaneAddress(name(), lane) + " drops " + last);
     world.reached("replica dropped");
   }
 

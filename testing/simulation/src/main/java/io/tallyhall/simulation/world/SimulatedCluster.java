@@ -2,6 +2,7 @@ package io.tallyhall.simulation.world;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.cluster.net.LaneAddress;
 import io.tallyhall.cluster.routes.ClusterKind;
 import io.tallyhall.node.NodeSettings;
 import io.tallyhall.node.Tuning;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
 /** Machines that run the production {@link Node}, and the network between them. */
@@ -35,6 +37,7 @@ public final class SimulatedCluster {
   private final List<Machine> machines = new ArrayList<>();
   private final Map<String, Machine> byAddress = new TreeMap<>();
   private final Map<List<String>, Machine> detours = new HashMap<>();
+  private IntSupplier lanesForAStart = () -> 1;
   private int adoptions;
   private BiConsumer<FaultPoint, Machine> onFaultPoint = (_, _) -> {};
   Runnable beforeAProcessEnds = () -> {};
@@ -86,6 +89,17 @@ public final class SimulatedCluster {
     machines.add(machine);
     listen(machine);
     return machine;
+  }
+
+  /**
+   * {@code cores} is asked at each start of a node, for how many lanes its machine has room for.
+   */
+  public void useLanes(IntSupplier cores) {
+    lanesForAStart = cores;
+  }
+
+  public int lanesForAStart() {
+    return lanesForAStart.getAsInt();
   }
 
   public boolean isSingle() {
@@ -284,7 +298,7 @@ public final class SimulatedCluster {
           process == null
               ? " is down"
               : " id "
-                  + process.node().id()
+                  + process.ids()
                   + (machine.isReady() ? " " : " NOT READY ")
                   + process.node().stats());
       machine.replicas().forEach(replica -> text.append("\n    ").append(replica));
@@ -307,31 +321,38 @@ public final class SimulatedCluster {
       if (lane == Network.Lane.BULK) {
         reached(FaultPoint.SNAPSHOT, sender);
       }
-      Machine detour = detours.isEmpty() ? null : detours.get(List.of(sender.name(), address));
-      network.send(sender, detour == null ? at(address) : detour, lane, frame);
+      LaneAddress target = LaneAddress.parse(address);
+      if (target.node().equals(sender.settings().peer())) {
+        network.sendWithin(sender, target.lane(), frame);
+        return;
+      }
+      Machine detour =
+          detours.isEmpty() ? null : detours.get(List.of(sender.name(), target.node()));
+      network.send(sender, detour == null ? at(target.node()) : detour, target.lane(), lane, frame);
     };
   }
 
   /** How long a node may be silent before it is replaced. */
   public long deadAfterMillis() {
-    return tuningOf(machines().getFirst()).placement().deadAfterMillis();
+    return tuningOf(machines().getFirst(), 0).placement().deadAfterMillis();
   }
 
-  Tuning tuningOf(Machine machine) {
+  Tuning tuningOf(Machine machine, int lane) {
     return tuner.tune(
         machine,
         new ReplicaListener() {
           @Override
           public void changed(ReplicaView replica) {
-            machine.replicaChanged(replica);
+            machine.replicaChanged(lane, replica);
             if (!machine.isFromATrial()) {
-              forkCheck.check(machine, replica);
+              forkCheck.check(new LaneAddress(machine.name(), lane).toString(), replica);
+              LaneCheck.check(world, machines, replica);
             }
           }
 
           @Override
           public void dropped(ReplicaView last) {
-            machine.replicaDropped(last);
+            machine.replicaDropped(lane, last);
           }
         });
   }

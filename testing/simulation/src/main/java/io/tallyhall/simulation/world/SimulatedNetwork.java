@@ -2,7 +2,9 @@ package io.tallyhall.simulation.world;
 
 import static io.tallyhall.simulation.world.World.MICRO;
 import static io.tallyhall.simulation.world.World.MILLI;
+import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.cluster.net.LaneAddress;
 import io.tallyhall.platform.Network;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,6 +42,7 @@ public final class SimulatedNetwork {
   /** Each is longer than every later trip. */
   private final List<Trip> longestTrips = new ArrayList<>();
 
+  private int lastLaneCalled;
   private double loss;
   private double duplication;
   private double reordering;
@@ -109,7 +112,16 @@ public final class SimulatedNetwork {
     return random.between(latency / 2, latency * 3 / 2);
   }
 
-  void send(Machine from, Machine to, Network.Lane lane, byte[] frame) {
+  /** From one lane to another of the same process. */
+  void sendWithin(Machine machine, int toLane, byte[] frame) {
+    SimulatedProcess process = requireNonNull(machine.process());
+    world.after(
+        random.between(MICRO, 200 * MICRO),
+        () -> process.input(_ -> receive(process, toLane, frame)));
+  }
+
+  void send(Machine from, Machine to, int toLane, Network.Lane lane, byte[] frame) {
+    lastLaneCalled = Math.max(lastLaneCalled, toLane);
     long sentAt = world.elapsed();
     Link link = new Link(from.name(), to.name());
     if (closing.contains(link)) {
@@ -120,7 +132,7 @@ public final class SimulatedNetwork {
     }
     for (Hold hold : holds) {
       if (hold.from().equals(from) && world.elapsed() < hold.until()) {
-        hold.arrivals().add(() -> arrive(from, to, frame, sentAt));
+        hold.arrivals().add(() -> arrive(from, to, toLane, frame, sentAt));
         return;
       }
     }
@@ -132,9 +144,10 @@ public final class SimulatedNetwork {
     if (random.chance(duplication)) {
       byte[] copy = frame.clone();
       world.after(
-          delay + random.scaleBetween(MICRO, 2_000 * MILLI), () -> arrive(from, to, copy, sentAt));
+          delay + random.scaleBetween(MICRO, 2_000 * MILLI),
+          () -> arrive(from, to, toLane, copy, sentAt));
     }
-    world.after(delay + detour(), () -> arrive(from, to, frame, sentAt));
+    world.after(delay + detour(), () -> arrive(from, to, toLane, frame, sentAt));
   }
 
   /** Tells one machine that its connection to another was reset. */
@@ -164,17 +177,32 @@ public final class SimulatedNetwork {
         trip(),
         () ->
             told.input(
-                node -> node.connectionLost(new Network.Loss(other.settings().peer(), false))));
+                _ -> {
+                  for (int lane = 0; lane <= lastLaneCalled; lane++) {
+                    var lost =
+                        new Network.Loss(
+                            new LaneAddress(other.settings().peer(), lane).toString(), false);
+                    requireNonNull(told.process())
+                        .nodes()
+                        .forEach(node -> node.connectionLost(lost));
+                  }
+                }));
   }
 
-  private void arrive(Machine from, Machine to, byte[] frame, long sentAt) {
+  private static void receive(SimulatedProcess process, int lane, byte[] frame) {
+    if (lane < process.lanes().count()) {
+      process.lanes().lane(lane).receive(frame);
+    }
+  }
+
+  private void arrive(Machine from, Machine to, int toLane, byte[] frame, long sentAt) {
     if (to.refusesConnections()) {
       report(from, to);
     } else {
       to.input(
-          node -> {
+          _ -> {
             noteTrip(world.elapsed() - sentAt);
-            node.receive(frame);
+            receive(requireNonNull(to.process()), toLane, frame);
           });
     }
   }

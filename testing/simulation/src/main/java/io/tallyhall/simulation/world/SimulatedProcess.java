@@ -7,20 +7,23 @@ import static java.util.Objects.requireNonNull;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.cluster.membership.LaneRoster;
+import io.tallyhall.node.Lanes;
 import io.tallyhall.node.Node;
-import io.tallyhall.node.Tuning;
 import io.tallyhall.node.admission.ConcurrencyLimiter;
 import io.tallyhall.node.admission.FlowController;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.platform.Environment;
-import io.tallyhall.platform.Network;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.platform.Workers;
+import io.tallyhall.platform.fake.FlatLaneFolders;
 import io.tallyhall.range.leader.RangeAttempt;
 import io.tallyhall.storage.records.RecordStore;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +32,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a node's process: the driver loop, the worker threads and the monotonic clock. */
-public final class SimulatedProcess implements Workers, Clock {
+public final class SimulatedProcess implements Clock {
   private static final long NEVER = Long.MAX_VALUE;
   private static final long LONGEST_SLOWNESS = 10 * World.SECOND;
   private static final int LEAST_REAL_ROOM = 256;
@@ -39,13 +42,12 @@ public final class SimulatedProcess implements Workers, Clock {
   private final SeededRandom random;
   private final ConcurrencyLimiter decisionsLimiter;
 
-  private final long[] laneClearAt = new long[Lane.values().length];
   private final Queue<Runnable> whilePaused = new ArrayDeque<>();
-  private final Map<Position, Long> firstProbes = new HashMap<>();
+  private final Map<Map.Entry<Long, Position>, Long> firstProbes = new HashMap<>();
   private final List<Runnable> onExit = new ArrayList<>();
   private final List<Runnable> onDeath = new ArrayList<>();
   private ConcurrencyLimiter otherCallsLimiter;
-  private @Nullable Node node;
+  private @Nullable Lanes lanes;
   private boolean alive = true;
   private boolean paused;
   private boolean hasBeenReady;
@@ -75,22 +77,12 @@ public final class SimulatedProcess implements Workers, Clock {
     otherCallsLimiter = new ConcurrencyLimiter(nanos(), LEAST_REAL_ROOM, () -> 0);
   }
 
-  void open(Network network, Tuning tuning) {
+  void open(SimulatedCluster cluster) {
     run(
         () -> {
-          Environment environment =
-              new Environment(
-                      this,
-                      new Timers(this),
-                      random.random().split(),
-                      network,
-                      machine.diskForProcess(),
-                      this)
-                  .withZones(machine.zones())
-                  .withBootNotes(machine.bootNotes());
           try {
-            node = Node.open(machine.settings(), environment, tuning);
-            machine.opened(node.id());
+            lanes = new Lanes(machine.settings(), seats(cluster), Lanes::inTurn);
+            machine.opened(ids());
             turnSoon();
           } catch (IOException e) {
             machine.refusedToStart(e);
@@ -98,6 +90,45 @@ public final class SimulatedProcess implements Workers, Clock {
         });
   }
 
+  private List<Lanes.Seat> seats(SimulatedCluster cluster) throws IOException {
+    var folders = new FlatLaneFolders(machine.diskForProcess());
+    int count = LaneRoster.count(folders, machine.settings().name(), cluster.lanesForAStart());
+    List<Lanes.Seat> seats = new ArrayList<>();
+    for (int lane = 0; lane < count; lane++) {
+      Environment environment =
+          new Environment(
+                  this,
+                  new Timers(this),
+                  random.random().split(),
+                  cluster.networkOf(machine),
+                  folders.of(lane),
+                  new Threads())
+              .withZones(machine.zones())
+              .withBootNotes(machine.bootNotes());
+      seats.add(new Lanes.Seat(environment, cluster.tuningOf(machine, lane), Runnable::run));
+    }
+    return seats;
+  }
+
+  /** Of its lanes, in order. */
+  public List<Long> ids() {
+    return nodes().stream().map(Node::id).toList();
+  }
+
+  public boolean isAmong(Collection<Long> members) {
+    return !Collections.disjoint(ids(), members);
+  }
+
+  /** From within {@link #input}. */
+  public Lanes lanes() {
+    return requireNonNull(lanes);
+  }
+
+  public List<Node> nodes() {
+    return lanes().all();
+  }
+
+  /** Of its first lane. */
   public long id() {
     return node().id();
   }
@@ -140,7 +171,7 @@ public final class SimulatedProcess implements Workers, Clock {
               caller.accept(answer);
             });
     probeFiles(call);
-    node().attempt(call);
+    laneOf(call).attempt(call);
   }
 
   /**
@@ -148,10 +179,11 @@ public final class SimulatedProcess implements Workers, Clock {
    * probe of their first attempt here, whatever has been filed, merged, imported or lost since.
    */
   private void probeFiles(RangeAttempt call) {
-    node().prepare(new RangeAttempt[] {call});
+    laneOf(call).prepare(new RangeAttempt[] {call});
     if ((call.position().keyLow() & 1) == 0) {
       call.setFilesRuledOut(
-          firstProbes.computeIfAbsent(call.position(), _ -> call.filesRuledOut()));
+          firstProbes.computeIfAbsent(
+              Map.entry(laneOf(call).id(), call.position()), _ -> call.filesRuledOut()));
     }
   }
 
@@ -185,33 +217,46 @@ public final class SimulatedProcess implements Workers, Clock {
     return world.epochMillis() + machine.clockErrorMs();
   }
 
-  @Override
-  public <T extends @Nullable Object> void submit(
-      Lane lane, Job<T> job, Consumer<T> done, Consumer<IOException> failed) {
-    long start =
-        Math.max(world.elapsed(), lane.runsSeveralAtOnce() ? 0 : laneClearAt[lane.ordinal()]);
-    // No disk stays slow for longer, so a job that begins then is quick.
-    boolean slow = start - world.elapsed() < LONGEST_SLOWNESS;
-    long work = start + machine.diskDelay(random, slow) / 2;
-    long end = work + machine.diskDelay(random, slow) / 2 + (lane == Lane.MERGE ? 5 * MILLI : 0);
-    laneClearAt[lane.ordinal()] = end;
-    Runnable[] callback = new Runnable[1];
-    world.after(work - world.elapsed(), () -> run(() -> callback[0] = work(job, done, failed)));
-    world.after(end - world.elapsed(), () -> input(_ -> callback[0].run()));
+  /** One lane's workers. */
+  private final class Threads implements Workers {
+    private final long[] laneClearAt = new long[Lane.values().length];
+
+    @Override
+    public <T extends @Nullable Object> void submit(
+        Lane lane, Job<T> job, Consumer<T> done, Consumer<IOException> failed) {
+      long start =
+          Math.max(world.elapsed(), lane.runsSeveralAtOnce() ? 0 : laneClearAt[lane.ordinal()]);
+      // No disk stays slow for longer, so a job that begins then is quick.
+      boolean slow = start - world.elapsed() < LONGEST_SLOWNESS;
+      long work = start + machine.diskDelay(random, slow) / 2;
+      long end = work + machine.diskDelay(random, slow) / 2 + (lane == Lane.MERGE ? 5 * MILLI : 0);
+      laneClearAt[lane.ordinal()] = end;
+      Runnable[] callback = new Runnable[1];
+      world.after(work - world.elapsed(), () -> run(() -> callback[0] = work(job, done, failed)));
+      world.after(end - world.elapsed(), () -> input(_ -> callback[0].run()));
+    }
   }
 
   boolean hasOpened() {
-    return node != null;
+    return lanes != null;
   }
 
   Node node() {
-    return requireNonNull(node);
+    return lanes().lane(0);
+  }
+
+  private Node laneOf(RangeAttempt call) {
+    return lanes().lane(lanes().laneOf(call.position()));
+  }
+
+  boolean isReady() {
+    return lanes().isReady(nodes().stream().map(Node::readiness).toList());
   }
 
   /** Reports the storage paths that this process has taken. */
   void countPaths() {
-    if (node != null) {
-      RecordStore.Stats records = node.stats().records();
+    if (lanes != null) {
+      RecordStore.Stats records = node().stats().records();
       world.reached("record files merged", records.merges());
       world.reached("record read from disk", records.reads());
     }
@@ -272,7 +317,7 @@ public final class SimulatedProcess implements Workers, Clock {
   }
 
   private static <T extends @Nullable Object> Runnable work(
-      Job<T> job, Consumer<T> done, Consumer<IOException> failed) {
+      Workers.Job<T> job, Consumer<T> done, Consumer<IOException> failed) {
     try {
       T result = job.run();
       return () -> done.accept(result);
@@ -299,10 +344,10 @@ public final class SimulatedProcess implements Workers, Clock {
   /** A real turn takes these before its end, with further inputs in between. */
   private void takeEarlySteps() {
     if (alive && random.between(0, 3) == 0) {
-      node().startSync();
+      nodes().forEach(Node::startSync);
     }
     if (alive && random.between(0, 3) == 0) {
-      node().applyCommitted();
+      nodes().forEach(Node::applyCommitted);
     }
   }
 
@@ -321,7 +366,7 @@ public final class SimulatedProcess implements Workers, Clock {
 
   private void noteSleep() {
     int before = sleepingReplicas;
-    sleepingReplicas = node().sleepingReplicas();
+    sleepingReplicas = nodes().stream().mapToInt(Node::sleepingReplicas).sum();
     if (sleepingReplicas != before) {
       machine.reached(sleepingReplicas > before ? FaultPoint.FALLING_ASLEEP : FaultPoint.WAKING);
     }
@@ -330,8 +375,11 @@ public final class SimulatedProcess implements Workers, Clock {
   private void turnIfStillDue(long due) {
     if (turnAt == due) {
       turnAt = NEVER;
-      long next = node().turn();
-      hasBeenReady = hasBeenReady || node().isReady();
+      long next = NEVER;
+      for (Node lane : nodes()) {
+        next = Math.min(next, lane.turn());
+      }
+      hasBeenReady = hasBeenReady || isReady();
       noteSleep();
       if (next != NEVER) {
         turnAfter(Math.max(next, nanos() + 10 * MICRO) - nanos());

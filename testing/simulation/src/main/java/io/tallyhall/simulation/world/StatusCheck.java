@@ -145,7 +145,7 @@ public final class StatusCheck {
     } else {
       owed.keySet().retainAll(known);
       if (!cluster.hasACopyRunning()) {
-        demandCaughtUp(machine, process.id(), owed);
+        process.ids().forEach(lane -> demandCaughtUp(machine, lane, owed));
       }
       owed.clear();
     }
@@ -156,7 +156,7 @@ public final class StatusCheck {
       if (!ranges.isEmpty() && ranges.stream().noneMatch(view -> hasLeader(view.group()))) {
         long stage = ranges.stream().mapToLong(ReplicaView::term).sum();
         note(new Trouble(Kind.READY_IN_VAIN, 0, process.id(), stage), 0, before);
-      } else if (process.node().agreedMillis() == null) {
+      } else if (process.nodes().stream().allMatch(lane -> lane.agreedMillis() == null)) {
         note(new Trouble(Kind.READY_IN_VAIN, 0, process.id(), -1), 0, before);
       }
     }
@@ -176,7 +176,7 @@ public final class StatusCheck {
   private Map<Long, Long> appliedInGroupsOf(SimulatedProcess process) {
     Map<Long, Long> applied = new HashMap<>();
     for (Group group : truth.groups()) {
-      if (group.view().voters().contains(process.id())) {
+      if (process.isAmong(group.view().voters())) {
         applied.put(group.id(), group.applied());
       }
     }
@@ -223,7 +223,7 @@ public final class StatusCheck {
     long leaders = 0;
     boolean keepsUp = false;
     for (Replica replica : truth.replicasOf(group.id())) {
-      if (replica.view().leader() == replica.process().id()) {
+      if (replica.view().leader() == replica.member()) {
         // Each new leader, and each that runs again, may take its time.
         leaders += replica.view().term() + replica.process().pauses();
         keepsUp |=
@@ -241,7 +241,7 @@ public final class StatusCheck {
     return truth.replicasOf(group).stream()
         .anyMatch(
             replica ->
-                replica.view().leader() == replica.process().id() && !replica.process().isPaused());
+                replica.view().leader() == replica.member() && !replica.process().isPaused());
   }
 
   private Stream<SimulatedProcess> processes() {

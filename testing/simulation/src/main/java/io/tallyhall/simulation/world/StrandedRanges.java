@@ -1,7 +1,5 @@
 package io.tallyhall.simulation.world;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.replication.ReplicaProgress;
@@ -66,11 +64,10 @@ public final class StrandedRanges {
   }
 
   private static boolean isRunningVoter(Machine machine, ReplicaView view) {
-    SimulatedProcess process = machine.process();
-    return process != null && view.voters().contains(process.id());
+    return machine.isAmong(view.voters());
   }
 
   private static @Nullable ReplicaProgress progressOn(Machine running, ReplicaView view) {
-    return requireNonNull(running.process()).node().progress(view.group());
+    return running.progress(view.group());
   }
 }

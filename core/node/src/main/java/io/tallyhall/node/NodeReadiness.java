@@ -1,0 +1,36 @@
+package io.tallyhall.node;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Whether a node is ready, from what its lanes say. Its first readiness lets the next node be taken
+ * away, so that waits for every lane. Afterwards it is ready while it can decide anything, as one
+ * lane is. Lanes that join later, as all do at the end of an upgrade, therefore take no node out.
+ */
+public final class NodeReadiness {
+  /** One lane at one instant. */
+  public record OfLane(boolean joined, boolean ready, boolean hasRanges) {}
+
+  private final BooleanSupplier admitsLanes;
+  private volatile boolean hasBeenReady;
+
+  NodeReadiness(BooleanSupplier admitsLanes) {
+    this.admitsLanes = admitsLanes;
+  }
+
+  boolean judge(List<OfLane> lanes) {
+    if (!hasBeenReady) {
+      boolean allMayJoin = admitsLanes.getAsBoolean();
+      if (!lanes.getFirst().ready()
+          || lanes.stream().anyMatch(lane -> !lane.ready() && (lane.joined() || allMayJoin))) {
+        return false;
+      }
+      hasBeenReady = true;
+    }
+    List<OfLane> deciding = lanes.stream().filter(OfLane::hasRanges).toList();
+    return deciding.isEmpty()
+        ? lanes.getFirst().ready()
+        : deciding.stream().anyMatch(OfLane::ready);
+  }
+}
