@@ -10,6 +10,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.range.leader.RangeAttempt;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,6 +102,30 @@ class FarHoldersTest {
   }
 
   @Test
+  void aBacklogOfClaimsTakesOneExchangeToo() {
+    delay(20, _ -> true);
+    List<Answer> answers = new ArrayList<>();
+    for (int i = 0; i < 4_000; i++) {
+      start(Decide.reserve(SHOP, rig.keyIn(2), tokens(HOLD), 60_000), Long.MAX_VALUE, answers);
+    }
+    rig.settle();
+    pass(60);
+
+    assertThat(answers.stream().filter(answer -> !(answer instanceof Answer.Retry)).count())
+        .isEqualTo(4_000);
+  }
+
+  @Test
+  void aVerdictThatComesAfterTheCallersTimeoutIsStillTold() {
+    delay(50, _ -> true);
+    List<Answer> answers = new ArrayList<>();
+    start(Decide.charge(SHOP, rig.keyIn(2), tokens(HOLD)), rig.nanos() + 30_000_000, answers);
+    pass(150);
+
+    assertThat(answers).extracting(Answer::status).containsExactly(Status.ALLOWED);
+  }
+
+  @Test
   void readsOfABusyWorkspaceWaitForNoTimer() {
     for (int i = 0; i < 100; i++) {
       for (int charge = 0; charge < 4; charge++) {
@@ -111,6 +136,10 @@ class FarHoldersTest {
 
       assertThat(read).extracting(Answer::status).containsExactly(Status.OK);
     }
+  }
+
+  private void start(Request request, long deadlineNanos, List<Answer> answers) {
+    rig.service.attempt(RangeAttempt.of(request, request.position(), deadlineNanos, answers::add));
   }
 
   private static void assertDecidedBothWays(List<List<Answer>> calls) {

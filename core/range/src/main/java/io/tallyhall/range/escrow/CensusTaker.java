@@ -96,7 +96,6 @@ final class CensusTaker {
       reader.giveUp();
       return false;
     }
-    pace.noteRead(holders.size());
     return waiting.add(reader);
   }
 
@@ -135,7 +134,7 @@ final class CensusTaker {
   boolean shouldBegin(Account account) {
     return round == null
         && !isResting()
-        && ((!waiting.isEmpty() && pace.allowsCensus(node.nanos()))
+        && ((!waiting.isEmpty() && pace.allowsCensus(node.nanos(), waiting.size(), holders.size()))
             || gathering.wantsCensus()
             || (debtsInDoubt && ledger.isUpgraded())
             || account.settledVersion() < account.limitSet().version());

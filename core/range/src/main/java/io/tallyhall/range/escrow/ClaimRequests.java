@@ -178,7 +178,7 @@ final class ClaimRequests {
         || !pipeline.owns(request.key)
         || (command == null && !holder.escrow.isUndecided(request.key))) {
       request.end(claimant -> claimant.applied(Outcome.Plain.MOVED));
-    } else if (request.hasWaited(Wait.PARKED) && !request.goOnAlone()) {
+    } else if (request.isOutOfTime() && !request.goOnAlone()) {
       request.refuse();
     } else if (command != null && request.mayBeProposed(account, command)) {
       proposed += account.isHome() ? 0 : 1;
@@ -315,8 +315,15 @@ final class ClaimRequests {
     }
 
     boolean hasWaited(Wait wait) {
-      return node.nanos()
-          > Math.min(sinceNanos + waits.nanos(wait, awaitedNanos()), deadlineNanos());
+      return node.nanos() - sinceNanos > waits.nanos(wait, awaitedNanos());
+    }
+
+    /**
+     * Only while it can still be refused. An early {@code unknown} would tell the caller nothing,
+     * and bring a resend that waits for the same claim.
+     */
+    boolean isOutOfTime() {
+      return hasWaited(Wait.PARKED) || node.nanos() > deadlineNanos();
     }
 
     /** One that was put off waits for home's slowest holder too. */

@@ -1,8 +1,8 @@
 package io.tallyhall.range.escrow;
 
 /**
- * Says when reads may begin a census, which costs a log entry on every range. Time, decisions and
- * reads each pay towards the next, so censuses stay a small part of a workspace's work.
+ * Says when reads may begin a census, which costs a log entry on every range. Time, decisions or
+ * reads must pay for each, so censuses stay a small part of a workspace's work.
  */
 final class ReadPace {
   /** What time alone pays for. */
@@ -16,25 +16,25 @@ final class ReadPace {
   private static final int LEAST_READS_PER_CENSUS = 64;
 
   private long paidAtNanos;
+  private long decisions;
 
   ReadPace(long nowNanos) {
     paidAtNanos = nowNanos;
   }
 
-  void noteRead(int ranges) {
-    paidAtNanos -= CENSUS_NANOS / Math.max(ranges, LEAST_READS_PER_CENSUS);
-  }
-
   /** For each call on one of home's own keys. */
   void noteDecision() {
-    paidAtNanos -= CENSUS_NANOS / DECISIONS_PER_CENSUS;
+    decisions++;
   }
 
-  boolean allowsCensus(long nowNanos) {
-    return paidAtNanos - nowNanos < BURST_NANOS;
+  boolean allowsCensus(long nowNanos, int reads, int ranges) {
+    return paidAtNanos - nowNanos < BURST_NANOS
+        || decisions >= DECISIONS_PER_CENSUS
+        || reads >= Math.max(ranges, LEAST_READS_PER_CENSUS);
   }
 
   void censusBegan(long nowNanos) {
     paidAtNanos = Math.clamp(paidAtNanos, nowNanos, nowNanos + BURST_NANOS) + CENSUS_NANOS;
+    decisions = 0;
   }
 }
