@@ -46,6 +46,12 @@ public record Bounds(Position first, Position last) {
     return rest;
   }
 
+  /** The two must overlap. */
+  public Bounds intersect(Bounds other) {
+    return new Bounds(
+        contains(other.first) ? other.first : first, contains(other.last) ? other.last : last);
+  }
+
   public boolean withinOneWorkspace() {
     return first.workspace() == last.workspace();
   }

@@ -15,6 +15,8 @@ package io.tallyhall.replication;
  *     tick
  * @param applyBytesPerStep a replica that is catching up must not hold up the groups that its node
  *     leads
+ * @param keepLeftRecordsMillis how long a range's records outlast its replica, so that those of
+ *     ranges which leave together are cut out together
  */
 public record ReplicationSettings(
     long checkpointBytes,
@@ -23,13 +25,15 @@ public record ReplicationSettings(
     int snapshotsAtOnce,
     long pinnedLogBytes,
     int leaderSearchesAtOnce,
-    int applyBytesPerStep) {
+    int applyBytesPerStep,
+    long keepLeftRecordsMillis) {
+  private static final long KEEP_LEFT_RECORDS_MILLIS = 20_000;
   private static final long PINNED_LOG_BYTES = 256 << 20;
   private static final int LEADER_SEARCHES_AT_ONCE = 256;
   private static final int APPLY_BYTES_PER_STEP = 64 << 10;
 
   public static final ReplicationSettings DEFAULTS =
-      new ReplicationSettings(48 << 20, 48 << 20, 64 << 20, 2);
+      new ReplicationSettings(48 << 20, 48 << 20, 1 << 30, 4);
 
   /** For tests: a few requests reach checkpoints and snapshots. */
   public static final ReplicationSettings TINY =
@@ -44,7 +48,8 @@ public record ReplicationSettings(
         snapshotsAtOnce,
         PINNED_LOG_BYTES,
         LEADER_SEARCHES_AT_ONCE,
-        APPLY_BYTES_PER_STEP);
+        APPLY_BYTES_PER_STEP,
+        KEEP_LEFT_RECORDS_MILLIS);
   }
 
   /** A snapshot is urgent if its group cannot commit without it. */
@@ -61,6 +66,7 @@ public record ReplicationSettings(
         snapshotsAtOnce,
         Math.min(pinnedLogBytes, heapBytes / 16),
         leaderSearchesAtOnce,
-        applyBytesPerStep);
+        applyBytesPerStep,
+        keepLeftRecordsMillis);
   }
 }

@@ -135,6 +135,10 @@ final class TestNode implements Peers, ReplicaListener {
     return requireNonNull(host, "the node is down");
   }
 
+  RecordStore records() {
+    return requireNonNull(records);
+  }
+
   ReplicaView view(long group) {
     return requireNonNull(host().view(group), "no such replica");
   }

@@ -36,6 +36,7 @@ final class Simulation {
   private static final long HOUR = 3_600 * SECOND;
 
   private static final long LAST_HOLDS_MS = 2_000;
+  private static final double CLOSED_FILES_CHANCE = 0.25;
   private static final double LULL_CHANCE = 0.4;
   private static final double SCARCITY_CHANCE = 0.5;
   private static final List<Fault> SCARCITY_FAULTS =
@@ -122,6 +123,9 @@ final class Simulation {
       runRound(round);
     }
     progress.demand("restoring every replica", cluster::isWhole);
+    if (random.chance(CLOSED_FILES_CHANCE)) {
+      strikeClosedFiles();
+    }
     if (scenario.faults().containsAll(SCARCITY_FAULTS) && random.chance(SCARCITY_CHANCE)) {
       new Scarcity(world, cluster, nemesis, progress, workload).run();
       progress.demand("restoring every replica after scarcity", cluster::isWhole);
@@ -202,6 +206,20 @@ final class Simulation {
     backups.runAmidFaults(duration);
     healAndAudit(startMs);
     backups.runOnceHealed();
+  }
+
+  /** Hours later, faults meet windows that close while their keys must still be remembered. */
+  private void strikeClosedFiles() {
+    world.reached("faults among closed files");
+    cluster.skipTime(random.between(4 * HOUR, 18 * HOUR));
+    long startMs = world.epochMillis();
+    world.runFor(random.between(0, 2 * SECOND));
+    long duration = random.between(4 * SECOND, 12 * SECOND);
+    nemesis.start((int) random.scaleBetween(5, 30), duration);
+    workload.start(OUTAGE_KEYS, duration);
+    backups.runAmidFaults(duration);
+    healAndAudit(startMs);
+    progress.demand("restoring every replica of closed files", cluster::isWhole);
   }
 
   private void demandProgressDuring(LastingFault.Demand fault, long startMs) {

@@ -34,6 +34,7 @@ import io.tallyhall.replication.persistence.ReplicaLog;
 import io.tallyhall.replication.persistence.ReplicaLogRecord;
 import io.tallyhall.replication.persistence.SnapshotFiles;
 import io.tallyhall.replication.persistence.StartupReplay;
+import io.tallyhall.replication.snapshot.MendSource;
 import io.tallyhall.replication.snapshot.OrderMessage;
 import io.tallyhall.replication.snapshot.RecordRepair;
 import io.tallyhall.replication.snapshot.SnapshotMessage;
@@ -78,6 +79,7 @@ public final class ReplicaHost {
   private final ReplicaRegistry replicas;
   private final Checkpointer checkpointer;
   private final RecordRepair repair;
+  private final MendSource mends;
   private final SnapshotSender sender;
   private final SnapshotOrders orders;
   private final SnapshotReceiver receiver;
@@ -102,6 +104,7 @@ public final class ReplicaHost {
     checkpointer = new Checkpointer(host, log, replicas, memory, lives, snapshotFiles, replay);
     ticksToHearLeaders = replay.lostState() ? HEAR_LEADERS_MILLIS / Raft.TICK_MILLIS : 0;
     repair = new RecordRepair(host, replicas);
+    mends = new MendSource(host, replicas);
     sender = new SnapshotSender(host, replicas);
     orders = new SnapshotOrders(host, replicas, requests, sender);
     receiver = new SnapshotReceiver(host, replicas, snapshotFiles, repair, memory);
@@ -146,6 +149,7 @@ public final class ReplicaHost {
     replicas.markRecoveredOncePossible();
     replicas.applyCommitted();
     host.records().endReplay();
+    new RecordKeeping(host, replicas, receiver, this::isCaughtUp).start();
     host.peers().listen(Peers.Topic.RAFT, new RaftInbox(host, replicas, checkpointer::logHasGap));
     listenUnlessLogHasGap(
         Peers.Topic.PULSE,
@@ -192,6 +196,7 @@ public final class ReplicaHost {
     orders.tick();
     sender.tick();
     receiver.sweep();
+    mends.sweep();
     replicas.markRecoveredOncePossible();
     checkpointer.tick();
   }
@@ -203,6 +208,8 @@ public final class ReplicaHost {
           receiver.receive(from, message);
       case ACK, CLOSED -> sender.receive(message);
       case WANTED -> orders.wanted(message.group(), from);
+      case MEND -> mends.answer(from, message);
+      case MEND_CHUNK, MEND_REFUSED -> repair.receive(message);
     }
   }
 

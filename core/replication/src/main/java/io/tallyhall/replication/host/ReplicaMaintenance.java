@@ -78,7 +78,7 @@ public final class ReplicaMaintenance {
         tended.remove(replica);
       }
     }
-    repair.askLeaders();
+    repair.askPeers();
     replicas.earlyMessages().expire();
   }
 

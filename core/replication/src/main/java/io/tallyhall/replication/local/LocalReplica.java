@@ -160,6 +160,11 @@ public final class LocalReplica implements Replica, RaftHost {
     return bounds != null && bounds.contains(position);
   }
 
+  public boolean overlaps(Bounds other) {
+    Bounds bounds = positions();
+    return bounds != null && bounds.overlaps(other);
+  }
+
   public RecordMarks recordMarks() {
     return recordMarks;
   }

@@ -1,5 +1,7 @@
 package io.tallyhall.replication.local;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteWriter;
@@ -139,6 +141,14 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     Optional<LocalReplica> found = byGroup.values().stream().filter(owns).findFirst();
     found.ifPresent(owner -> lastOwner = owner.group());
     return found.isPresent();
+  }
+
+  /** Whether a replica of a higher generation has some of those positions. */
+  public boolean hasLaterOwner(Bounds bounds, long generation) {
+    return any(
+        each ->
+            each.overlaps(bounds)
+                && requireNonNull(each.state()).config().generation() > generation);
   }
 
   public ReplicaTicks ticks() {

@@ -2,6 +2,7 @@ package io.tallyhall.replication.snapshot;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.api.Bounds;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.replication.Groups;
@@ -33,6 +34,8 @@ final class IncomingSnapshot {
 
     boolean wants(long group, SnapshotHeader header);
 
+    void importBegins(long group, Bounds bounds, RecordImport records);
+
     void recordsImported(long group, SnapshotHeader header);
 
     void lacksRoom(long group, Shortage.Resource resource);
@@ -42,6 +45,7 @@ final class IncomingSnapshot {
 
   private static final Logger LOG = LoggerFactory.getLogger(IncomingSnapshot.class);
   private static final long SILENCE_MILLIS = 10_000;
+  private static final long LIVELY_MILLIS = 500;
 
   private final HostContext host;
   private final SnapshotFiles files;
@@ -57,6 +61,7 @@ final class IncomingSnapshot {
   private final ByteArrayOutputStream piece = new ByteArrayOutputStream();
   private @Nullable SnapshotHeader header;
   private @Nullable RecordImport records;
+  private List<Long> heldFiles = List.of();
   private long taken;
   private int unfinished;
   private long heardNanos;
@@ -82,6 +87,11 @@ final class IncomingSnapshot {
 
   long leader() {
     return offer.leader(from);
+  }
+
+  /** A leader asks itself last, so a follower that offers meanwhile has been given up on. */
+  boolean outranksOfferOf(long sender) {
+    return from == leader() && sender != from && !host.hasPassed(LIVELY_MILLIS, heardNanos);
   }
 
   boolean isOver() {
@@ -112,6 +122,7 @@ final class IncomingSnapshot {
     switch (chunk.kind()) {
       case HEADER -> begin(SnapshotHeader.decode(chunk.payload()));
       case RECORDS -> {
+        heldFiles = List.of();
         unfinished++;
         requireNonNull(records).add(chunk.payload(), this::recordsAdded, this::failed);
       }
@@ -133,6 +144,8 @@ final class IncomingSnapshot {
       close();
     } else if (offer.group() != Groups.DIRECTORY) {
       records = host.records().beginImport(offered.config().bounds(), offered.recordsAfter() == 0);
+      destination.importBegins(offer.group(), offered.config().bounds(), records);
+      heldFiles = host.peers().allReadFormat6() ? records.held() : List.of();
     }
   }
 
@@ -144,7 +157,7 @@ final class IncomingSnapshot {
   private void acknowledge() {
     if (!over) {
       offer
-          .ack(taken - unfinished, destination.recordsThrough(offer.group()))
+          .ack(taken - unfinished, destination.recordsThrough(offer.group()), heldFiles)
           .send(host.peers(), from);
     }
   }

@@ -30,6 +30,7 @@ final class OrderedSnapshot {
   private final LocalReplica replica;
   private final long node;
   private final boolean urgent;
+  private final long earlierSource;
   private final long term;
   private final long index;
   private final long logBytesAllowed;
@@ -40,7 +41,10 @@ final class OrderedSnapshot {
   private long repeatAtNanos;
   private boolean withImage = true;
 
-  OrderedSnapshot(HostContext host, LocalReplica replica, long node, boolean urgent) {
+  /** The receiver may have some files of {@code earlierSource} already, so that is asked first. */
+  OrderedSnapshot(
+      HostContext host, LocalReplica replica, long node, boolean urgent, long earlierSource) {
+    this.earlierSource = earlierSource;
     this.host = host;
     this.replica = replica;
     this.node = node;
@@ -133,7 +137,9 @@ final class OrderedSnapshot {
     return voters.stream()
         .filter(voter -> voter != node && !asked.contains(voter))
         .filter(replica.raft()::isCaughtUp)
-        .min(Comparator.comparingInt(ordersAt::applyAsInt))
+        .min(
+            Comparator.comparingInt(
+                voter -> voter == earlierSource ? -1 : ordersAt.applyAsInt(voter)))
         .orElse(host.self());
   }
 }

@@ -15,15 +15,16 @@ import io.tallyhall.replication.snapshot.SnapshotMessage.Kind;
 import io.tallyhall.replication.state.AppliedState;
 import io.tallyhall.replication.state.SnapshotHeader;
 import io.tallyhall.storage.records.RecordExport;
+import io.tallyhall.storage.records.RecordSpan;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,8 @@ final class OutgoingSnapshot {
   /** The same for a read from its disk, and before the receiver gives up. */
   private static final long FOLLOWERS_READ_MILLIS = 5_000;
 
+  private static final int CHUNKS_PER_READ = 4;
+
   private record ImageChunk(Kind kind, byte[] payload) {}
 
   private final HostContext host;
@@ -59,6 +62,9 @@ final class OutgoingSnapshot {
 
   /** Known once the receiver has taken the offer. */
   private OptionalLong receiversRecordsThrough = OptionalLong.empty();
+
+  /** Begins the export, once the receiver has named the files that it has. */
+  private @Nullable Function<List<Long>, RecordExport> exportAllBut;
 
   private @Nullable RecordExport export;
   private StateMachine.@Nullable Image image;
@@ -121,8 +127,12 @@ final class OutgoingSnapshot {
     heardNanos = host.nanos();
     while (!unacknowledged.isEmpty() && unacknowledged.element().number() < message.number()) {
       progressNanos = heardNanos;
-      if (unacknowledged.remove().kind() == Kind.OFFER) {
+      Kind taken = unacknowledged.remove().kind();
+      if (taken == Kind.OFFER) {
         receiversRecordsThrough = OptionalLong.of(message.recordsThrough());
+      } else if (taken == Kind.HEADER && exportAllBut != null) {
+        export = exportAllBut.apply(message.heldFiles());
+        exportAllBut = null;
       }
     }
   }
@@ -141,7 +151,9 @@ final class OutgoingSnapshot {
       unacknowledged.element().send(host.peers(), node);
       sent += unacknowledged.element().payload().length;
     }
-    while (sent < allowance && !ready.isEmpty() && unacknowledged.size() < SnapshotMessage.WINDOW) {
+    int window =
+        host.peers().allReadFormat6() ? SnapshotMessage.WINDOW : SnapshotMessage.WINDOW_OF_0_5;
+    while (sent < allowance && !ready.isEmpty() && unacknowledged.size() < window) {
       if (unacknowledged.isEmpty()) {
         progressNanos = host.nanos();
         heardNanos = progressNanos;
@@ -151,7 +163,9 @@ final class OutgoingSnapshot {
       chunk.send(host.peers(), node);
       sent += chunk.payload().length;
     }
-    if (!reading && ready.isEmpty()) {
+    if (!reading
+        && exportAllBut == null
+        && ready.size() <= (export == null ? 0 : CHUNKS_PER_READ)) {
       readMore();
     }
     return sent;
@@ -188,7 +202,7 @@ final class OutgoingSnapshot {
         : host.hasPassed(FOLLOWERS_START_MILLIS, begunNanos);
   }
 
-  /** The image and the export begin in one instant, so the records are complete for the image. */
+  /** The export begins no sooner than the image, so the records are complete for the image. */
   private void freeze(long receiversRecordsThrough) {
     AppliedState state = requireNonNull(replica.state());
     Raft raft = replica.raft();
@@ -207,14 +221,19 @@ final class OutgoingSnapshot {
     add(Kind.HEADER, header.encode());
     image = state.machine().freeze();
     Bounds positions = replica.positions();
-    export = positions == null ? null : host.records().export(positions, since.storeMark());
+    long mark = since.storeMark();
+    if (positions != null && host.peers().allReadFormat6()) {
+      exportAllBut = held -> host.records().exportFiles(RecordSpan.of(positions), mark, held);
+    } else if (positions != null) {
+      export = host.records().export(positions, mark);
+    }
   }
 
   private void readMore() {
     readingSinceNanos = host.nanos();
     if (export != null) {
       reading = true;
-      export.next(this::recordsRead, this::failed);
+      export.next(CHUNKS_PER_READ, this::recordsRead, this::failed);
     } else if (image != null) {
       stage = Stage.IMAGE;
       reading = true;
@@ -223,11 +242,10 @@ final class OutgoingSnapshot {
     }
   }
 
-  private void recordsRead(Optional<byte[]> chunk) {
+  private void recordsRead(List<byte[]> read) {
     reading = false;
-    if (chunk.isPresent()) {
-      add(Kind.RECORDS, chunk.get());
-    } else {
+    read.forEach(chunk -> add(Kind.RECORDS, chunk));
+    if (read.size() < CHUNKS_PER_READ) {
       closeExport();
       if (!order.withImage()) {
         image = null;
@@ -268,6 +286,7 @@ final class OutgoingSnapshot {
   }
 
   private void closeExport() {
+    exportAllBut = null;
     if (export != null) {
       export.close();
       export = null;

@@ -1,31 +1,58 @@
 package io.tallyhall.replication.snapshot;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Bounds;
 import io.tallyhall.raft.Raft;
 import io.tallyhall.replication.local.HostContext;
 import io.tallyhall.replication.local.LocalReplica;
 import io.tallyhall.replication.local.ReplicaRegistry;
+import io.tallyhall.replication.state.GroupConfig;
+import io.tallyhall.storage.records.RecordSpan;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches records that the store has lost. The replica keeps its log and its vote, which are sound,
  * and meanwhile the store answers no miss in the damaged bounds.
+ *
+ * <p>A block or a file is {@link Mend mended} from any replica. A snapshot replaces more, and
+ * whatever is not mended soon.
  */
 public final class RecordRepair {
+  private static final long MEND_ALONE_MILLIS = 2_000;
+  private static final int MOST_MENDED_ALONE = 4;
+
   private final HostContext host;
   private final ReplicaRegistry replicas;
 
   /** By group: no lost record came from a later entry than this. */
   private final Map<Long, Long> lostThrough = new HashMap<>();
 
+  private @Nullable Mend mend;
+  private long damagedNanos;
+  private int mendsBegun;
+
   public RecordRepair(HostContext host, ReplicaRegistry replicas) {
     this.host = host;
     this.replicas = replicas;
+    damagedNanos = host.nanos();
   }
 
   public void recordsDamaged() {
-    lostThrough.clear();
+    if (lostThrough.isEmpty()) {
+      damagedNanos = host.nanos();
+    }
+    forget();
+  }
+
+  public void receive(SnapshotMessage reply) {
+    if (mend != null) {
+      mend.receive(reply);
+    }
   }
 
   public boolean isNeededBy(LocalReplica replica) {
@@ -43,21 +70,78 @@ public final class RecordRepair {
     return host.records().isDamaged(Bounds.ALL);
   }
 
-  public void askLeaders() {
+  public void askPeers() {
     if (!isNeeded()) {
-      lostThrough.clear();
+      forget();
       return;
     }
+    boolean needsSnapshots =
+        Math.min(mendable().size(), MOST_MENDED_ALONE) < host.records().losses().size()
+            || host.hasPassed(MEND_ALONE_MILLIS, damagedNanos);
     for (LocalReplica replica : replicas.all()) {
-      long leader = replica.raft().leader();
       if (!isNeededBy(replica)) {
         lostThrough.remove(replica.group());
-      } else if (leader != Raft.NOBODY && leader != host.self()) {
-        lostThrough.putIfAbsent(replica.group(), replica.raft().applied().index());
+        continue;
+      }
+      lostThrough.putIfAbsent(replica.group(), replica.raft().applied().index());
+      long leader = replica.raft().leader();
+      if (needsSnapshots && leader != Raft.NOBODY && leader != host.self()) {
         var kind = SnapshotMessage.Kind.WANTED;
         new SnapshotMessage(kind, replica.group(), 0, 0, SnapshotMessage.NOTHING)
             .send(host.peers(), leader);
       }
+    }
+    mendNext();
+  }
+
+  private void mendNext() {
+    if (mend == null || mend.isOver()) {
+      mend = anyOf(mendable()).flatMap(this::beginMend).orElse(null);
+    }
+    if (mend != null) {
+      mend.ask();
+    }
+  }
+
+  private List<RecordSpan> mendable() {
+    return host.records().losses().stream()
+        .filter(lost -> host.peers().allReadFormat6() && !lost.isOfAllTimes())
+        .toList();
+  }
+
+  private Optional<Mend> beginMend(RecordSpan loss) {
+    List<LocalReplica> owners =
+        replicas.all().stream()
+            .filter(each -> lostThrough.containsKey(each.group()) && each.overlaps(loss.bounds()))
+            .toList();
+    return anyOf(owners).flatMap(owner -> beginMend(loss, owner));
+  }
+
+  private Optional<Mend> beginMend(RecordSpan loss, LocalReplica replica) {
+    GroupConfig config = requireNonNull(replica.state()).config();
+    RecordSpan lost = loss.intersect(RecordSpan.of(config.bounds()));
+    List<Long> peers =
+        replica.raft().membership().voters().stream().filter(node -> node != host.self()).toList();
+    if (peers.isEmpty() || replicas.hasLaterOwner(lost.bounds(), config.generation())) {
+      return Optional.empty();
+    }
+    long peer = peers.get(Math.floorMod(mendsBegun++, peers.size()));
+    long index = requireNonNull(lostThrough.get(replica.group()));
+    return Optional.of(new Mend(host, replica, lost, index, peer, this::mendNext));
+  }
+
+  /** At random, so that what nobody can mend does not hold up the rest. */
+  private <T> Optional<T> anyOf(List<T> choices) {
+    return choices.isEmpty()
+        ? Optional.empty()
+        : Optional.of(choices.get(host.environment().random().nextInt(choices.size())));
+  }
+
+  private void forget() {
+    lostThrough.clear();
+    if (mend != null) {
+      mend.close();
+      mend = null;
     }
   }
 }

@@ -4,6 +4,7 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.platform.Peers;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * One message of a snapshot's transfer. The sender numbers its chunks from 0, in the order of the
@@ -13,7 +14,10 @@ import java.util.Arrays;
  */
 public record SnapshotMessage(Kind kind, long group, long transfer, long number, byte[] payload) {
   /** Chunks that may be unacknowledged at one time. */
-  static final int WINDOW = 8;
+  static final int WINDOW = 16;
+
+  /** The same before cluster format 6. */
+  static final int WINDOW_OF_0_5 = 8;
 
   /** The most of an image that one chunk carries, however large its pieces are. */
   static final int IMAGE_CHUNK_BYTES = 224 << 10;
@@ -41,16 +45,30 @@ public record SnapshotMessage(Kind kind, long group, long transfer, long number,
     /** The receiver has installed the snapshot, or will not. */
     CLOSED,
     /** A follower that has lost records asks its leader for a snapshot. */
-    WANTED
+    WANTED,
+    /**
+     * Asks any replica for a chunk of lost records. This and the rest are from cluster format 6.
+     */
+    MEND,
+    /** That chunk, or nothing after the last. */
+    MEND_CHUNK,
+    MEND_REFUSED
+  }
+
+  SnapshotMessage reply(Kind answer, byte[] content) {
+    return new SnapshotMessage(answer, group, transfer, number, content);
   }
 
   SnapshotMessage closed() {
     return new SnapshotMessage(Kind.CLOSED, group, transfer, 0, NOTHING);
   }
 
-  SnapshotMessage ack(long chunks, long recordsThrough) {
-    byte[] held = new ByteWriter().varint(recordsThrough).toArray();
-    return new SnapshotMessage(Kind.ACK, group, transfer, chunks, held);
+  SnapshotMessage ack(long chunks, long recordsThrough, List<Long> heldFiles) {
+    ByteWriter held = new ByteWriter().varint(recordsThrough);
+    if (!heldFiles.isEmpty()) {
+      held.list(heldFiles, (file, out) -> out.fixed64(file));
+    }
+    return new SnapshotMessage(Kind.ACK, group, transfer, chunks, held.toArray());
   }
 
   /** Of an OFFER: the group cannot commit without this snapshot. */
@@ -71,6 +89,13 @@ public record SnapshotMessage(Kind kind, long group, long transfer, long number,
   /** Of an ACK: the entry through which the receiver has every record. */
   long recordsThrough() {
     return new ByteReader(payload).varint();
+  }
+
+  /** Of the ACK of a header: the fingerprints of the files that the receiver has. */
+  List<Long> heldFiles() {
+    ByteReader in = new ByteReader(payload);
+    in.varint();
+    return in.remaining() == 0 ? List.of() : in.list(ByteReader::fixed64);
   }
 
   public void send(Peers peers, long node) {

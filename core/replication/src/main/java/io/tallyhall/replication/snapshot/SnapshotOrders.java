@@ -1,23 +1,29 @@
 package io.tallyhall.replication.snapshot;
 
+import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.local.HostContext;
 import io.tallyhall.replication.local.LocalReplica;
 import io.tallyhall.replication.local.ReplicaRegistry;
 import io.tallyhall.replication.local.SnapshotRequests;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 
 /** Has snapshots sent to the members that need one from this leader, a few at a time. */
 public final class SnapshotOrders {
   /** A longer queue is searched less often, so that waiting costs no more than sending. */
   private static final int SEARCHED_PER_TICK = 256;
 
+  private static final int MAX_LAST_SOURCES = 256;
+
   private final HostContext host;
   private final ReplicaRegistry replicas;
   private final SnapshotRequests requests;
   private final SnapshotSender sender;
   private final List<OrderedSnapshot> running = new ArrayList<>();
+  private final SequencedMap<SnapshotRequests.Request, Long> lastSources = new LinkedHashMap<>();
   private int ticksSinceSearch;
 
   public SnapshotOrders(
@@ -82,6 +88,10 @@ public final class SnapshotOrders {
         each.remove();
         snapshot.close();
         requests.remove(snapshot.request());
+        lastSources.putLast(snapshot.request(), snapshot.source());
+        if (lastSources.size() > MAX_LAST_SOURCES) {
+          lastSources.pollFirstEntry();
+        }
         if (snapshot.isUnanswered()) {
           dropRequestsOf(snapshot.request().node());
         }
@@ -129,7 +139,9 @@ public final class SnapshotOrders {
       return;
     }
     if (replica.raft().leader() == host.self() && replica.raft().membership().contains(node)) {
-      running.add(new OrderedSnapshot(host, replica, node, urgent));
+      running.add(
+          new OrderedSnapshot(
+              host, replica, node, urgent, lastSources.getOrDefault(request, Peers.NOBODY)));
     } else {
       replica.drive().snapshotEnded(node);
     }

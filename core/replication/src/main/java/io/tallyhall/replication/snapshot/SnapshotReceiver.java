@@ -14,6 +14,8 @@ import io.tallyhall.replication.state.AppliedState;
 import io.tallyhall.replication.state.GroupConfig;
 import io.tallyhall.replication.state.SnapshotHeader;
 import io.tallyhall.storage.Shortage;
+import io.tallyhall.storage.records.RecordImport;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -39,6 +41,9 @@ public final class SnapshotReceiver implements IncomingSnapshot.Destination {
 
   /** By group: records have been imported through this entry, though its state has not come. */
   private final Map<Long, Long> importedThrough = new HashMap<>();
+
+  /** By group: where it has imported records, which its next snapshot may rely on. */
+  private final Map<Long, Bounds> copies = new HashMap<>();
 
   /**
    * Transfers whose senders have been told to give up. Over a slow link their repeated offers still
@@ -85,7 +90,13 @@ public final class SnapshotReceiver implements IncomingSnapshot.Destination {
   /** Gives up on what has ended, and on what was ordered by a node that no longer leads. */
   public void sweep() {
     importedThrough.keySet().removeIf(group -> replicas.get(group) == null);
+    copies.keySet().removeIf(group -> replicas.get(group) == null);
     closeIf((group, snapshot) -> snapshot.isOver() || !isLeader(snapshot.leader(), group));
+  }
+
+  /** Where records are needed for replicas that are still being copied here. */
+  public Collection<Bounds> copies() {
+    return copies.values();
   }
 
   /** What was imported so far may be among the records that were lost. */
@@ -99,6 +110,10 @@ public final class SnapshotReceiver implements IncomingSnapshot.Destination {
       return null;
     }
     sweep();
+    IncomingSnapshot running = byGroup.get(offer.group());
+    if (running != null && running.outranksOfferOf(from)) {
+      return null;
+    }
     // A leader makes one attempt at a time, so it has given up the one before.
     closeIf((group, _) -> group == offer.group());
     if (byGroup.size() >= host.settings().snapshotPlaces(offer.isUrgent())
@@ -135,6 +150,15 @@ public final class SnapshotReceiver implements IncomingSnapshot.Destination {
   }
 
   @Override
+  public void importBegins(long group, Bounds bounds, RecordImport records) {
+    copies.merge(group, bounds, (earlier, now) -> earlier.covers(now) ? earlier : now);
+    // Beside a replica's own records, those of a copy that is given up would never be freed.
+    if (requireNonNull(replicas.get(group)).state() == null) {
+      records.keepEachFile();
+    }
+  }
+
+  @Override
   public void recordsImported(long group, SnapshotHeader header) {
     importedThrough.merge(group, header.last().index(), Math::max);
   }
@@ -144,6 +168,11 @@ public final class SnapshotReceiver implements IncomingSnapshot.Destination {
     LocalReplica replica = replicas.get(group);
     if (replica != null) {
       host.room().copyRefused(replica, resource);
+    }
+    if (replica != null && replica.state() == null) {
+      // What earlier attempts have left may be what takes the room.
+      importedThrough.remove(group);
+      copies.remove(group);
     }
   }
 
@@ -188,28 +217,14 @@ public final class SnapshotReceiver implements IncomingSnapshot.Destination {
     }
     return replica.group() != Groups.DIRECTORY
         && replicas.any(
-            other -> {
-              Bounds positions = other.positions();
-              return positions != null
-                  && positions.overlaps(header.config().bounds())
-                  && replicas.histories().isDisputed(other);
-            });
+            other ->
+                other.overlaps(header.config().bounds()) && replicas.histories().isDisputed(other));
   }
 
   /** Its import would claim to have made whole the records of positions that it no longer owns. */
   private boolean predatesLocalReplica(long group, GroupConfig offered) {
-    if (group == Groups.DIRECTORY) {
-      return false;
-    }
-    for (LocalReplica other : replicas.all()) {
-      Bounds positions = other.positions();
-      if (positions != null
-          && positions.overlaps(offered.bounds())
-          && requireNonNull(other.state()).config().generation() > offered.generation()) {
-        return true;
-      }
-    }
-    return false;
+    return group != Groups.DIRECTORY
+        && replicas.hasLaterOwner(offered.bounds(), offered.generation());
   }
 
   @Override
@@ -221,6 +236,7 @@ public final class SnapshotReceiver implements IncomingSnapshot.Destination {
     LOG.info("Installed a snapshot of group {} at entry {}", group, header.last().index());
     replicas.installed(group);
     importedThrough.remove(group);
+    copies.remove(group);
     return true;
   }
 }

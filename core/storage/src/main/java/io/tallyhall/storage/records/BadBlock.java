@@ -12,6 +12,6 @@ record BadBlock(RecordFile file, int block, boolean readFailed) {
   }
 
   LostRecords loss() {
-    return new LostRecords(file.index.bounds(block), file.summary.newestMs());
+    return new LostRecords(file.index.bounds(block), file.summary);
   }
 }

@@ -58,6 +58,14 @@ final class BlockIndex {
     return bytesThrough(bounds.last()) - before;
   }
 
+  /** The bytes of the blocks that have nothing outside the bounds. */
+  long bytesWhollyWithin(Bounds bounds) {
+    int first = blockOf(bounds.first());
+    int last = blockOf(bounds.last());
+    long from = offset(bounds.covers(bounds(first)) ? first : first + 1);
+    return Math.max(0, offset(bounds.covers(bounds(last)) ? last + 1 : last) - from);
+  }
+
   private long bytesThrough(Position position) {
     return first(0).compareTo(position) > 0 ? 0 : offset(blockOf(position) + 1);
   }

@@ -18,7 +18,7 @@ import java.util.Arrays;
  * workspace  0|8
  * keyHigh    5-8
  * keyLow     8
- * time       3     milliseconds into the window
+ * time       3|4   milliseconds into the window
  * length     0|2
  * payload
  * </pre>
@@ -34,14 +34,15 @@ final class Blocks {
   private static final int SHARED_SHIFT = 5;
   private static final int MAX_SHARED = 3;
   private static final int LONG_PAYLOAD = 31;
-  private static final int TIME_BYTES = 3;
-  private static final int MAX_OVERHEAD_BYTES = 1 + 3 * Long.BYTES + TIME_BYTES + Short.BYTES;
+
+  private static final int MAX_OVERHEAD_BYTES = 1 + 3 * Long.BYTES + Integer.BYTES + Short.BYTES;
 
   private Blocks() {}
 
   /** Encodes blocks one after another into a buffer. */
   static final class Writer {
     private final long windowMs;
+    private final int timeBytes;
     private byte[] bytes = new byte[256];
     private int size;
     private int blockStart;
@@ -49,7 +50,22 @@ final class Blocks {
     private long keyHigh;
 
     Writer(long windowMs) {
-      this.windowMs = windowMs;
+      this(new Window(windowMs, 0));
+    }
+
+    Writer(Window window) {
+      windowMs = window.startMs();
+      timeBytes = window.timeBytes();
+    }
+
+    /** Adds a block that has its checksum. None may be open. */
+    void addEnded(byte[] block) {
+      if (size + block.length > bytes.length) {
+        bytes = Arrays.copyOf(bytes, 2 * bytes.length + block.length);
+      }
+      System.arraycopy(block, 0, bytes, size, block.length);
+      size += block.length;
+      blockStart = size;
     }
 
     void add(Row row) {
@@ -74,8 +90,9 @@ final class Blocks {
       at += Long.BYTES - shared;
       LONGS.set(bytes, at, row.keyLow);
       at += Long.BYTES;
-      INTS.set(bytes, at, (int) (row.endedAtMs - windowMs) << Byte.SIZE);
-      at += TIME_BYTES;
+      INTS.set(
+          bytes, at, (int) (row.endedAtMs - windowMs) << (Integer.SIZE - timeBytes * Byte.SIZE));
+      at += timeBytes;
       if (length >= LONG_PAYLOAD) {
         bytes[at++] = (byte) (length >>> Byte.SIZE);
         bytes[at++] = (byte) length;
@@ -119,11 +136,19 @@ final class Blocks {
   /** Decodes a block; it is itself the current row. */
   static class Reader extends Row {
     private final long windowMs;
+    private final int timeBytes;
+    private final long timeMask;
     private int at;
     private int end;
 
     Reader(long windowMs) {
-      this.windowMs = windowMs;
+      this(new Window(windowMs, 0));
+    }
+
+    Reader(Window window) {
+      windowMs = window.startMs();
+      timeBytes = window.timeBytes();
+      timeMask = (1L << (timeBytes * Byte.SIZE)) - 1;
     }
 
     /** False, and the block seems empty, if it fails its checksum. */
@@ -150,11 +175,11 @@ final class Blocks {
         workspace = (long) LONGS.get(bytes, take(Long.BYTES));
       }
       int shared = tag >>> SHARED_SHIFT & MAX_SHARED;
-      int key = take(2 * Long.BYTES - shared + TIME_BYTES);
+      int key = take(2 * Long.BYTES - shared + timeBytes);
       int sharedBits = shared * Byte.SIZE;
       keyHigh = (keyHigh & ~(-1L >>> sharedBits)) | (long) LONGS.get(bytes, key) >>> sharedBits;
       keyLow = (long) LONGS.get(bytes, key + Long.BYTES - shared);
-      endedAtMs = windowMs + ((int) INTS.get(bytes, at - Integer.BYTES) & 0xffffff);
+      endedAtMs = windowMs + ((int) INTS.get(bytes, at - Integer.BYTES) & timeMask);
       payloadLength = tag & LONG_PAYLOAD;
       if (payloadLength == LONG_PAYLOAD) {
         int length = take(Short.BYTES);

@@ -2,39 +2,26 @@ package io.tallyhall.storage.records;
 
 import io.tallyhall.api.bytes.Prefetch;
 import io.tallyhall.platform.Memory;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A Bloom filter off the heap in which a key has one cache line, and one bit in each of its eight
  * words. A look-up therefore costs one cache miss a file, and those misses can overlap.
  */
-final class BloomFilter {
+final class BloomFilter extends KeyFilter implements KeyFilter.Builder {
   static final int LINE_BYTES = 64;
   static final int SMALL_FILE_BITS = 24;
-
-  /** Under the node's JIT options, {@link MemorySegment#get} takes four times as long as this. */
-  private static final VarHandle WORD =
-      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN).varHandle();
 
   private static final int BITS_PER_WORD_CHOICE = 6;
   private static final int LARGE_FILE_BITS = 17;
   private static final long SMALL_FILE_RECORDS = 2 << 20;
 
-  private final @Nullable Arena owner;
-  private final MemorySegment words;
   private final long lines;
   private final int folds;
 
   /** Each of the {@code folds} lays every two neighbouring lines of those bytes on one. */
   BloomFilter(Memory memory, long unfoldedBytes, int folds) {
-    long bytes = foldedBytes(unfoldedBytes, folds);
-    owner = bytes > memory.collectedBytes() ? Arena.ofShared() : null;
-    words = memory.allocate(owner == null ? Arena.ofAuto() : owner, bytes);
+    super(memory, foldedBytes(unfoldedBytes, folds));
     lines = unfoldedBytes / LINE_BYTES;
     this.folds = folds;
   }
@@ -53,15 +40,13 @@ final class BloomFilter {
     return Math.ceilDiv(bytes / LINE_BYTES, 1L << folds) * LINE_BYTES;
   }
 
-  /** Replaces this filter, which must not be folded or in use. */
-  BloomFilter folded(Memory memory, int times) {
-    BloomFilter folded = new BloomFilter(memory, bytes(), times);
-    folded.foldIn(0, words);
-    free();
-    return folded;
+  @Override
+  public KeyFilter build() {
+    return this;
   }
 
-  void addAll(long[] hashes, int count) {
+  @Override
+  public void addAll(long[] hashes, int count) {
     Prefetch.keep(touch(hashes, count));
     for (int i = 0; i < count; i++) {
       long line = lineOf(hashes[i]);
@@ -97,6 +82,7 @@ final class BloomFilter {
         & 1;
   }
 
+  @Override
   boolean mayHold(long hash) {
     long line = lineOf(hash);
     long choices = Row.mix(hash);
@@ -108,27 +94,9 @@ final class BloomFilter {
     return all != 0;
   }
 
-  long bytes() {
-    return words.byteSize();
-  }
-
-  void copyTo(long offset, byte[] target, int length) {
-    MemorySegment.copy(words, ValueLayout.JAVA_BYTE, offset, target, 0, length);
-  }
-
-  /** The offset is in the unfolded filter. */
-  void copyFrom(long offset, byte[] source, int length) {
-    if (folds == 0) {
-      MemorySegment.copy(source, 0, words, ValueLayout.JAVA_BYTE, offset, length);
-    } else {
-      foldIn(offset, MemorySegment.ofArray(source).asSlice(0, length));
-    }
-  }
-
-  void free() {
-    if (owner != null) {
-      owner.close();
-    }
+  @Override
+  boolean isFolded() {
+    return folds > 0;
   }
 
   /** Loads the keys' lines. The shorter the loop, the more of its cache misses overlap. */
@@ -143,15 +111,12 @@ final class BloomFilter {
     return touched;
   }
 
-  private void foldIn(long offset, MemorySegment unfolded) {
+  @Override
+  void foldIn(long offset, MemorySegment unfolded) {
     for (long at = 0; at < unfolded.byteSize(); at += Long.BYTES) {
       long target = (((offset + at) / LINE_BYTES) >>> folds) * LINE_BYTES + at % LINE_BYTES;
       WORD.set(words, target, word(target) | (long) WORD.get(unfolded, at));
     }
-  }
-
-  private long word(long offset) {
-    return (long) WORD.get(words, offset);
   }
 
   private long lineOf(long hash) {

@@ -5,14 +5,13 @@ import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.storage.DiskFailures;
-import io.tallyhall.storage.KeyRecords;
 import io.tallyhall.storage.log.LogPosition;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -28,12 +27,8 @@ import org.slf4j.LoggerFactory;
 final class Catalog implements StoreCheck {
   private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
 
-  private interface Deletion {
-    void deleteFrom(Disk disk) throws IOException;
-  }
-
   private final Environment environment;
-  private final List<RecordFile> files = new ArrayList<>();
+  private final Deletions deletions;
   private final UnreadableBlocks unreadable = new UnreadableBlocks();
   private final List<Runnable> damageListeners = new ArrayList<>();
   private final List<String> unusableFiles = new ArrayList<>();
@@ -46,20 +41,17 @@ final class Catalog implements StoreCheck {
   private final long run;
   private Lineage lineage;
   private Supplier<LogPosition> logSynced = () -> LogPosition.UNKNOWN;
-  private BloomFilter[] filters = new BloomFilter[0];
-  private long[] fileMarks = new long[0];
-  private long newestFileMark;
-  private long newestRecordMs;
-  private volatile FileFilters published = new FileFilters(filters, KeyRecords.NOTHING_RULED_OUT);
+  private volatile LiveFiles live = LiveFiles.NONE;
   private List<LostRecords> losses;
-  private RestoredBounds restored;
+  private PositionSet restored;
+  private PositionSet vacated;
   private List<Runnable> awaitingSave = new ArrayList<>();
   private Runnable changeListener = () -> {};
   private boolean saving;
+  private boolean tooFullToSave;
   private long nextId;
   private long mark;
-  private long memoryBytes;
-  private long wantedMemoryBytes;
+
   private long damageCount;
   private long forgottenThroughMs;
 
@@ -71,6 +63,9 @@ final class Catalog implements StoreCheck {
     run = environment.random().nextLong(1, Long.MAX_VALUE);
     lineage = manifest.lineage();
     restored = manifest.restored();
+    vacated = manifest.vacated();
+    deletions = new Deletions(environment);
+    List<RecordFile> files = new ArrayList<>();
     losses = new ArrayList<>(manifest.losses());
     forgottenThroughMs = manifest.forgottenThroughMs();
     TreeSet<Long> unnamed = new TreeSet<>(RecordFile.NAMES.list(disk));
@@ -99,13 +94,13 @@ final class Catalog implements StoreCheck {
       } else {
         LOG.error("{} is damaged or missing", RecordFile.NAMES.of(summary.id()));
         unusableFiles.add(RecordFile.NAMES.of(summary.id()));
-        losses.add(new LostRecords(summary.bounds(), summary.newestMs()));
+        losses.add(new LostRecords(summary.bounds(), summary));
       }
     }
     // Not yet: the manifest may be the wrong one, and the node may refuse to start.
     unnamed.forEach(id -> rubbish.add(RecordFile.NAMES.of(id)));
     buried.forEach(number -> rubbish.add(Tombstones.NAMES.of(number)));
-    reindex();
+    live = live.replacing(Set.of(), files, mark + 1);
   }
 
   @Override
@@ -133,7 +128,7 @@ final class Catalog implements StoreCheck {
     deleteRubbish();
     for (String name : tombstones) {
       Tombstones.empty(environment.disk(), name);
-      whenSaved(() -> delete(disk -> disk.delete(name)));
+      whenSaved(() -> deletions.add(disk -> disk.delete(name), 0));
     }
   }
 
@@ -143,15 +138,16 @@ final class Catalog implements StoreCheck {
     boolean isNew = !lost && losses.isEmpty() && lineage.saves().isEmpty();
     rubbish.addAll(tombstones);
     deleteRubbish();
-    while (!files.isEmpty()) {
-      files.removeLast().delete(environment.disk());
+    for (RecordFile file : files()) {
+      file.delete(environment.disk());
     }
-    reindex();
+    live = live.replacing(Set.copyOf(files()), List.of(), mark + 1);
     losses =
         new ArrayList<>(
             lost ? List.of(new LostRecords(Bounds.ALL, LostRecords.UNDATED)) : List.of());
     forgottenThroughMs = 0;
-    restored = RestoredBounds.NONE;
+    restored = PositionSet.NONE;
+    vacated = PositionSet.NONE;
     lineage = Lineage.NONE;
     try {
       saveNow();
@@ -165,53 +161,39 @@ final class Catalog implements StoreCheck {
     }
   }
 
+  /** Random, and different for each start. */
+  long run() {
+    return run;
+  }
+
   /** The last save that is durable. */
   StoreVersion version() {
     return lineage.saves().getLast();
   }
 
   List<String> fileNames() {
-    return Stream.concat(Stream.of(Manifest.NAME), files.stream().map(RecordFile::name)).toList();
+    return Stream.concat(Stream.of(Manifest.NAME), files().stream().map(RecordFile::name)).toList();
   }
 
   List<RecordFile> files() {
-    return files;
-  }
-
-  /** The filter of each of {@link #files}. */
-  BloomFilter[] filters() {
-    return filters;
-  }
-
-  /** The mark of each of {@link #files}. */
-  long[] fileMarks() {
-    return fileMarks;
-  }
-
-  long newestFileMark() {
-    return newestFileMark;
-  }
-
-  long newestRecordMs() {
-    return newestRecordMs;
+    return live.all;
   }
 
   /** The only method for other threads. */
-  FileFilters published() {
-    return published;
+  LiveFiles live() {
+    return live;
+  }
+
+  long newestFileMark() {
+    return live.newestMark;
   }
 
   long memoryBytes() {
-    return memoryBytes;
-  }
-
-  /** What {@link #memoryBytes} would be if no filter were folded. */
-  long wantedMemoryBytes() {
-    return wantedMemoryBytes;
+    return live.memoryBytes;
   }
 
   /** The first of {@code count} unused file ids. */
-  long reserveIds(int count) {
+  long reserveIds(long count) {
     nextId += count;
     return nextId - count;
   }
@@ -256,18 +238,20 @@ final class Catalog implements StoreCheck {
 
   /** A store that takes no records saves nothing else, and each restart would lose all it aged. */
   void saveAges() {
-    if (!files.isEmpty() && !saving) {
+    if (!files().isEmpty() && !saving) {
       whenSaved(() -> {});
     }
   }
 
+  void remove(List<RecordFile> unwanted) {
+    replace(unwanted, List.of());
+  }
+
   private void replace(List<RecordFile> removed, List<RecordFile> added) {
-    List<RecordFile> gone = removed.stream().filter(files::contains).toList();
-    files.removeAll(gone);
+    List<RecordFile> gone = files().stream().filter(Set.copyOf(removed)::contains).toList();
+    live = live.replacing(Set.copyOf(gone), added, mark + 1);
     unreadable.removeFiles(gone);
-    files.addAll(added);
     retired.addAll(gone);
-    reindex();
     whenSaved(
         () -> {
           retired.removeAll(gone);
@@ -276,23 +260,50 @@ final class Catalog implements StoreCheck {
     changeListener.run();
   }
 
-  /** For when files that have every record of the bounds are about to be added. */
-  void forgetLosses(Bounds bounds) {
-    if (isLost(bounds)) {
-      forgetRestored(bounds);
+  /** For when files that have every record of the span are about to be added. */
+  void forgetLosses(RecordSpan span) {
+    if (isLost(span.bounds())) {
+      forgetRestored(span.bounds());
     }
-    losses =
-        new ArrayList<>(losses.stream().flatMap(loss -> loss.without(bounds).stream()).toList());
-    unreadable.replaced(bounds);
+    losses = new ArrayList<>(losses.stream().flatMap(loss -> loss.without(span).stream()).toList());
+    unreadable.replaced(span);
   }
 
-  RestoredBounds restored() {
+  /** For records that are about to be freed. It is saved with the change of the files. */
+  void vacate(List<Bounds> stretches) {
+    vacated = vacated.with(stretches);
+    stretches.forEach(this::forgetRestored);
+  }
+
+  /** For when every record of the bounds has been copied here again. */
+  void reoccupy(Bounds bounds) {
+    vacated = vacated.without(bounds);
+  }
+
+  /** No copy is unfinished there. */
+  void arrived(PositionSet positions) {
+    live.open.forEach(file -> file.arriving &= positions.within(file.bounds()).isEmpty());
+  }
+
+  /** What was freed there is lost, as when a damaged log brings back a replica that had left. */
+  void require(PositionSet needed) {
+    List<Bounds> freed =
+        needed.stretches().stream().flatMap(each -> vacated.within(each).stream()).toList();
+    if (!freed.isEmpty()) {
+      LOG.warn(
+          "This node needs some keys again that it has freed, and fetches them from its peers");
+      freed.forEach(this::reoccupy);
+      lose(freed);
+    }
+  }
+
+  PositionSet restored() {
     return restored;
   }
 
   /** For when files that have all of a restore's records there are about to be added. */
   void noteRestored(Bounds bounds) {
-    restored = restored.with(bounds);
+    restored = restored.with(List.of(bounds));
   }
 
   /**
@@ -307,11 +318,15 @@ final class Catalog implements StoreCheck {
     List<Bounds> gaps = restored.gapsIn(bounds);
     if (!gaps.isEmpty()) {
       LOG.warn("This node missed some keys of the restore, and fetches them from its peers");
-      gaps.forEach(gap -> losses.add(new LostRecords(gap, LostRecords.UNDATED)));
-      damageCount++;
-      whenSaved(() -> {});
-      damageListeners.forEach(Runnable::run);
+      lose(gaps);
     }
+  }
+
+  private void lose(List<Bounds> stretches) {
+    stretches.forEach(each -> losses.add(new LostRecords(each, LostRecords.UNDATED)));
+    damageCount++;
+    whenSaved(() -> {});
+    damageListeners.forEach(Runnable::run);
   }
 
   /** Gives a time to what was lost or forgotten at an unknown one. */
@@ -327,9 +342,9 @@ final class Catalog implements StoreCheck {
   void expire(long oldestKeptMs, long leastAgeMs) {
     Predicate<RecordFile> isDue =
         file -> file.summary.newestMs() < oldestKeptMs && ageMs(file) >= leastAgeMs;
-    List<RecordFile> expired = files.stream().filter(isDue).toList();
+    List<RecordFile> expired = files().stream().filter(isDue).toList();
     // A merge's inputs take room until a save, which a full disk may prevent.
-    Stream.concat(files.stream(), retired.stream())
+    Stream.concat(files().stream(), retired.stream())
         .filter(isDue)
         .forEach(file -> file.expired = true);
     List<LostRecords> lapsed =
@@ -362,8 +377,20 @@ final class Catalog implements StoreCheck {
   }
 
   boolean isLost(Bounds bounds) {
-    return losses.stream().anyMatch(loss -> loss.bounds().overlaps(bounds))
-        || unreadable.overlap(bounds);
+    return lostSpans().anyMatch(lost -> lost.bounds().overlaps(bounds));
+  }
+
+  Stream<RecordSpan> lostSpans() {
+    return Stream.concat(losses.stream(), unreadable.losses()).map(LostRecords::span);
+  }
+
+  /** Whether a record of the span may have been lost or freed. */
+  boolean mayLack(RecordSpan span) {
+    return lostSpans().anyMatch(span::overlaps) || !vacated.within(span.bounds()).isEmpty();
+  }
+
+  boolean isSound(RecordFile file) {
+    return file.badBlocks.isEmpty() && !unreadable.areIn(file);
   }
 
   UnreadableBlocks unreadable() {
@@ -408,7 +435,7 @@ final class Catalog implements StoreCheck {
   private boolean note(BadBlock bad) {
     if (bad.readFailed()) {
       // If the file has been merged meanwhile, only its reader lacks the records.
-      return !files.contains(bad.file()) || unreadable.add(bad);
+      return !files().contains(bad.file()) || unreadable.add(bad);
     }
     bad.file().badBlocks.add(bad.block());
     return losses.add(bad.loss());
@@ -422,8 +449,11 @@ final class Catalog implements StoreCheck {
   void release(List<RecordFile> used) {
     for (RecordFile file : used) {
       if (--file.users == 0) {
-        delete(file::delete);
+        deletions.add(file::delete, file.summary.fileBytes());
       }
+    }
+    if (tooFullToSave) {
+      buryExpired();
     }
   }
 
@@ -436,7 +466,7 @@ final class Catalog implements StoreCheck {
   }
 
   void close() throws IOException {
-    for (RecordFile file : files) {
+    for (RecordFile file : files()) {
       file.close();
     }
   }
@@ -452,6 +482,7 @@ final class Catalog implements StoreCheck {
             Workers.Lane.FLUSH,
             () -> manifest.save(environment.disk()),
             _ -> {
+              tooFullToSave = false;
               lineage = manifest.lineage();
               served.forEach(Runnable::run);
               saving = false;
@@ -462,6 +493,7 @@ final class Catalog implements StoreCheck {
             failure -> {
               DiskFailures.stopUnlessFull(failure);
               awaitingSave.addAll(0, served);
+              tooFullToSave = true;
               buryExpired();
               environment.timers().after(DiskFailures.RETRY_MS, this::save);
             });
@@ -485,47 +517,25 @@ final class Catalog implements StoreCheck {
     }
   }
 
-  private void delete(Deletion deletion) {
-    environment
-        .workers()
-        .submit(
-            Workers.Lane.MERGE,
-            () -> {
-              deletion.deleteFrom(environment.disk());
-              return deletion;
-            },
-            _ -> {},
-            DiskFailures::stopUnlessFull);
-  }
-
   private void saveNow() throws IOException {
     lineage = nextManifest().save(environment.disk()).lineage();
   }
 
   private Manifest nextManifest() {
     return new Manifest(
-        files.stream()
+        files().stream()
             .map(file -> new Manifest.Entry(file.summary, List.copyOf(file.badBlocks), ageMs(file)))
             .toList(),
         List.copyOf(losses),
         forgottenThroughMs,
         lineage.savedAgain(run, logSynced.get()),
-        restored);
+        restored,
+        vacated);
   }
 
   private void deleteRubbish() throws IOException {
     while (!rubbish.isEmpty()) {
       environment.disk().delete(rubbish.removeLast());
     }
-  }
-
-  private void reindex() {
-    filters = files.stream().map(file -> file.filter).toArray(BloomFilter[]::new);
-    fileMarks = files.stream().mapToLong(file -> file.mark).toArray();
-    newestFileMark = Arrays.stream(fileMarks).max().orElse(0);
-    newestRecordMs = files.stream().mapToLong(file -> file.summary.newestMs()).max().orElse(0);
-    published = new FileFilters(filters, mark + 1);
-    memoryBytes = files.stream().mapToLong(RecordFile::memoryBytes).sum();
-    wantedMemoryBytes = files.stream().mapToLong(file -> file.summary.memoryBytes()).sum();
   }
 }

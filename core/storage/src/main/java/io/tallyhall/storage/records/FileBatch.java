@@ -1,9 +1,11 @@
 package io.tallyhall.storage.records;
 
 import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.Memory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Files that a worker writes one after another, and that are kept or thrown away together. */
@@ -18,10 +20,32 @@ final class FileBatch {
     this.blockBytes = blockBytes;
   }
 
+  /** {@code expectedRecords} sizes the filter; a wrong guess costs only memory or reads. */
   RecordFileWriter begin(long id, long windowMs, long expectedRecords) throws IOException {
+    return begin(
+        id, Window.of(windowMs), memory -> BloomFilter.forRecords(memory, expectedRecords), 0);
+  }
+
+  RecordFileWriter begin(
+      long id, Window window, Function<Memory, KeyFilter.Builder> filter, long origin)
+      throws IOException {
     finish();
-    writer = new RecordFileWriter(environment, id, windowMs, expectedRecords, blockBytes);
+    writer =
+        new RecordFileWriter(
+            environment.disk(),
+            id,
+            window,
+            () -> filter.apply(environment.memory()),
+            origin,
+            blockBytes);
     return writer;
+  }
+
+  /** Hands over the files that are finished, which are then no part of the batch. */
+  List<RecordFile> takeFinished() {
+    List<RecordFile> taken = List.copyOf(finished);
+    finished.clear();
+    return taken;
   }
 
   /** All the files, durable. Empty ones are left out. */

@@ -3,6 +3,7 @@ package io.tallyhall.storage.records;
 import io.tallyhall.api.Bounds;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 
 /** Reads the blocks of a file that may hold some bounds, in a worker, listing those it skips. */
@@ -24,7 +25,7 @@ final class FileCursor extends Blocks.Reader {
 
   /** Reads into {@code scratch} for as long as that is large enough. */
   FileCursor(RecordFile source, Bounds bounds, List<BadBlock> badBlocks, byte[] scratch) {
-    super(source.summary.windowMs());
+    super(source.summary.window());
     this.source = source;
     buffer = scratch;
     this.badBlocks = badBlocks;
@@ -50,18 +51,48 @@ final class FileCursor extends Blocks.Reader {
     return true;
   }
 
-  private void startBlock() {
+  boolean hasBlocksLeft() {
+    return block < endBlock;
+  }
+
+  /** The next block, with only its records of the span. Empty if it has none, or is skipped. */
+  byte[] nextBlockOf(RecordSpan wanted) {
+    FileSummary file = source.summary;
+    boolean whole =
+        wanted.covers(new RecordSpan(source.index.bounds(block), file.windowMs(), file.newestMs()));
+    if (!startBlock()) {
+      return new byte[0];
+    } else if (whole) {
+      int from = (int) (source.index.offset(block - 1) - bufferOffset);
+      return Arrays.copyOfRange(buffer, from, (int) (source.index.offset(block) - bufferOffset));
+    }
+    Blocks.Writer kept = new Blocks.Writer(file.window());
+    while (nextInBlock()) {
+      if (wanted.holds(this)) {
+        kept.add(this);
+      }
+    }
+    if (kept.size() > 0) {
+      kept.endBlock();
+    }
+    return kept.toArray();
+  }
+
+  /** False if the block is skipped. */
+  boolean startBlock() {
     // A failed read may pass, or be the fault of another block.
     if (block == bufferEndBlock && !fill(BLOCKS_PER_READ) && !fill(1)) {
       badBlocks.add(new BadBlock(source, block++, true));
-      return;
+      return false;
     }
     long offset = source.index.offset(block);
     int length = (int) (source.index.offset(block + 1) - offset);
-    if (!start(buffer, (int) (offset - bufferOffset), length)) {
+    boolean sound = start(buffer, (int) (offset - bufferOffset), length);
+    if (!sound) {
       badBlocks.add(new BadBlock(source, block, false));
     }
     block++;
+    return sound;
   }
 
   /** False if the read failed. */

@@ -22,9 +22,7 @@ final class FilterFolds {
       for (FileSummary file : oldestFirst) {
         if (used > memoryBytes) {
           folds.put(file.id(), times);
-          used -=
-              BloomFilter.foldedBytes(file.filterBytes(), times - 1)
-                  - BloomFilter.foldedBytes(file.filterBytes(), times);
+          used -= KeyFilter.foldedBytes(file, times - 1) - KeyFilter.foldedBytes(file, times);
         }
       }
     }

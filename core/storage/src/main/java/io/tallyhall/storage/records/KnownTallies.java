@@ -14,14 +14,15 @@ final class KnownTallies {
 
   private static final int CAPACITY = 8_192;
 
-  private final LinkedHashMap<Key, RecordTally> tallies = new LinkedHashMap<>(16, 0.75f, true);
+  private final LinkedHashMap<Key, List<RecordTally>> tallies =
+      new LinkedHashMap<>(16, 0.75f, true);
 
-  synchronized @Nullable RecordTally get(Key key) {
+  synchronized @Nullable List<RecordTally> get(Key key) {
     return tallies.get(key);
   }
 
-  synchronized void put(Key key, RecordTally tally) {
-    tallies.put(key, tally);
+  synchronized void put(Key key, List<RecordTally> ofWindow) {
+    tallies.put(key, ofWindow);
     if (tallies.size() > CAPACITY) {
       tallies.pollFirstEntry();
     }

@@ -17,13 +17,17 @@ import java.util.concurrent.TimeUnit;
  * The stored list of record files and losses. A file that it does not name is deleted.
  *
  * @param forgottenThroughMs the time of the newest record that has expired
+ * @param restored where the store has all the records of its cluster's restore. Those reach each
+ *     node directly and are in no log, so only this says whether they came.
+ * @param vacated where records were freed because no replica needed them
  */
 record Manifest(
     List<Entry> files,
     List<LostRecords> losses,
     long forgottenThroughMs,
     Lineage lineage,
-    RestoredBounds restored) {
+    PositionSet restored,
+    PositionSet vacated) {
   /** Version 1 did not record what it forgot, but kept every record for at least this long. */
   static final long VERSION_1_KEPT_MS = TimeUnit.HOURS.toMillis(25);
 
@@ -31,14 +35,16 @@ record Manifest(
 
   static final String NAME = "records";
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
+  private static final int VERSION_OF_0_5 = 2;
   private static final Manifest ALL_LOST =
       new Manifest(
           List.of(),
           List.of(new LostRecords(Bounds.ALL, LostRecords.UNDATED)),
           0,
           Lineage.NONE,
-          RestoredBounds.NONE);
+          PositionSet.NONE,
+          PositionSet.NONE);
 
   /** A file, those of its blocks whose loss is accounted for, and its age in running time. */
   record Entry(FileSummary summary, List<Integer> badBlocks, long ageMs) {
@@ -70,7 +76,7 @@ record Manifest(
       return ALL_LOST;
     }
     return RecordFile.NAMES.list(disk).isEmpty()
-        ? new Manifest(List.of(), List.of(), 0, Lineage.NONE, RestoredBounds.NONE)
+        ? new Manifest(List.of(), List.of(), 0, Lineage.NONE, PositionSet.NONE, PositionSet.NONE)
         : ALL_LOST;
   }
 
@@ -80,17 +86,24 @@ record Manifest(
   }
 
   byte[] encode() {
+    // Neither comes about before cluster format 6.
+    boolean isNew =
+        !vacated.stretches().isEmpty()
+            || files.stream().anyMatch(file -> file.summary().hasLayout());
     ByteWriter out =
         new ByteWriter()
-            .u8(VERSION)
+            .u8(isNew ? VERSION : VERSION_OF_0_5)
             .list(files, Entry::write)
             .list(losses, LostRecords::write)
             .varint(forgottenThroughMs);
     lineage.write(out);
     // Last, where release 0.5.0 does not look, so that a node can still go back to it.
     files.forEach(file -> out.varint(file.ageMs()));
-    if (!restored.stretches().isEmpty()) {
-      out.list(restored.stretches(), Bounds::write);
+    out.list(restored.stretches(), Bounds::write);
+    losses.forEach(loss -> out.varint(loss.oldestMs()));
+    if (isNew) {
+      files.forEach(file -> file.summary().writeLayout(out));
+      out.list(vacated.stretches(), Bounds::write);
     }
     return out.toArray();
   }
@@ -112,7 +125,16 @@ record Manifest(
     if (in.remaining() > 0) {
       files.replaceAll(file -> file.withAge(in.varint()));
     }
-    var restored = new RestoredBounds(in.remaining() > 0 ? in.list(Bounds::read) : List.of());
-    return new Manifest(files, losses, forgottenThroughMs, lineage, restored);
+    var restored = PositionSet.of(in.remaining() > 0 ? in.list(Bounds::read) : List.of());
+    if (in.remaining() > 0) {
+      losses.replaceAll(loss -> new LostRecords(loss.bounds(), in.varint(), loss.newestMs()));
+    }
+    PositionSet vacated = PositionSet.NONE;
+    if (version > VERSION_OF_0_5) {
+      files.replaceAll(
+          file -> new Entry(file.summary().withLayout(in), file.badBlocks(), file.ageMs()));
+      vacated = PositionSet.of(in.list(Bounds::read));
+    }
+    return new Manifest(files, losses, forgottenThroughMs, lineage, restored, vacated);
   }
 }

@@ -1,18 +1,35 @@
 package io.tallyhall.storage.records;
 
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
 import io.tallyhall.platform.Disk;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Merges some files of one window into one, in a worker, a step at a time. */
+/** Merges some files, in a worker, a step at a time. */
 final class Merge {
-  /** How a step ended; the last has the merged file, unless no record was sound. */
+  /**
+   * @param window holds the windows of all the inputs
+   * @param closes the output is closed files of a bounded size, and otherwise one open file
+   * @param cuts in order; no output file has positions on both sides of one
+   */
+  record Plan(List<RecordFile> inputs, Window window, boolean closes, List<Position> cuts) {
+    /** For files of one window and kind, which the output keeps. */
+    static Plan plain(List<RecordFile> inputs) {
+      FileSummary first = inputs.getFirst().summary;
+      return new Plan(inputs, first.window(), first.closed(), List.of());
+    }
+  }
+
+  /** How a step ended; the last has the merged files. */
   record Step(List<BadBlock> badBlocks, Optional<List<RecordFile>> output, boolean givenUp) {}
 
   final List<RecordFile> inputs;
@@ -21,8 +38,13 @@ final class Merge {
   /** The store's {@link RecentRecords#filedRecords} when the merge was chosen. */
   final long filedBefore;
 
-  private final long id;
+  private final Plan plan;
+  private final long mostWeight;
   private final FileBatch batch;
+  private final ArrayDeque<Position> cuts;
+  private final ArrayDeque<Bounds> dropped;
+  private final long keptRecords;
+  private final long memoryBytes;
   private final List<BadBlock> badBlocks = new ArrayList<>();
 
   /** Blocks that the output can do without, even if they are sound. */
@@ -30,30 +52,48 @@ final class Merge {
 
   private final MergedRows rows = new MergedRows();
   private @Nullable RecordFileWriter writer;
+  private long nextId;
+  private boolean begun;
 
-  Merge(List<RecordFile> inputs, long filedBefore, long id, FileBatch batch) {
+  /** The output leaves out the records of {@code dropped}, which is in order. */
+  Merge(
+      Plan plan,
+      List<Bounds> dropped,
+      long closedWeight,
+      long filedBefore,
+      LongUnaryOperator reserveIds,
+      FileBatch batch) {
+    this.plan = plan;
+    this.dropped = new ArrayDeque<>(dropped);
     this.filedBefore = filedBefore;
-    this.inputs = inputs;
-    this.id = id;
     this.batch = batch;
+    inputs = plan.inputs();
+    cuts = new ArrayDeque<>(plan.cuts());
+    mostWeight = plan.closes() ? closedWeight : Long.MAX_VALUE;
     for (RecordFile file : inputs) {
       file.badBlocks.forEach(block -> dispensable.add(new BadBlock(file, block, true)));
     }
     records = inputs.stream().mapToLong(file -> file.summary.records()).sum();
+    keptRecords = kept(dropped, FileSummary::records);
+    memoryBytes = kept(dropped, FileSummary::memoryBytes);
+    nextId = reserveIds.applyAsLong(plan.closes() ? records : 1);
   }
 
-  /** The output takes no more than its inputs, which stay until it is whole. */
+  /** The output takes about as much as its inputs at most, and they stay until it is whole. */
   long memoryBytes() {
-    return inputs.stream().mapToLong(file -> file.summary.memoryBytes()).sum();
+    return memoryBytes;
   }
 
   Step step(int maxRecords) throws IOException {
     try {
-      if (writer == null) {
-        writer = batch.begin(id, inputs.getFirst().summary.windowMs(), records);
-        inputs.forEach(input -> rows.add(new FileCursor(input, Bounds.ALL, badBlocks)));
+      if (!begun) {
+        begun = true;
+        for (List<RecordFile> chain : MergedRows.chains(inputs)) {
+          rows.add(
+              chain.stream().map(file -> new FileCursor(file, Bounds.ALL, badBlocks)).iterator());
+        }
       }
-      copy(writer, maxRecords);
+      copy(maxRecords);
       List<BadBlock> skipped = List.copyOf(badBlocks);
       badBlocks.clear();
       if (skipped.stream().anyMatch(bad -> bad.readFailed() && !dispensable.contains(bad))) {
@@ -69,13 +109,40 @@ final class Merge {
     }
   }
 
-  private void copy(RecordFileWriter output, int maxRecords) throws IOException {
+  private void copy(int maxRecords) throws IOException {
     for (int i = 0; i < maxRecords && !rows.isEmpty(); i++) {
       Row least = rows.least();
-      if (output.accepts(least)) {
-        output.add(least);
+      if (!isDropped(least) && (writer == null || writer.accepts(least))) {
+        writerFor(least).add(least);
       }
       rows.advance();
     }
+  }
+
+  private boolean isDropped(Row row) {
+    while (!dropped.isEmpty() && row.compareTo(dropped.getFirst().last()) > 0) {
+      dropped.removeFirst();
+    }
+    return !dropped.isEmpty() && row.compareTo(dropped.getFirst().first()) >= 0;
+  }
+
+  private RecordFileWriter writerFor(Row row) throws IOException {
+    while (!cuts.isEmpty() && row.compareTo(cuts.getFirst()) >= 0) {
+      cuts.removeFirst();
+      writer = null;
+    }
+    if (writer == null || (writer.weight() >= mostWeight && writer.mayEndBefore(row))) {
+      writer =
+          plan.closes()
+              ? batch.begin(nextId++, plan.window(), RibbonBuilder::new, 0)
+              : batch.begin(nextId++, plan.window().startMs(), keptRecords);
+    }
+    return writer;
+  }
+
+  private long kept(List<Bounds> without, ToLongFunction<FileSummary> amount) {
+    return inputs.stream()
+        .mapToLong(file -> (long) (amount.applyAsLong(file.summary) * file.shareOutside(without)))
+        .sum();
   }
 }

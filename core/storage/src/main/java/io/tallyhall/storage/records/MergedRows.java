@@ -1,5 +1,10 @@
 package io.tallyhall.storage.records;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+
 /**
  * The rows of several files by position, and a key's rows newest first. Which file comes next is
  * unpredictable, so a tournament of short keys finds it by arithmetic, without branches.
@@ -15,6 +20,9 @@ final class MergedRows {
 
   private final FileCursor[] cursors = new FileCursor[MAX_CURSORS];
 
+  /** What each cursor goes on with. */
+  private final List<Iterator<FileCursor>> successors = new ArrayList<>();
+
   /** Leaves from {@code count} on; each node before is the lesser of its two children. */
   private final long[] tree = new long[2 * MAX_CURSORS];
 
@@ -25,11 +33,36 @@ final class MergedRows {
   /** Short keys up to this may tie, and so do not decide the order. */
   private long tiesThrough;
 
-  void add(FileCursor cursor) {
-    if (cursor.next()) {
-      cursors[count++] = cursor;
+  /** Puts the files in as few chains as can be, in each of which they follow one another. */
+  static List<List<RecordFile>> chains(List<RecordFile> files) {
+    List<List<RecordFile>> chains = new ArrayList<>();
+    for (RecordFile file : files.stream().sorted(RecordFile.BY_POSITION).toList()) {
+      chains.stream()
+          .filter(chain -> !chain.getLast().bounds().overlaps(file.bounds()))
+          .findFirst()
+          .ifPresentOrElse(
+              chain -> chain.add(file), () -> chains.add(new ArrayList<>(List.of(file))));
+    }
+    return chains;
+  }
+
+  /** Takes one of the {@link #chains}, of which there may be {@link #MAX_CURSORS}. */
+  void add(Iterator<FileCursor> chain) {
+    if (startNext(chain, count)) {
+      successors.add(chain);
+      count++;
       compareInFull();
     }
+  }
+
+  private boolean startNext(Iterator<FileCursor> chain, int index) {
+    while (chain.hasNext()) {
+      cursors[index] = chain.next();
+      if (cursors[index].next()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean isEmpty() {
@@ -42,7 +75,11 @@ final class MergedRows {
 
   void advance() {
     if (!cursors[least].next()) {
-      cursors[least] = cursors[--count];
+      if (!startNext(successors.get(least), least)) {
+        cursors[least] = cursors[--count];
+        Collections.swap(successors, least, count);
+        successors.removeLast();
+      }
       compareInFull();
       return;
     }

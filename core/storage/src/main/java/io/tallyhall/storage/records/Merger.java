@@ -1,5 +1,6 @@
 package io.tallyhall.storage.records;
 
+import io.tallyhall.api.Bounds;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.storage.DiskFailures;
@@ -7,10 +8,11 @@ import io.tallyhall.storage.StorageSettings;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses merges and runs them in steps, the smallest first, so that new small files never pile up
@@ -22,10 +24,6 @@ final class Merger {
    */
   private static final double OPEN_GROWTH = 7.2;
 
-  /** A past window is worth more rewriting, since each of its filters is probed for a day. */
-  private static final double PAST_GROWTH = 1.05;
-
-  private static final long PAST_AFTER_MS = TimeUnit.MINUTES.toMillis(5);
   private static final long PAUSE_WHEN_FULL_MS = 10_000;
 
   private final Environment environment;
@@ -33,7 +31,13 @@ final class Merger {
   private final Catalog catalog;
   private final StoreRoom room;
   private final RecentRecords recent;
+  private final Layout layout;
   private final List<Merge> merges = new ArrayList<>();
+
+  /** Of the {@link Layout}'s merges only one runs, so that only one needs room for its copy. */
+  private @Nullable Merge shaping;
+
+  private boolean closesFiles;
   private long pastBeforeMs = Long.MIN_VALUE;
   private boolean stepping;
 
@@ -42,7 +46,9 @@ final class Merger {
       StorageSettings settings,
       Catalog catalog,
       StoreRoom room,
-      RecentRecords recent) {
+      RecentRecords recent,
+      Layout layout) {
+    this.layout = layout;
     this.recent = recent;
     this.environment = environment;
     this.settings = settings;
@@ -65,8 +71,23 @@ final class Merger {
   }
 
   void setTime(long nowMs) {
-    pastBeforeMs = nowMs - Row.WINDOW_MS - PAST_AFTER_MS;
+    pastBeforeMs = nowMs - Row.WINDOW_MS - Layout.PAST_AFTER_MS;
+    shape();
     plan();
+  }
+
+  void closeFiles() {
+    closesFiles = true;
+  }
+
+  /** It looks at every file, so it is not for each change of the catalog. */
+  void shape() {
+    if (closesFiles && shaping == null) {
+      Set<RecordFile> busy = new HashSet<>();
+      merges.forEach(merge -> busy.addAll(merge.inputs));
+      shaping = layout.next(busy).map(this::begin).orElse(null);
+      step();
+    }
   }
 
   /** Copies each of these files from its open handle to a new one. */
@@ -75,7 +96,7 @@ final class Merger {
       if (names.contains(file.name())
           && mayMerge(file)
           && room.fitsOnDisk(file.summary.fileBytes())) {
-        begin(List.of(file));
+        begin(Merge.Plan.plain(List.of(file)));
       }
     }
     step();
@@ -83,16 +104,19 @@ final class Merger {
 
   void plan() {
     TreeMap<Long, List<RecordFile>> windows = new TreeMap<>();
-    for (RecordFile file : catalog.files()) {
-      if (mayMerge(file)) {
+    for (RecordFile file : catalog.live().open) {
+      if (mayMerge(file) && !file.arriving) {
         windows.computeIfAbsent(file.summary.windowMs(), _ -> new ArrayList<>()).add(file);
       }
     }
     windows.forEach(
         (windowMs, files) -> {
           // Past windows wait for a quiet moment, so that only one needs room for its copy.
-          boolean past = windowMs < pastBeforeMs && merges.isEmpty();
-          begin(choose(files, past ? PAST_GROWTH : OPEN_GROWTH));
+          boolean past = !closesFiles && windowMs < pastBeforeMs && merges.isEmpty();
+          List<RecordFile> chosen = choose(files, past ? Layout.PAST_GROWTH : OPEN_GROWTH);
+          if (!chosen.isEmpty()) {
+            begin(Merge.Plan.plain(chosen));
+          }
         });
     step();
   }
@@ -123,19 +147,22 @@ final class Merger {
     return List.copyOf(files.subList(0, chosen));
   }
 
-  private void begin(List<RecordFile> inputs) {
-    if (inputs.isEmpty()) {
-      return;
-    }
+  private Merge begin(Merge.Plan plan) {
+    List<RecordFile> inputs = plan.inputs();
+    List<Bounds> dropped = layout.vacateWithin(RecordFile.boundsOf(inputs));
+    inputs.forEach(file -> file.beingTrimmed = !dropped.isEmpty());
     Merge merge =
         new Merge(
-            inputs,
+            plan,
+            dropped,
+            layout.mostWeight(),
             recent.filedRecords(),
-            catalog.reserveIds(1),
+            catalog::reserveIds,
             new FileBatch(environment, settings.blockBytes()));
     catalog.retain(inputs);
     room.addMerging(merge.memoryBytes());
     merges.add(merge);
+    return merge;
   }
 
   private void step() {
@@ -173,14 +200,20 @@ final class Merger {
     step.output()
         .ifPresent(
             output -> {
+              boolean shaped = merge.equals(shaping);
               end(merge);
               catalog.merged(merge.inputs, output);
+              if (shaped) {
+                shape();
+              }
             });
     step();
   }
 
   private void end(Merge merge) {
     merges.remove(merge);
+    shaping = merge.equals(shaping) ? null : shaping;
+    merge.inputs.forEach(file -> file.beingTrimmed = false);
     room.addMerging(-merge.memoryBytes());
     catalog.release(merge.inputs);
   }

@@ -6,7 +6,6 @@ import io.tallyhall.storage.RecordPages;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 
 /** Finds one page of records in some files and tables, any of which may repeat a record. */
 final class PageScan {
@@ -71,27 +70,17 @@ final class PageScan {
   }
 
   private void scanFiles() {
-    PriorityQueue<FileCursor> cursors =
-        new PriorityQueue<>(
-            (one, other) -> one.compareTo(other.workspace, other.keyHigh, other.keyLow));
-    Bounds bounds = new Bounds(query.bounds().first(), last);
-    files.forEach(file -> advance(new FileCursor(file, bounds, badBlocks), cursors));
+    var rows = new OrderedRows(files, new Bounds(query.bounds().first(), last), badBlocks);
     int recordsBefore = found.size();
     long bytesBefore = foundBytes;
-    for (int passed = 0; !cursors.isEmpty(); passed++) {
-      FileCursor row = cursors.remove();
+    Row row = rows.next();
+    for (int passed = 0; row != null && row.compareTo(last) <= 0; passed++) {
       meet(row);
       if ((passed >= MAX_PASSED || isPage(found.size() - recordsBefore, foundBytes - bytesBefore))
           && isInBounds(row)) {
         last = row.position();
       }
-      advance(row, cursors);
-    }
-  }
-
-  private void advance(FileCursor cursor, PriorityQueue<FileCursor> cursors) {
-    if (cursor.next() && cursor.compareTo(last) <= 0) {
-      cursors.add(cursor);
+      row = rows.next();
     }
   }
 

@@ -1,6 +1,5 @@
 package io.tallyhall.storage.records;
 
-import io.tallyhall.api.Bounds;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.storage.DamagedException;
 import io.tallyhall.storage.DiskFailures;
@@ -8,46 +7,44 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The records within some bounds, in chunks: all that were put before the export began, and perhaps
- * some put just after.
- */
+/** The records of a span, in chunks: all that were put before the export began. */
 public final class RecordExport {
   /** About what a record takes beside its payload. */
   static final int ROW_BYTES = 18;
 
   private final Workers workers;
   private final Catalog catalog;
-  private final Bounds bounds;
+  private final RecordSpan span;
   private final int chunkBytes;
-  private @Nullable List<RecordFile> view;
+  private final BiFunction<ExportView, List<BadBlock>, ExportView.Chunks> format;
+  private @Nullable ExportView view;
   private @Nullable Runnable awaitingView;
-  private long[] agesAtViewMs = new long[0];
   private long damageAtView;
-  private long forgottenThroughMs;
   private boolean incomplete;
   private boolean lossesAllowed;
   private boolean reading;
   private boolean closed;
-  private long fromMs = Long.MIN_VALUE;
-  private long throughMs = Long.MAX_VALUE;
 
   // Used by one worker at a time.
   private final List<BadBlock> badBlocks = new ArrayList<>();
-  private @Nullable FileCursor cursor;
-  private int fileNumber;
-  private long chunks;
-  private int runRecords;
-  private int skippedBytes;
+  private ExportView.@Nullable Chunks chunks;
 
-  RecordExport(Workers workers, Catalog catalog, Bounds bounds, int blockBytes) {
+  RecordExport(
+      Workers workers,
+      Catalog catalog,
+      RecordSpan span,
+      int blockBytes,
+      BiFunction<ExportView, List<BadBlock>, ExportView.Chunks> format) {
     this.workers = workers;
     this.catalog = catalog;
-    this.bounds = bounds;
+    this.span = span;
+    this.format = format;
     chunkBytes = blockBytes * FileCursor.BLOCKS_PER_READ;
   }
 
@@ -56,7 +53,22 @@ public final class RecordExport {
    * with {@link DamagedException} if a record may be missing.
    */
   public void next(Consumer<Optional<byte[]>> done, Consumer<IOException> failed) {
-    inWorker(this::read, done, failed);
+    next(1, read -> done.accept(read.stream().findFirst()), failed);
+  }
+
+  /** The same for that many chunks. Fewer mean that they are the last. */
+  public void next(int count, Consumer<List<byte[]>> done, Consumer<IOException> failed) {
+    inWorker(
+        taken -> {
+          chunks = chunks == null ? format.apply(taken, badBlocks) : chunks;
+          List<byte[]> read = new ArrayList<>();
+          for (int i = 0; i < count && read.size() == i; i++) {
+            chunks.next().ifPresent(read::add);
+          }
+          return read;
+        },
+        done,
+        failed);
   }
 
   /**
@@ -68,10 +80,10 @@ public final class RecordExport {
       Consumer<List<RecordScan.Step>> done,
       Consumer<IOException> failed) {
     inWorker(
-        files -> {
+        taken -> {
           List<RecordScan.Step> steps = new ArrayList<>();
           do {
-            steps.add(scan.step(files, bounds, chunkBytes, forgottenThroughMs, badBlocks));
+            steps.add(scan.step(taken, badBlocks));
           } while (steps.size() < maxSteps && !steps.getLast().last());
           return steps;
         },
@@ -80,28 +92,28 @@ public final class RecordExport {
   }
 
   private <T> void inWorker(
-      Function<List<RecordFile>, T> read, Consumer<T> done, Consumer<IOException> failed) {
-    List<RecordFile> files = view;
+      Function<ExportView, T> read, Consumer<T> done, Consumer<IOException> failed) {
+    ExportView taken = view;
     if (closed) {
       return;
     }
-    if (files == null) {
+    if (taken == null) {
       awaitingView = () -> inWorker(read, done, failed);
       return;
     }
     reading = true;
     workers.submit(
         Workers.Lane.EXPORT,
-        () -> read.apply(files),
+        () -> read.apply(taken),
         chunk -> {
-          reading = false;
           catalog.report(badBlocks);
+          reading = false;
           incomplete |= !badBlocks.isEmpty() && catalog.damageCount() != damageAtView;
           badBlocks.clear();
           if (closed) {
-            catalog.release(files);
+            catalog.release(taken.files());
           } else if (incomplete && !lossesAllowed) {
-            failed.accept(new DamagedException("records within " + bounds + " were lost"));
+            failed.accept(new DamagedException("records within " + span.bounds() + " were lost"));
           } else {
             done.accept(chunk);
           }
@@ -112,7 +124,7 @@ public final class RecordExport {
   /** Lets go of the files. Must be called, and may be at any time; no callback runs after it. */
   public void close() {
     if (!closed && !reading && view != null) {
-      catalog.release(view);
+      catalog.release(view.files());
     }
     closed = true;
   }
@@ -122,80 +134,30 @@ public final class RecordExport {
     lossesAllowed = true;
   }
 
-  void keepOnly(long endedFromMs, long endedThroughMs) {
-    fromMs = endedFromMs;
-    throughMs = endedThroughMs;
-  }
-
-  /** Called once the recent tables are in files. */
-  void takeView(long sinceMark) {
+  /** Called once the recent tables are in files. It leaves out the files that the taker has. */
+  void takeView(long sinceMark, Set<Long> held) {
     if (closed) {
       return;
     }
-    view =
-        catalog.files().stream()
-            .filter(file -> file.mark >= sinceMark && file.summary.bounds().overlaps(bounds))
-            .filter(file -> file.summary.newestMs() >= fromMs)
+    List<ExportView.Source> sources =
+        catalog
+            .live()
+            .overlapping(span.bounds())
+            .filter(file -> file.mark >= sinceMark && file.summary.newestMs() >= span.fromMs())
+            .map(
+                file ->
+                    new ExportView.Source(
+                        file,
+                        catalog.ageMs(file),
+                        catalog.isSound(file) ? file.summary.fingerprint(span) : 0))
+            .filter(source -> !held.contains(source.fingerprint()))
             .toList();
-    catalog.retain(view);
-    agesAtViewMs = view.stream().mapToLong(catalog::ageMs).toArray();
+    view = new ExportView(span, sources, catalog.forgottenThroughMs(), chunkBytes);
+    catalog.retain(view.files());
     damageAtView = catalog.damageCount();
-    forgottenThroughMs = catalog.forgottenThroughMs();
-    incomplete = catalog.isLost(bounds);
+    incomplete = catalog.mayLack(span);
     if (awaitingView != null) {
       awaitingView.run();
     }
-  }
-
-  private Optional<byte[]> read(List<RecordFile> files) {
-    skippedBytes = 0;
-    while (fileNumber < files.size()) {
-      RecordFile file = files.get(fileNumber);
-      long ageMs = agesAtViewMs[fileNumber];
-      if (cursor == null) {
-        cursor = new FileCursor(file, bounds, badBlocks);
-        double share = (double) cursor.bytesLeft() / file.summary.blockBytes();
-        runRecords =
-            Math.clamp((long) (share * file.summary.records()), 1, (int) RecordFile.MAX_RECORDS);
-      }
-      Blocks.Writer block = new Blocks.Writer(file.summary.windowMs());
-      if (!fill(block, cursor)) {
-        cursor = null;
-        fileNumber++;
-      }
-      if (block.size() > 0 || skippedBytes >= chunkBytes) {
-        if (block.size() > 0) {
-          block.endBlock();
-        }
-        ExportChunk chunk =
-            new ExportChunk(
-                chunks++,
-                file.summary.windowMs(),
-                runRecords,
-                forgottenThroughMs,
-                block.toArray(),
-                ageMs);
-        runRecords = 0;
-        return Optional.of(chunk.encode());
-      }
-    }
-    return chunks == 0 && forgottenThroughMs != 0
-        ? Optional.of(new ExportChunk(chunks++, 0, 0, forgottenThroughMs, new byte[0]).encode())
-        : Optional.empty();
-  }
-
-  /** False if the file has no more. */
-  private boolean fill(Blocks.Writer block, FileCursor rows) {
-    while (block.size() + skippedBytes < chunkBytes) {
-      if (!rows.next()) {
-        return false;
-      }
-      if (rows.endedAtMs < fromMs || rows.endedAtMs > throughMs) {
-        skippedBytes += ROW_BYTES + rows.payloadLength;
-      } else if (rows.isWithin(bounds)) {
-        block.add(rows);
-      }
-    }
-    return true;
   }
 }

@@ -1,5 +1,6 @@
 package io.tallyhall.storage.records;
 
+import io.tallyhall.api.Bounds;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Memory;
@@ -8,6 +9,9 @@ import io.tallyhall.storage.NumberedNames;
 import io.tallyhall.storage.PatientReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.zip.CRC32C;
@@ -27,9 +31,12 @@ final class RecordFile {
   /** A checksum of all the blocks, which files of version 1 lack. */
   static final int TRAILER_BYTES = Integer.BYTES;
 
+  static final Comparator<RecordFile> BY_POSITION =
+      (one, other) -> one.bounds().first().compareTo(other.bounds().first());
+
   final FileSummary summary;
   final BlockIndex index;
-  final BloomFilter filter;
+  final KeyFilter filter;
   final Disk.File file;
 
   /** Blocks whose loss is already accounted for. Decision thread only. */
@@ -49,14 +56,24 @@ final class RecordFile {
 
   boolean expired;
 
+  /** A merge is leaving out some of its records. Decision thread only. */
+  boolean beingTrimmed;
+
+  /**
+   * It may be of an unfinished copy, which can go on only while it is unmerged. Decision thread
+   * only.
+   */
+  boolean arriving;
+
   /** Whether it may be under its {@link Tombstones tombstone's} name. */
   boolean buried;
 
-  RecordFile(FileSummary summary, BlockIndex index, BloomFilter filter, Disk.File file) {
+  RecordFile(FileSummary summary, BlockIndex index, KeyFilter filter, Disk.File file) {
     this.summary = summary;
     this.index = index;
     this.filter = filter;
     this.file = file;
+    arriving = summary.origin() != 0;
   }
 
   /** Reads the index and the filter; nothing if they are damaged. Blocks are checked when read. */
@@ -68,7 +85,7 @@ final class RecordFile {
     if (trailerBytes == TRAILER_BYTES || trailerBytes == 0) {
       var reader = new PatientReader(environment.disk(), name, file);
       byte[] index = new byte[summary.indexBytes()];
-      BloomFilter filter = new BloomFilter(environment.memory(), summary.filterBytes(), folds);
+      KeyFilter filter = KeyFilter.emptyFor(environment.memory(), summary, folds);
       if (readSoundly(reader, summary, index, filter, new byte[(int) trailerBytes])) {
         return Optional.of(new RecordFile(summary, new BlockIndex(index), filter, file));
       }
@@ -79,7 +96,7 @@ final class RecordFile {
   }
 
   private static boolean readSoundly(
-      PatientReader file, FileSummary summary, byte[] index, BloomFilter filter, byte[] trailer)
+      PatientReader file, FileSummary summary, byte[] index, KeyFilter filter, byte[] trailer)
       throws IOException {
     CRC32C checksum = new CRC32C();
     try {
@@ -106,7 +123,31 @@ final class RecordFile {
 
   /** Replaces this file, which nobody uses yet, with one whose filter is smaller in memory. */
   RecordFile folded(Memory memory, int folds) {
-    return folds == 0 ? this : new RecordFile(summary, index, filter.folded(memory, folds), file);
+    if (folds == 0) {
+      return this;
+    }
+    KeyFilter smaller = KeyFilter.emptyFor(memory, summary, folds);
+    smaller.foldIn(0, filter.words);
+    filter.free();
+    return new RecordFile(summary, index, smaller, file);
+  }
+
+  /** The least that hold all these files, of which there must be one. */
+  static Bounds boundsOf(List<RecordFile> files) {
+    return new Bounds(
+        Collections.min(files, BY_POSITION).bounds().first(),
+        Collections.max(files.stream().map(file -> file.bounds().last()).toList()));
+  }
+
+  /** From 0 to 1, and never too low. The stretches must not overlap. */
+  double shareOutside(List<Bounds> stretches) {
+    return 1
+        - (double) stretches.stream().mapToLong(index::bytesWhollyWithin).sum()
+            / summary.blockBytes();
+  }
+
+  Bounds bounds() {
+    return summary.bounds();
   }
 
   long memoryBytes() {

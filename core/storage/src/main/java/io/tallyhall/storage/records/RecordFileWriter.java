@@ -2,12 +2,13 @@ package io.tallyhall.storage.records;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.platform.Disk;
-import io.tallyhall.platform.Environment;
 import io.tallyhall.storage.DiskFailures;
 import io.tallyhall.storage.LargeFileWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 
@@ -17,11 +18,12 @@ final class RecordFileWriter {
 
   private final Disk disk;
   private final long id;
-  private final long windowMs;
+  private final Window window;
+  private final long origin;
   private final int blockBytes;
   private final Disk.File file;
   private final LargeFileWriter appender;
-  private final BloomFilter filter;
+  private final KeyFilter.Builder keys;
   private final Blocks.Writer blocks;
   private final ByteWriter index = new ByteWriter();
   private final long[] hashes = new long[HASH_BATCH];
@@ -34,49 +36,78 @@ final class RecordFileWriter {
   private long records;
   private long newestMs = Long.MIN_VALUE;
 
-  /** {@code expectedRecords} sizes the filter; a wrong guess costs only memory or reads. */
   RecordFileWriter(
-      Environment environment, long id, long windowMs, long expectedRecords, int blockBytes)
+      Disk disk,
+      long id,
+      Window window,
+      Supplier<KeyFilter.Builder> filter,
+      long origin,
+      int blockBytes)
       throws IOException {
-    disk = environment.disk();
+    this.disk = disk;
     this.id = id;
-    this.windowMs = windowMs;
+    this.window = window;
+    this.origin = origin;
     this.blockBytes = blockBytes;
     file = disk.open(RecordFile.NAMES.of(id));
     appender = new LargeFileWriter(file);
-    filter = BloomFilter.forRecords(environment.memory(), expectedRecords);
-    blocks = new Blocks.Writer(windowMs);
+    keys = filter.get();
+    blocks = new Blocks.Writer(window);
   }
 
   boolean isEmpty() {
     return records == 0;
   }
 
-  /** Whether the row lies after all that were added. */
+  /** See {@link FileSummary#weight}. */
+  long weight() {
+    return Math.max(records, (appender.size() + blocks.size()) / FileSummary.BYTES_PER_WEIGHT);
+  }
+
+  /**
+   * Whether the row may come next. A key has one record for each three hours, the newest first, so
+   * that what a replica has does not depend on which windows it has merged.
+   */
   boolean accepts(Row row) {
-    return records == 0 || row.compareTo(last.workspace, last.keyHigh, last.keyLow) > 0;
+    int order = records == 0 ? 1 : row.compareTo(last.workspace, last.keyHigh, last.keyLow);
+    return order > 0 || (order == 0 && row.endedAtMs < Row.windowOf(last.endedAtMs));
+  }
+
+  /** A key's records are never divided between blocks or files. */
+  boolean mayEndBefore(Row row) {
+    return row.compareTo(last.workspace, last.keyHigh, last.keyLow) != 0;
   }
 
   void add(Row row) throws IOException {
+    if (blocks.openBytes() >= blockBytes && mayEndBefore(row)) {
+      blocks.endBlock();
+      appendIfMany();
+    }
     if (blocks.openBytes() == 0) {
-      BlockIndex.write(index, row.position(), appender.size() + blocks.size());
+      beginBlock(row);
     }
     blocks.add(row);
-    last.workspace = row.workspace;
-    last.keyHigh = row.keyHigh;
-    last.keyLow = row.keyLow;
-    records++;
-    newestMs = Math.max(newestMs, row.endedAtMs);
-    hashes[hashCount++] = Row.hash(row.workspace, row.keyHigh, row.keyLow);
-    if (hashCount == HASH_BATCH) {
-      addHashes();
+    count(row);
+  }
+
+  /** Adds another file's block as it is, after checking it. Not for a file that is given rows. */
+  void addBlock(byte[] block, RecordSpan allowed) throws IOException {
+    Blocks.Reader rows = new Blocks.Reader(window);
+    if (!rows.start(block, 0, block.length) || !rows.nextInBlock()) {
+      throw new MalformedException("a block fails its checksum");
     }
-    if (blocks.openBytes() >= blockBytes) {
-      blocks.endBlock();
-      if (blocks.size() >= RecordFile.COPY_BYTES) {
-        appendBlocks();
-      }
+    beginBlock(rows);
+    boolean inPlace = allowed.holds(rows);
+    do {
+      inPlace &= accepts(rows);
+      count(rows);
+    } while (rows.nextInBlock());
+    if (!inPlace || !allowed.holds(last)) {
+      throw new MalformedException(
+          "the block that ends at " + last.position() + " is out of place");
     }
+    blocks.addEnded(block);
+    appendIfMany();
   }
 
   /** Makes the file and its name durable. It must not be empty. */
@@ -89,7 +120,8 @@ final class RecordFileWriter {
     long blocksEnd = appender.size();
     BlockIndex.write(index, last.position(), blocksEnd);
     byte[] entries = index.toArray();
-    int checksum = writeTail(entries);
+    KeyFilter filter = keys.build();
+    int checksum = writeTail(entries, filter);
     DiskFailures.sync(file);
     disk.syncNames();
     BlockIndex finished = new BlockIndex(entries);
@@ -97,21 +129,46 @@ final class RecordFileWriter {
     FileSummary summary =
         new FileSummary(
             id,
-            windowMs,
+            window,
             newestMs,
             records,
             bounds,
             blocksEnd,
             entries.length,
             filter.bytes(),
-            checksum);
+            checksum,
+            filter instanceof RibbonFilter,
+            origin);
     return new RecordFile(summary, finished, filter, file);
   }
 
   void abandon() throws IOException {
-    filter.free();
+    keys.free();
     file.close();
     disk.delete(RecordFile.NAMES.of(id));
+  }
+
+  private void beginBlock(Row first) {
+    BlockIndex.write(index, first.position(), appender.size() + blocks.size());
+  }
+
+  private void count(Row row) {
+    last.workspace = row.workspace;
+    last.keyHigh = row.keyHigh;
+    last.keyLow = row.keyLow;
+    last.endedAtMs = row.endedAtMs;
+    records++;
+    newestMs = Math.max(newestMs, row.endedAtMs);
+    hashes[hashCount++] = Row.hash(row.workspace, row.keyHigh, row.keyLow);
+    if (hashCount == HASH_BATCH) {
+      addHashes();
+    }
+  }
+
+  private void appendIfMany() throws IOException {
+    if (blocks.size() >= RecordFile.COPY_BYTES) {
+      appendBlocks();
+    }
   }
 
   private void appendBlocks() throws IOException {
@@ -120,7 +177,7 @@ final class RecordFileWriter {
     appender.append(ended);
   }
 
-  private int writeTail(byte[] entries) throws IOException {
+  private int writeTail(byte[] entries, KeyFilter filter) throws IOException {
     CRC32C checksum = new CRC32C();
     checksum.update(entries);
     for (int at = 0; at < entries.length; at += RecordFile.COPY_BYTES) {
@@ -145,7 +202,7 @@ final class RecordFileWriter {
   }
 
   private void addHashes() {
-    filter.addAll(hashes, hashCount);
+    keys.addAll(hashes, hashCount);
     hashCount = 0;
   }
 }

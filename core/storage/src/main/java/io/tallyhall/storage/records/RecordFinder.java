@@ -2,6 +2,7 @@ package io.tallyhall.storage.records;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.Prefetch;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.storage.DiskFailures;
 import io.tallyhall.storage.KeyRecords;
@@ -65,7 +66,7 @@ final class RecordFinder {
     boolean mayBeResend = recent == null && ruledOut == KeyRecords.NOTHING_RULED_OUT;
     KeyRecords.Stored known = mayBeResend ? kept.find(position, hash) : recent;
     List<RecordFile> candidates =
-        known != null && !mayBeReplaced(known, catalog.newestRecordMs())
+        known != null && !mayBeReplaced(known, catalog.live().newestRecordMs)
             ? null
             : candidates(position, hash, ruledOut, known);
     if (candidates == null) {
@@ -79,8 +80,9 @@ final class RecordFinder {
 
   private @Nullable List<RecordFile> candidates(
       Position position, long hash, long ruledOut, KeyRecords.@Nullable Stored known) {
-    BloomFilter[] filters = catalog.filters();
-    long[] marks = catalog.fileMarks();
+    LiveFiles live = catalog.live();
+    BloomFilter[] filters = live.openFilters;
+    long[] marks = live.openMarks;
     List<RecordFile> candidates = null;
     for (int base = 0; base < filters.length; base += Long.SIZE) {
       // A first pass without branches lets the cache misses of all the filters overlap.
@@ -89,17 +91,38 @@ final class RecordFinder {
         possible |= marks[i] < ruledOut ? 0 : filters[i].firstBits(hash) << i;
       }
       for (; possible != 0; possible &= possible - 1) {
-        int i = base + Long.numberOfTrailingZeros(possible);
-        FileSummary file = catalog.files().get(i).summary;
-        if (filters[i].mayHold(hash)
-            && file.bounds().contains(position)
-            && (known == null || mayBeReplaced(known, file.newestMs()))) {
-          candidates = candidates == null ? new ArrayList<>(2) : candidates;
-          candidates.add(catalog.files().get(i));
-        }
+        RecordFile file = live.open.get(base + Long.numberOfTrailingZeros(possible));
+        candidates = addIfCandidate(candidates, file, position, hash, known);
+      }
+    }
+    RecordFile[] closed = live.closed.at(position);
+    long touched = 0;
+    for (RecordFile file : closed) {
+      touched += file.mark < ruledOut ? 0 : ((RibbonFilter) file.filter).touch(hash);
+    }
+    Prefetch.keep(touched);
+    for (RecordFile file : closed) {
+      if (file.mark >= ruledOut) {
+        candidates = addIfCandidate(candidates, file, position, hash, known);
       }
     }
     return candidates;
+  }
+
+  private static @Nullable List<RecordFile> addIfCandidate(
+      @Nullable List<RecordFile> candidates,
+      RecordFile file,
+      Position position,
+      long hash,
+      KeyRecords.@Nullable Stored known) {
+    if (!file.filter.mayHold(hash)
+        || !file.bounds().contains(position)
+        || (known != null && !mayBeReplaced(known, file.summary.newestMs()))) {
+      return candidates;
+    }
+    List<RecordFile> more = candidates == null ? new ArrayList<>(2) : candidates;
+    more.add(file);
+    return more;
   }
 
   private static boolean mayBeReplaced(KeyRecords.Stored known, long newestMs) {

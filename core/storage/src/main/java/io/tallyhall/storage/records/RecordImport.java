@@ -2,7 +2,6 @@ package io.tallyhall.storage.records;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tallyhall.api.Bounds;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Workers;
@@ -10,10 +9,9 @@ import io.tallyhall.storage.DamagedException;
 import io.tallyhall.storage.DiskFailures;
 import io.tallyhall.storage.Shortage;
 import java.io.IOException;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Takes all the chunks of one {@link RecordExport}, in order. After a failure, begin again. */
 public final class RecordImport {
@@ -31,39 +29,46 @@ public final class RecordImport {
     }
   }
 
+  /** Bounds the message that names them. */
+  private static final int MAX_HELD = 16_384;
+
+  private interface Work {
+    void run() throws IOException;
+  }
+
+  /** The last step of all hands over every file. */
+  private record Step(Work work, boolean isLast, Runnable done, Consumer<IOException> failed) {}
+
   private final Workers workers;
   private final StoreRoom room;
   private final Catalog catalog;
-  private final Bounds bounds;
+  private final RecordSpan span;
   private final boolean whole;
   private final long damageAtStart;
+  private final ImportedFiles files;
+  private List<Step> waiting = new ArrayList<>();
+  private boolean working;
+  private boolean planned;
+  private boolean keepsEachFile;
   private boolean abandoned;
   private boolean installed;
   private long forgottenThroughMs;
   private long reservedBytes;
   private Runnable onInstall = () -> {};
 
-  // Used by one worker at a time.
-  private final FileBatch batch;
-  private final Map<Long, Long> agesByFileMs = new HashMap<>();
-  private @Nullable RecordFileWriter run;
-  private @Nullable IOException failure;
-  private long runWindowMs;
-  private long chunks;
-
   RecordImport(
       Workers workers,
       Catalog catalog,
       StoreRoom room,
-      Bounds bounds,
+      RecordSpan span,
       boolean whole,
       FileBatch batch) {
     this.room = room;
     this.whole = whole;
     this.workers = workers;
     this.catalog = catalog;
-    this.bounds = bounds;
-    this.batch = batch;
+    this.span = span;
+    files = new ImportedFiles(span, batch);
     damageAtStart = catalog.damageCount();
   }
 
@@ -72,60 +77,62 @@ public final class RecordImport {
     onInstall = action;
   }
 
+  /** Each file stays once it has come, so that another import can go on from there. */
+  public void keepEachFile() {
+    keepsEachFile = true;
+  }
+
+  /** Names what the store has of the span already, for {@link RecordStore#exportFiles}. */
+  public List<Long> held() {
+    return catalog
+        .live()
+        .overlapping(span.bounds())
+        .filter(file -> file.summary.span().overlaps(span))
+        .filter(file -> catalog.isSound(file) && !file.beingTrimmed)
+        .map(file -> file.summary.fingerprint(span))
+        .limit(MAX_HELD)
+        .toList();
+  }
+
   /** Several chunks may be under way; {@code done} is for flow control. A bad chunk fails. */
   public void add(byte[] chunk, Runnable done, Consumer<IOException> failed) {
-    if (abandoned) {
-      return;
+    if (!abandoned) {
+      enqueue(new Step(workFor(chunk), false, done, failed));
     }
-    submit(
-        jobFor(chunk),
-        written -> {
-          forgottenThroughMs = written.forgottenThroughMs();
-          done.run();
-        },
-        failed);
   }
 
   /** When {@code done} runs the records are synced and found. */
   public void finish(Runnable done, Consumer<IOException> failed) {
-    submit(
-        batch::finish,
-        files -> {
-          installed = true;
-          releaseMemory();
-          // What was lost meanwhile may be newer than the export.
-          if (whole && catalog.damageCount() == damageAtStart) {
-            catalog.forgetLosses(bounds);
-          }
-          onInstall.run();
-          catalog.noteForgotten(forgottenThroughMs);
-          catalog.add(files, file -> requireNonNull(agesByFileMs.get(file.id())));
-          catalog.whenSaved(
-              () -> {
-                if (!abandoned) {
-                  done.run();
-                }
-              });
-        },
-        failed);
+    if (!abandoned) {
+      enqueue(
+          new Step(
+              files::finish, true, () -> catalog.whenSaved(() -> unlessAbandoned(done)), failed));
+    }
   }
 
   /** Gives up; no callback runs after it. Records that were already added may stay. */
   public void abandon() {
-    if (!abandoned && !installed) {
-      workers.submit(Workers.Lane.FLUSH, batch::abandon, _ -> {}, DiskFailures::stopUnlessFull);
+    if (!abandoned && !installed && !working) {
+      discard(ImportedFiles.Finished.NONE);
     }
     abandoned = true;
-    releaseMemory();
+    release(reservedBytes);
   }
 
   /** A chunk that is refused fails in its turn, after those before it. */
-  private Workers.Job<ExportChunk> jobFor(byte[] bytes) {
+  private Work workFor(byte[] bytes) {
     try {
+      if (planned) {
+        room.reserve(0, 0);
+        return () -> files.write(FileChunk.decode(bytes));
+      } else if (FileChunk.isOne(bytes)) {
+        return plan(FileChunk.decode(bytes));
+      }
       ExportChunk chunk = ExportChunk.decode(bytes);
       reservedBytes += room.reserveFor(chunk);
+      forgottenThroughMs = chunk.forgottenThroughMs();
       long id = catalog.reserveIds(1);
-      return () -> write(chunk, id);
+      return () -> files.write(chunk, id);
     } catch (MalformedException | NoRoomException e) {
       return () -> {
         throw e;
@@ -133,72 +140,118 @@ public final class RecordImport {
     }
   }
 
-  private void releaseMemory() {
-    room.importEnded(reservedBytes);
-    reservedBytes = 0;
-  }
-
-  private <T> void submit(Workers.Job<T> job, Consumer<T> done, Consumer<IOException> failed) {
-    if (abandoned) {
-      return;
-    }
-    workers.submit(
-        Workers.Lane.FLUSH,
-        () -> unlessFailed(job),
-        result -> {
-          if (!abandoned) {
-            done.accept(result);
-          }
-        },
-        cause -> {
-          if (!(cause instanceof DamagedException)) {
-            DiskFailures.stopUnlessFull(cause);
-          }
-          if (!abandoned) {
-            abandon();
-            failed.accept(cause);
-          }
-        });
-  }
-
-  private <T> T unlessFailed(Workers.Job<T> job) throws IOException {
-    if (failure == null) {
-      try {
-        return job.run();
-      } catch (MalformedException e) {
-        failure = new DamagedException("a chunk of records is not valid: " + e.getMessage());
-      } catch (IOException e) {
-        failure = e;
-      }
-    }
-    throw failure;
-  }
-
-  private ExportChunk write(ExportChunk chunk, long id) throws IOException {
-    if (chunk.block().length == 0
-        && chunk.runRecords() == 0
-        && chunk.number() == chunks
-        && chunks == 0) {
-      return chunk;
-    }
-    if (chunk.runRecords() > 0) {
-      runWindowMs = chunk.windowMs();
-      run = batch.begin(id, runWindowMs, chunk.runRecords());
-      agesByFileMs.put(id, chunk.ageMs());
-    }
-    if (chunk.number() != chunks++ || run == null || chunk.windowMs() != runWindowMs) {
+  private Work plan(FileChunk first) throws NoRoomException {
+    if (first.items().size() != 1 || !(first.items().getFirst() instanceof FileChunk.Plan plan)) {
       throw new MalformedException("it is out of order");
     }
-    Blocks.Reader rows = new Blocks.Reader(runWindowMs);
-    if (!rows.start(chunk.block(), 0, chunk.block().length)) {
-      throw new MalformedException("it fails its checksum");
+    reservedBytes += room.reserve(plan.diskBytes(), plan.memoryBytes());
+    planned = true;
+    forgottenThroughMs = plan.forgottenThroughMs();
+    long firstId = catalog.reserveIds(plan.files());
+    return () -> files.expect(plan, firstId);
+  }
+
+  private void enqueue(Step step) {
+    waiting.add(step);
+    work();
+  }
+
+  /** One job at a time takes all the steps that wait, so several imports write side by side. */
+  private void work() {
+    if (working || abandoned || waiting.isEmpty()) {
+      return;
     }
-    while (rows.nextInBlock()) {
-      if (!rows.isWithin(bounds) || !run.accepts(rows)) {
-        throw new MalformedException(rows.position() + " is out of place");
+    working = true;
+    List<Step> steps = waiting;
+    waiting = new ArrayList<>();
+    boolean takesFiles = steps.getLast().isLast() || (keepsEachFile && planned);
+    workers.submit(
+        Workers.Lane.EXPORT,
+        () -> {
+          run(steps);
+          return takesFiles ? files.takeFinished() : ImportedFiles.Finished.NONE;
+        },
+        finished -> worked(steps, finished),
+        cause -> failed(steps.getFirst(), cause));
+  }
+
+  private static void run(List<Step> steps) throws IOException {
+    try {
+      for (Step step : steps) {
+        step.work().run();
       }
-      run.add(rows);
+    } catch (MalformedException e) {
+      throw new DamagedException("a chunk of records is not valid: " + e.getMessage());
     }
-    return chunk;
+  }
+
+  private void worked(List<Step> steps, ImportedFiles.Finished finished) {
+    working = false;
+    if (abandoned) {
+      discard(finished);
+      return;
+    }
+    if (steps.getLast().isLast()) {
+      complete();
+    }
+    if (installed || !finished.files().isEmpty()) {
+      finished.files().forEach(file -> file.arriving = !installed);
+      release(finished.files().stream().mapToLong(RecordFile::memoryBytes).sum());
+      catalog.add(finished.files(), file -> requireNonNull(finished.agesMs().get(file.id())));
+    }
+    steps.forEach(step -> unlessAbandoned(step.done()));
+    work();
+  }
+
+  private void complete() {
+    installed = true;
+    release(reservedBytes);
+    // What was lost meanwhile may be newer than the export.
+    if (whole && catalog.damageCount() == damageAtStart) {
+      catalog.forgetLosses(span);
+    }
+    if (whole && span.isOfAllTimes()) {
+      catalog.reoccupy(span.bounds());
+    }
+    catalog.arrived(PositionSet.of(List.of(span.bounds())));
+    onInstall.run();
+    catalog.noteForgotten(forgottenThroughMs);
+  }
+
+  private void failed(Step step, IOException cause) {
+    if (!(cause instanceof DamagedException)) {
+      DiskFailures.stopUnlessFull(cause);
+    }
+    working = false;
+    if (abandoned) {
+      discard(ImportedFiles.Finished.NONE);
+    } else {
+      abandon();
+      step.failed().accept(cause);
+    }
+  }
+
+  private void discard(ImportedFiles.Finished unwanted) {
+    catalog.release(unwanted.files());
+    workers.submit(
+        Workers.Lane.EXPORT,
+        () -> {
+          files.abandon();
+          return files;
+        },
+        _ -> {},
+        DiskFailures::stopUnlessFull);
+  }
+
+  private void unlessAbandoned(Runnable action) {
+    if (!abandoned) {
+      action.run();
+    }
+  }
+
+  private void release(long bytes) {
+    long released = Math.min(bytes, reservedBytes);
+    room.release(released);
+    reservedBytes -= released;
   }
 }

@@ -1,17 +1,17 @@
 package io.tallyhall.storage.records;
 
 import io.tallyhall.api.Bounds;
-import io.tallyhall.api.Position;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One pass over an export's files, a window at a time and in order of position. It meets each
- * record once, however many files have it, so that every replica of a range gives the same tallies.
+ * One pass over an export's files, a {@link Window} at a time and in order of position. It meets
+ * each record once, however many files have it, so that every replica of a range gives the same
+ * tallies. Chunks and tallies are of three hours each, and those of a longer window come mixed.
  * Used by one worker at a time.
  */
 public final class RecordScan {
@@ -28,20 +28,23 @@ public final class RecordScan {
   private final long sendFromMs;
   private final long throughMs;
 
-  /** Of a key's rows the newest comes first, as in a merge of files. */
-  private final PriorityQueue<FileCursor> cursors =
-      new PriorityQueue<>(
-          (one, other) -> {
-            int order = one.compareTo(other.workspace, other.keyHigh, other.keyLow);
-            return order != 0 ? order : Long.compare(other.endedAtMs, one.endedAtMs);
-          });
+  /** Oldest first. The window of each list's first file holds those of the others. */
+  private final ArrayDeque<List<RecordFile>> windows = new ArrayDeque<>();
 
-  private final TreeMap<Long, List<RecordFile>> windows = new TreeMap<>();
+  private final WindowBlocks unsent = new WindowBlocks();
   private final Row previous = new Row();
+  private @Nullable OrderedRows rows;
   private long steps;
   private long windowMs;
-  private long count;
-  private long digest;
+
+  // For each three hours of the current window.
+  private long[] counts = {};
+  private long[] digests = {};
+  private int previousPart;
+
+  /** Of the window that has been read, until its last chunk is sent. */
+  private List<RecordTally> ended = List.of();
+
   private boolean metDamage;
 
   /** Of the current window, if all its records are counted and none is sent. */
@@ -54,104 +57,122 @@ public final class RecordScan {
     this.throughMs = throughMs;
   }
 
-  Step step(
-      List<RecordFile> files,
-      Bounds bounds,
-      int chunkBytes,
-      long forgottenThroughMs,
-      List<BadBlock> badBlocks) {
+  Step step(ExportView view, List<BadBlock> badBlocks) {
     if (steps == 0) {
-      sortIntoWindows(files);
+      sortIntoWindows(view.files());
     }
+    Bounds bounds = view.span().bounds();
     List<RecordTally> tallies = new ArrayList<>();
-    Blocks.Writer block = new Blocks.Writer(windowMs);
     long readBytes = 0;
-    while (block.size() < chunkBytes && readBytes < (long) READ_FACTOR * chunkBytes) {
-      FileCursor row = cursors.poll();
-      if (row == null) {
-        metDamage |= !badBlocks.isEmpty();
-        endWindow(tallies);
-        if (block.size() > 0 || windows.isEmpty()) {
+    while (!mustSend(view) && readBytes < (long) READ_FACTOR * view.chunkBytes()) {
+      if (rows == null) {
+        tellEnded(tallies);
+        if (windows.isEmpty()) {
           break;
         }
-        begin(windows.pollFirstEntry(), bounds, badBlocks);
-        block = new Blocks.Writer(windowMs);
+        begin(windows.remove(), bounds, badBlocks);
+        continue;
+      }
+      Row row = rows.next();
+      metDamage |= !badBlocks.isEmpty();
+      if (row == null) {
+        endWindow();
       } else {
         readBytes += RecordExport.ROW_BYTES + row.payloadLength;
         if (row.isWithin(bounds)) {
-          meet(row, block);
+          meet(row);
         }
-        advance(row, bounds.last());
       }
     }
-    metDamage |= !badBlocks.isEmpty();
-    if (block.size() > 0) {
-      block.endBlock();
+    var sent =
+        mustSend(view) ? unsent.take(windowMs) : new WindowBlocks.Ended(windowMs, new byte[0]);
+    if (unsent.isEmpty()) {
+      tellEnded(tallies);
     }
     return new Step(
-        new ExportChunk(steps++, windowMs, 0, forgottenThroughMs, block.toArray()).encode(),
+        new ExportChunk(steps++, sent.windowMs(), 0, view.forgottenThroughMs(), sent.block())
+            .encode(),
         tallies,
-        cursors.isEmpty() && windows.isEmpty() && count == 0);
+        rows == null && windows.isEmpty() && unsent.isEmpty());
+  }
+
+  private boolean mustSend(ExportView view) {
+    return rows == null ? !unsent.isEmpty() : unsent.latestBytes() >= view.chunkBytes();
+  }
+
+  private void tellEnded(List<RecordTally> tallies) {
+    tallies.addAll(ended);
+    ended = List.of();
   }
 
   private void sortIntoWindows(List<RecordFile> files) {
-    for (RecordFile file : files) {
+    Comparator<Window> longestFirst =
+        Comparator.comparingLong(Window::startMs).thenComparingInt(window -> -window.level());
+    long endMs = Long.MIN_VALUE;
+    for (RecordFile file :
+        files.stream()
+            .sorted(Comparator.comparing(each -> each.summary.window(), longestFirst))
+            .toList()) {
       if (file.summary.newestMs() >= fromMs && file.summary.windowMs() <= throughMs) {
-        windows.computeIfAbsent(file.summary.windowMs(), _ -> new ArrayList<>()).add(file);
+        if (file.summary.windowMs() >= endMs) {
+          windows.add(new ArrayList<>());
+          endMs = file.summary.window().endMs();
+        }
+        windows.getLast().add(file);
       }
     }
   }
 
-  private void begin(
-      Map.Entry<Long, List<RecordFile>> window, Bounds bounds, List<BadBlock> badBlocks) {
-    windowMs = window.getKey();
-    List<RecordFile> files = window.getValue();
+  private void begin(List<RecordFile> files, Bounds bounds, List<BadBlock> badBlocks) {
+    Window window = files.getFirst().summary.window();
+    windowMs = window.startMs();
+    wholeWindow = null;
     long newestMs = files.stream().mapToLong(file -> file.summary.newestMs()).max().orElseThrow();
     if (fromMs <= windowMs && newestMs < sendFromMs && newestMs <= throughMs) {
       wholeWindow =
           new KnownTallies.Key(bounds, files.stream().map(file -> file.summary.id()).toList());
-      RecordTally tally = known.get(wholeWindow);
-      if (tally != null) {
-        count = tally.count();
-        digest = tally.digest();
+      List<RecordTally> tallies = known.get(wholeWindow);
+      if (tallies != null) {
+        ended = tallies;
         return;
       }
     }
-    files.forEach(file -> advance(new FileCursor(file, bounds, badBlocks), bounds.last()));
+    counts = new long[1 << window.level()];
+    digests = new long[counts.length];
+    previousPart = -1;
+    rows = new OrderedRows(files, bounds, badBlocks);
   }
 
-  private void endWindow(List<RecordTally> tallies) {
-    RecordTally tally = new RecordTally(windowMs, count, digest);
+  private void endWindow() {
+    rows = null;
+    ended =
+        IntStream.range(0, counts.length)
+            .filter(part -> counts[part] > 0)
+            .mapToObj(
+                part ->
+                    new RecordTally(windowMs + part * Row.WINDOW_MS, counts[part], digests[part]))
+            .toList();
     if (wholeWindow != null && !metDamage) {
-      known.put(wholeWindow, tally);
-    }
-    if (count > 0) {
-      tallies.add(tally);
-    }
-    wholeWindow = null;
-    count = 0;
-    digest = 0;
-  }
-
-  private void advance(FileCursor cursor, Position last) {
-    if (cursor.next() && cursor.compareTo(last) <= 0) {
-      cursors.add(cursor);
+      known.put(wholeWindow, ended);
     }
   }
 
-  private void meet(Row row, Blocks.Writer block) {
+  private void meet(Row row) {
+    int part = (int) ((row.endedAtMs - windowMs) / Row.WINDOW_MS);
     boolean repeated =
-        count > 0 && row.compareTo(previous.workspace, previous.keyHigh, previous.keyLow) == 0;
+        part == previousPart
+            && row.compareTo(previous.workspace, previous.keyHigh, previous.keyLow) == 0;
     if (repeated || row.endedAtMs < fromMs || row.endedAtMs > throughMs) {
       return;
     }
     previous.workspace = row.workspace;
     previous.keyHigh = row.keyHigh;
     previous.keyLow = row.keyLow;
-    count++;
-    digest += RecordTally.digestOf(row);
+    previousPart = part;
+    counts[part]++;
+    digests[part] += RecordTally.digestOf(row);
     if (row.endedAtMs >= sendFromMs) {
-      block.add(row);
+      unsent.add(row);
     }
   }
 }

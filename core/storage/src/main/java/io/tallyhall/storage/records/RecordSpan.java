@@ -5,12 +5,25 @@ import io.tallyhall.api.Position;
 import java.util.List;
 import java.util.TreeMap;
 
-/** Of some exported chunks, the records within these bounds that ended within these times. */
+/** The records within these bounds that ended within these times. */
 public record RecordSpan(Bounds bounds, long fromMs, long throughMs) {
   public static final RecordSpan ALL = new RecordSpan(Bounds.ALL, 0, Long.MAX_VALUE);
 
   /** The records of one window, and the least span that holds them. */
   public record Tallied(RecordSpan span, RecordTally tally) {}
+
+  /** At any time. */
+  public static RecordSpan of(Bounds bounds) {
+    return new RecordSpan(bounds, Long.MIN_VALUE, Long.MAX_VALUE);
+  }
+
+  public boolean isOfAllTimes() {
+    return equals(of(bounds));
+  }
+
+  boolean holds(Row row) {
+    return fromMs <= row.endedAtMs && row.endedAtMs <= throughMs && row.isWithin(bounds);
+  }
 
   public boolean holds(Position position, long endedAtMs) {
     return fromMs <= endedAtMs && endedAtMs <= throughMs && bounds.contains(position);
@@ -28,9 +41,7 @@ public record RecordSpan(Bounds bounds, long fromMs, long throughMs) {
   /** The two must overlap. */
   public RecordSpan intersect(RecordSpan other) {
     return new RecordSpan(
-        new Bounds(
-            bounds.contains(other.bounds.first()) ? other.bounds.first() : bounds.first(),
-            bounds.contains(other.bounds.last()) ? other.bounds.last() : bounds.last()),
+        bounds.intersect(other.bounds),
         Math.max(fromMs, other.fromMs),
         Math.min(throughMs, other.throughMs));
   }
@@ -46,7 +57,7 @@ public record RecordSpan(Bounds bounds, long fromMs, long throughMs) {
       Sum sum = windows.computeIfAbsent(chunk.windowMs(), Sum::new);
       Blocks.Reader rows = ExportedRecords.rowsOf(chunk);
       while (rows.nextInBlock()) {
-        if (fromMs <= rows.endedAtMs && rows.endedAtMs <= throughMs && rows.isWithin(bounds)) {
+        if (holds(rows)) {
           sum.add(rows);
         }
       }

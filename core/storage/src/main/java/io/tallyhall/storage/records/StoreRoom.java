@@ -17,6 +17,8 @@ final class StoreRoom {
   /** A workspace's records may take this many times the room that is left. */
   private static final int WORKSPACE_SHARE = 16;
 
+  private static final int USUAL_BLOCKS_PER_INDEXED = 7;
+
   private final StorageSettings settings;
   private final Catalog catalog;
   private final RecentRecords recent;
@@ -57,7 +59,7 @@ final class StoreRoom {
 
   /** In bytes of files, for the disk or the filters, whichever will fill first. */
   long mostBytesPerWorkspace(long storedBytes) {
-    long index = catalog.wantedMemoryBytes();
+    long index = catalog.live().wantedMemoryBytes;
     double storedPerIndexed = (double) storedBytes / Math.max(1, index);
     double room =
         Math.min(
@@ -65,6 +67,21 @@ final class StoreRoom {
             storedPerIndexed * (indexShortAt - otherLanesBytes - index));
     double most = WORKSPACE_SHARE * room;
     return storedBytes > most ? (long) most : Long.MAX_VALUE;
+  }
+
+  /** In bytes of blocks, with those that it has. */
+  long capacityBytes() {
+    LiveFiles files = catalog.live();
+    long blocks = files.diskBytes - files.wantedMemoryBytes;
+    // A few small files say little about those to come.
+    double prior = settings.tableRecords();
+    double perIndexed =
+        (blocks + USUAL_BLOCKS_PER_INDEXED * prior) / (files.wantedMemoryBytes + prior);
+    double room =
+        Math.min(
+            (freeDiskBytes - settings.reserveBytes()) * perIndexed / (perIndexed + 1),
+            perIndexed * (indexShortAt - files.wantedMemoryBytes - otherLanesBytes));
+    return (long) Math.max(0, blocks + room);
   }
 
   /** Leaves an eighth of the free memory for the records that arrive during the merge. */
@@ -75,6 +92,11 @@ final class StoreRoom {
 
   boolean fitsOnDisk(long bytes) {
     return bytes + settings.reserveBytes() <= freeDiskBytes;
+  }
+
+  /** Whether that much more would leave the disk short at worst, and not full. */
+  boolean fitsInReserve(long bytes) {
+    return bytes + settings.reserveBytes() / 4 <= freeDiskBytes;
   }
 
   void addMerging(long memoryBytes) {
@@ -88,7 +110,12 @@ final class StoreRoom {
     if (chunk.runRecords() > 0) {
       bytes += BloomFilter.bytesFor(chunk.runRecords()) + BlockIndex.ENTRY_BYTES;
     }
-    if (isDiskFull()) {
+    return reserve(0, bytes);
+  }
+
+  /** Sets that memory aside and returns how much, if the disk has room too. */
+  long reserve(long diskBytes, long bytes) throws RecordImport.NoRoomException {
+    if (isDiskFull() || !fitsInReserve(diskBytes)) {
       throw new RecordImport.NoRoomException(Resource.DISK);
     } else if (indexBytes() + mergingBytes + bytes > indexFullAt) {
       throw new RecordImport.NoRoomException(Resource.INDEX_MEMORY);
@@ -97,7 +124,7 @@ final class StoreRoom {
     return bytes;
   }
 
-  void importEnded(long reservedBytes) {
+  void release(long reservedBytes) {
     importingBytes -= reservedBytes;
   }
 
@@ -107,6 +134,6 @@ final class StoreRoom {
   }
 
   private long indexBytes() {
-    return catalog.wantedMemoryBytes() + recent.indexBytes() + importingBytes + otherLanesBytes;
+    return catalog.live().wantedMemoryBytes + recent.indexBytes() + importingBytes + otherLanesBytes;
   }
 }

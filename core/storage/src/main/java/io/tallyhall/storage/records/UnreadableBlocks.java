@@ -1,10 +1,10 @@
 package io.tallyhall.storage.records;
 
-import io.tallyhall.api.Bounds;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 
 /**
  * The live files' blocks that the disk has failed to read. Their records count as lost until a read
@@ -19,10 +19,8 @@ final class UnreadableBlocks {
     return lost.isEmpty();
   }
 
-  boolean overlap(Bounds bounds) {
-    return lost.values().stream()
-        .flatMap(List::stream)
-        .anyMatch(loss -> loss.bounds().overlaps(bounds));
+  Stream<LostRecords> losses() {
+    return lost.values().stream().flatMap(List::stream);
   }
 
   boolean areIn(RecordFile file) {
@@ -42,10 +40,10 @@ final class UnreadableBlocks {
     lost.keySet().removeIf(bad -> files.contains(bad.file()));
   }
 
-  /** Other files now have every record of the bounds. */
-  void replaced(Bounds bounds) {
+  /** Other files now have every record of the span. */
+  void replaced(RecordSpan span) {
     lost.replaceAll(
-        (_, losses) -> losses.stream().flatMap(loss -> loss.without(bounds).stream()).toList());
+        (_, losses) -> losses.stream().flatMap(loss -> loss.without(span).stream()).toList());
     for (BadBlock bad : List.copyOf(lost.keySet())) {
       if (lost.remove(bad, List.of())) {
         bad.file().badBlocks.add(bad.block());

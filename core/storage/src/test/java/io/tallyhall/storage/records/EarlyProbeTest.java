@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
-import io.tallyhall.platform.Memory;
 import io.tallyhall.storage.KeyRecords;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
@@ -65,9 +65,11 @@ class EarlyProbeTest {
   }
 
   @Test
-  void filtersThatWereFreedRuleNothingOut() {
-    BloomFilter filter = BloomFilter.forRecords(Memory.PLAIN, 100_000);
-    FileFilters filters = new FileFilters(new BloomFilter[] {filter}, 7);
+  void filtersThatWereFreedRuleNothingOut() throws IOException {
+    FileBatch batch = new FileBatch(test.machine.environment(), 96);
+    batch.begin(1, 0, 100_000).add(new Row());
+    KeyFilter filter = batch.finish().getFirst().filter;
+    LiveFiles filters = LiveFiles.NONE.replacing(Set.of(), batch.finish(), 7);
     Position[] positions = {test.anyPosition()};
     long[] results = new long[1];
     filters.probe(positions, 1, results);

@@ -110,6 +110,18 @@ final class TestStore {
     return records;
   }
 
+  /** Lets the current window pass, and closes it at the ends of those ranges. */
+  void closeWindow(Bounds... ranges) {
+    flush();
+    store.useFormat6();
+    store.setRanges(List.of(ranges));
+    machine.advanceMillis(Row.WINDOW_MS + Layout.PAST_AFTER_MS + 10_000);
+  }
+
+  List<RecordFile> files() {
+    return ((Catalog) store.check()).files();
+  }
+
   void flush() {
     List<String> events = new ArrayList<>();
     store.flush(() -> events.add("flushed"));
@@ -159,7 +171,15 @@ final class TestStore {
   }
 
   void assertHolds(Map<Position, String> records) {
-    records.forEach((position, record) -> assertThat(find(position)).isEqualTo(record));
+    records.forEach(
+        (position, record) -> {
+          long[] ruledOut = new long[1];
+          store.probeFiles(new Position[] {position}, 1, ruledOut);
+          assertThat(find(position)).isEqualTo(record);
+          if (ruledOut[0] != KeyRecords.NOTHING_RULED_OUT) {
+            assertThat(find(position, ruledOut[0])).isEqualTo(record);
+          }
+        });
   }
 
   List<byte[]> export(Bounds bounds) throws IOException {
@@ -181,7 +201,10 @@ final class TestStore {
   }
 
   void importAll(Bounds bounds, List<byte[]> chunks) throws IOException {
-    RecordImport incoming = store.beginImport(bounds);
+    importAll(store.beginImport(bounds), chunks);
+  }
+
+  void importAll(RecordImport incoming, List<byte[]> chunks) throws IOException {
     List<Optional<IOException>> endings = new ArrayList<>();
     Consumer<IOException> failed = failure -> endings.add(Optional.of(failure));
     chunks.forEach(chunk -> incoming.add(chunk, () -> {}, failed));
