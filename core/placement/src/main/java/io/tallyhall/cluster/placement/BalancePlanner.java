@@ -113,7 +113,12 @@ public final class BalancePlanner {
       for (MemberLoad node : known.values()) {
         long from = makesWayFor(node, offer, view);
         if (from != Peers.NOBODY) {
-          double ofUnseen = unseen * node.load().price() * offer.traffic().leading();
+          // After a brief stall, a price that may only have drifted must not move a whole range.
+          double price = node.load().price();
+          double ofUnseen =
+              unseen
+                  * Math.clamp(own.price(), price, (1 + Tolerance.PRICE_NOISE) * price)
+                  * offer.traffic().leading();
           takers.add(new Taker(node, from, crowding.applyAsDouble(node.member().id()) + ofUnseen));
         }
       }

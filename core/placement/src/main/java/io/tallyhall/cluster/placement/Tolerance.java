@@ -24,7 +24,7 @@ public final class Tolerance {
   private static final double NOISE_AT_REST = 2.5;
 
   /** Of the mean. Prices drift by this much, and a copy outlasts two such drifts. */
-  private static final double PRICE_NOISE = 0.15;
+  static final double PRICE_NOISE = 0.15;
 
   private static final double PRICE_SPREAD = 0.5;
 
