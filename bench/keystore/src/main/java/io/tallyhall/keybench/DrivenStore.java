@@ -191,11 +191,13 @@ final class DrivenStore implements AutoCloseable, Clock, AgreedClock {
         cause -> {
           throw new UncheckedIOException(cause);
         };
+    int[] unwritten = {0};
     SortedChunks chunks =
         new SortedChunks(
             chunk -> {
-              incoming.add(chunk, () -> {}, failed);
-              runUntil(() -> jobs < MAX_IMPORTING_CHUNKS);
+              unwritten[0]++;
+              incoming.add(chunk, () -> unwritten[0]--, failed);
+              runUntil(() -> unwritten[0] < MAX_IMPORTING_CHUNKS);
             });
     writer.accept(chunks);
     chunks.flush();

@@ -134,6 +134,9 @@ final class StoreRoom {
   }
 
   private long indexBytes() {
-    return catalog.live().wantedMemoryBytes + recent.indexBytes() + importingBytes + otherLanesBytes;
+    return catalog.live().wantedMemoryBytes
+        + recent.indexBytes()
+        + importingBytes
+        + otherLanesBytes;
   }
 }
