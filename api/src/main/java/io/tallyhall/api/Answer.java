@@ -1,6 +1,7 @@
 package io.tallyhall.api;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Every kind of answer. Instants are milliseconds since 1970. */
@@ -35,6 +36,15 @@ public sealed interface Answer {
       implements Answer {
     public Denied(long decidedAtMs, String limit, long resetsAtMs, boolean replayed) {
       this(decidedAtMs, limit, resetsAtMs, replayed, null, null);
+    }
+
+    /** A suspended workspace's, which names no limit. */
+    public static Denied bySuspension(long decidedAtMs, boolean replayed) {
+      return new Denied(decidedAtMs, "", NEVER, replayed);
+    }
+
+    public boolean suspended() {
+      return limit.isEmpty();
     }
 
     /** For a limit of that level. */
@@ -228,6 +238,9 @@ public sealed interface Answer {
 
   sealed interface LineItems extends Ok permits FeedPage, HistoryPage {}
 
+  /** Plans, or a workspace's own settings. */
+  sealed interface OfCustomers extends Ok permits WorkspaceView, PlanView, PlanList {}
+
   record Usage(List<LimitUsage> limits) implements Ok {}
 
   record Limit(String name, LimitSpec spec, long size, long version) implements Ok {}
@@ -256,7 +269,17 @@ public sealed interface Answer {
   record Holds(List<OpenHold> holds, @Nullable Position next) implements Ok {}
 
   /** A page, possibly empty; {@code next} is where to go on, or null at the end. */
-  record Workspaces(List<String> names, @Nullable Position next) implements Ok {}
+  record Workspaces(List<String> names, List<String> deleted, @Nullable Position next)
+      implements Ok {
+    public Workspaces(List<String> names, @Nullable Position next) {
+      this(names, List.of(), next);
+    }
+
+    /** All that may have usage to invoice. */
+    public List<String> withDeleted() {
+      return Stream.concat(names.stream(), deleted.stream()).toList();
+    }
+  }
 
   /**
    * One range's part of one limit's current period. At home, {@code free} is the pool.

@@ -504,8 +504,12 @@ public sealed interface Request {
   /** A read of subjects' counters, which goes to the range that has them. */
   sealed interface SubjectRead extends OnWorkspace permits ReadSubject, ListSubjects {}
 
-  /** A PUT or DELETE of a limit, or of its override. */
-  sealed interface LimitChange extends OnWorkspace permits PutLimit, DeleteLimit, SetOverride {
+  /** A read of plans, or of a workspace's own settings. */
+  sealed interface CustomerRead extends OnWorkspace permits ReadWorkspace, ReadPlans {}
+
+  /** A PUT or DELETE of a limit, an override, a whole workspace or a plan. */
+  sealed interface LimitChange extends OnWorkspace
+      permits PutLimit, DeleteLimit, SetOverride, WorkspaceChange, PlanChange {
     String name();
 
     /** The same in every resend, so that a late copy cannot undo a later change. 0 for none. */
@@ -595,6 +599,10 @@ public sealed interface Request {
     public PutLimit withTicket(long newTicket) {
       return new PutLimit(
           workspace, name, spec, size, ifVersion, changeId, replace, key, newTicket);
+    }
+
+    public PlanLimit terms() {
+      return new PlanLimit(name, spec, size);
     }
 
     public PutLimit replacing() {

@@ -8,6 +8,7 @@ final class Features {
     new RoutingCodec(),
     new LimitCodec(),
     new ListingCodec(),
+    new PlanCodec(),
     new LineItemCodec(),
     new SubjectCodec()
   };

@@ -22,6 +22,7 @@ final class ListingCodec implements FeatureCodec {
   private static final int WORKSPACES = 14;
   private static final int ALLOTMENTS = 15;
   private static final int HOLDS_WITH_LIMITS = 20;
+  private static final int WORKSPACES_WITH_DELETED = 39;
 
   @Override
   public boolean write(Request request, ByteWriter out) {
@@ -63,8 +64,15 @@ final class ListingCodec implements FeatureCodec {
       boolean withLimits = !a.holds().isEmpty() && a.holds().get(0).limits() != null;
       out.u8(withLimits ? HOLDS_WITH_LIMITS : HOLDS).list(a.holds(), ListingCodec::writeOpenHold);
       Fields.writeOptional(a.next(), out, Position::write);
+    } else if (answer instanceof Answer.Workspaces a
+        && version > Hello.OLDEST_VERSION
+        && !a.deleted().isEmpty()) {
+      out.u8(WORKSPACES_WITH_DELETED)
+          .list(a.names(), Fields::writeString)
+          .list(a.deleted(), Fields::writeString)
+          .optional(a.next(), Position::write);
     } else if (answer instanceof Answer.Workspaces a) {
-      out.u8(WORKSPACES).list(a.names(), Fields::writeString);
+      out.u8(WORKSPACES).list(a.withDeleted(), Fields::writeString);
       Fields.writeOptional(a.next(), out, Position::write);
     } else if (answer instanceof Answer.Allotments a) {
       out.u8(ALLOTMENTS).varint(a.range());
@@ -84,6 +92,11 @@ final class ListingCodec implements FeatureCodec {
       case WORKSPACES ->
           new Answer.Workspaces(
               in.list(ByteReader::string), Fields.readOptional(in, Position::read));
+      case WORKSPACES_WITH_DELETED ->
+          new Answer.Workspaces(
+              in.list(ByteReader::string),
+              in.list(ByteReader::string),
+              in.optional(Position::read));
       case ALLOTMENTS ->
           new Answer.Allotments(
               in.varint(),

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link ByteWriter} wrote. Bad bytes throw {@link MalformedException}. */
 public final class ByteReader {
@@ -142,6 +143,10 @@ public final class ByteReader {
       items.add(readItem.apply(this));
     }
     return items;
+  }
+
+  public <T> @Nullable T optional(Function<ByteReader, T> read) {
+    return bool() ? read.apply(this) : null;
   }
 
   public void copyRestTo(ByteWriter out) {

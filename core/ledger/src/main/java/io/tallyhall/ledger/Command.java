@@ -235,6 +235,11 @@ public sealed interface Command {
   /** Changes a workspace's limits, or opens a period of one. */
   sealed interface OnLimits extends OnAccount {}
 
+  /** Changes a whole workspace, or the plans. */
+  sealed interface OfPlans extends OnAccount permits WorkspaceCommand, PlanCommand {
+    void write(ByteWriter out);
+  }
+
   /** Moves budget or judges claims between the ranges of a split workspace. */
   sealed interface OfEscrow extends OnAccount {}
 

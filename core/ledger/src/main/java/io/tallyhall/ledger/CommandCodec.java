@@ -1,5 +1,6 @@
 package io.tallyhall.ledger;
 
+import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
@@ -15,6 +16,7 @@ public final class CommandCodec {
       case Command.OnLimits onLimits -> LimitCommandCodec.write(onLimits, out);
       case Command.OfEscrow ofEscrow -> EscrowCommandCodec.write(ofEscrow, out);
       case SubjectCommand ofSubjects -> SubjectCommandCodec.write(ofSubjects, out);
+      case Command.OfPlans ofPlans -> ofPlans.write(out);
       case Command.Restore restore ->
           restore.write(start(Tag.RESTORE, restore.bounds().first(), out));
       case Command.Upgrade _ -> start(Tag.UPGRADE, Position.MIN, out);
@@ -34,6 +36,9 @@ public final class CommandCodec {
           LimitCommandCodec.read(tag, at, in);
       case ROUND, JUDGE, COPY, OWE, GIVE, RECEIVE -> EscrowCommandCodec.read(tag, at, in);
       case BIND, UNPIN, TIDY, OVERRIDE -> SubjectCommandCodec.read(tag, at, in);
+      case CHANGE_WORKSPACE -> WorkspaceCommand.read(at, in);
+      case CHANGE_PLAN -> new PlanCommand.Asked(PlanChange.read(in));
+      case PLAN_APPLIED -> new PlanCommand.Applied(in.string(), in.varint(), in.varint());
       case RESTORE -> Command.Restore.read(in);
       case UPGRADE -> new Command.Upgrade();
       default -> throw new MalformedException("a claim lies within a claim");

@@ -49,6 +49,13 @@ public final class Histories implements LedgerPart<Histories> {
     heapBytes += totals.heapBytes();
   }
 
+  /** For a workspace that has been purged. */
+  void dropAllOf(Account account) {
+    heapBytes -= heapBytesOf(account);
+    bySlot.remove(account.slot());
+    last = null;
+  }
+
   private LabelTotals edit(Position slot) {
     LabelTotals totals = last != null && last.slot.equals(slot) ? last : bySlot.get(slot);
     if (totals == null) {

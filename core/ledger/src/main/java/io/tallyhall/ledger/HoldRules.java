@@ -161,7 +161,8 @@ final class HoldRules {
   /** All or none, on the limits and in the periods that admitted it. */
   private Outcome grow(HoldTerms hold, Cost size, Proof proof) {
     Account account = withPeriodsOf(hold);
-    if (!hold.countsAgainstAll(account.limitSet().limitsOn(hold.cost()))) {
+    if (account.limitSet().isSuspended()
+        || !hold.countsAgainstAll(account.limitSet().limitsOn(hold.cost()))) {
       // Growth is new room, which must not pass by a limit that was put since.
       return Outcome.Plain.NOT_GROWN;
     }

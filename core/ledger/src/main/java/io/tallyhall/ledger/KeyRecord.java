@@ -1,11 +1,13 @@
 package io.tallyhall.ledger;
 
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.LimitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,13 @@ public sealed interface KeyRecord extends KeyState {
       implements KeyRecord {
     /** The {@code resetsAtMs} of a record that version 1 wrote. */
     public static final long NOT_RECORDED = 0;
+
+    /** The {@code limit} of a denial that a suspension made. */
+    public static final int SUSPENDED = -1;
+
+    static Denied bySuspension(long decidedAtMs, boolean reservation, Cost cost) {
+      return new Denied(decidedAtMs, reservation, cost, SUSPENDED, Answer.NEVER);
+    }
 
     public Denied resettingAt(long timeMs) {
       return new Denied(decidedAtMs, reservation, cost, limit, timeMs);
@@ -129,6 +138,11 @@ public sealed interface KeyRecord extends KeyState {
       case Work work -> work.asked();
       default -> null;
     };
+  }
+
+  /** False for one that has outlasted the purge of its workspace, whose limits it names. */
+  default boolean isReadableBy(LimitSet limitSet) {
+    return RestoreSteps.isReadable(this, limitSet.isFound(true) ? limitSet : LimitSet.EMPTY);
   }
 
   /** Where it is stored, if it is about that key. */

@@ -33,13 +33,15 @@ public final class LedgerImage {
     WAITING_COMMIT,
     SUBJECT,
     PINNED_BINDING,
-    HISTORY;
+    HISTORY,
+    PLAN;
 
     private LedgerPart<?> partOf(Ledger ledger) {
       return switch (this) {
         case ACCOUNT -> ledger.accounts();
         case HOLD, WAITING_COMMIT -> ledger.holds();
         case PENDING_CLAIMS, VERDICTS -> ledger.claims();
+        case PLAN -> ledger.plans();
         case HISTORY -> ledger.histories();
         case SUBJECT -> ledger.subjects();
         case PINNED_BINDING -> ledger.pinnedBindings();

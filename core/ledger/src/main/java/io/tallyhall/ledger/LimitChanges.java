@@ -1,7 +1,6 @@
 package io.tallyhall.ledger;
 
 import io.tallyhall.api.Answer;
-import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
@@ -17,11 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies PUTs, DELETEs and grants at a workspace's home. A refused one changes nothing. */
 final class LimitChanges {
-  private final Accounts accounts;
-  private final Ledger.RecordSink records;
+  private static final int FORMAT_5_LIMITS_EVER = 512;
+
+  private final Ledger ledger;
   private final Command.Change change;
   private final long nowMs;
-  private final boolean upgraded;
   private final ResizeRule rule;
   private Account account;
 
@@ -29,42 +28,17 @@ final class LimitChanges {
     this.account = account;
 
     this.change = change;
-    accounts = ledger.accounts();
-    records = ledger.records();
+    this.ledger = ledger;
     nowMs = ledger.timeMs();
-    upgraded = ledger.isUpgraded();
     ResizeRule current = ledger.usesFormat6() ? ResizeRule.CUT_FALLS : ResizeRule.CUT_STOPS;
     rule = change.version1() ? ResizeRule.ANY_CHANGE_CUTS : current;
   }
 
-  /**
-   * Its record lasts for the retention. If it changed the limit set, the account remembers it too,
-   * by count.
-   */
   Outcome apply() {
-    Request.OnWorkspace request = change.request();
-    long changeId = PastChange.idOf(request);
-    Answer earlier = account.answerTo(changeId);
-    if (earlier != null) {
-      return outcomeOf(earlier);
-    }
-    long limitSetVersion = account.limitSet().version();
-    Answer answer = make(request);
-    if (answer == null) {
-      return Outcome.Plain.NO_PERIOD;
-    }
-    Outcome.Changed changed = outcomeOf(answer);
-    Position recordAt = PastChange.positionOf(request);
-    boolean isGrant = request instanceof Request.Grant;
-    if (recordAt != null && (!isGrant || isNewGrant(answer))) {
-      PastChange past = new PastChange(changeId, changed.answer());
-      if (!isGrant && (change.version1() || account.limitSet().version() != limitSetVersion)) {
-        edit().remember(past);
-      }
-      records.put(
-          recordAt, nowMs, new KeyRecord.LimitChange(nowMs, past, changed.limitSetVersion()));
-    }
-    return changed;
+    Outcome changed =
+        RecordedChange.apply(
+            ledger, account, change.request(), change.version1(), () -> make(change.request()));
+    return changed == null ? Outcome.Plain.NO_PERIOD : changed;
   }
 
   /** Null if the change needs the current period, which is not at hand. */
@@ -77,16 +51,11 @@ final class LimitChanges {
     };
   }
 
-  private Outcome.Changed outcomeOf(Answer answer) {
-    boolean refused = answer instanceof Answer.Refused || answer instanceof Answer.Conflict;
-    return new Outcome.Changed(answer, refused ? 0 : account.limitSet().version());
-  }
-
   private @Nullable Answer put(Request.PutLimit put) {
     LimitSet limitSet = account.limitSet();
     Limit same = limitSet.find(put.name(), put.spec());
     if (same == null && change.period() == null) {
-      return invalid("time_zone must be an IANA zone that the nodes know, such as Europe/Paris");
+      return LimitSet.UNKNOWN_ZONE;
     }
     Limit live = limitSet.live(put.name());
     Limit replaced = live == null || live.spec().equals(put.spec()) ? null : live;
@@ -99,29 +68,20 @@ final class LimitChanges {
           null);
     } else if (live != null && replaced == null && live.size() == put.size() && !resumesCut(live)) {
       return live.view();
-    } else if (live == null && limitSet.live().size() == LimitSet.MAX_LIVE_LIMITS) {
-      return invalid("name: a workspace may have " + LimitSet.MAX_LIVE_LIMITS + " limits");
     }
-    Limit limit = limitSet.afterPut(put.name(), put.spec(), put.size(), nowMs);
-    if (limit.id() == LimitSet.MAX_LIMITS_EVER) {
+    String tooMany = limitSet.refusalToGrow(live == null ? 1 : 0, same == null ? 1 : 0);
+    if (tooMany != null) {
+      return invalid("name: " + tooMany);
+    } else if (same == null
+        && !ledger.usesFormat6()
+        && limitSet.limits().size() == FORMAT_5_LIMITS_EVER) {
       return invalid(
           "name: a workspace may have "
-              + LimitSet.MAX_LIMITS_EVER
+              + FORMAT_5_LIMITS_EVER
               + " different limits, deleted ones included");
     }
-    Period period =
-        same != null && account.hasPeriod(limit.id(), nowMs)
-            ? account.peek(limit.id(), nowMs).period()
-            : change.period();
-    if (period == null || !period.contains(nowMs)) {
-      return null;
-    }
-    if (replaced != null) {
-      // Holders adopt only whole limit sets, so none of them is ever without both limits.
-      edit().define(stamped(replaced.changed(replaced.size(), false)));
-    }
-    edit().resize(stamped(limit), period, rule, nowMs);
-    return limit.view();
+    Period period = LimitEditor.currentPeriod(account, put.terms(), change.period(), nowMs);
+    return period == null ? null : editor().put(put.terms(), period).view();
   }
 
   /** Whether putting the same size again makes a cut fall that an earlier release has stopped. */
@@ -139,9 +99,7 @@ final class LimitChanges {
     if (conflict != null) {
       return conflict;
     }
-    Limit deleted = live.changed(live.size(), false);
-    edit().define(stamped(deleted));
-    return deleted.view();
+    return editor().delete(delete.name()).view();
   }
 
   private @Nullable Answer grant(Request.Grant grant) {
@@ -173,27 +131,17 @@ final class LimitChanges {
         grant.amount(), account.budgetAt(live.id(), nowMs).periodStartMs(), false);
   }
 
-  private static boolean isNewGrant(Answer answer) {
-    return answer instanceof Answer.Granted granted && !granted.replayed();
-  }
-
-  /** With the time, if it is being deleted or put again. */
-  private Limit stamped(Limit limit) {
-    Limit before = account.limitSet().find(limit.name(), limit.spec());
-    boolean switched = upgraded && before != null && before.live() != limit.live();
-    return switched ? limit.switchedAt(nowMs) : limit;
+  private LimitEditor editor() {
+    return new LimitEditor(ledger, edit(), rule);
   }
 
   private Account edit() {
-    account = accounts.edit(account);
+    account = ledger.accounts().edit(account);
     return account;
   }
 
   private static @Nullable Answer versionConflict(@Nullable Long wanted, @Nullable Limit live) {
-    long version = live == null ? 0 : live.version();
-    return wanted == null || wanted == version
-        ? null
-        : new Answer.Conflict("if_version is " + wanted + ", but the version is " + version, null);
+    return RecordedChange.versionConflict(wanted, live == null ? 0 : live.version());
   }
 
   static Answer noSuchLimit(String name) {

@@ -46,6 +46,7 @@ final class RecordCodec {
   private static final int REPORTED = 14;
   private static final int ADDITION = 15;
   private static final int BOUND = 17;
+  private static final int SUSPENDED = 19;
 
   /** A prefix with the key's {@link Details}, before any other. */
   private static final int DETAILS = 18;
@@ -68,6 +69,8 @@ final class RecordCodec {
     }
     switch (record) {
       case Charged charged -> writeCharge(charged.cost(), out);
+      case Denied denied when denied.limit() == Denied.SUSPENDED ->
+          denied.cost().write(out.u8(SUSPENDED).bool(denied.reservation()));
       case Denied denied -> {
         denied.cost().write(out.u8(denied.reservation() ? RESERVE_DENIED : CHARGE_DENIED));
         out.varint(denied.limit()).varint(denied.resetsAtMs() - endedAtMs);
@@ -176,6 +179,7 @@ final class RecordCodec {
           readDenial(endedAtMs, kind == VERSION_1_RESERVE_DENIED, in);
       case CHARGE_DENIED, RESERVE_DENIED ->
           readDenial(endedAtMs, kind == RESERVE_DENIED, in).resettingAt(endedAtMs + in.varint());
+      case SUSPENDED -> Denied.bySuspension(endedAtMs, in.bool(), Cost.read(in));
       case VOIDED -> new Voided(endedAtMs);
       case BOUND -> new KeyRecord.Bound(endedAtMs, in.varint());
       case RELEASED, EXPIRED -> {

@@ -1,5 +1,6 @@
 package io.tallyhall.ledger;
 
+import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.ByteReader;
@@ -151,6 +152,27 @@ public sealed interface RestoreItem {
     }
   }
 
+  /**
+   * One of the cluster's plans.
+   *
+   * @param stored null if all have been deleted
+   * @param lastNumber the newest version or run of any plan
+   */
+  record OfPlan(@Nullable StoredPlan stored, long lastNumber) implements RestoreItem {
+    @Override
+    public Position position() {
+      return PlanChange.POSITION;
+    }
+
+    void writeFields(ByteWriter out) {
+      out.optional(stored, StoredPlan::write).varint(lastNumber);
+    }
+
+    static OfPlan readFields(ByteReader in) {
+      return new OfPlan(in.optional(StoredPlan::read), in.varint());
+    }
+  }
+
   /** For each range that has some of those positions. */
   record OfLostKeys(LostKeys keys) implements RestoreItem {
     @Override
@@ -168,7 +190,8 @@ public sealed interface RestoreItem {
     LOST_KEYS,
     DEBT,
     HISTORY,
-    SUBJECT
+    SUBJECT,
+    PLAN
   }
 
   default void write(ByteWriter out) {
@@ -200,6 +223,7 @@ public sealed interface RestoreItem {
         item.row.write(out.u8(Kind.SUBJECT.ordinal()).string(item.workspace));
         out.varint(item.dueMs);
       }
+      case OfPlan item -> item.writeFields(out.u8(Kind.PLAN.ordinal()));
       case OfLostKeys item -> item.keys.write(out.u8(Kind.LOST_KEYS.ordinal()));
     }
   }
@@ -223,6 +247,7 @@ public sealed interface RestoreItem {
       case HOLD -> new OfHold(in.string(), Hold.read(in));
       case RECORD -> OfRecord.of(Position.read(in), in.varint(), in);
       case SUBJECT -> new OfSubject(in.string(), SubjectRow.read(in), in.varint());
+      case PLAN -> OfPlan.readFields(in);
       case LOST_KEYS -> new OfLostKeys(LostKeys.read(in));
     };
   }

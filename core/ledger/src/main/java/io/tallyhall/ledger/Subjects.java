@@ -9,6 +9,8 @@ import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.subjects.SubjectRow;
 import io.tallyhall.ledger.table.SegmentedTable;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -106,6 +108,17 @@ public final class Subjects extends TablePart<Subjects> {
   public static @Nullable LimitSet limitsOf(SubjectRow row, Ledger ledger) {
     Account account = ledger.accounts().at(row.position(), row.rank());
     return account != null && row.isReadableBy(account.limitSet()) ? account.limitSet() : null;
+  }
+
+  /** For a workspace that has been purged. */
+  void dropAllOf(Account account) {
+    List<Position> rows = new ArrayList<>();
+    scan(
+        account.slot().firstOfWorkspace(),
+        row ->
+            row.position().workspace() == account.slot().workspace()
+                && (row.rank() != account.rank() || rows.add(row.position())));
+    rows.forEach(table::remove);
   }
 
   void drop(SubjectRow row) {

@@ -39,6 +39,9 @@ enum Tag {
   GROW(31),
   ADD_WORK(32),
   EXTEND_UNTIL(33),
+  CHANGE_WORKSPACE(46),
+  CHANGE_PLAN(47),
+  PLAN_APPLIED(48),
   /** A prefix to a command on a new key. */
   DETAILS(34),
   BIND(35),

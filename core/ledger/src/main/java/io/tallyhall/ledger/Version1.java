@@ -149,7 +149,8 @@ public final class Version1 {
 
   private Command prepare(Ledger ledger, @Nullable Account account, Command.Change change) {
     if (change.request() instanceof Request.PutLimit put) {
-      Period period = periodAt(put.spec(), Periods.changedBy(put, account), ledger.timeMs());
+      Period period =
+          periodAt(put.spec(), Periods.changedBy(put.terms(), account), ledger.timeMs());
       return new Command.Change(change.home(), put, period, true);
     } else if (account != null && change.request() instanceof Request.Grant grant) {
       Limit live = account.limitSet().live(grant.name());

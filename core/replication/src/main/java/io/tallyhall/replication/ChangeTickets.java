@@ -37,10 +37,21 @@ public final class ChangeTickets {
     if (ticket < earliest || ticket > lastGiven) {
       return false;
     }
-    lastUsed.putAndMoveToLast(subject, ticket);
+    note(subject, ticket);
+    return true;
+  }
+
+  /** Whether a change of that subject has had a later ticket. */
+  public boolean isOvertaken(long subject, long given) {
+    return given != 0 && given < lastUsed.get(subject);
+  }
+
+  /** For a change that has just been let in, and that touches this subject too. */
+  public void note(long subject, long given) {
+    lastUsed.putAndMoveToLast(
+        subject, Math.max(lastUsed.get(subject), given == 0 ? lastGiven : given));
     if (lastUsed.size() > MOST_SUBJECTS) {
       lastForgotten = Math.max(lastForgotten, lastUsed.removeFirstLong());
     }
-    return true;
   }
 }

@@ -5,10 +5,13 @@ import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.FeedPage;
 import io.tallyhall.api.HistoryPage;
-import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.PlanLimit;
+import io.tallyhall.api.PlanList;
+import io.tallyhall.api.PlanView;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Status;
+import io.tallyhall.api.WorkspaceView;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -36,7 +39,7 @@ final class AnswerJson {
       }
       case Answer.Denied denied -> {
         instant("decided_at", denied.decidedAtMs());
-        json.writeStringField("limit", denied.limit());
+        denyingLimit(denied.limit());
         instant("resets_at", denied.resetsAtMs());
         party(denied.subject(), denied.member());
         replayed(denied.replayed());
@@ -78,7 +81,7 @@ final class AnswerJson {
         amounts("billed", found.billed());
         party(found.party().subject(), found.party().member());
         if (found.limit() != null) {
-          json.writeStringField("limit", found.limit());
+          denyingLimit(found.limit());
         }
       }
       case Answer.Retry retry -> {
@@ -121,6 +124,9 @@ final class AnswerJson {
       case Answer.Grants grants -> objects("grants", grants.grants(), this::grant);
       case FeedPage page -> LineItemJson.write(page, json);
       case HistoryPage page -> LineItemJson.write(page, json);
+      case WorkspaceView view -> new PlanJson(json).write(view);
+      case PlanView view -> new PlanJson(json).write(view);
+      case PlanList list -> objects("plans", list.plans(), new PlanJson(json)::write);
       case Answer.Holds page -> {
         objects("holds", page.holds(), this::openHold);
         cursor(page.next());
@@ -177,19 +183,17 @@ final class AnswerJson {
   }
 
   private void limit(Answer.Limit limit) throws IOException {
-    LimitSpec spec = limit.spec();
     json.writeStringField("name", limit.name());
-    json.writeNumberField("limit", limit.size());
-    json.writeStringField("period", TextForms.PERIODS.of(spec.period()));
-    json.writeStringField("meter", spec.meter());
-    json.writeStringField("time_zone", spec.timeZone());
-    if (spec.anchorMs() != null) {
-      instant("anchor", spec.anchorMs());
-    }
-    if (!spec.isPooled()) {
-      json.writeStringField("per", spec.per().toString());
-    }
+    LimitFields.write(new PlanLimit(limit.name(), limit.spec(), limit.size()), json);
     json.writeNumberField("version", limit.version());
+  }
+
+  private void denyingLimit(String name) throws IOException {
+    if (name.isEmpty()) {
+      json.writeBooleanField("suspended", true);
+    } else {
+      json.writeStringField("limit", name);
+    }
   }
 
   private void grant(Answer.Grant grant) throws IOException {

@@ -80,6 +80,9 @@ final class DenialWaits {
   /** In milliseconds; empty if no wait helps. */
   CompletableFuture<OptionalLong> find(
       Request.Decide request, Answer.Denied denied, Reader reader) {
+    if (denied.suspended()) {
+      return completedFuture(OptionalLong.empty());
+    }
     boolean ofParty = denied.subject() != null || denied.member() != null;
     Denials denials =
         count(ofParty ? request.workspace() + "\n" + request.party() : request.workspace());

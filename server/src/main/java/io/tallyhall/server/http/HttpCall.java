@@ -59,6 +59,17 @@ record HttpCall(
     return JsonFields.parse(content);
   }
 
+  /** Of a call that has no other field. It may be in the query or, as with a PUT, in a body. */
+  @Nullable Long ifVersion() {
+    Long inQuery = wholeQuery("if_version");
+    Long inBody =
+        content.length == 0 ? null : body().only("if_version").optionalWhole("if_version");
+    if (inBody != null && inQuery != null) {
+      throw new InvalidRequestException("if_version must be given only once");
+    }
+    return inBody == null ? inQuery : inBody;
+  }
+
   @Nullable String headerKey() {
     if (!headers.contains(KEY_HEADER)) {
       return null;

@@ -167,6 +167,18 @@ final class JsonFields {
     return has(name) && field(name, JsonNode::isBoolean, "true or false").booleanValue();
   }
 
+  @Nullable Boolean optionalFlag(String name) {
+    return has(name) ? flag(name) : null;
+  }
+
+  JsonFields object(String name) {
+    return new JsonFields(name, required(name));
+  }
+
+  List<String> names() {
+    return object.propertyStream().map(Map.Entry::getKey).toList();
+  }
+
   /** Numbers beyond a long saturate, and are then refused by the field's own bounds. */
   long whole(String name) {
     return whole("", name);

@@ -3,9 +3,8 @@ package io.tallyhall.server.http;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.InvalidRequestException;
-import io.tallyhall.api.LimitSpec;
-import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
@@ -13,7 +12,6 @@ import io.tallyhall.api.Status;
 import io.tallyhall.api.UsageWindow;
 import io.tallyhall.server.runtime.RunningNode;
 import java.time.Instant;
-import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -70,9 +68,13 @@ final class WorkspaceEndpoints {
         "GET " + WORKSPACE + "/usage?at&include_deleted&ended_from&ended_before&name&period",
         WorkspaceEndpoints::usage);
     SubjectEndpoints.addTo(routes);
+    CustomerEndpoints.addTo(routes);
+    PlanEndpoints.addTo(routes);
     routes.add("GET " + LIMIT, Routes.Guard.TOKEN, WorkspaceEndpoints::getLimit);
     routes.add(
-        "GET /v1/workspaces?cursor&page_size", Routes.Guard.TOKEN, call -> workspaces(call, node));
+        "GET /v1/workspaces?cursor&page_size&include_deleted",
+        Routes.Guard.TOKEN,
+        call -> workspaces(call, node));
     routes.add(
         "GET " + WORKSPACE + "/holds?cursor&page_size",
         Routes.Guard.TOKEN,
@@ -85,17 +87,15 @@ final class WorkspaceEndpoints {
   }
 
   private static Request.LimitChange putLimit(HttpCall call) {
-    JsonFields body =
-        call.body()
-            .only(
-                "limit", "period", "meter", "time_zone", "anchor", "per", "if_version", "replace");
+    JsonFields body = call.body();
     String name = limitName(call);
+    PlanLimit terms = LimitFields.parse(body, name, "if_version", "replace");
     var put =
         new Request.PutLimit(
             workspace(call),
             name,
-            spec(body, name),
-            body.whole("limit"),
+            terms.spec(),
+            terms.size(),
             body.optionalWhole("if_version"),
             ThreadLocalRandom.current().nextLong(),
             body.flag("replace"),
@@ -104,29 +104,8 @@ final class WorkspaceEndpoints {
     return key == null ? put : put.withKey(key);
   }
 
-  private static LimitSpec spec(JsonFields body, String name) {
-    PeriodKind period = body.choice("period", TextForms.PERIODS);
-    OffsetDateTime anchor =
-        body.has("anchor") ? TextForms.parseTime("anchor", body.text("anchor")) : null;
-    String defaultZone = anchor == null ? "UTC" : LimitSpec.zoneOf(period, anchor);
-    return new LimitSpec(
-        body.has("meter") ? body.text("meter") : name,
-        period,
-        body.has("time_zone") ? body.text("time_zone") : defaultZone,
-        anchor == null ? null : anchor.toInstant().toEpochMilli(),
-        body.has("per") ? body.choice("per", TextForms.LEVELS) : Per.WORKSPACE);
-  }
-
-  /** The condition may be in the query or, as with a PUT, in a body. */
   private static Request.LimitChange deleteLimit(HttpCall call) {
-    Long ifVersion = call.wholeQuery("if_version");
-    if (call.content().length > 0) {
-      Long inBody = call.body().only("if_version").optionalWhole("if_version");
-      if (inBody != null && ifVersion != null) {
-        throw new InvalidRequestException("if_version must be given only once");
-      }
-      ifVersion = inBody == null ? ifVersion : inBody;
-    }
+    Long ifVersion = call.ifVersion();
     var delete =
         new Request.DeleteLimit(
             workspace(call), limitName(call), ifVersion, ThreadLocalRandom.current().nextLong());
@@ -210,20 +189,22 @@ final class WorkspaceEndpoints {
   private static void workspaces(HttpCall call, RunningNode node) {
     Position from = cursor(call, Position.MIN);
     Page<String> page = new Page<>(pageSize(call));
-    node.readTime(call.thread(), nowMs -> fillWorkspaces(call, page, from, nowMs));
+    boolean withDeleted = call.flagQuery("include_deleted", false);
+    node.readTime(call.thread(), nowMs -> fillWorkspaces(call, page, from, withDeleted, nowMs));
   }
 
   private static void fillWorkspaces(
-      HttpCall call, Page<String> page, Position from, @Nullable Long nowMs) {
+      HttpCall call, Page<String> page, Position from, boolean withDeleted, @Nullable Long nowMs) {
     call.ask(
         new Request.ListWorkspaces(from, page.room()),
         answer -> {
-          if (!(answer instanceof Answer.Workspaces(List<String> found, Position next))) {
+          if (!(answer instanceof Answer.Workspaces found)) {
             call.reply(Responses.of(answer));
-          } else if (page.takesMoreAfter(found) && next != null) {
-            fillWorkspaces(call, page, next, nowMs);
+          } else if (page.takesMoreAfter(withDeleted ? found.withDeleted() : found.names())
+              && found.next() != null) {
+            fillWorkspaces(call, page, found.next(), withDeleted, nowMs);
           } else {
-            call.reply(asOf(new Answer.Workspaces(page.items(), next), nowMs));
+            call.reply(asOf(new Answer.Workspaces(page.items(), found.next()), nowMs));
           }
         });
   }

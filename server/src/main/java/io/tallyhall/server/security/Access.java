@@ -2,11 +2,15 @@ package io.tallyhall.server.security;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.ReadFeed;
 import io.tallyhall.api.ReadHistory;
+import io.tallyhall.api.ReadPlans;
+import io.tallyhall.api.ReadWorkspace;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.Status;
+import io.tallyhall.api.WorkspaceChange;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -57,6 +61,10 @@ public sealed interface Access {
         case Request.ListLimits list -> refuse(READ_OR_BILLING, list.workspace());
         case Request.PutLimit put -> refuse(BILLING, put.workspace());
         case Request.DeleteLimit delete -> refuse(BILLING, delete.workspace());
+        case WorkspaceChange change -> refuse(BILLING, change.workspace());
+        case ReadWorkspace read -> refuse(READ_OR_BILLING, read.workspace());
+        case PlanChange _ -> refuse(BILLING, null);
+        case ReadPlans _ -> refuse(READ_OR_BILLING, null);
         case Request.TakeTicket take -> refuse(BILLING, take.workspace());
         case Request.Grant grant -> refuse(BILLING, grant.workspace());
         case Request.FindGrants find -> refuse(READ_OR_BILLING, find.workspace());

@@ -224,9 +224,22 @@ public final class Allotment {
     long cap = Math.max(target, pool.cap());
     free += cap - pool.cap();
     boolean fallsOn = rule == ResizeRule.CUT_FALLS;
-    setPool(new Pool(size, cap, cap - target, limitSetVersion, fallsOn, pool.grants()));
+    setPool(
+        new Pool(
+            size, cap, cap - target, limitSetVersion, fallsOn, pool.grants(), pool.adjustments()));
     repay();
     payCut();
+  }
+
+  /** At home. The cap follows as it does a new size. */
+  void adjust(Adjustments adjustments, long limitSetVersion) {
+    setPool(pool.with(adjustments));
+    resize(pool.size(), ResizeRule.CUT_FALLS, limitSetVersion);
+  }
+
+  /** At home, with nothing free elsewhere: all that is used or held. */
+  long taken() {
+    return pool.cap() - free;
   }
 
   /** At home, once every holder has returned what it had at that version. */
@@ -234,7 +247,9 @@ public final class Allotment {
     if (pool.isBeingCut() && pool.cutVersion() <= limitSetVersion) {
       payCut();
       long owed = pool.falls() ? pool.owed() : 0;
-      setPool(new Pool(pool.size(), pool.cap(), owed, 0, pool.falls(), pool.grants()));
+      setPool(
+          new Pool(
+              pool.size(), pool.cap(), owed, 0, pool.falls(), pool.grants(), pool.adjustments()));
     }
   }
 

@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Party;
+import io.tallyhall.api.PlanChange;
+import io.tallyhall.api.PlanView;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.Status;
+import io.tallyhall.api.WorkspaceView;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import java.util.List;
@@ -20,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  * because its period may be dropped within the retention.
  */
 public record PastChange(long id, Answer answer) {
+  // Written in place of a limit's name.
+  private static final String OF_WORKSPACE = "/";
+  private static final String OF_PLAN = "//";
+
   /**
    * Where the change's record lies: by its idempotency key if it has one, so that other content
    * under that key finds it. Null for a change without an id.
@@ -76,6 +83,10 @@ public record PastChange(long id, Answer answer) {
   public Answer answerTo(Request request) {
     if (request instanceof Request.Grant grant && answer instanceof Answer.Granted granted) {
       return repeatGrant(grant, granted.amount(), granted.periodStartMs());
+    } else if (id == idOf(request)
+        && request instanceof PlanChange(_, PlanChange.Put put, _)
+        && answer instanceof PlanView view) {
+      return view.with(put.content().limits());
     }
     return id == idOf(request)
         ? answer
@@ -114,6 +125,9 @@ public record PastChange(long id, Answer answer) {
     switch (answer) {
       case Answer.Limit limit ->
           limit.spec().write(out.string(limit.name()).varint(limit.size()).varint(limit.version()));
+      case WorkspaceView view -> view.write(out.string(OF_WORKSPACE));
+      // A plan's limits would not fit in a record, and a copy of its PUT brings them along.
+      case PlanView view -> view.with(List.of()).write(out.string(OF_PLAN));
       case Answer.Granted granted -> out.varint(granted.amount()).varint(granted.periodStartMs());
       case Answer.Conflict conflict -> out.string(conflict.message());
       case Answer.Refused refused -> out.string(refused.message());
@@ -134,6 +148,9 @@ public record PastChange(long id, Answer answer) {
           status == Status.CONFLICT
               ? new Answer.Conflict(text, null)
               : new Answer.Refused(status, text));
+    }
+    if (text.equals(OF_WORKSPACE) || text.equals(OF_PLAN)) {
+      return new PastChange(id, text.equals(OF_PLAN) ? PlanView.read(in) : WorkspaceView.read(in));
     }
     long size = in.varint();
     long version = in.varint();

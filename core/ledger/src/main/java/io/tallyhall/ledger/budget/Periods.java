@@ -3,7 +3,7 @@ package io.tallyhall.ledger.budget;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.LimitSpec;
-import io.tallyhall.api.Request;
+import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
@@ -56,7 +56,7 @@ public final class Periods {
   }
 
   /** The stored periods of the limit that the PUT would change; none if it makes a new one. */
-  public static Periods changedBy(Request.PutLimit put, @Nullable Account account) {
+  public static Periods changedBy(PlanLimit put, @Nullable Account account) {
     Limit same = account == null ? null : account.limitSet().find(put.name(), put.spec());
     return account == null || same == null ? new Periods(put.spec()) : account.periods(same.id());
   }

@@ -19,7 +19,13 @@ import java.util.TreeMap;
  * @param grants amounts by key; never changed in place
  */
 public record Pool(
-    long size, long cap, long owed, long cutVersion, boolean falls, Map<String, Long> grants) {
+    long size,
+    long cap,
+    long owed,
+    long cutVersion,
+    boolean falls,
+    Map<String, Long> grants,
+    Adjustments adjustments) {
   public static final int MAX_GRANTS = 10_000;
 
   /** What a holder other than home has. */
@@ -28,8 +34,17 @@ public record Pool(
   /** Set in a stored {@code cutVersion}, so that every other pool keeps its bytes. */
   private static final long FALLS = 1L << 62;
 
+  /** Likewise, if adjustments follow. */
+  private static final long ADJUSTED = 1L << 61;
+
   public Pool {
     falls &= owed > 0;
+    grants = grants.isEmpty() ? Map.of() : grants;
+  }
+
+  public Pool(
+      long size, long cap, long owed, long cutVersion, boolean falls, Map<String, Long> grants) {
+    this(size, cap, owed, cutVersion, falls, grants, Adjustments.NONE);
   }
 
   public static Pool of(long size) {
@@ -59,7 +74,8 @@ public record Pool(
   /** The cap that a limit of this size would have, with this period's grants. */
   public long capFor(long newSize) {
     return grants.values().stream()
-        .reduce(newSize, (sum, grant) -> Math.min(sum + grant, Rules.MAX_AMOUNT));
+        .reduce(
+            adjustments.capFor(newSize), (sum, grant) -> Math.min(sum + grant, Rules.MAX_AMOUNT));
   }
 
   /** Whether a cut from before cluster format 6 has stopped above the size and the grants. */
@@ -68,16 +84,25 @@ public record Pool(
   }
 
   public Pool withGrants(Map<String, Long> others) {
-    return new Pool(size, cap, owed, cutVersion, falls, others);
+    return new Pool(size, cap, owed, cutVersion, falls, others, adjustments);
+  }
+
+  public Pool with(Adjustments others) {
+    return new Pool(size, cap, owed, cutVersion, falls, grants, others);
   }
 
   Pool with(long newCap, long newOwed) {
-    return new Pool(size, newCap, newOwed, cutVersion, falls, grants);
+    return new Pool(size, newCap, newOwed, cutVersion, falls, grants, adjustments);
   }
 
   public void write(ByteWriter out) {
-    out.varint(size).varint(cap).varint(owed).varint(falls ? cutVersion | FALLS : cutVersion);
+    boolean adjusted = !adjustments.equals(Adjustments.NONE);
+    out.varint(size).varint(cap).varint(owed);
+    out.varint(cutVersion | (falls ? FALLS : 0) | (adjusted ? ADJUSTED : 0));
     out.list(grants.entrySet(), (grant, to) -> to.string(grant.getKey()).varint(grant.getValue()));
+    if (adjusted) {
+      adjustments.write(out);
+    }
   }
 
   public static Pool read(ByteReader in) {
@@ -89,6 +114,8 @@ public record Pool(
     for (int left = in.count(); left > 0; left--) {
       grants.put(in.string(), in.varint());
     }
-    return new Pool(size, cap, owed, cut & ~FALLS, (cut & FALLS) != 0, grants);
+    Adjustments adjustments = (cut & ADJUSTED) == 0 ? Adjustments.NONE : Adjustments.read(in);
+    return new Pool(
+        size, cap, owed, cut & ~(FALLS | ADJUSTED), (cut & FALLS) != 0, grants, adjustments);
   }
 }

@@ -21,7 +21,7 @@ public record Verdict(Kind kind, int deniedLine, List<Long> overages) {
   }
 
   public static final Verdict GRANTED = new Verdict(Kind.GRANTED, 0, List.of());
-  static final Verdict AGAIN = new Verdict(Kind.AGAIN, 0, List.of());
+  public static final Verdict AGAIN = new Verdict(Kind.AGAIN, 0, List.of());
 
   private static final Kind[] KINDS = Kind.values();
 

@@ -2,6 +2,7 @@ package io.tallyhall.ledger.limits;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,11 @@ public record Limit(
     @Nullable Sizes sizes) {
   private static final int LIVE = 1;
   private static final int HAS_PAUSES = 2;
+
+  public Limit {
+    name = Alike.shared(name);
+    spec = Alike.shared(spec);
+  }
 
   /** One that is live, and has never been deleted. */
   public static Limit first(
@@ -108,6 +114,11 @@ public record Limit(
   public Limit switchedAt(long nowMs) {
     Pauses next = live ? pauses.ended(createdAtMs, nowMs) : pauses.begun(nowMs);
     return new Limit(id, name, meter, spec, createdAtMs, size, version, live, next, sizes);
+  }
+
+  /** What a PUT would have to give to make it. */
+  public PlanLimit terms() {
+    return new PlanLimit(name, spec, size);
   }
 
   public Answer.Limit view() {

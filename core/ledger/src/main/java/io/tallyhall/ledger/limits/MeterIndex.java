@@ -9,8 +9,6 @@ import org.jspecify.annotations.Nullable;
  * then stays in the CPU cache.
  */
 final class MeterIndex {
-  /** Indexes made lately, by hash. Threads may race here, since an index never changes. */
-  private static final @Nullable MeterIndex[] RECENT = new MeterIndex[256];
 
   final String[] meters;
   final int[] meterByLimit;
@@ -19,26 +17,20 @@ final class MeterIndex {
   private MeterIndex(List<Limit> limits) {
     meters = limits.stream().map(limit -> limit.spec().meter()).distinct().toArray(String[]::new);
     meterByLimit = limits.stream().mapToInt(Limit::meter).toArray();
+    List<Limit> liveLimits = limits.stream().filter(Limit::live).toList();
     int[][] live = new int[meters.length][];
     Arrays.setAll(
         live,
         meter ->
-            limits.stream()
-                .filter(limit -> limit.live() && limit.meter() == meter)
+            liveLimits.stream()
+                .filter(limit -> limit.meter() == meter)
                 .mapToInt(Limit::id)
                 .toArray());
     liveLimitsByMeter = live;
   }
 
   static MeterIndex of(List<Limit> limits) {
-    MeterIndex made = new MeterIndex(limits);
-    int slot = made.hashCode() & (RECENT.length - 1);
-    MeterIndex known = RECENT[slot];
-    if (known != null && known.equals(made)) {
-      return known;
-    }
-    RECENT[slot] = made;
-    return made;
+    return Alike.shared(new MeterIndex(limits));
   }
 
   @Override

@@ -56,6 +56,13 @@ public final class PagedMap<V> {
     }
   }
 
+  public void remove(Position key) {
+    int index = pages.floor(key);
+    Page<V> page = pages.value(index);
+    pages.set(index, page.select(other -> !other.equals(key), token));
+    size -= page.size() - pages.value(index).size();
+  }
+
   /** Visits values in order from {@code first}, for as long as the visitor returns true. */
   public void scan(Position first, Predicate<V> visitor) {
     for (int index = pages.floor(first); index < pages.size(); index++) {

@@ -2,19 +2,22 @@ package io.tallyhall.range.calls;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.ReadPlans;
+import io.tallyhall.api.ReadWorkspace;
 import io.tallyhall.api.Request;
-import io.tallyhall.api.Status;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.claims.DenialGrounds;
 import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.range.escrow.CensusWaiter;
 import io.tallyhall.range.escrow.Escrow;
 import io.tallyhall.range.leader.LeaderContext;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.RangeAttempt;
 import io.tallyhall.range.leader.ReadStep;
+import io.tallyhall.range.plans.PlanWork;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -26,10 +29,12 @@ public final class HomeCalls {
   private final LeaderTerm term;
   private final Ledger ledger;
   private final Escrow escrow;
+  private final PlanWork plans;
   private final Set<Position> changesInFlight = new HashSet<>();
   private final ReadAllowance reads = new ReadAllowance();
 
-  public HomeCalls(LeaderTerm term, Escrow escrow) {
+  public HomeCalls(LeaderTerm term, Escrow escrow, PlanWork plans) {
+    this.plans = plans;
     this.term = term;
     ledger = term.ledger();
     this.escrow = escrow;
@@ -56,6 +61,8 @@ public final class HomeCalls {
           Answer refusal = Replies.refusalByLimits(request, account.limitSet());
           if (refusal != null) {
             return refusal;
+          } else if (account.limitSet().isSuspended()) {
+            return Answer.Denied.bySuspension(ledger.timeMs(), false);
           } else if (reader.fitsInPool(account, ledger.timeMs())) {
             return new Answer.Allowed(ledger.timeMs(), null, false);
           }
@@ -74,7 +81,7 @@ public final class HomeCalls {
     if (known != null && !reader.openPeriods(known)) {
       return;
     }
-    if (known != null && known.isShared()) {
+    if (known != null && known.isShared() && known.limitSet().isFound(request.includeDeleted())) {
       // The census is itself a linearizable read of home.
       escrow.home(known).await(reader);
       return;
@@ -84,7 +91,12 @@ public final class HomeCalls {
         attempt,
         () -> {
           Account account = account(attempt, request);
-          return account == null ? noSuchWorkspace() : answerFromCensus(account, reader);
+          if (account == null) {
+            return noSuchWorkspace();
+          }
+          return account.limitSet().isFound(request.includeDeleted())
+              ? answerFromCensus(account, reader)
+              : account.limitSet().notFound();
         });
   }
 
@@ -93,11 +105,27 @@ public final class HomeCalls {
         term,
         attempt,
         () -> {
-          Account account = account(attempt, request);
-          return account == null
-              ? noSuchWorkspace()
-              : new Answer.Limits(account.limitSet().live().stream().map(Limit::view).toList());
+          LimitSet limitSet = limitSet(attempt, request);
+          return limitSet.isFound(false)
+              ? new Answer.Limits(limitSet.live().stream().map(Limit::view).toList())
+              : limitSet.notFound();
         });
+  }
+
+  public void read(RangeAttempt attempt, Request.CustomerRead request) {
+    ReadStep.submit(
+        term,
+        attempt,
+        () ->
+            switch (request) {
+              case ReadPlans(String plan) -> ledger.plans().read(plan);
+              case ReadWorkspace read -> {
+                LimitSet limitSet = limitSet(attempt, request);
+                yield limitSet.isFound(read.includeDeleted())
+                    ? limitSet.settings().view()
+                    : limitSet.notFound();
+              }
+            });
   }
 
   public void findGrants(RangeAttempt attempt, Request.FindGrants request) {
@@ -117,11 +145,11 @@ public final class HomeCalls {
   }
 
   public void change(RangeAttempt attempt, Request.OnWorkspace request) {
-    new ChangeAttempt(term, escrow, changesInFlight, attempt, request).start();
+    new ChangeAttempt(term, escrow, plans, changesInFlight, attempt, request).start();
   }
 
   static Answer noSuchWorkspace() {
-    return new Answer.Refused(Status.NOT_FOUND, "the workspace has never had a limit");
+    return LimitSet.EMPTY.notFound();
   }
 
   private static Answer grantsUnder(String key, Account account) {
@@ -143,6 +171,11 @@ public final class HomeCalls {
     }
     escrow.home(account).await(reader);
     return null;
+  }
+
+  private LimitSet limitSet(RangeAttempt attempt, Request.OnWorkspace request) {
+    Account account = account(attempt, request);
+    return account == null ? LimitSet.EMPTY : account.limitSet();
   }
 
   private @Nullable Account account(RangeAttempt attempt, Request.OnWorkspace request) {

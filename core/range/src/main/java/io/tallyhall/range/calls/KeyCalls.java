@@ -32,6 +32,7 @@ import io.tallyhall.range.leader.ProposalPipeline;
 import io.tallyhall.range.leader.RangeAttempt;
 import io.tallyhall.range.leader.RangeTime;
 import io.tallyhall.range.leader.ReadStep;
+import io.tallyhall.range.plans.PlanWork;
 import io.tallyhall.storage.KeyRecords;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,7 @@ public final class KeyCalls implements CallRows {
 
   final LeaderTerm term;
   final Escrow escrow;
+  final PlanWork plans;
   final KeysInFlight keys;
 
   private final Ledger ledger;
@@ -60,7 +62,8 @@ public final class KeyCalls implements CallRows {
   private @Nullable WorkspaceFacts facts;
   private long remembersSinceMs;
 
-  public KeyCalls(LeaderTerm term, Escrow escrow) {
+  public KeyCalls(LeaderTerm term, Escrow escrow, PlanWork plans) {
+    this.plans = plans;
     this.term = term;
     this.escrow = escrow;
     ledger = term.ledger();
@@ -192,7 +195,10 @@ public final class KeyCalls implements CallRows {
     WorkspaceFacts known = factsOf(attempt.position(), request);
     Account account = known.account;
     Cost cost = account == null ? null : account.limitSet().costOf(request.amounts());
-    if (account == null || cost == null) {
+    if (known.takesDefaultPlan) {
+      new FirstCallAttempt(this, attempt).begin();
+      return;
+    } else if (account == null || cost == null) {
       new KeyAttempt(this, attempt).propose(null);
       return;
     }

@@ -1,5 +1,7 @@
 package io.tallyhall.range.calls;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
@@ -12,6 +14,8 @@ import io.tallyhall.ledger.limits.Limit;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,16 +39,19 @@ public final class RangeListings {
     if (visited.size() > request.max() && visited.getLast().slot().keyLow() == 0) {
       next = visited.removeLast().slot();
     }
-    return new Answer.Workspaces(
+    Map<Boolean, List<String>> byDeletion =
         visited.stream()
             .filter(
                 account ->
                     account.isHome()
                         && account.hasHadLimits()
                         && account.first().compareTo(request.position()) >= 0)
-            .map(Account::name)
-            .toList(),
-        next);
+            .collect(
+                Collectors.partitioningBy(
+                    account -> account.limitSet().settings().life().isDeleted(),
+                    Collectors.mapping(Account::name, Collectors.toList())));
+    return new Answer.Workspaces(
+        requireNonNull(byDeletion.get(false)), requireNonNull(byDeletion.get(true)), next);
   }
 
   public static Answer holds(Ledger ledger, Request.ListHolds request) {

@@ -163,6 +163,9 @@ final class Replies {
       return new Answer.Conflict("the hold is open under another owner", HoldState.OPEN);
     } else if (state instanceof KeyRecord.Recorded record) {
       return committed(record.asked(), record.fit(), limitSet, replayed, record.decidedAtMs());
+    } else if (state instanceof KeyRecord.Denied denied
+        && denied.limit() == KeyRecord.Denied.SUSPENDED) {
+      return Answer.Denied.bySuspension(denied.decidedAtMs(), replayed);
     }
     return state instanceof KeyRecord.Denied denied
         ? new Answer.Denied(
@@ -219,13 +222,18 @@ final class Replies {
         : limitSet.amountsOf(work.beyond(fit.charged()).withoutZeros());
   }
 
+  private static String denyingLimit(KeyRecord.Denied denied, LimitSet limitSet) {
+    return denied.limit() == KeyRecord.Denied.SUSPENDED
+        ? ""
+        : limitSet.limit(denied.limit()).name();
+  }
+
   private static Answer found(KeyState state, LimitSet limitSet) {
     if (state instanceof KeyRecord.Work work) {
       return found(state, work.asked(), work.fit(), limitSet);
     }
     Cost cost = costOf(state);
-    String limit =
-        state instanceof KeyRecord.Denied denied ? limitSet.limit(denied.limit()).name() : null;
+    String limit = state instanceof KeyRecord.Denied denied ? denyingLimit(denied, limitSet) : null;
     return new Answer.Found(
         cost == null ? Status.VOIDED : limit == null ? Status.ALLOWED : Status.DENIED,
         cost == null ? Amounts.NONE : limitSet.amountsOf(cost),

@@ -125,7 +125,7 @@ final class UsageReader extends CensusWaiter {
   }
 
   private List<Limit> limits(Account account) {
-    return account.limitSet().limits().stream()
+    return account.limitSet().remembered().stream()
         .filter(limit -> limit.spec().isPooled() && (includeDeleted || limit.live()))
         .sorted(Comparator.comparing(Limit::name))
         .toList();

@@ -18,6 +18,7 @@ final class WorkspaceFacts {
   final Proof proof;
 
   final boolean hasRoomForRecord;
+  final boolean takesDefaultPlan;
 
   private final LeaderTerm term;
   private final long hash;
@@ -33,6 +34,8 @@ final class WorkspaceFacts {
     account = term.ledger().accounts().find(position, name);
     proof = term.overdue().initialProof(position);
     hasRoomForRecord = term.hasRoomFor(position);
+    takesDefaultPlan =
+        (account == null || account.limitSet().takesDefaultPlan()) && term.node().usesFormat6();
   }
 
   boolean areOf(Position position, String workspace) {

@@ -81,6 +81,16 @@ public final class FairTickets {
     return "busy: a later change of this limit, or a new leader, came first";
   }
 
+  /** See {@link ChangeTickets#isOvertaken}. */
+  public boolean isOvertaken(long subject, long ticket) {
+    return tickets.isOvertaken(subject, ticket);
+  }
+
+  /** See {@link ChangeTickets#note}. */
+  public void note(long subject, long ticket) {
+    tickets.note(subject, ticket);
+  }
+
   /** Only a ticket that was taken after a refusal shows a caller who is still there. */
   private void noteLoss(long limit, @Nullable Loss last, long ageNanos, long nowNanos) {
     var loss = new Loss(nowNanos, ageNanos, 0);

@@ -1,7 +1,7 @@
 package io.tallyhall.range.leader;
 
 import io.tallyhall.api.LimitSpec;
-import io.tallyhall.api.Request;
+import io.tallyhall.api.PlanLimit;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Periods;
@@ -85,7 +85,7 @@ public final class PeriodOpener {
   }
 
   /** The current period of the limit that the PUT changes or makes, as {@link #find} gives it. */
-  public @Nullable Period find(@Nullable Account account, Request.PutLimit put) {
+  public @Nullable Period find(@Nullable Account account, PlanLimit put) {
     return calendar.periodAt(put.spec(), Periods.changedBy(put, account), time.nowMs());
   }
 }

@@ -19,7 +19,11 @@ public final class RangeRefusals {
   }
 
   public void busy(RangeAttempt attempt, String reason) {
-    attempt.reply(schedule.refusal(Status.BUSY, reason, node.nanos(), node.nanos()));
+    attempt.reply(busy(reason));
+  }
+
+  public Answer busy(String reason) {
+    return schedule.refusal(Status.BUSY, reason, node.nanos(), node.nanos());
   }
 
   public void moving(RangeAttempt attempt, long untilNanos) {

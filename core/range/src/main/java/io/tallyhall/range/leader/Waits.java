@@ -29,6 +29,8 @@ public final class Waits {
     CLAIM_BATCH(100, 2),
     /** A read or a change: for the census under way, and for its own. */
     CENSUS_READER(1_000, 3),
+    /** A call that needs a plan: for the question under way, and for its own. */
+    PLAN(1_000, 3),
     /** The least time before a census is begun anew. */
     CENSUS_ROUND(1_000, 2),
     /** A split for the pending claims, at its first try. */

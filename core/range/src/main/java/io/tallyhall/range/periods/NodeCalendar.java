@@ -27,6 +27,10 @@ public final class NodeCalendar implements Version1.LocalCalendar {
     return known != null ? known.period() : periodWithin(spec, stored.gapAround(timeMs), timeMs);
   }
 
+  public boolean knows(String zone) {
+    return zones.find(zone) != null;
+  }
+
   /** Null if the zone is unknown here. */
   public @Nullable Period periodWithin(LimitSpec spec, Period gap, long timeMs) {
     ZoneId zone = zones.find(spec.timeZone());

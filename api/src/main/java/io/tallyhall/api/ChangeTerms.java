@@ -1,0 +1,54 @@
+package io.tallyhall.api;
+
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What every change of a workspace or a plan carries: see {@link Request.LimitChange}.
+ *
+ * @param ifVersion the version that it must have; 0 if it must not exist
+ */
+public record ChangeTerms(@Nullable Long ifVersion, long changeId, String key, long ticket) {
+  public ChangeTerms {
+    Rules.checkAmount("if_version", ifVersion == null ? 0 : ifVersion);
+    if (!key.isEmpty()) {
+      Rules.checkText("key", key);
+      Rules.check(changeId != 0, "a change with a key needs a change_id");
+    }
+  }
+
+  /** {@code changeId} must be random. */
+  public static ChangeTerms of(long changeId) {
+    return new ChangeTerms(null, changeId, "", 0);
+  }
+
+  public ChangeTerms onlyAt(@Nullable Long version) {
+    return new ChangeTerms(version, changeId, key, ticket);
+  }
+
+  ChangeTerms withTicket(long newTicket) {
+    return new ChangeTerms(ifVersion, changeId, key, newTicket);
+  }
+
+  /** Stored changes are known by this hash, so what goes into it is part of the disk format. */
+  ChangeTerms withKey(String newKey, ByteWriter content) {
+    Rules.checkText("key", newKey);
+    content.optional(ifVersion, (version, to) -> to.varint(version));
+    long id = Position.of(newKey, HexFormat.of().formatHex(content.toArray())).keyLow();
+    return new ChangeTerms(ifVersion, id, newKey, ticket);
+  }
+
+  void write(ByteWriter out) {
+    out.optional(ifVersion, (version, to) -> to.varint(version))
+        .fixed64(changeId)
+        .string(key)
+        .fixed64(ticket);
+  }
+
+  static ChangeTerms read(ByteReader in) {
+    return new ChangeTerms(
+        in.optional(ByteReader::varint), in.fixed64(), Rules.decode(in.bytes()), in.fixed64());
+  }
+}

@@ -1,0 +1,51 @@
+package io.tallyhall.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.PlanLimit;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.ResizeRule;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.Period;
+import org.jspecify.annotations.Nullable;
+
+/** Puts and deletes limits at home. Its callers have checked that the workspace can take that. */
+record LimitEditor(Ledger ledger, Account account, ResizeRule rule) {
+  /** The stored period, or else the leader's. Null if the entry's time is not in that. */
+  static @Nullable Period currentPeriod(
+      Account account, PlanLimit put, @Nullable Period leaders, long nowMs) {
+    Limit same = account.limitSet().find(put.name(), put.spec());
+    Period period =
+        same != null && account.hasPeriod(same.id(), nowMs)
+            ? account.peek(same.id(), nowMs).period()
+            : leaders;
+    return period != null && period.contains(nowMs) ? period : null;
+  }
+
+  /**
+   * Replaces any other limit of its name. Holders adopt whole limit sets, so none is without both.
+   */
+  Limit put(PlanLimit put, Period current) {
+    Limit limit = account.limitSet().afterPut(put.name(), put.spec(), put.size(), ledger.timeMs());
+    Limit live = account.limitSet().live(put.name());
+    if (live != null && live.id() != limit.id()) {
+      delete(put.name());
+    }
+    account.resize(stamped(limit), current, rule, ledger.timeMs());
+    return limit;
+  }
+
+  Limit delete(String name) {
+    Limit live = requireNonNull(account.limitSet().live(name));
+    Limit deleted = live.changed(live.size(), false);
+    account.define(stamped(deleted));
+    return deleted;
+  }
+
+  /** With the time, if it is being deleted or put again. */
+  private Limit stamped(Limit limit) {
+    Limit before = account.limitSet().find(limit.name(), limit.spec());
+    boolean switched = ledger.isUpgraded() && before != null && before.live() != limit.live();
+    return switched ? limit.switchedAt(ledger.timeMs()) : limit;
+  }
+}

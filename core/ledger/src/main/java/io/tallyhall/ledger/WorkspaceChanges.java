@@ -1,0 +1,127 @@
+package io.tallyhall.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.PlanLimit;
+import io.tallyhall.api.Status;
+import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.ResizeRule;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.ledger.limits.Transition;
+import io.tallyhall.ledger.limits.WorkspaceSettings;
+import org.jspecify.annotations.Nullable;
+
+/** Applies a {@link WorkspaceCommand}: all of it, or nothing. */
+final class WorkspaceChanges {
+  private final Ledger ledger;
+  private final WorkspaceCommand command;
+  private final long nowMs;
+  private Account account;
+
+  /** What the command lacked, if it could not be judged. */
+  private Outcome lacking = Outcome.Plain.NO_PERIOD;
+
+  WorkspaceChanges(Ledger ledger, Account account, WorkspaceCommand command) {
+    this.ledger = ledger;
+    this.account = account;
+    this.command = command;
+    nowMs = ledger.timeMs();
+  }
+
+  Outcome apply() {
+    WorkspaceChange request = command.request();
+    Outcome.Changed changed =
+        request == null
+            ? makeUnasked()
+            : RecordedChange.apply(ledger, account, request, false, () -> make(request));
+    return changed == null ? lacking : changed;
+  }
+
+  private Outcome.@Nullable Changed makeUnasked() {
+    WorkspaceSettings settings = account.limitSet().settings();
+    boolean due = command.cause() == WorkspaceCommand.Cause.DUE && settings.dueAtMs() <= nowMs;
+    if (due && settings.life().isForgotten() && !account.isShared()) {
+      ledger.accounts().remove(account);
+      return new Outcome.Changed(settings.view(), 0);
+    }
+    Answer answer = make();
+    if (due && answer instanceof Answer.Refused refused) {
+      edit().define(settings.withScheduledRefused(refused.message()));
+    }
+    return answer == null ? null : new Outcome.Changed(answer, account.limitSet().version());
+  }
+
+  private @Nullable Answer make(WorkspaceChange request) {
+    LimitSet limitSet = account.limitSet();
+    if (request.action() instanceof WorkspaceChange.Delete(boolean purge)
+        && !limitSet.isFound(purge)) {
+      return limitSet.notFound();
+    }
+    boolean isNew = request.action() instanceof WorkspaceChange.Put && !limitSet.isFound(false);
+    Answer conflict =
+        RecordedChange.versionConflict(
+            request.terms().ifVersion(), isNew ? 0 : limitSet.settings().version());
+    if (conflict != null) {
+      return conflict;
+    } else if (request.action() instanceof WorkspaceChange.Put put
+        && put.edit().plan() != null
+        && command.plan() == null) {
+      return Plans.noSuchPlan(put.edit().plan());
+    }
+    return make();
+  }
+
+  private @Nullable Answer make() {
+    Transition transition = command.transition(account.limitSet(), nowMs, mayHaveHolds());
+    String refusal = transition.refusal();
+    if (refusal != null) {
+      return new Answer.Refused(Status.INVALID, "plan: " + refusal);
+    }
+    for (PlanLimit put : transition.puts()) {
+      Limit continued = transition.continuedBy(put);
+      if (currentPeriod(put) == null) {
+        return null;
+      } else if (continued != null
+          && !account.hasAllThatIsFree(continued.id(), nowMs, command.grounds().at(nowMs))) {
+        lacking = Outcome.Plain.SHORT;
+        return null;
+      }
+    }
+    if (!transition.changesNothing()) {
+      transition.deletes().forEach(name -> editor().delete(name));
+      transition.puts().forEach(put -> put(put, transition.continuedBy(put)));
+      edit().define(transition.settings());
+    }
+    return transition.settings().view();
+  }
+
+  private void put(PlanLimit put, @Nullable Limit continued) {
+    Limit limit = editor().put(put, requireNonNull(currentPeriod(put)));
+    if (continued != null) {
+      account.takeOverUsage(continued, limit, nowMs);
+    }
+  }
+
+  private @Nullable Period currentPeriod(PlanLimit put) {
+    return LimitEditor.currentPeriod(account, put, command.periodOf(put), nowMs);
+  }
+
+  private boolean mayHaveHolds() {
+    boolean deletes =
+        command.request() != null && command.request().action() instanceof WorkspaceChange.Delete;
+    return !deletes || account.isShared() || account.mayHaveOpenHolds();
+  }
+
+  private LimitEditor editor() {
+    return new LimitEditor(ledger, edit(), ResizeRule.CUT_FALLS);
+  }
+
+  private Account edit() {
+    account = ledger.accounts().edit(account);
+    return account;
+  }
+}

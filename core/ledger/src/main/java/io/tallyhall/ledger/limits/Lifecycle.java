@@ -1,0 +1,87 @@
+package io.tallyhall.ledger.limits;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Rules;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+
+/**
+ * How far a workspace is on its way from deletion to being forgotten.
+ *
+ * @param nextStageAtMs {@link Answer#NEVER} if it stays at this stage
+ * @param forgottenLimits how many of its first limits are from before a purge. They only keep their
+ *     ids from being used again.
+ */
+public record Lifecycle(Stage stage, long nextStageAtMs, int forgottenLimits) {
+  static final Lifecycle FIRST = new Lifecycle(Stage.ACTIVE, Answer.NEVER, 0);
+
+  /** For a verdict that is copied late, and a caller whose clock is ahead. */
+  private static final long MARGIN_MS = 3_600_000;
+
+  /** Far longer than a command that names the account can be on its way into the log. */
+  private static final long REMOVAL_MS = 60_000;
+
+  /** The order is part of the disk format. */
+  public enum Stage {
+    ACTIVE,
+    DELETED,
+    /** Being purged, and perhaps with open holds. */
+    SETTLING,
+    /** Being purged, and with keys that still replay. */
+    EXPIRING,
+    /** Every call takes it for a workspace that has never existed. */
+    FORGOTTEN
+  }
+
+  public boolean isDeleted() {
+    return stage == Stage.DELETED || isPurging();
+  }
+
+  public boolean isForgotten() {
+    return stage == Stage.FORGOTTEN;
+  }
+
+  boolean isPurging() {
+    return stage == Stage.SETTLING || stage == Stage.EXPIRING;
+  }
+
+  Lifecycle active() {
+    return at(Stage.ACTIVE, Answer.NEVER);
+  }
+
+  Lifecycle deleted(boolean purge, Moment now) {
+    if (!purge) {
+      return at(Stage.DELETED, Answer.NEVER);
+    } else if (isPurging()) {
+      return this;
+    }
+    return now.mayHaveHolds()
+        ? at(Stage.SETTLING, now.timeMs() + Rules.MAX_TTL_MS + MARGIN_MS)
+        : expiring(now);
+  }
+
+  /** Once {@link #nextStageAtMs} has come, for a workspace that has had that many limits. */
+  Lifecycle next(int limits, Moment now) {
+    return switch (stage) {
+      case SETTLING -> expiring(now);
+      case EXPIRING -> new Lifecycle(Stage.FORGOTTEN, now.timeMs() + REMOVAL_MS, limits);
+      case ACTIVE, DELETED, FORGOTTEN -> at(stage, Answer.NEVER);
+    };
+  }
+
+  private Lifecycle expiring(Moment now) {
+    return at(Stage.EXPIRING, now.timeMs() + now.retentionMs() + MARGIN_MS);
+  }
+
+  private Lifecycle at(Stage next, long untilMs) {
+    return new Lifecycle(next, untilMs, forgottenLimits);
+  }
+
+  void write(ByteWriter out) {
+    out.u8(stage.ordinal()).varint(nextStageAtMs).varint(forgottenLimits);
+  }
+
+  static Lifecycle read(ByteReader in) {
+    return new Lifecycle(in.oneOf(Stage.values()), in.varint(), in.upTo(LimitSet.MAX_LIMITS_EVER));
+  }
+}

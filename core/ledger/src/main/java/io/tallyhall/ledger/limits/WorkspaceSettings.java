@@ -1,0 +1,138 @@
+package io.tallyhall.ledger.limits;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Plan;
+import io.tallyhall.api.WorkspaceEdit;
+import io.tallyhall.api.WorkspaceView;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is set for a workspace as a whole. Its {@link LimitSet} carries this to every holder.
+ *
+ * @param version what a change's {@code if_version} is compared with
+ * @param own all the fields that have been put, but for the plan
+ * @param plan as it was when the workspace got it
+ */
+public record WorkspaceSettings(
+    long version,
+    WorkspaceEdit own,
+    @Nullable Plan plan,
+    @Nullable Scheduled scheduled,
+    Lifecycle life) {
+  public static final WorkspaceSettings NONE =
+      new WorkspaceSettings(0, WorkspaceEdit.NONE, null, null, Lifecycle.FIRST);
+
+  /** A change that waits, with its plan as that was when the change was put or the plan applied. */
+  public record Scheduled(WorkspaceView.Pending change, @Nullable Plan plan) {
+    public Scheduled {
+      plan = plan == null ? null : Alike.shared(plan);
+    }
+
+    private void write(ByteWriter out) {
+      change.write(out);
+      out.optional(plan, Plan::write);
+    }
+
+    private static Scheduled read(ByteReader in) {
+      return new Scheduled(WorkspaceView.Pending.read(in), in.optional(Plan::read));
+    }
+  }
+
+  public WorkspaceSettings {
+    own = own.equals(WorkspaceEdit.NONE) ? WorkspaceEdit.NONE : own;
+    plan = plan == null ? null : Alike.shared(plan);
+    life = life.equals(Lifecycle.FIRST) ? Lifecycle.FIRST : life;
+  }
+
+  public boolean itemises() {
+    return requireNonNullElse(own.itemise(), plan != null && plan.itemise());
+  }
+
+  public boolean isSuspended() {
+    return Objects.equals(own.suspended(), true);
+  }
+
+  /** When home must next change it unasked; {@link Answer#NEVER} if it need not. */
+  public long dueAtMs() {
+    return scheduled == null || scheduled.change.refusal() != null
+        ? life.nextStageAtMs()
+        : scheduled.change.fromMs();
+  }
+
+  WorkspaceSettings withVersion(long newVersion) {
+    return new WorkspaceSettings(newVersion, own, plan, scheduled, life);
+  }
+
+  WorkspaceSettings with(WorkspaceEdit edit, @Nullable Plan newPlan) {
+    return new WorkspaceSettings(version, edit.after(own).onPlan(null), newPlan, scheduled, life);
+  }
+
+  /** Once a limit is put. */
+  WorkspaceSettings revived() {
+    return life.stage() == Lifecycle.Stage.ACTIVE
+        ? this
+        : with(life.active()).withVersion(life.isForgotten() ? 0 : version + 1);
+  }
+
+  WorkspaceSettings scheduling(@Nullable Scheduled change) {
+    return new WorkspaceSettings(version, own, plan, change, life);
+  }
+
+  WorkspaceSettings with(Lifecycle newLife) {
+    return new WorkspaceSettings(version, own, plan, scheduled, newLife);
+  }
+
+  /** The change that was due stays to be seen, with the reason why it could not be made. */
+  public WorkspaceSettings withScheduledRefused(String reason) {
+    WorkspaceView.Pending change = requireNonNull(scheduled).change;
+    return scheduling(
+            new Scheduled(new WorkspaceView.Pending(change.fromMs(), change.edit(), reason), null))
+        .withVersion(version + 1);
+  }
+
+  /** A plan's limit with this workspace's anchor and zone, if it has periods that they can move. */
+  LimitSpec localize(LimitSpec spec) {
+    WorkspaceEdit.Anchor anchor = own.anchor();
+    if (spec.period().isEndless() || (anchor == null && own.timeZone() == null)) {
+      return spec;
+    }
+    String zone = anchor != null && spec.timeZone().equals("UTC") ? anchor.zone() : spec.timeZone();
+    return spec.withCalendar(
+        requireNonNullElse(own.timeZone(), zone),
+        anchor == null ? spec.anchorMs() : (Long) anchor.epochMs());
+  }
+
+  public WorkspaceView view() {
+    return new WorkspaceView(
+        version,
+        plan == null ? null : plan.name(),
+        plan == null ? 0 : plan.version(),
+        own.anchor() == null ? null : own.anchor().epochMs(),
+        own.timeZone(),
+        itemises(),
+        isSuspended(),
+        life.isDeleted(),
+        life.isPurging(),
+        scheduled == null ? null : scheduled.change);
+  }
+
+  void write(ByteWriter out) {
+    own.write(out.varint(version));
+    life.write(out.optional(plan, Plan::write).optional(scheduled, Scheduled::write));
+  }
+
+  static WorkspaceSettings read(ByteReader in) {
+    return new WorkspaceSettings(
+        in.varint(),
+        WorkspaceEdit.read(in),
+        in.optional(Plan::read),
+        in.optional(Scheduled::read),
+        Lifecycle.read(in));
+  }
+}

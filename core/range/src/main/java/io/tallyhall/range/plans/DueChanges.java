@@ -1,0 +1,88 @@
+package io.tallyhall.range.plans;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.ledger.Accounts;
+import io.tallyhall.ledger.Outcome;
+import io.tallyhall.ledger.WorkspaceCommand;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.range.leader.LeaderTerm;
+import io.tallyhall.range.leader.LogStep;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Logs the changes whose time has come. A backlog is worked off as fast as the log takes it. */
+final class DueChanges {
+  private static final int AT_ONCE = 256;
+  private static final long RETRY_NANOS = 40_000_000;
+
+  private final LeaderTerm term;
+  private final WorkspaceProposer proposer;
+  private final Accounts accounts;
+
+  /** By the accounts' slots. */
+  private final Set<Position> inFlight = new HashSet<>();
+
+  /** Those that could not be made, until {@link #retryAtNanos}. */
+  private final Set<Position> putOff = new HashSet<>();
+
+  private long retryAtNanos;
+
+  DueChanges(LeaderTerm term, WorkspaceProposer proposer) {
+    this.term = term;
+    this.proposer = proposer;
+    accounts = term.ledger().accounts();
+  }
+
+  boolean isAnyDue() {
+    return accounts.soonestDueMs() <= term.time().nowMs();
+  }
+
+  /** Those of the workspaces that these calls are about go first, and so ahead of the calls. */
+  void logBefore(Position[] calls, int count) {
+    for (int i = 0; i < count; i++) {
+      for (Account account : accounts.sharingHash(calls[i])) {
+        if (account.dueAtMs() <= term.time().nowMs()) {
+          log(account);
+        }
+      }
+    }
+  }
+
+  void sweep() {
+    if (isAnyDue()
+        && term.time().isKnown()
+        && term.pipeline().owns(term.ledger().bounds().first())) {
+      if (term.node().nanos() - retryAtNanos >= 0) {
+        putOff.clear();
+      }
+      int mostPutOff = putOff.size() + AT_ONCE;
+      accounts.scanDue(
+          term.time().nowMs(),
+          account -> {
+            log(account);
+            return inFlight.size() < AT_ONCE && putOff.size() < mostPutOff;
+          });
+    }
+  }
+
+  private void log(Account account) {
+    Position slot = account.slot();
+    if (!putOff.contains(slot) && inFlight.add(slot)) {
+      LogStep step = outcome -> ended(slot, outcome instanceof Outcome.Changed);
+      if (proposer.submit(account.first(), account.name(), WorkspaceCommand.Cause.DUE, null, step)
+          != null) {
+        ended(slot, false);
+      }
+    }
+  }
+
+  private void ended(Position slot, boolean made) {
+    inFlight.remove(slot);
+    if (!made) {
+      putOff.add(slot);
+      retryAtNanos = term.node().nanos() + RETRY_NANOS;
+    } else if (inFlight.isEmpty()) {
+      term.node().soon(this::sweep);
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.tallyhall.range.plans;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Plan;
+import io.tallyhall.api.PlanLimit;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.ledger.WorkspaceCommand;
+import io.tallyhall.ledger.WorkspaceCommand.Cause;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.claims.DenialGrounds;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.ledger.limits.Transition;
+import io.tallyhall.range.escrow.Escrow;
+import io.tallyhall.range.escrow.Home;
+import io.tallyhall.range.leader.LeaderTerm;
+import io.tallyhall.range.leader.LogStep;
+import io.tallyhall.range.leader.PeriodOpener;
+import io.tallyhall.range.leader.RangeRefusals;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Logs the changes of a whole workspace, with what apply cannot work out: periods and grounds. */
+public final class WorkspaceProposer {
+  /** For a command that came out {@code SHORT}. */
+  public static final String GATHERING = "busy: the workspace's usage is being counted";
+
+  private static final long LEAST_RETENTION_MS = 24 * 3_600_000;
+
+  private final LeaderTerm term;
+  private final Escrow escrow;
+
+  WorkspaceProposer(LeaderTerm term, Escrow escrow) {
+    this.term = term;
+    this.escrow = escrow;
+  }
+
+  /** Null once the command is submitted, and otherwise the refusal. */
+  public @Nullable Answer submit(WorkspaceChange request, @Nullable Plan plan, LogStep step) {
+    if (request.action() instanceof WorkspaceChange.Put put
+        && put.edit().timeZone() != null
+        && !term.node().calendar().knows(put.edit().timeZone())) {
+      return LimitSet.UNKNOWN_ZONE;
+    }
+    return submit(draft(request.position(), request.workspace(), Cause.ASKED, request, plan), step);
+  }
+
+  /** The same, for a change that nobody has asked for. */
+  @Nullable Answer submit(
+      Position home, String workspace, Cause cause, @Nullable Plan plan, LogStep step) {
+    return submit(draft(home, workspace, cause, null, plan), step);
+  }
+
+  private WorkspaceCommand draft(
+      Position home,
+      String workspace,
+      Cause cause,
+      @Nullable WorkspaceChange request,
+      @Nullable Plan plan) {
+    long nowMs = term.time().nowMs();
+    long retentionMs =
+        Math.max(LEAST_RETENTION_MS, nowMs - term.node().records().remembersSinceMs(nowMs));
+    return new WorkspaceCommand(
+        home, workspace, cause, request, plan, retentionMs, List.of(), DenialGrounds.NONE);
+  }
+
+  private @Nullable Answer submit(WorkspaceCommand draft, LogStep step) {
+    Account account = term.ledger().accounts().find(draft.home(), draft.workspace());
+    Transition expected =
+        draft.transition(
+            account == null ? LimitSet.EMPTY : account.limitSet(), term.time().nowMs(), true);
+    if (account != null && !expected.puts().isEmpty() && term.overdue().mayBeMet(draft.home())) {
+      return term.refusals().busy(RangeRefusals.EXPIRING);
+    }
+    List<WorkspaceCommand.CurrentPeriod> periods = new ArrayList<>();
+    for (PlanLimit put : expected.puts()) {
+      Period period = term.periods().find(account, put);
+      if (period == null) {
+        return term.refusals().busy(PeriodOpener.unknownZone(put.spec()));
+      }
+      periods.add(new WorkspaceCommand.CurrentPeriod(put.name(), put.spec(), period));
+    }
+    Answer noMemory = term.node().memory().admitTransition(term, account, draft, expected);
+    if (noMemory != null) {
+      return noMemory;
+    }
+    DenialGrounds grounds =
+        account != null && account.isShared() ? gather(account, expected) : DenialGrounds.NONE;
+    term.pipeline().submit(draft.with(periods, grounds), step);
+    return null;
+  }
+
+  /** Until the budgets whose usage is taken over lie at home, the command comes out short. */
+  private DenialGrounds gather(Account account, Transition expected) {
+    long nowMs = term.time().nowMs();
+    Home home = escrow.home(account);
+    for (PlanLimit put : expected.puts()) {
+      Limit continued = expected.continuedBy(put);
+      if (continued != null && account.hasPeriod(continued.id(), nowMs)) {
+        home.makeExact(account.budgetAt(continued.id(), nowMs));
+      }
+    }
+    return home.grounds(account, nowMs);
+  }
+}

@@ -1,0 +1,141 @@
+package io.tallyhall.range;
+
+import static io.tallyhall.range.PlansTest.EDIT;
+import static io.tallyhall.range.PlansTest.HOUR_MS;
+import static io.tallyhall.range.PlansTest.onFree;
+import static io.tallyhall.range.PlansTest.put;
+import static io.tallyhall.range.Rig.SHOP;
+import static io.tallyhall.range.Rig.tokens;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.PlanChange;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import io.tallyhall.api.WorkspaceChange;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Suspending, deleting and purging a workspace. */
+class CustomerLifeTest {
+  private static final Request ALL_USAGE = new Request.ReadUsage(SHOP, null, true);
+
+  private static long usedTokens(Rig rig) {
+    return ((Answer.Usage) rig.ask(ALL_USAGE)).limits().getFirst().used();
+  }
+
+  private static Answer.Workspaces listed(Rig rig) {
+    return (Answer.Workspaces) rig.ask(new Request.ListWorkspaces(Position.MIN, 10));
+  }
+
+  private static void passHours(Rig rig, int hours) {
+    for (int i = 0; i < hours; i++) {
+      rig.skipTo(rig.millis() + HOUR_MS);
+      rig.pass(400);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aSuspensionDeniesNewWorkAndLetsTheRestGoOn(int ways) {
+    Rig rig = onFree(ways);
+    String held = rig.keyIn(ways - 1);
+    String denied = rig.keyIn(ways - 1);
+    rig.reserve(held, 10, HOUR_MS);
+
+    put(rig, EDIT.suspending(true));
+
+    assertThat(
+            List.of(
+                rig.charge(denied, 0),
+                rig.reserve(rig.keyIn(0), 1, 1_000),
+                rig.ask(Request.Decide.check(SHOP, tokens(1)))))
+        .allMatch(answer -> answer instanceof Answer.Denied denial && denial.suspended());
+    Answer growth =
+        rig.ask(Request.Decide.report(SHOP, held, tokens(1), HOUR_MS).growingTo(tokens(11)));
+    assertThat(((Answer.Reported) growth).grown()).isFalse();
+    assertThat(rig.reserve(held, 10, HOUR_MS).status()).isEqualTo(Status.ALLOWED);
+    rig.ask(Request.Decide.commit(SHOP, held, tokens(12)));
+    rig.ask(Request.Decide.record(SHOP, rig.keyIn(ways - 1), tokens(3)));
+    assertThat(usedTokens(rig)).isEqualTo(15);
+
+    put(rig, EDIT.suspending(false));
+    assertThat((Answer.Denied) rig.charge(denied, 0))
+        .matches(it -> it.suspended() && it.replayed());
+    assertThat(rig.charge(rig.keyIn(ways - 1), 1).status()).isEqualTo(Status.ALLOWED);
+    rig.assertSound();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aDeletedWorkspaceSettlesAndReplaysAndGoesOnFromItsUsage(int ways) {
+    Rig rig = onFree(ways);
+    rig.ask(PlanChange.put(PlansTest.FREE, true, 0));
+    String held = rig.keyIn(ways - 1);
+    rig.charge("charged", 30);
+    rig.reserve(held, 10, HOUR_MS);
+
+    rig.ask(WorkspaceChange.delete(SHOP, false, 0));
+
+    assertThat(rig.charge(rig.keyIn(ways - 1), 1).status()).isEqualTo(Status.NO_LIMIT);
+    assertThat(rig.charge("charged", 30).status()).isEqualTo(Status.ALLOWED);
+    assertThat(rig.ask(Request.Decide.commit(SHOP, held, tokens(10))).status())
+        .isEqualTo(Status.COMMITTED);
+    assertThat(rig.ask(new Request.ReadUsage(SHOP, null)).status()).isEqualTo(Status.NOT_FOUND);
+    assertThat(listed(rig))
+        .extracting("names", "deleted")
+        .containsExactly(List.of(), List.of(SHOP));
+    passHours(rig, 60);
+    assertThat(usedTokens(rig)).isEqualTo(40);
+
+    put(rig, EDIT.onPlan("free"));
+    assertThat(rig.charge(rig.keyIn(ways - 1), 61).status()).isEqualTo(Status.DENIED);
+    assertThat(listed(rig).names()).containsExactly(SHOP);
+    rig.assertSound();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aPurgeForgetsTheWorkspaceOnlyOnceItsLastKeyHasExpired(int ways) {
+    Rig rig = onFree(ways);
+    String held = rig.keyIn(ways - 1);
+    rig.charge(rig.keyIn(ways - 1), 60);
+    rig.reserve(held, 10, 24 * HOUR_MS);
+    rig.ask(WorkspaceChange.delete(SHOP, true, 0));
+
+    passHours(rig, 23);
+    rig.ask(Request.Decide.commit(SHOP, held, tokens(10)));
+    passHours(rig, 24);
+    assertThat(rig.ask(Request.Decide.lookup(SHOP, held)).status()).isEqualTo(Status.FOUND);
+    assertThat(usedTokens(rig)).isEqualTo(70);
+    passHours(rig, 6);
+
+    assertThat(rig.ask(ALL_USAGE).status()).isEqualTo(Status.NOT_FOUND);
+    assertThat(rig.ask(Request.Decide.lookup(SHOP, held)).status()).isEqualTo(Status.NOT_FOUND);
+    assertThat(listed(rig).withDeleted()).isEmpty();
+    assertThat(((RangeMachine) rig.ranges.getFirst().machine).accountsFootprint().periods())
+        .isZero();
+    assertThat(((RangeMachine) rig.ranges.getFirst().machine).accountsFootprint().accounts())
+        .isEqualTo(ways == 1 ? 0 : 1);
+
+    rig.ask(PlanChange.put(PlansTest.FREE, true, 0));
+    Request whole = Request.Decide.charge(SHOP, rig.keyIn(ways - 1), tokens(100));
+    assertThat(PlansTest.decided(rig, whole).status()).isEqualTo(Status.ALLOWED);
+    rig.assertSound();
+  }
+
+  @Test
+  void puttingALimitEndsAPurge() {
+    Rig rig = onFree(1);
+    rig.charge("k", 60);
+    rig.ask(WorkspaceChange.delete(SHOP, true, 0));
+
+    rig.put("tokens", 100);
+    passHours(rig, 60);
+
+    assertThat(rig.usage().used()).isEqualTo(60);
+  }
+}

@@ -1,0 +1,64 @@
+package io.tallyhall.server.http;
+
+import io.tallyhall.api.ChangeTerms;
+import io.tallyhall.api.ReadWorkspace;
+import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.api.WorkspaceEdit;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** A workspace as a whole: its plan and its other settings. */
+final class CustomerEndpoints {
+  private static final String WORKSPACE = WorkspaceEndpoints.WORKSPACE;
+
+  private CustomerEndpoints() {}
+
+  static void addTo(Routes routes) {
+    routes.add(
+        "PUT " + WORKSPACE, Routes.Guard.TOKEN, call -> CallerTickets.change(call, put(call)));
+    routes.add(
+        "GET " + WORKSPACE + "?include_deleted",
+        Routes.Guard.TOKEN,
+        call ->
+            call.relay(
+                new ReadWorkspace(
+                    call.variable("workspace"), call.flagQuery("include_deleted", false))));
+    routes.add(
+        "DELETE " + WORKSPACE + "?purge&if_version",
+        Routes.Guard.TOKEN,
+        call ->
+            CallerTickets.change(
+                call,
+                change(
+                    call,
+                    new WorkspaceChange.Delete(call.flagQuery("purge", false)),
+                    call.ifVersion())));
+  }
+
+  private static WorkspaceChange put(HttpCall call) {
+    JsonFields body =
+        call.body()
+            .only("plan", "anchor", "time_zone", "itemise", "suspended", "from", "if_version");
+    var edit =
+        new WorkspaceEdit(
+            body.optionalText("plan"),
+            body.has("anchor")
+                ? WorkspaceEdit.Anchor.of(TextForms.parseTime("anchor", body.text("anchor")))
+                : null,
+            body.optionalText("time_zone"),
+            body.optionalFlag("itemise"),
+            body.optionalFlag("suspended"));
+    return change(
+        call,
+        new WorkspaceChange.Put(edit, body.optionalInstant("from")),
+        body.optionalWhole("if_version"));
+  }
+
+  private static WorkspaceChange change(
+      HttpCall call, WorkspaceChange.Action action, @Nullable Long ifVersion) {
+    ChangeTerms terms = ChangeTerms.of(ThreadLocalRandom.current().nextLong()).onlyAt(ifVersion);
+    var change = new WorkspaceChange(call.variable("workspace"), action, terms);
+    String key = call.headerKey();
+    return key == null ? change : change.withKey(key);
+  }
+}

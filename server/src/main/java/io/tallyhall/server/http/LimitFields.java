@@ -1,0 +1,52 @@
+package io.tallyhall.server.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Per;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.PlanLimit;
+import java.io.IOException;
+import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What defines a limit, as the JSON of a PUT or of a plan has it. */
+final class LimitFields {
+  private static final List<String> NAMES =
+      List.of("limit", "period", "meter", "time_zone", "anchor", "per");
+
+  private LimitFields() {}
+
+  /** The object may also have the {@code others}. */
+  static PlanLimit parse(JsonFields body, String name, String... others) {
+    body.only(Stream.concat(NAMES.stream(), Stream.of(others)).toList());
+    return new PlanLimit(name, spec(body, name), body.whole("limit"));
+  }
+
+  static void write(PlanLimit limit, JsonGenerator json) throws IOException {
+    LimitSpec spec = limit.spec();
+    json.writeNumberField("limit", limit.size());
+    json.writeStringField("period", TextForms.PERIODS.of(spec.period()));
+    json.writeStringField("meter", spec.meter());
+    json.writeStringField("time_zone", spec.timeZone());
+    if (spec.anchorMs() != null) {
+      new AnswerJson(json).instant("anchor", spec.anchorMs());
+    }
+    if (!spec.isPooled()) {
+      json.writeStringField("per", spec.per().toString());
+    }
+  }
+
+  private static LimitSpec spec(JsonFields body, String name) {
+    PeriodKind period = body.choice("period", TextForms.PERIODS);
+    OffsetDateTime anchor =
+        body.has("anchor") ? TextForms.parseTime("anchor", body.text("anchor")) : null;
+    String defaultZone = anchor == null ? "UTC" : LimitSpec.zoneOf(period, anchor);
+    return new LimitSpec(
+        body.has("meter") ? body.text("meter") : name,
+        period,
+        body.has("time_zone") ? body.text("time_zone") : defaultZone,
+        anchor == null ? null : anchor.toInstant().toEpochMilli(),
+        body.has("per") ? body.choice("per", TextForms.LEVELS) : Per.WORKSPACE);
+  }
+}
