@@ -39,6 +39,22 @@ test("shows a split as it happens", async () => {
   assert.ok((await page.locator("rect").count()) >= bars + 7);
 });
 
+test("shows a subject's usage, and whose a key is", async () => {
+  const each = { limit: 5_000, period: "lifetime", per: "subject" };
+  await api("PUT", "workspaces/teams/limits/tokens", each);
+  const charge = { workspace: "teams", subject: HOSTILE, key: "a", amounts: { tokens: 1_400 } };
+  await api("POST", "charge", charge);
+  await open("workspace?workspace=teams");
+  await page.getByRole("link", { name: "Usage by subject" }).click();
+  await page.getByRole("link", { name: HOSTILE }).click();
+  await see("Usage of");
+  await see("3,600");
+
+  await open("key?workspace=teams&key=a");
+  await see(HOSTILE);
+  assert.equal(await page.locator("img").count(), 0);
+});
+
 test("shows a workspace's usage, allotments and holds, with its text kept as text", async () => {
   await putLimit(HOSTILE);
   await api("POST", "admin/split", { workspace: HOSTILE, ways: 4 });

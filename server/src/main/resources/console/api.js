@@ -18,10 +18,12 @@ export function useToken(token) {
  * @param {string} path
  */
 function safeForProxies(path) {
-  const [, name = "", rest = ""] = path.match(/^workspaces\/([^/?]+)(.*)/) ?? [];
-  return name.split("%2F").includes("..")
-    ? `workspaces/-${rest}${rest.includes("?") ? "&" : "?"}workspace=${name}`
-    : path;
+  /** @type {string[]} */
+  const moved = [];
+  const safe = path.replace(/(workspace|subject|member)s\/([^/?]+)/g, (whole, field, name) =>
+    name.split("%2F").includes("..") && moved.push(`${field}=${name}`) ? `${field}s/-` : whole,
+  );
+  return moved.length > 0 ? `${safe}${safe.includes("?") ? "&" : "?"}${moved.join("&")}` : path;
 }
 
 /**

@@ -4,12 +4,14 @@ import { withoutControls } from "./pasted.js";
 import { keyView } from "./views/key.js";
 import { keyspaceView } from "./views/keyspace.js";
 import { nodesView } from "./views/nodes.js";
+import { subjectView } from "./views/subject.js";
 import { workspaceView } from "./views/workspace.js";
 
 const VIEWS = new Map([
   ["nodes", nodesView],
   ["keyspace", keyspaceView],
   ["workspace", workspaceView],
+  ["subject", subjectView],
   ["key", keyView],
 ]);
 const MIN_PAUSE_MS = 1_000;

@@ -195,6 +195,8 @@ function evidence(found) {
   return [
     table([found], {
       Decision: (it) => it.decision,
+      ...(found.subject && { Subject: () => found.subject }),
+      ...(found.member && { Member: () => found.member }),
       [found.hold ? "Reserved at" : "Decided at"]: (it) => it.decided_at,
       Hold: (it) => it.hold ?? "none",
     }),

@@ -116,7 +116,8 @@ function workspaceDetails(workspace) {
     if (failure) {
       throw failure;
     }
-    return [heading("Usage"), usageTable(usage)];
+    const subjects = element("a", { href: address("subject", { workspace }) }, "Usage by subject");
+    return [heading("Usage"), usageTable(usage), element("p", {}, subjects)];
   }
   return { root, read };
 }
@@ -132,7 +133,7 @@ function unread(more, read) {
 }
 
 /** @param {any[]} usage */
-function usageTable(usage) {
+export function usageTable(usage) {
   return table(usage, {
     Limit: (limit) => limit.name,
     Taken: (limit) => element("meter", { max: limit.limit, value: limit.used + limit.held }),

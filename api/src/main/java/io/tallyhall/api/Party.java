@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A workspace's subject, such as a user or a team, and perhaps one of that subject's members. */
@@ -88,6 +90,24 @@ public final class Party {
       return Per.WORKSPACE;
     }
     return member.length == 0 ? Per.SUBJECT : Per.MEMBER;
+  }
+
+  /** Without the names of narrower levels. */
+  public Party upTo(Per level) {
+    return switch (level) {
+      case WORKSPACE -> NONE;
+      case SUBJECT ->
+          member.length == 0 ? this : new Party(subject, NO_NAME, place, subjectHash, 0);
+      case MEMBER -> this;
+    };
+  }
+
+  /** The reads of the counters of each level that it names, the subject's first. */
+  public List<Request> usageReads(String workspace) {
+    return Stream.of(Per.SUBJECT, Per.MEMBER)
+        .filter(this::names)
+        .<Request>map(level -> new ReadSubject(workspace, upTo(level), null))
+        .toList();
   }
 
   public boolean names(Per level) {

@@ -2,7 +2,10 @@ package io.tallyhall.audit;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.ReadSubject;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.Status;
 import io.tallyhall.audit.history.AuditSettings;
 import io.tallyhall.audit.history.Exchange;
@@ -37,6 +40,14 @@ public final class CompleteHistory {
   /** Takes all attempts on a workspace, in the order in which they began. Returns its keys. */
   public Map<String, KeyOutcome> add(String name, List<Exchange> attempts) {
     AuditedWorkspace workspace = audit.workspace(name, "", false);
+    if (attempts.stream()
+        .anyMatch(it -> it.request() instanceof Request.PutLimit put && !put.spec().isPooled())) {
+      workspace.follow(
+          attempts.stream()
+              .map(it -> partyOf(it.request()))
+              .filter(party -> !party.isNone())
+              .toList());
+    }
     group(attempts, CompleteHistory::changeId)
         .values()
         .forEach(ofChange -> change(workspace, ofChange));
@@ -54,11 +65,16 @@ public final class CompleteHistory {
       }
       switch (attempt.request()) {
         case Request.Decide check when check.op() == Op.CHECK ->
-            recorder.checked(workspace, check.amounts(), answer, attempt.start(), attempt.end());
+            recorder.checked(
+                workspace.metBy(check.party()),
+                check.amounts(),
+                answer,
+                attempt.start(),
+                attempt.end());
         case Request.Decide decide when answer.status() == Status.NO_LIMIT ->
             recorder.effects.noLimit(
                 workspace, decide.amounts(), answer, attempt.start(), attempt.end());
-        case Request.ReadUsage _, Request.ListLimits _ ->
+        case Request.ReadUsage _, ReadSubject _, Request.ListLimits _ ->
             recorder.read(workspace, attempt.request(), answer, attempt.start(), attempt.end());
         case Request.ListHolds _ when answer instanceof Answer.Holds page ->
             listing(name, attempt, page, keys);
@@ -102,6 +118,10 @@ public final class CompleteHistory {
       workspace.put(put.name(), put.spec(), put.size(), sentAt, done.end());
     } else if (done != null && done.request() instanceof Request.DeleteLimit delete) {
       workspace.delete(delete.name(), sentAt, done.end());
+    } else if (done != null
+        && done.request() instanceof SetOverride override
+        && done.answer() instanceof Answer.Limit limit) {
+      workspace.override(override, limit.spec(), sentAt, done.end());
     }
   }
 
@@ -140,10 +160,15 @@ public final class CompleteHistory {
   }
 
   private static @Nullable String changeId(Request request) {
+    return request instanceof Request.LimitChange change ? Long.toString(change.changeId()) : null;
+  }
+
+  private static Party partyOf(Request request) {
     return switch (request) {
-      case Request.PutLimit put -> Long.toString(put.changeId());
-      case Request.DeleteLimit delete -> Long.toString(delete.changeId());
-      default -> null;
+      case Request.Decide decide -> decide.party();
+      case ReadSubject read -> read.party();
+      case SetOverride override -> override.party();
+      default -> Party.NONE;
     };
   }
 

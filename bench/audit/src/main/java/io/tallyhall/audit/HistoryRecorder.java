@@ -4,7 +4,6 @@ import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
 import io.tallyhall.audit.history.AuditSettings;
-import io.tallyhall.audit.history.Exchange;
 import io.tallyhall.audit.history.Finding;
 import io.tallyhall.audit.history.Findings;
 import io.tallyhall.audit.keys.KeyRules;
@@ -67,15 +66,13 @@ public final class HistoryRecorder {
   /** Notes a read of usage or of the limits. */
   public void read(
       AuditedWorkspace workspace, Request request, Answer answer, long sentAt, long now) {
-    reads.add(
-        new WorkspaceRead(workspace, new Exchange(request, sentAt).finish(answer, now), false));
+    reads.add(WorkspaceRead.of(workspace, request, answer, sentAt, now, false));
   }
 
   /** Notes a usage read that began after every key was answered. */
   public void readAtEnd(
       AuditedWorkspace workspace, Request request, Answer answer, long sentAt, long now) {
-    reads.add(
-        new WorkspaceRead(workspace, new Exchange(request, sentAt).finish(answer, now), true));
+    reads.add(WorkspaceRead.of(workspace, request, answer, sentAt, now, true));
   }
 
   /** The keys whose outcome is not yet known in full, oldest first, and abandoned ones last. */

@@ -15,21 +15,35 @@ record Call(
   static final String TICKET_HEADER = "Tallyhall-Ticket";
   static final String KEY_HEADER = "Idempotency-Key";
 
-  private static final Pattern ON_WORKSPACE = Pattern.compile("/v1/workspaces/([^/?]+)(.*)");
+  private static final Pattern NAMES =
+      Pattern.compile(
+          "/v1/workspaces/(?<workspace>[^/?]+)(/subjects/(?<subject>[^/?]+)(/members/(?<member>[^/?]+))?)?.*");
 
   /**
-   * The same call with its workspace in the query, if a proxy could refuse the name in a path:
-   * nginx decodes slashes, and lets no ".." climb above the root.
+   * The same call with its names in the query, if a proxy could refuse the name in a path: nginx
+   * decodes slashes, and lets no ".." climb above the root.
    */
   Optional<Call> withDottedWorkspaceInQuery() {
-    Matcher parts = ON_WORKSPACE.matcher(path);
-    if (!parts.matches() || !List.of(parts.group(1).split("%2F", -1)).contains("..")) {
-      return Optional.empty();
+    Matcher parts = NAMES.matcher(path);
+    String moved = path;
+    // From the last, so that the others keep their places.
+    for (String field :
+        parts.matches() ? List.of("member", "subject", "workspace") : List.<String>of()) {
+      String name = parts.group(field);
+      if (name != null && List.of(name.split("%2F", -1)).contains("..")) {
+        moved =
+            "%s-%s%s%s=%s"
+                .formatted(
+                    moved.substring(0, parts.start(field)),
+                    moved.substring(parts.end(field)),
+                    moved.contains("?") ? "&" : "?",
+                    field,
+                    name);
+      }
     }
-    String moved =
-        "/v1/workspaces/-%s%sworkspace=%s"
-            .formatted(parts.group(2), path.contains("?") ? "&" : "?", parts.group(1));
-    return Optional.of(new Call(kind, method, moved, headers, body));
+    return moved.equals(path)
+        ? Optional.empty()
+        : Optional.of(new Call(kind, method, moved, headers, body));
   }
 
   /** Without one, a repeat is made again, and only its ticket can order it. */

@@ -65,6 +65,26 @@ public final class KeyCommands {
     }
   }
 
+  /** A call that may be the first under its key. */
+  abstract static class OnNewKey extends OnKey {
+    @Option(
+        names = "--subject",
+        paramLabel = "SUBJECT",
+        description = "Whose own limits apply too.")
+    @Nullable String subject;
+
+    @Option(
+        names = "--member",
+        paramLabel = "MEMBER",
+        description = "One of the subject's members.")
+    @Nullable String member;
+
+    @Override
+    ObjectNode body(List<String> amounts) {
+      return super.body(amounts).put("subject", subject).put("member", member).removeNulls();
+    }
+  }
+
   @Command(name = "lookup", description = "Shows what was decided for a key. Changes nothing.")
   public static final class Lookup extends OnKey {
     private static final Pattern PADDED = Pattern.compile("^\\h|\\h$");
@@ -127,6 +147,8 @@ public final class KeyCommands {
           out,
           List.of(answer),
           "decision",
+          "subject",
+          "member",
           "billed",
           "amounts",
           "limit",
@@ -143,6 +165,7 @@ public final class KeyCommands {
   public static final class RecordWork extends OnKey {
     @Mixin LabelOptions labels = new LabelOptions();
 
+  public static final class RecordWork extends OnNewKey {
     @Parameters(index = "2..*", arity = "1..*", paramLabel = AMOUNT)
     List<String> amounts = new ArrayList<>();
 
@@ -156,6 +179,7 @@ public final class KeyCommands {
   public static final class Reserve extends OnKey {
     @Mixin LabelOptions labels = new LabelOptions();
 
+  public static final class Reserve extends OnNewKey {
     @Parameters(index = "2..*", arity = "1..*", paramLabel = AMOUNT)
     List<String> amounts = new ArrayList<>();
 

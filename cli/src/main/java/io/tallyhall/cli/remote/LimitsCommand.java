@@ -37,7 +37,7 @@ public final class LimitsCommand {
 
   private static void print(PrintWriter out, Iterable<JsonNode> limits) {
     TextTable.print(
-        out, limits, "name", "limit", "period", "meter", "time_zone", "anchor", "version");
+        out, limits, "name", "limit", "period", "per", "meter", "time_zone", "anchor", "version");
   }
 
   private static JsonNode put(Api api, LimitRow row, @Nullable Long ifVersion) throws IOException {
@@ -59,7 +59,7 @@ public final class LimitsCommand {
   /** Mostly a plan's zone or anchor was left out, and replacing it would give its period twice. */
   private static Api.Refusal explainConflict(JsonNode limit, JsonNode wanted) {
     String differences =
-        Stream.of("meter", "period", "time_zone", "anchor")
+        Stream.of("meter", "period", "per", "time_zone", "anchor")
             .filter(field -> !spelt(limit, field).equals(spelt(wanted, field)))
             .map(
                 field ->
@@ -95,6 +95,12 @@ public final class LimitsCommand {
         paramLabel = "PERIOD",
         description = "minute, hour, day, week, month, year or lifetime.")
     String period = "";
+
+    @Option(
+        names = "--per",
+        paramLabel = "LEVEL",
+        description = "Who has a counter: workspace, subject or member (workspace).")
+    String per = "";
 
     @Option(names = "--meter", paramLabel = "METER", description = "What it caps (NAME).")
     String meter = "";
@@ -136,6 +142,8 @@ public final class LimitsCommand {
               timeZone,
               "anchor",
               anchor,
+              "per",
+              per,
               "replace",
               Boolean.toString(replace));
       return put(api, LimitRow.parse("", fields, thousands), ifVersion);
@@ -184,7 +192,7 @@ public final class LimitsCommand {
       name = "import",
       description = {
         "Sets every limit in a CSV or JSON file, after checking the whole file.",
-        "Columns: workspace, name, limit, period, and optionally meter, time_zone, anchor and replace."
+        "Columns: workspace, name, limit, period, and optionally meter, time_zone, anchor, per and replace."
       })
   static final class Import extends RemoteCommand {
     private static final int FAILURES_SHOWN = 20;

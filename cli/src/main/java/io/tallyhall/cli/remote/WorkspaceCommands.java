@@ -22,6 +22,25 @@ public final class WorkspaceCommands {
     return api.get(Api.workspacePath(workspace) + "/usage" + query);
   }
 
+  static void printUsage(Iterable<JsonNode> rows, PrintWriter out) {
+    TextTable.print(
+        out,
+        rows,
+        "subject",
+        "name",
+        "meter",
+        "limit",
+        "used",
+        "held",
+        "remaining",
+        "overage",
+        "next_limit",
+        "period_start",
+        "period_end",
+        "final",
+        "deleted");
+  }
+
   @Command(name = "grant", description = "Adds to a limit for the current period, exactly once.")
   public static final class Grant extends LimitsCommand.OnLimit {
     @Parameters(index = "2", paramLabel = "AMOUNT")
@@ -83,21 +102,7 @@ public final class WorkspaceCommands {
 
     @Override
     void show(JsonNode answer, PrintWriter out) {
-      TextTable.print(
-          out,
-          answer.path("usage"),
-          "name",
-          "meter",
-          "limit",
-          "used",
-          "held",
-          "remaining",
-          "overage",
-          "next_limit",
-          "period_start",
-          "period_end",
-          "final",
-          "deleted");
+      printUsage(answer.path("usage"), out);
     }
   }
 

@@ -197,7 +197,7 @@ final class DecisionEndpoints {
                 usage ->
                     PartyUsage.add(
                         usage,
-                        PartyUsage.readsOf(request),
+                        request.party().usageReads(request.workspace()),
                         (read, heard) -> call.forwarded().send(read, 0, heard),
                         all -> done.accept(new CallResult(index, echo, answer, all))));
           } else {

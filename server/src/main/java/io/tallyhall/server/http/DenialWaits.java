@@ -143,7 +143,7 @@ final class DenialWaits {
       reader.timer.after(PATIENCE_MS, () -> reading.complete(new Reading(null, null)));
       PartyUsage.add(
           new Answer.Usage(List.of()),
-          PartyUsage.readsOf(request),
+          request.party().usageReads(request.workspace()),
           reader.ask,
           usage -> reading.complete(new Reading(usage, null)));
       return reading;

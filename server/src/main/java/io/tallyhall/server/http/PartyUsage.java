@@ -2,8 +2,6 @@ package io.tallyhall.server.http;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitUsage;
-import io.tallyhall.api.Party;
-import io.tallyhall.api.ReadSubject;
 import io.tallyhall.api.Request;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -13,18 +11,6 @@ import java.util.stream.Stream;
 /** Reads the counters of a request's subject and member, beside the workspace's. */
 final class PartyUsage {
   private PartyUsage() {}
-
-  /** One read for each level that the request names. */
-  static List<Request> readsOf(Request.Decide request) {
-    Party party = request.party();
-    Stream<Party> levels =
-        switch (party.level()) {
-          case WORKSPACE -> Stream.empty();
-          case SUBJECT -> Stream.of(party);
-          case MEMBER -> Stream.of(Party.of(party.subject(), null), party);
-        };
-    return levels.<Request>map(level -> new ReadSubject(request.workspace(), level, null)).toList();
-  }
 
   /** Adds the rows of those reads to an answer. The first read that fails speaks for all. */
   static void add(

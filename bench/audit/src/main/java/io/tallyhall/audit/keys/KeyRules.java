@@ -177,7 +177,9 @@ public final class KeyRules {
     Request.Decide first = key.admission;
     return switch (request.op()) {
       case CHARGE, RESERVE, RECORD ->
-          request.op() != requireNonNull(first).op() || !request.amounts().equals(first.amounts());
+          request.op() != requireNonNull(first).op()
+              || !request.amounts().equals(first.amounts())
+              || !request.party().equals(first.party());
       case COMMIT, RELEASE, EXTEND, REPORT ->
           (first != null && first.op() != Op.RESERVE)
               || (request.op() == Op.COMMIT
@@ -213,7 +215,8 @@ public final class KeyRules {
     key.require(
         attempt.op() == Op.LOOKUP
             && (key.decision == Status.VOIDED
-                || found.amounts().equals(requireNonNull(key.admission).amounts()))
+                || (found.amounts().equals(requireNonNull(key.admission).amounts())
+                    && found.party().equals(key.admission.party())))
             && (found.hold() != null) == key.isHold()
             && (key.decision == Status.DENIED
                 ? found.limit() != null

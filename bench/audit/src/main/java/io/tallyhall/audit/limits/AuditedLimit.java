@@ -1,6 +1,7 @@
 package io.tallyhall.audit.limits;
 
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Party;
 import java.util.List;
 import java.util.function.LongFunction;
 
@@ -8,6 +9,8 @@ import java.util.function.LongFunction;
  * A name with one spec, and what was done to it.
  *
  * @param index its place among its workspace's limits, the same in every process
+ * @param party whose counter it is; none if the limit is pooled
+ * @param isFollowed if not, it stands for all other parties' counters, of which nothing is judged
  */
 record AuditedLimit(
     int index,
@@ -15,7 +18,9 @@ record AuditedLimit(
     LimitSpec spec,
     LongFunction<AuditedPeriod> periods,
     SentChanges changes,
-    List<SentChange> grants) {
+    List<SentChange> grants,
+    Party party,
+    boolean isFollowed) {
 
   AuditedPeriod periodAt(long epochMs) {
     return periods.apply(epochMs);

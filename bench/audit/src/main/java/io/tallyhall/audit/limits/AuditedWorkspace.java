@@ -2,21 +2,33 @@ package io.tallyhall.audit.limits;
 
 import static io.tallyhall.audit.history.AuditSettings.NEVER;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Per;
+import io.tallyhall.api.SetOverride;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A workspace under audit, and what was done to its limits. A change must be noted before the
  * answers that depend on it. Changes may come from any thread. A limit may be replaced only by one
  * on the same meter whose periods never start at the same instants.
+ *
+ * <p>A limit for each subject or member is audited as one limit for each party that is followed. A
+ * view is a workspace that has only the limits which one party meets or reads.
  */
 public final class AuditedWorkspace {
   /** Says where a limit's periods lie. */
@@ -25,6 +37,11 @@ public final class AuditedWorkspace {
     LongFunction<AuditedPeriod> of(String workspace, String limit, LimitSpec spec);
   }
 
+  /** The subject and member that stand for all that are not followed. */
+  private static final String OTHERS = "all others";
+
+  private record View(Party party, boolean withWiderLevels) {}
+
   final int id;
   final String label;
   final boolean shared;
@@ -32,9 +49,18 @@ public final class AuditedWorkspace {
 
   private final String name;
   private final PeriodSource periods;
+  private static final Party UNFOLLOWED = Party.of(OTHERS, OTHERS);
 
   /** By limit name, whatever the spec, so a replacement leaves no gap in these. */
-  private final Map<String, SentChanges> changesByName = new ConcurrentHashMap<>(2);
+  private Map<String, SentChanges> changesByName = new ConcurrentHashMap<>(2);
+
+  private final Set<Party> followed = new LinkedHashSet<>();
+  private final Map<View, AuditedWorkspace> views = new ConcurrentHashMap<>();
+
+  /** By a limit's index. */
+  private final Map<Integer, Long> overrides = new HashMap<>();
+
+  private final Map<String, Long> sizes = new HashMap<>();
 
   public AuditedWorkspace(int id, String name, String label, boolean shared, PeriodSource periods) {
     this.id = id;
@@ -48,6 +74,51 @@ public final class AuditedWorkspace {
     return name;
   }
 
+  /**
+   * Must come before the first limit for each subject or member, in the same order in every
+   * process.
+   */
+  public void follow(Collection<Party> parties) {
+    Stream.concat(Stream.of(UNFOLLOWED), parties.stream())
+        .forEach(party -> followed.addAll(List.of(party.upTo(Per.SUBJECT), party)));
+  }
+
+  /** The view with the limits that a request of that party meets. */
+  public AuditedWorkspace metBy(Party party) {
+    return view(party, true);
+  }
+
+  /** The view with the limits that a read of that party's usage shows. */
+  public AuditedWorkspace readBy(Party party) {
+    return view(party, false);
+  }
+
+  /** The view that has each limit once. */
+  public AuditedWorkspace asListed() {
+    return followed.isEmpty() ? this : metBy(UNFOLLOWED);
+  }
+
+  private AuditedWorkspace view(Party party, boolean withWiderLevels) {
+    if (followed.isEmpty()) {
+      return this;
+    }
+    boolean isKnown = party.isNone() || followed.contains(party);
+    return views.computeIfAbsent(
+        new View(isKnown ? party : UNFOLLOWED.upTo(party.level()), withWiderLevels), this::newView);
+  }
+
+  private AuditedWorkspace newView(View of) {
+    var view = new AuditedWorkspace(id, name, label, shared, periods);
+    view.changesByName = changesByName;
+    for (AuditedLimit limit : limits) {
+      Per level = limit.spec().per();
+      if (limit.party().equals(of.withWiderLevels ? of.party.upTo(level) : of.party)) {
+        view.limits.add(limit);
+      }
+    }
+    return view;
+  }
+
   /** Notes that a limit is being created or resized. */
   public SentChange put(String limitName, LimitSpec spec, long size, long sentAt) {
     return put(limitName, spec, size, sentAt, NEVER);
@@ -56,33 +127,75 @@ public final class AuditedWorkspace {
   /** Notes that a limit was created, resized or replaced. */
   public synchronized SentChange put(
       String limitName, LimitSpec spec, long size, long sentAt, long acknowledgedAt) {
-    AuditedLimit limit = null;
-    for (AuditedLimit namesake : named(limitName)) {
-      if (namesake.spec().equals(spec)) {
-        limit = namesake;
-      } else {
-        namesake.changes().delete(sentAt, acknowledgedAt);
-      }
-    }
-    if (limit == null) {
-      limit =
-          new AuditedLimit(
-              limits.size(),
-              limitName,
-              spec,
-              periods.of(name, limitName, spec),
-              new SentChanges(),
-              new ArrayList<>());
-      limits.add(limit);
+    if (named(limitName).stream().noneMatch(namesake -> namesake.spec().equals(spec))) {
+      add(limitName, spec);
     }
     SentChange change = SentChange.of(size, false, sentAt, acknowledgedAt);
-    limit.changes().all.add(change);
+    Map<Party, Long> inherited = new HashMap<>();
+    for (AuditedLimit namesake : named(limitName)) {
+      if (!namesake.spec().equals(spec)) {
+        namesake.changes().delete(sentAt, acknowledgedAt);
+        Long override = overrides.remove(namesake.index());
+        if (override != null
+            && spec.equals(namesake.spec().withCalendar(spec.timeZone(), spec.anchorMs()))) {
+          inherited.put(namesake.party(), override);
+        }
+      }
+    }
+    for (AuditedLimit limit : named(limitName)) {
+      if (limit.spec().equals(spec)) {
+        Long override = overrides.computeIfAbsent(limit.index(), _ -> inherited.get(limit.party()));
+        limit
+            .changes()
+            .all
+            .add(
+                override == null ? change : SentChange.of(override, false, sentAt, acknowledgedAt));
+      }
+    }
+    sizes.put(limitName, size);
     changesByName.computeIfAbsent(limitName, _ -> new SentChanges()).all.add(change);
     return change;
   }
 
+  private void add(String limitName, LimitSpec spec) {
+    for (Party party : spec.isPooled() ? Set.of(Party.NONE) : followed) {
+      if (party.level() == spec.per()) {
+        limits.add(
+            new AuditedLimit(
+                limits.size(),
+                limitName,
+                spec,
+                periods.of(name, limitName, spec),
+                new SentChanges(),
+                new ArrayList<>(),
+                party,
+                !OTHERS.equals(party.subject())));
+      }
+    }
+    views.clear();
+  }
+
+  /**
+   * Notes that an override of the limit with that spec was set or ended, after all earlier changes.
+   */
+  public synchronized void override(
+      SetOverride change, LimitSpec spec, long sentAt, long acknowledgedAt) {
+    for (AuditedLimit limit : named(change.name())) {
+      if (limit.spec().equals(spec) && limit.party().equals(change.party())) {
+        overrides.compute(limit.index(), (_, _) -> change.size());
+        limit
+            .changes()
+            .put(
+                requireNonNullElse(change.size(), requireNonNull(sizes.get(change.name()))),
+                sentAt,
+                acknowledgedAt);
+      }
+    }
+  }
+
   public synchronized void delete(String limitName, long sentAt, long acknowledgedAt) {
     named(limitName).forEach(limit -> limit.changes().delete(sentAt, acknowledgedAt));
+    named(limitName).forEach(limit -> overrides.remove(limit.index()));
     requireNonNull(changesByName.get(limitName)).delete(sentAt, acknowledgedAt);
   }
 

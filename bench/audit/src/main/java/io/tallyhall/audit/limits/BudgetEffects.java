@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Party;
 import io.tallyhall.api.Status;
 import io.tallyhall.audit.history.AuditSettings;
 import io.tallyhall.audit.history.Exchange;
@@ -49,7 +50,8 @@ public final class BudgetEffects {
   }
 
   /** Notes what an allowed or denied key did, as far as that is known. */
-  public void decided(AuditedWorkspace workspace, KeyOutcome key) {
+  public void decided(AuditedWorkspace whole, KeyOutcome key) {
+    AuditedWorkspace workspace = key.admission == null ? whole : whole.metBy(key.admission.party());
     if (key.decision == Status.ALLOWED && key.admission != null && key.decidedAtMs != null) {
       for (int i = 0; i < key.admission.amounts().size(); i++) {
         String meter = key.admission.amounts().meter(i);
@@ -71,10 +73,11 @@ public final class BudgetEffects {
   }
 
   /** Widens the bounds by what a key's unanswered attempts may have done. */
-  public void inDoubt(AuditedWorkspace workspace, KeyOutcome key) {
+  public void inDoubt(AuditedWorkspace whole, KeyOutcome key) {
     if (key.admission == null || key.askedAt == NEVER) {
       return;
     }
+    AuditedWorkspace workspace = whole.metBy(key.admission.party());
     if (key.decidedAtMs == null) {
       anyPeriod(Kind.IN_DOUBT, workspace, key.admission.amounts(), 0, -NEVER);
     }
@@ -89,7 +92,7 @@ public final class BudgetEffects {
   /** Notes usage that was acknowledged before the audit began. */
   public void spentBefore(
       AuditedWorkspace workspace, Amounts amounts, long decidedAtMs, long heardAt) {
-    anyPeriod(Kind.CHARGED, workspace, amounts, decidedAtMs, heardAt);
+    anyPeriod(Kind.CHARGED, workspace.metBy(Party.NONE), amounts, decidedAtMs, heardAt);
   }
 
   /** Notes the answer to a {@code check}. */
@@ -211,6 +214,9 @@ public final class BudgetEffects {
       report(Promise.P8, workspace, denied + " names no limit that existed");
     } else if (denied.resetsAtMs() != limit.periodAt(denied.decidedAtMs()).endMs()) {
       report(Promise.P8, workspace, denied + " has the resets_at of another period");
+    } else if (limit.isFollowed()
+        && !denied.equals(denied.naming(null, null).of(limit.party(), limit.spec().per()))) {
+      report(Promise.P8, workspace, denied + " does not name " + limit.party());
     } else if (amounts.get(limit.spec().meter()) == 0) {
       report(
           Promise.P8, workspace, denied + " names a limit that " + amounts + " takes nothing from");
@@ -244,7 +250,7 @@ public final class BudgetEffects {
       long decidedAtMs,
       long from,
       long to) {
-    if (amount > 0) {
+    if (amount > 0 && limit.isFollowed()) {
       facts.append(kind, workspace.id, limit.index(), sure, amount, decidedAtMs, from, to);
     }
   }

@@ -156,7 +156,8 @@ public final class EvidenceCollector {
     OfLimit(AuditedWorkspace workspace, AuditedLimit limit) {
       this.limit = limit;
       settings = settings(workspace);
-      ofLimit.name = limit.name();
+      ofLimit.name = limit.party().isNone() ? limit.name() : limit.name() + " of " + limit.party();
+      ofLimit.doubt(limit.isFollowed() ? 0 : NEVER);
       ofLimit.changes.addAll(limit.changes().all);
       ofLimit.grants.addAll(limit.grants());
       room = ofLimit.changes.stream().mapToLong(change -> change.amount).min().orElse(0);

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.ReadSubject;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.audit.history.AuditSettings;
@@ -19,6 +21,23 @@ import java.util.List;
  */
 public record WorkspaceRead(AuditedWorkspace workspace, Exchange read, boolean last) {
   private static final int PAST_PERIODS_KEPT = 40;
+
+  /**
+   * A read of a subject's usage is judged as one of a workspace that has only that subject's
+   * limits.
+   */
+  public static WorkspaceRead of(
+      AuditedWorkspace whole, Request request, Answer answer, long sentAt, long now, boolean last) {
+    AuditedWorkspace view =
+        request instanceof Request.ListLimits
+            ? whole.asListed()
+            : whole.readBy(request instanceof ReadSubject read ? read.party() : Party.NONE);
+    Request asked =
+        request instanceof ReadSubject read
+            ? new Request.ReadUsage(read.workspace(), read.atMs())
+            : request;
+    return new WorkspaceRead(view, new Exchange(asked, sentAt).finish(answer, now), last);
+  }
 
   /** Checks that it shows the limits that existed, in the right periods. */
   void check(AuditSettings settings, Findings findings) {
@@ -86,7 +105,7 @@ public record WorkspaceRead(AuditedWorkspace workspace, Exchange read, boolean l
           && limit.changes().mayExist(read.start(), read.end())
           && !limit.periodAt(atMs).isLifetime()) {
         long forgottenAtMs = atMs;
-        for (int i = 0; i <= PAST_PERIODS_KEPT; i++) {
+        for (int i = 0; i <= (limit.spec().isPooled() ? PAST_PERIODS_KEPT : 1); i++) {
           forgottenAtMs = limit.periodAt(forgottenAtMs).endMs();
         }
         if (settings.earliestAt(forgottenAtMs) <= read.end()

@@ -7,6 +7,7 @@ import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.Status;
 import io.tallyhall.audit.history.Exchange;
 import io.tallyhall.audit.keys.KeyOutcome;
@@ -58,6 +59,15 @@ public final class CallersLog {
           var period = new Period(each.startMs(), each.endMs());
           changes.add(new LoggedChange.KnownPeriod(workspace.name(), limit.name(), period));
         }
+      }
+    }
+    for (WorkspaceHistory.Change change : workspace.overrides()) {
+      if (change.doneAt() < lostAt) {
+        changes.add(
+            new LoggedChange.OfOverride(
+                change.request().toString(),
+                (SetOverride) change.request(),
+                change.doneAt() / MILLI));
       }
     }
     for (WorkspaceHistory.Change change : workspace.changes()) {
@@ -120,6 +130,7 @@ public final class CallersLog {
     return new WorkLine(
             admission.key(), admission.workspace(), admission.key(), amounts, timeMs, op)
         .labelled(admission.labels());
+        .by(admission.party());
   }
 
   /** When the first such change was sent to a limit on one of these meters. */

@@ -7,6 +7,7 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.audit.history.Exchange;
@@ -38,6 +39,7 @@ sealed class RestoredKey permits RestoredStream {
   final long completeUntil;
 
   final boolean remembered;
+  private final Position decidedAt;
 
   /** A hold that was open in an earlier image, and whose end usage may have with no record. */
   private final boolean endMayBeLost;
@@ -50,14 +52,20 @@ sealed class RestoredKey permits RestoredStream {
     backup = origin.backup();
     line = origin.log().lineOf(old);
     releasedByALine = origin.log().hasReleaseOf(old);
-    Bounds position = new Bounds(admission.position(), admission.position());
-    salvaged = backup.isSalvaged(position);
-    completeUntil = backup.completeUntil(position);
+    decidedAt = admission.position().movedBy(admission.party().offsetFrom(admission.position()));
+    Bounds position = new Bounds(decidedAt, decidedAt);
+    // A key that was never bound is voided at its own position.
+    Bounds own =
+        old.decision == Status.VOIDED
+            ? new Bounds(admission.position(), admission.position())
+            : position;
+    salvaged = backup.isSalvaged(position) || backup.isSalvaged(own);
+    completeUntil = Math.min(backup.completeUntil(position), backup.completeUntil(own));
     remembered = admission.firstSentAtMs() > nowMs - REMEMBERED_MS;
     endMayBeLost =
         old.isHold()
             && old.possiblyOpenUntil() >= completeUntil
-            && (backup.isFromBeforeASplit(admission.position())
+            && (backup.isFromBeforeASplit(decidedAt)
                 || (backup.isFromADamagedSurvivor(position)
                     && old.surelyOpenUntil() < backup.copiedAt()));
   }
@@ -185,7 +193,7 @@ sealed class RestoredKey permits RestoredStream {
         && remembered
         && endMayBeLost
         && wasDecidedBy(completeUntil)
-        && !backup.isFromADamagedSurvivor(new Bounds(admission.position(), admission.position()));
+        && !backup.isFromADamagedSurvivor(new Bounds(decidedAt, decidedAt));
   }
 
   /** And so under the limits that the logs give for its time. */
@@ -251,6 +259,9 @@ sealed class RestoredKey permits RestoredStream {
             || found.amounts().equals(admission.amounts())
             || (mayBeBilledByItsLine() && mayBeHeldByItsLine(found.amounts())),
         "has other amounts");
+    require(
+        found.decision() == Status.VOIDED || found.party().equals(admission.party()),
+        "has another party");
   }
 
   boolean mayHaveBeenDecidedAt(long timeMs) {
@@ -382,6 +393,7 @@ sealed class RestoredKey permits RestoredStream {
             admission.firstSentAtMs(),
             admission.owner())
         .labelled(admission.labels());
+        .by(admission.party());
   }
 
   void require(boolean condition, String complaint) {

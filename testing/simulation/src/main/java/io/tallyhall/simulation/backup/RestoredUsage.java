@@ -3,6 +3,8 @@ package io.tallyhall.simulation.backup;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.ReadSubject;
 import io.tallyhall.api.Request;
 import io.tallyhall.audit.limits.AuditedPeriod;
 import io.tallyhall.audit.limits.SentChanges;
@@ -26,9 +28,10 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares one workspace's restored usage with its restored keys. The two must be equal, except for
- * keys that raced a change of their limit: those may count or not. After a salvage, usage may also
- * count keys that were lost, and lack some in the periods that the restore named.
+ * Compares the restored usage of one workspace, subject or member with its restored keys. The two
+ * must be equal, except for keys that raced a change of their limit: those may count or not. After
+ * a salvage, usage may also count keys that were lost, and lack some in the periods that the
+ * restore named.
  */
 final class RestoredUsage {
   /** Fewer than a cluster keeps, since time passes during the check. */
@@ -37,14 +40,25 @@ final class RestoredUsage {
   private final World world;
   private final WorkspaceHistory old;
   private final List<RestoredKey> keys;
+  private final Party party;
+  private final List<Limit> limits;
   private final LoggedPeriods oldPeriods;
   private final SavedBackup backup;
   private final Map<Limit, LongFunction<AuditedPeriod>> calendars = new HashMap<>();
 
-  RestoredUsage(World world, WorkspaceHistory old, List<RestoredKey> keys, Origin origin) {
+  RestoredUsage(
+      World world, WorkspaceHistory old, List<RestoredKey> keys, Origin origin, Party party) {
+    this.party = party;
     this.world = world;
     this.old = old;
-    this.keys = keys;
+    this.keys =
+        keys.stream()
+            .filter(key -> key.admission.party().upTo(party.level()).equals(party))
+            .toList();
+    limits =
+        old.limits().keySet().stream()
+            .filter(limit -> limit.spec().per() == party.level())
+            .toList();
     oldPeriods = origin.periods();
     backup = origin.backup();
   }
@@ -52,7 +66,7 @@ final class RestoredUsage {
   /** Reads the present, and every period that has a key. The keys must have been checked. */
   void check(Inquiry inquiry, Restore.Result restore, List<Request.Grant> unknownGrants) {
     TreeSet<Long> instants = new TreeSet<>(List.of(world.epochMillis() - 1_000));
-    for (Limit limit : old.limits().keySet()) {
+    for (Limit limit : limits) {
       Map<AuditedPeriod, Long> byPeriod = new HashMap<>();
       for (RestoredKey key : keys) {
         Long timeMs = key.timeMs();
@@ -67,20 +81,20 @@ final class RestoredUsage {
     }
     for (long atMs : instants) {
       inquiry.ask(
-          new Request.ReadUsage(old.name(), atMs, true),
+          party.isNone()
+              ? new Request.ReadUsage(old.name(), atMs, true)
+              : new ReadSubject(old.name(), party, atMs),
           answer -> {
             List<LimitUsage> rows =
                 answer instanceof Answer.Usage usage ? usage.limits() : List.of();
-            old.limits()
-                .keySet()
-                .forEach(
-                    limit -> {
-                      LimitUsage row = rowOf(limit, atMs, rows);
-                      check(limit, atMs, row, restore.unsureUsage());
-                      if (row != null && !backup.isSalvaged(old.bounds())) {
-                        checkRoom(limit, row, unknownGrants, isUndetermined(limit, atMs, restore));
-                      }
-                    });
+            limits.forEach(
+                limit -> {
+                  LimitUsage row = rowOf(limit, atMs, rows);
+                  check(limit, atMs, row, restore.unsureUsage());
+                  if (row != null && !backup.isSalvaged(old.bounds())) {
+                    checkRoom(limit, row, unknownGrants, isUndetermined(limit, atMs, restore));
+                  }
+                });
           });
     }
   }
@@ -123,7 +137,10 @@ final class RestoredUsage {
   private void check(Limit limit, long atMs, @Nullable LimitUsage row, List<UnsureUsage> unsure) {
     AuditedPeriod period = row == null ? periodAt(limit, atMs) : periodOf(row);
     long lengthMs = period.endMs() - period.startMs();
-    if (row == null && (world.epochMillis() - period.startMs()) / lengthMs >= PERIODS_KEPT) {
+    // A subject's read leaves out deleted limits, and all but the last two periods.
+    if (row == null
+        && (!party.isNone()
+            || (world.epochMillis() - period.startMs()) / lengthMs >= PERIODS_KEPT)) {
       return;
     }
     long work = row == null ? 0 : row.used() + row.overage();
@@ -136,10 +153,14 @@ final class RestoredUsage {
     }
     long most =
         sum(limit, period, false, salvaged ? RestoredKey::workEitherWay : RestoredKey::mostWork);
-    String where = "%s of %s in %s".formatted(limit, old.name(), period);
+    String where = "%s of %s, %s, in %s".formatted(limit, old.name(), party, period);
     require(least <= work && work <= most, where, "its keys' work is", least, most, row);
     if (most > 0) {
-      world.reached("restored usage checked " + (least == most ? "exactly" : "within bounds"));
+      world.reached(
+          "restored usage "
+              + (party.isNone() ? "" : "of a subject ")
+              + "checked "
+              + (least == most ? "exactly" : "within bounds"));
     }
     long leastHeld = sum(limit, period, true, key -> key.heldAfter(world.epochMillis()));
     long mostHeld = sum(limit, period, false, RestoredKey::mostHeld);

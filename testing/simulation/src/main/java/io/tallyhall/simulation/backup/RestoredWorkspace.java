@@ -4,7 +4,11 @@ import static io.tallyhall.simulation.world.World.MILLI;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Per;
+import io.tallyhall.api.ReadSubject;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.Status;
 import io.tallyhall.audit.history.Exchange;
 import io.tallyhall.audit.keys.KeyOutcome;
@@ -16,10 +20,12 @@ import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.Violation;
 import io.tallyhall.simulation.world.World;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /** Judges one workspace of a restored cluster by the old cluster's history. */
 public final class RestoredWorkspace {
@@ -37,6 +43,7 @@ public final class RestoredWorkspace {
   private final List<RestoredKey> keys = new ArrayList<>();
   private final RestoredUsage usage;
   private @Nullable RestoredLineItems lineItems;
+  private final List<RestoredUsage> usages;
 
   /** Those that the restored cluster would take for new. */
   private final List<Request.Grant> unknownGrants = new ArrayList<>();
@@ -56,7 +63,14 @@ public final class RestoredWorkspace {
                 : new RestoredKey(key, key.admission, origin, world.epochMillis()));
       }
     }
-    usage = new RestoredUsage(world, old, keys, origin);
+    usages =
+        Stream.concat(
+                Stream.of(Per.WORKSPACE),
+                old.limits().keySet().stream().map(limit -> limit.spec().per()))
+            .distinct()
+            .flatMap(level -> old.partiesOf(level).stream())
+            .map(party -> new RestoredUsage(world, old, keys, origin, party))
+            .toList();
   }
 
   /** For while the restore runs, or after it was interrupted. */
@@ -71,11 +85,12 @@ public final class RestoredWorkspace {
         key -> key.check(inquiry, restore.endedHolds() > 0, world.epochMillis() + CHECK_MS));
     inquiry.ask(new Request.ListLimits(old.name()), this::checkLimits);
     checkGrants();
+    checkOverrides();
   }
 
   /** Once the keys have answered. */
   public void checkUsage(Restore.Result restore) {
-    usage.check(inquiry, restore, unknownGrants);
+    usages.forEach(usage -> usage.check(inquiry, restore, unknownGrants));
   }
 
   /** Once the keys have answered. */
@@ -98,8 +113,10 @@ public final class RestoredWorkspace {
   /** What remains must be spendable, and no more. */
   public void spendTheRest() {
     long readAtMs = world.epochMillis();
-    inquiry.ask(
-        new Request.ReadUsage(old.name(), null),
+    Inquiry.readAllLevels(
+        inquiry::ask,
+        old.name(),
+        spender(),
         read -> {
           if (read instanceof Answer.Usage now && !now.limits().isEmpty()) {
             spend(now, readAtMs);
@@ -107,11 +124,16 @@ public final class RestoredWorkspace {
         });
   }
 
+  private Party spender() {
+    return old.partiesOf(Per.MEMBER).stream().findFirst().orElse(Party.of("newcomer", "key0"));
+  }
+
   private void spend(Answer.Usage now, long readAtMs) {
     Map<String, Long> rest = new TreeMap<>();
     now.limits().forEach(row -> rest.merge(row.meter(), row.remaining(), Math::min));
     inquiry.ask(
         Request.Decide.charge(old.name(), "the rest", Amounts.of(rest))
+            .by(spender())
             .firstSentAt(world.epochMillis() + STAMP_ERROR_MS),
         answer -> {
           boolean periodEnded =
@@ -143,6 +165,39 @@ public final class RestoredWorkspace {
                     !old.changesOf(limit).mustExist(from, to)
                         || listed.stream().anyMatch(it -> it.name().equals(limit.name())),
                     limit + " is missing from " + answer));
+  }
+
+  /** The last override of a counter must stand, if its limit has stood since. */
+  private void checkOverrides() {
+    Map<List<Object>, WorkspaceHistory.Change> last = new LinkedHashMap<>();
+    long from = log.hasChanges() ? log.lostAt() : backup.completeUntil(old.bounds());
+    long to = log.hasChanges() ? log.lostAt() : backup.copiedAt();
+    old.overrides().stream()
+        .filter(it -> it.sentAt() < to)
+        .forEach(it -> last.put(List.of(it.limitName(), ((SetOverride) it.request()).party()), it));
+    for (WorkspaceHistory.Change change : last.values()) {
+      var override = (SetOverride) change.request();
+      Long size = override.size();
+      boolean stood =
+          old.limits().entrySet().stream()
+              .anyMatch(
+                  it ->
+                      it.getKey().name().equals(override.name())
+                          && it.getValue().mustExist(change.sentAt(), to));
+      if (size != null && change.doneAt() < from && stood) {
+        world.reached("restored override checked");
+        inquiry.ask(
+            new ReadSubject(old.name(), override.party(), null),
+            answer ->
+                require(
+                    answer instanceof Answer.Usage usage
+                        && usage.limits().stream()
+                            .anyMatch(
+                                row ->
+                                    row.name().equals(override.name()) && row.nextLimit() == size),
+                    override + " is lost: " + answer));
+      }
+    }
   }
 
   private void checkGrants() {

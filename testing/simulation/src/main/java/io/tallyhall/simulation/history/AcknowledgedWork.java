@@ -2,6 +2,7 @@ package io.tallyhall.simulation.history;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Party;
 import io.tallyhall.api.Status;
 import io.tallyhall.audit.history.AuditSettings;
 import io.tallyhall.audit.keys.KeyOutcome;
@@ -10,6 +11,7 @@ import io.tallyhall.audit.limits.SentChanges;
 import io.tallyhall.simulation.history.WorkspaceHistory.Limit;
 import io.tallyhall.simulation.world.Violation;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongFunction;
@@ -32,12 +34,20 @@ public final class AcknowledgedWork {
         periods.calendar(workspace.name(), limit.name(), limit.spec());
     SentChanges changes = workspace.changesOf(limit);
     long allowed = workspace.largestEver(limit);
-    Map<AuditedPeriod, Long> sums = new HashMap<>();
+    Map<List<Object>, Long> sums = new HashMap<>();
     for (KeyOutcome key : workspace.keys()) {
       Long timeMs = key.decidedAtMs;
       if (timeMs != null && changes.mustExist(key.askedAt, key.decisionSeenAt)) {
         AuditedPeriod period = calendar.apply(timeMs);
-        long sum = sums.merge(period, charged(key).get(limit.spec().meter()), Long::sum);
+        long sum =
+            sums.merge(
+                List.of(
+                    period,
+                    key.admission == null
+                        ? Party.NONE
+                        : key.admission.party().upTo(limit.spec().per())),
+                charged(key).get(limit.spec().meter()),
+                Long::sum);
         if (sum > allowed) {
           throw new Violation(
               "limit",

@@ -61,7 +61,7 @@ final class CallCheck {
   private static boolean writes(Request request) {
     return switch (request) {
       case Request.Decide decide -> decide.op() != Op.CHECK && decide.op() != Op.LOOKUP;
-      case Request.PutLimit _, Request.DeleteLimit _, Request.Grant _ -> true;
+      case Request.LimitChange _, Request.Grant _ -> true;
       default -> false;
     };
   }

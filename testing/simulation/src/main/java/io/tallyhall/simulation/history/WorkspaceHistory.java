@@ -1,6 +1,7 @@
 package io.tallyhall.simulation.history;
 
 import static io.tallyhall.audit.history.AuditSettings.NEVER;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -8,8 +9,11 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Per;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.Status;
 import io.tallyhall.audit.history.AuditSettings;
 import io.tallyhall.audit.history.Exchange;
@@ -20,6 +24,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a history says of one workspace. Unlike the audit, it lets keys and changes be in doubt. */
@@ -50,6 +55,7 @@ public final class WorkspaceHistory {
   private final Map<Limit, SentChanges> limits = new LinkedHashMap<>();
   private final List<Exchange> grants = new ArrayList<>();
   private final List<Change> changes = new ArrayList<>();
+  private final List<Change> overrides = new ArrayList<>();
 
   /** {@code attempts} are in the order in which they began. */
   WorkspaceHistory(
@@ -106,6 +112,22 @@ public final class WorkspaceHistory {
     return changes;
   }
 
+  /** In order. They are not among the {@link #changes}. */
+  public List<Change> overrides() {
+    return overrides;
+  }
+
+  /** The parties of that level that have a key. */
+  public List<Party> partiesOf(Per level) {
+    return Stream.concat(
+            Stream.of(Party.NONE),
+            keys.stream()
+                .map(key -> key.admission == null ? Party.NONE : key.admission.party().upTo(level)))
+        .filter(party -> party.level() == level)
+        .distinct()
+        .toList();
+  }
+
   /** Every attempt of every grant. */
   public List<Exchange> grants() {
     return grants;
@@ -113,7 +135,11 @@ public final class WorkspaceHistory {
 
   /** Its largest size, with every grant that was ever sent. */
   public long largestEver(Limit limit) {
-    return changesOf(limit).largestSize()
+    return overrides.stream()
+            .map(it -> (SetOverride) it.request())
+            .filter(it -> it.name().equals(limit.name()))
+            .mapToLong(it -> requireNonNullElse(it.size(), 0L))
+            .reduce(changesOf(limit).largestSize(), Math::max)
         + grants.stream()
             .map(Exchange::request)
             .distinct()
@@ -140,6 +166,10 @@ public final class WorkspaceHistory {
     boolean inDoubt =
         attempts.stream().allMatch(a -> a.answer() == null || a.answer() instanceof Answer.Retry);
     if (doneAt == NEVER && !inDoubt) {
+      return;
+    }
+    if (made.request() instanceof SetOverride) {
+      overrides.add(made);
       return;
     }
     changes.add(made);

@@ -5,11 +5,17 @@ import io.tallyhall.api.FeedSelection;
 import io.tallyhall.api.HistoryPage;
 import io.tallyhall.api.HistorySum;
 import io.tallyhall.api.ReadHistory;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Party;
 import io.tallyhall.api.Request;
 import io.tallyhall.simulation.history.History;
 import io.tallyhall.simulation.world.SimulatedCluster;
 import io.tallyhall.simulation.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Callers whose answers are judged by whoever asks, and by no audit. */
 public final class Inquiry {
@@ -29,6 +35,35 @@ public final class Inquiry {
   /** The same, and a request without {@code first_sent_at} is not given one. */
   public void askUndated(Request request, Consumer<Answer> done) {
     callers.askUndated(request, done);
+  }
+
+  /** Gives the usage of the workspace, of the party's subject and of its member as one answer. */
+  public static void readAllLevels(
+      BiConsumer<Request, Consumer<Answer>> ask,
+      String workspace,
+      Party party,
+      Consumer<Answer> done) {
+    List<Request> reads = new ArrayList<>(List.of(new Request.ReadUsage(workspace, null)));
+    reads.addAll(party.usageReads(workspace));
+    List<Answer> answers = new ArrayList<>();
+    for (Request read : reads) {
+      ask.accept(
+          read,
+          answer -> {
+            answers.add(answer);
+            if (answers.size() == reads.size()) {
+              done.accept(
+                  new Answer.Usage(
+                      answers.stream()
+                          .flatMap(
+                              it ->
+                                  it instanceof Answer.Usage usage
+                                      ? usage.limits().stream()
+                                      : Stream.<LimitUsage>empty())
+                          .toList()));
+            }
+          });
+    }
   }
 
   /** Gives up after a while. */

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Party;
 import io.tallyhall.api.Request;
+import io.tallyhall.audit.keys.KeyOutcome;
 import io.tallyhall.simulation.world.SeededRandom;
 import java.util.List;
 import java.util.Map;
@@ -165,8 +167,16 @@ final class Key {
     send(call(Op.COMMIT, commitAmounts, 0));
   }
 
-  /** The same key with another call or other amounts. */
+  /** The same key with another call, other amounts or another party. */
   private Request.Decide mismatchedCall() {
+    if (!admission.party().isNone() && random.chance(0.5)) {
+      return admission.by(
+          random.pick(
+              List.of(
+                  Party.NONE,
+                  Party.of("stranger", "key0"),
+                  Party.of(admission.party().subject(), "stranger"))));
+    }
     Map<String, Long> more = admission.amounts().toMap();
     more.replaceAll((meter, amount) -> amount + commitAmounts.get(meter) + 1);
     if (committed && admission.op() == Op.RESERVE) {
@@ -192,13 +202,14 @@ final class Key {
 
   private Request.Decide call(Op op, Amounts amounts, long ttlMs) {
     return new Request.Decide(
-        op,
-        admission.workspace(),
-        admission.key(),
-        amounts,
-        ttlMs,
-        false,
-        admission.firstSentAtMs());
+            op,
+            admission.workspace(),
+            admission.key(),
+            amounts,
+            ttlMs,
+            false,
+            admission.firstSentAtMs())
+        .by(KeyOutcome.usesAKey(op) ? admission.party() : Party.NONE);
   }
 
   private void send(Request.Decide request) {

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.FlowControl;
+import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.audit.history.Exchange;
 import io.tallyhall.node.admission.FlowController;
@@ -22,6 +24,7 @@ import io.tallyhall.simulation.world.Violation;
 import io.tallyhall.simulation.world.World;
 import io.tallyhall.wire.FrameWriter;
 import io.tallyhall.wire.Frames;
+import io.tallyhall.wire.RequestCodec;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
@@ -36,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedCaller implements Transport, Scheduler {
   private static final int MAX_CALLS = 100_000;
   private static final Answer DIED = new Answer.Retry(Status.UNKNOWN, "the process died", 0, null);
+  private static final Answer SENT_ON = new Answer.Retry(Status.MOVING, "sent on", 0, null);
 
   private final World world;
   private final SimulatedCluster cluster;
@@ -44,8 +48,8 @@ public final class SimulatedCaller implements Transport, Scheduler {
   private final Resender resender;
   private final Map<String, Connection> connections = new HashMap<>();
 
-  /** The router hands a call's own position object to {@link #send} with each attempt. */
-  private final IdentityHashMap<Position, Exchange> callsByPosition = new IdentityHashMap<>();
+  /** By {@link #identityOf}. */
+  private final IdentityHashMap<Object, Exchange> callsByIdentity = new IdentityHashMap<>();
 
   private final Map<Long, Exchange> callsByAttemptId = new HashMap<>();
 
@@ -65,14 +69,15 @@ public final class SimulatedCaller implements Transport, Scheduler {
    * @param dated whether to set a missing {@code first_sent_at}, as the clients do
    */
   public void call(Request request, boolean dated, long timeoutMs, Consumer<Answer> done) {
-    Request stamped =
+    Request dating =
         dated && request instanceof Request.Decide decide && decide.firstSentAtMs() == 0
             ? decide.firstSentAt(wallMillis())
             : request;
+    Request stamped = dating instanceof Request.Decide ? copyOf(dating) : dating;
     Exchange call = new Exchange(stamped, world.stamp());
     history.addCall(call);
     Position position = request.position();
-    callsByPosition.put(position, call);
+    callsByIdentity.put(identityOf(stamped, position), call);
 
     resender.forward(
         stamped,
@@ -87,6 +92,31 @@ public final class SimulatedCaller implements Transport, Scheduler {
         });
   }
 
+  /**
+   * An object that the router hands to {@link #send} with each attempt of one call, and no other.
+   */
+  private static Object identityOf(Request request, Position position) {
+    return request instanceof Request.Decide decide ? decide.keyBytes() : position;
+  }
+
+  private static Request copyOf(Request request) {
+    ByteWriter bytes = new ByteWriter();
+    RequestCodec.write(request, bytes);
+    return RequestCodec.read(new ByteReader(bytes.toArray()));
+  }
+
+  /**
+   * To the audit, the second half of an attempt is an attempt. A check's first half judged it too.
+   */
+  private Exchange begin(Request request, @Nullable Exchange call) {
+    if (!(request instanceof Request.Decide decide) || decide.offset() == 0) {
+      return new Exchange(request, world.stamp());
+    }
+    world.reached("attempt sent on to another range");
+    long start = call != null && decide.op() == Op.CHECK ? call.start() : world.stamp();
+    return new Exchange(decide.sentOn(new Answer.Onward(0)), start);
+  }
+
   boolean nothingIsUnanswered() {
     return unanswered == 0;
   }
@@ -95,7 +125,7 @@ public final class SimulatedCaller implements Transport, Scheduler {
   public void send(String address, long id, long timeoutMs, Request request, Position position) {
     Connection connection = connections.computeIfAbsent(address, Connection::new);
     if (!preparesAnAttempt(request)) {
-      callsByAttemptId.put(id, requireNonNull(callsByPosition.get(position)));
+      callsByAttemptId.put(id, requireNonNull(callsByIdentity.get(identityOf(request, position))));
     }
     byte[] body = frame(writer -> writer.request(id, timeoutMs, request));
     cluster.network().carry(() -> connection.arrive(body));
@@ -169,8 +199,8 @@ public final class SimulatedCaller implements Transport, Scheduler {
       requireNonNull(flow).requestRead(timeoutMs);
       server.input(
           _ -> {
-            Exchange attempt = new Exchange(request, world.stamp());
             Exchange call = callsByAttemptId.remove(id);
+            Exchange attempt = begin(request, call);
             if (call != null) {
               history.addAttempt(attempt, call);
             }
@@ -197,7 +227,7 @@ public final class SimulatedCaller implements Transport, Scheduler {
     }
 
     private void finish(Exchange attempt, Answer answer) {
-      attempt.finish(answer, world.stamp());
+      attempt.finish(answer instanceof Answer.Onward ? SENT_ON : answer, world.stamp());
       underWay.remove(attempt);
       unanswered--;
     }

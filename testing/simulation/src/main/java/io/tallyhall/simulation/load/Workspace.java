@@ -4,10 +4,14 @@ import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.ReadSubject;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
+import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.Status;
 import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.Violation;
@@ -50,6 +54,10 @@ final class Workspace {
   private final SeededRandom random;
   private final long typicalAmount;
   private final List<Limit> limits = new ArrayList<>();
+
+  /** Who makes its requests. */
+  private final List<Party> parties = new ArrayList<>();
+
   private final List<Request.Grant> grants = new ArrayList<>();
   private boolean changing;
   private int grantsMade;
@@ -63,7 +71,16 @@ final class Workspace {
     this.callers = callers;
     this.random = world.newRandom();
     this.typicalAmount = random.pickInt(1, 3, 100, 1_000_000_000);
-    for (int i = random.pickInt(1, 1, 2, 3); i > 0; i--) {
+    int subjects = random.pickInt(0, 0, 0, 1, 3, 8);
+    for (int i = 0; i < 2 * subjects; i++) {
+      parties.add(Party.of("user" + i / 2, "key" + i % 2));
+    }
+    if (parties.isEmpty()) {
+      parties.add(Party.NONE);
+    }
+    for (int i = subjects == 0 ? random.pickInt(1, 1, 2, 3) : random.pickInt(1, 2, 3, 4);
+        i > 0;
+        i--) {
       PeriodKind period =
           random.pick(
               List.of(
@@ -81,7 +98,19 @@ final class Workspace {
           anchorMs != null && !amidFaults && random.chance(0.5)
               ? new LimitSpec(random.pick(METERS), period, ZoneTable.withMidnightAt(anchorMs), null)
               : new LimitSpec(random.pick(METERS), period, "UTC", anchorMs);
-      Limit limit = new Limit("limit" + i, spec);
+      Limit limit =
+          new Limit(
+              "limit" + i,
+              subjects == 0
+                  ? spec
+                  : spec.withPer(
+                      random.pick(
+                          List.of(
+                              Per.WORKSPACE,
+                              Per.WORKSPACE,
+                              Per.SUBJECT,
+                              Per.SUBJECT,
+                              Per.MEMBER))));
       limit.other = period == PeriodKind.LIFETIME ? null : shifted(limit.spec);
       limits.add(limit);
     }
@@ -103,6 +132,15 @@ final class Workspace {
     return Amounts.of(amounts);
   }
 
+  Party someParty() {
+    return random.chance(0.4) ? firstParty() : random.pick(parties);
+  }
+
+  /** The one for whom {@link #spendTheRest} reads. */
+  Party firstParty() {
+    return parties.getFirst();
+  }
+
   boolean isChanging() {
     return changing;
   }
@@ -112,7 +150,9 @@ final class Workspace {
       return;
     }
     Limit limit = random.pick(limits);
-    if (limit.exists && random.chance(0.15)) {
+    if (limit.exists && !limit.spec.isPooled() && random.chance(0.5)) {
+      override(limit);
+    } else if (limit.exists && random.chance(0.15)) {
       change(limit, new Request.DeleteLimit(name, limit.name, null, random.random().nextLong()));
     } else if (limit.exists && limit.other != null && random.chance(0.25)) {
       LimitSpec old = limit.spec;
@@ -122,6 +162,23 @@ final class Workspace {
     } else {
       put(limit, random.chance(0.1) ? Long.valueOf(Rules.MAX_AMOUNT) : null);
     }
+  }
+
+  private void override(Limit limit) {
+    Long size = random.chance(0.3) ? null : Long.valueOf(putOf(limit, null).size());
+    var request =
+        new SetOverride(
+            name, someParty().upTo(limit.spec.per()), limit.name, size, random.random().nextLong());
+    changing = true;
+    callers.askUntilDecided(
+        request,
+        answer -> {
+          changing = false;
+          if (answer.status() != Status.OK
+              && (size != null || answer.status() != Status.NOT_FOUND)) {
+            throw new Violation("P2", request + " gave " + answer);
+          }
+        });
   }
 
   /** A new grant, or an earlier one again. */
@@ -153,7 +210,12 @@ final class Workspace {
           random.chance(0.2)
               ? Long.valueOf(world.epochMillis() - random.between(1_000, 70_000))
               : null;
-      callers.call(new Request.ReadUsage(name, atMs, random.chance(0.3)), this::noteUsage);
+      Party party = someParty().upTo(random.pick(limits).spec.per());
+      callers.call(
+          party.isNone()
+              ? new Request.ReadUsage(name, atMs, random.chance(0.3))
+              : new ReadSubject(name, party, atMs),
+          this::noteUsage);
     }
   }
 
@@ -174,19 +236,29 @@ final class Workspace {
   /** Reads the periods that hold an instant, until those that are over and settled are final. */
   void audit(long atMs) {
     long now = world.epochMillis();
-    callers.askUntilDecided(
-        new Request.ReadUsage(name, atMs, true),
-        answer ->
-            usages(answer).stream()
-                .allMatch(
-                    u -> u.closed() || u.held() > 0 || u.periodEndMs() > now - FINAL_AFTER_MS),
-        _ -> {});
+    List<Request> reads = new ArrayList<>(List.of(new Request.ReadUsage(name, atMs, true)));
+    limits.stream()
+        .filter(limit -> !limit.spec.isPooled())
+        .flatMap(limit -> parties.stream().map(party -> party.upTo(limit.spec.per())))
+        .distinct()
+        .forEach(party -> reads.add(new ReadSubject(name, party, atMs)));
+    for (Request read : reads) {
+      callers.askUntilDecided(
+          read,
+          answer ->
+              usages(answer).stream()
+                  .allMatch(
+                      u -> u.closed() || u.held() > 0 || u.periodEndMs() > now - FINAL_AFTER_MS),
+          _ -> {});
+    }
   }
 
   /** Whatever a usage read says remains must be spendable, in one piece. */
   void spendTheRest(BiConsumer<Amounts, Consumer<Answer>> charge) {
-    callers.askUntilDecided(
-        new Request.ReadUsage(name, null),
+    Inquiry.readAllLevels(
+        callers::askUntilDecided,
+        name,
+        firstParty(),
         read -> {
           Map<String, Long> remaining = new TreeMap<>();
           usages(read).forEach(u -> remaining.merge(u.meter(), u.remaining(), Math::min));
@@ -218,7 +290,8 @@ final class Workspace {
       anchorMs |= 1; // Any whole second may be a boundary there.
     }
     return new LimitSpec(
-        spec.meter(), random.pick(List.of(PeriodKind.MINUTE, PeriodKind.HOUR)), "UTC", anchorMs);
+            spec.meter(), random.pick(List.of(PeriodKind.MINUTE, PeriodKind.HOUR)), "UTC", anchorMs)
+        .withPer(spec.per());
   }
 
   private void put(Limit limit, @Nullable Long ifVersion) {

@@ -1,0 +1,135 @@
+package io.tallyhall.cli.remote;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Rules;
+import io.tallyhall.cli.billing.WrittenAmount;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands about a workspace's subjects and their members. */
+@Command(
+    name = "subjects",
+    description = "Shows subjects' usage, and gives a subject its own size of a limit.",
+    subcommands = {
+      SubjectsCommand.ListAll.class,
+      SubjectsCommand.ShowUsage.class,
+      SubjectsCommand.SetSize.class,
+      SubjectsCommand.UnsetSize.class
+    })
+public final class SubjectsCommand {
+  abstract static class OnSubject extends RemoteCommand {
+    @Parameters(index = "0", paramLabel = "WORKSPACE")
+    String workspace = "";
+
+    @Parameters(index = "1", paramLabel = "SUBJECT")
+    String subject = "";
+
+    @Option(
+        names = "--member",
+        paramLabel = "MEMBER",
+        description = "One of the subject's members.")
+    @Nullable String member;
+
+    String path() {
+      String path =
+          Api.workspacePath(workspace)
+              + "/subjects/"
+              + Api.encode(requireNonNull(Party.of(subject, member).subject()));
+      return member == null ? path : path + "/members/" + Api.encode(member);
+    }
+  }
+
+  abstract static class OnOverride extends OnSubject {
+    @Parameters(index = "2", paramLabel = "NAME", description = "The limit's name.")
+    String name = "";
+
+    String limitPath() {
+      Rules.checkName("name", name);
+      return path() + "/limits/" + name;
+    }
+
+    @Override
+    void show(JsonNode answer, PrintWriter out) {
+      TextTable.print(out, List.of(answer), "name", "limit", "period", "per");
+    }
+  }
+
+  @Command(name = "set", description = "Overrides the size of a limit for one subject or member.")
+  static final class SetSize extends OnOverride {
+    @Parameters(index = "3", paramLabel = "LIMIT", description = "How much a period allows.")
+    String limit = "";
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      return api.changeLimit(
+          "PUT", limitPath(), Api.body().put("limit", WrittenAmount.parse("limit", limit, "")));
+    }
+  }
+
+  @Command(name = "unset", description = "Ends an override, so that the limit's own size applies.")
+  static final class UnsetSize extends OnOverride {
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      return api.changeLimit("DELETE", limitPath(), null);
+    }
+  }
+
+  @Command(
+      name = "usage",
+      description = "Shows what a subject or member has used, holds and has left.")
+  static final class ShowUsage extends OnSubject {
+    @Option(
+        names = "--at",
+        paramLabel = "TIME",
+        converter = InstantOption.class,
+        description = InstantOption.HELP)
+    @Nullable Instant at;
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      return api.get(path() + "/usage" + (at == null ? "" : "?at=" + at));
+    }
+
+    @Override
+    void show(JsonNode answer, PrintWriter out) {
+      WorkspaceCommands.printUsage(answer.path("usage"), out);
+    }
+  }
+
+  @Command(name = "list", description = "Lists the subjects that have recent usage or an override.")
+  static final class ListAll extends RemoteCommand {
+    @Parameters(paramLabel = "WORKSPACE")
+    String workspace = "";
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      return Api.body()
+          .set(
+              "subjects",
+              Api.JSON.valueToTree(
+                  api.getAll(Api.workspacePath(workspace) + "/subjects", "subjects")));
+    }
+
+    @Override
+    void show(JsonNode answer, PrintWriter out) {
+      List<JsonNode> rows = new ArrayList<>();
+      for (JsonNode subject : answer.path("subjects")) {
+        subject
+            .path("usage")
+            .forEach(row -> rows.add(((ObjectNode) row).set("subject", subject.path("subject"))));
+      }
+      WorkspaceCommands.printUsage(rows, out);
+    }
+  }
+}
