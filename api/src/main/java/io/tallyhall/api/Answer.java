@@ -241,7 +241,17 @@ public sealed interface Answer {
   /** Plans, or a workspace's own settings. */
   sealed interface OfCustomers extends Ok permits WorkspaceView, PlanView, PlanList {}
 
-  record Usage(List<LimitUsage> limits) implements Ok {}
+  record Usage(List<LimitUsage> limits) implements Ok {
+    /** The rows of two reads, or the first answer that has none. */
+    public static Answer joined(Answer first, Answer second) {
+      if (!(first instanceof Usage some)) {
+        return first;
+      }
+      return second instanceof Usage more
+          ? new Usage(Stream.concat(some.limits.stream(), more.limits.stream()).toList())
+          : second;
+    }
+  }
 
   record Limit(String name, LimitSpec spec, long size, long version) implements Ok {}
 

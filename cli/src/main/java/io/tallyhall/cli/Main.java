@@ -12,6 +12,7 @@ import io.tallyhall.cli.remote.InitCommand;
 import io.tallyhall.cli.remote.KeyCommands;
 import io.tallyhall.cli.remote.LimitsCommand;
 import io.tallyhall.cli.remote.RestoreCommand;
+import io.tallyhall.cli.remote.SubjectsCommand;
 import io.tallyhall.cli.remote.TokensCommand;
 import io.tallyhall.cli.remote.WorkspaceCommands;
 import java.io.IOException;
@@ -41,6 +42,7 @@ import picocli.CommandLine.ScopeType;
       LimitsCommand.class,
       WorkspaceCommands.Grant.class,
       WorkspaceCommands.Usage.class,
+      SubjectsCommand.class,
       KeyCommands.Lookup.class,
       KeyCommands.RecordWork.class,
       KeyCommands.Reserve.class,

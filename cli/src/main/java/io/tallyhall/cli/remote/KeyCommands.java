@@ -162,10 +162,9 @@ public final class KeyCommands {
   @Command(
       name = "record",
       description = "Bills work that is done, exactly once. What does not fit becomes overage.")
-  public static final class RecordWork extends OnKey {
+  public static final class RecordWork extends OnNewKey {
     @Mixin LabelOptions labels = new LabelOptions();
 
-  public static final class RecordWork extends OnNewKey {
     @Parameters(index = "2..*", arity = "1..*", paramLabel = AMOUNT)
     List<String> amounts = new ArrayList<>();
 
@@ -176,10 +175,9 @@ public final class KeyCommands {
   }
 
   @Command(name = "reserve", description = "Holds budget for work that is about to be done.")
-  public static final class Reserve extends OnKey {
+  public static final class Reserve extends OnNewKey {
     @Mixin LabelOptions labels = new LabelOptions();
 
-  public static final class Reserve extends OnNewKey {
     @Parameters(index = "2..*", arity = "1..*", paramLabel = AMOUNT)
     List<String> amounts = new ArrayList<>();
 

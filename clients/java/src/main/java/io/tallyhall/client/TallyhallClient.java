@@ -10,12 +10,16 @@ import io.tallyhall.api.HistorySum;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Party;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.ReadFeed;
 import io.tallyhall.api.ReadHistory;
+import io.tallyhall.api.ReadSubject;
 import io.tallyhall.api.RecordKey;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.Status;
+import io.tallyhall.api.SubjectKey;
 import io.tallyhall.api.UsageWindow;
 import io.tallyhall.routing.Resender;
 import java.time.Duration;
@@ -91,6 +95,16 @@ public final class TallyhallClient implements AutoCloseable {
     return UUID.randomUUID().toString();
   }
 
+  /** A new key that lies with the party's counters, which saves its requests a step. */
+  public static String newKey(Party party) {
+    return SubjectKey.of(party, newKey());
+  }
+
+  /** Charges a subject or member, and with it the workspace, under a new key. */
+  public Decision charge(String workspace, Party party, Amounts amounts) {
+    return decide(Request.Decide.charge(workspace, newKey(party), amounts).by(party));
+  }
+
   /** Charges under a new key. */
   public Decision charge(String workspace, Amounts amounts) {
     return charge(workspace, newKey(), amounts);
@@ -135,7 +149,7 @@ public final class TallyhallClient implements AutoCloseable {
     return decideAsync(request, this::submit);
   }
 
-  /** {@link #decide}, then a read of the workspace's usage. */
+  /** {@link #decide}, then a read of the usage of the workspace and of the request's party. */
   public Decision decideWithUsage(Request.Decide request) {
     return await(() -> decideWithUsageAsync(request));
   }
@@ -250,6 +264,17 @@ public final class TallyhallClient implements AutoCloseable {
       next = page.next();
     }
     return sum.total();
+  }
+
+  /** Gives one subject or member its own size of a limit. Null returns it to the limit's size. */
+  public Answer overrideLimit(String workspace, Party party, String name, @Nullable Long size) {
+    return send(
+        new SetOverride(workspace, party, name, size, ThreadLocalRandom.current().nextLong()));
+  }
+
+  /** The {@link Answer.Usage} of one subject or member. */
+  public Answer usage(String workspace, Party party) {
+    return send(new ReadSubject(workspace, party, null));
   }
 
   /** Any request at all, resent until it is answered or the timeout has passed. */
@@ -379,15 +404,22 @@ public final class TallyhallClient implements AutoCloseable {
     if (decision.isUndecided() || closed || scopes.billsEachUse) {
       return completedFuture(decision);
     }
-    Request read = new Request.ReadUsage(request.workspace(), null);
+    CompletableFuture<Answer> all =
+        read(new Request.ReadUsage(request.workspace(), null), withinMs);
+    for (Request read : request.party().usageReads(request.workspace())) {
+      all = all.thenCombine(read(read, withinMs), Answer.Usage::joined);
+    }
+    return all.thenApply(
+        answer ->
+            new Decision(
+                decision.key(),
+                decision.answer(),
+                answer instanceof Answer.Usage usage ? usage : null));
+  }
+
+  private CompletableFuture<Answer> read(Request read, long withinMs) {
     return submitIfRoom(
-            (resender, done) -> resender.send(read, Math.min(timeoutMs, withinMs), done))
-        .thenApply(
-            answer ->
-                new Decision(
-                    decision.key(),
-                    decision.answer(),
-                    answer instanceof Answer.Usage usage ? usage : null));
+        (resender, done) -> resender.send(read, Math.min(timeoutMs, withinMs), done));
   }
 
   private void decideOnLoop(

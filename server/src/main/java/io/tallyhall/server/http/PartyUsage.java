@@ -1,12 +1,10 @@
 package io.tallyhall.server.http;
 
 import io.tallyhall.api.Answer;
-import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Request;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** Reads the counters of a request's subject and member, beside the workspace's. */
 final class PartyUsage {
@@ -18,19 +16,12 @@ final class PartyUsage {
       List<Request> reads,
       BiConsumer<Request, Consumer<Answer>> ask,
       Consumer<Answer> done) {
-    if (reads.isEmpty() || !(before instanceof Answer.Usage(List<LimitUsage> rows))) {
+    if (reads.isEmpty() || !(before instanceof Answer.Usage)) {
       done.accept(before);
       return;
     }
     ask.accept(
         reads.getFirst(),
-        next ->
-            add(
-                next instanceof Answer.Usage(List<LimitUsage> more)
-                    ? new Answer.Usage(Stream.concat(rows.stream(), more.stream()).toList())
-                    : next,
-                reads.subList(1, reads.size()),
-                ask,
-                done));
+        next -> add(Answer.Usage.joined(before, next), reads.subList(1, reads.size()), ask, done));
   }
 }

@@ -40,8 +40,6 @@ public final class AuditedWorkspace {
   /** The subject and member that stand for all that are not followed. */
   private static final String OTHERS = "all others";
 
-  private record View(Party party, boolean withWiderLevels) {}
-
   final int id;
   final String label;
   final boolean shared;
@@ -55,7 +53,7 @@ public final class AuditedWorkspace {
   private Map<String, SentChanges> changesByName = new ConcurrentHashMap<>(2);
 
   private final Set<Party> followed = new LinkedHashSet<>();
-  private final Map<View, AuditedWorkspace> views = new ConcurrentHashMap<>();
+  private final Map<List<Party>, AuditedWorkspace> views = new ConcurrentHashMap<>();
 
   /** By a limit's index. */
   private final Map<Integer, Long> overrides = new HashMap<>();
@@ -102,17 +100,20 @@ public final class AuditedWorkspace {
     if (followed.isEmpty()) {
       return this;
     }
-    boolean isKnown = party.isNone() || followed.contains(party);
-    return views.computeIfAbsent(
-        new View(isKnown ? party : UNFOLLOWED.upTo(party.level()), withWiderLevels), this::newView);
+    Stream<Party> levels =
+        withWiderLevels ? Stream.of(Per.values()).map(party::upTo) : Stream.of(party);
+    return views.computeIfAbsent(levels.map(this::counterOf).toList(), this::newView);
   }
 
-  private AuditedWorkspace newView(View of) {
+  private Party counterOf(Party party) {
+    return party.isNone() || followed.contains(party) ? party : UNFOLLOWED.upTo(party.level());
+  }
+
+  private AuditedWorkspace newView(List<Party> parties) {
     var view = new AuditedWorkspace(id, name, label, shared, periods);
     view.changesByName = changesByName;
     for (AuditedLimit limit : limits) {
-      Per level = limit.spec().per();
-      if (limit.party().equals(of.withWiderLevels ? of.party.upTo(level) : of.party)) {
+      if (parties.contains(limit.party())) {
         view.limits.add(limit);
       }
     }

@@ -21,6 +21,8 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
@@ -63,6 +65,8 @@ final class HttpJson {
       @Nullable String name,
       @Nullable PeriodKind period,
       @Nullable Boolean grown,
+      @Nullable String subject,
+      @Nullable String member,
       long version,
       long retryAfterMs,
       boolean replayed) {}
@@ -144,7 +148,9 @@ final class HttpJson {
               millis(reply.decidedAt()),
               requireNonNull(reply.limit()),
               millis(reply.resetsAt()),
-              replayed);
+              replayed,
+              reply.subject(),
+              reply.member());
       case COMMITTED ->
           new Answer.Committed(
               amounts(reply.amounts()),
@@ -161,13 +167,14 @@ final class HttpJson {
       case CONFLICT -> new Answer.Conflict(message, reply.hold());
       case FOUND ->
           new Answer.Found(
-              requireNonNull(reply.decision()),
-              amounts(reply.amounts()),
-              millis(reply.decidedAt()),
-              hold(reply),
-              amounts(reply.committed()),
-              amounts(reply.shortfall()),
-              reply.limit());
+                  requireNonNull(reply.decision()),
+                  amounts(reply.amounts()),
+                  millis(reply.decidedAt()),
+                  hold(reply),
+                  amounts(reply.committed()),
+                  amounts(reply.shortfall()),
+                  reply.limit())
+              .by(Party.of(reply.subject(), reply.member()));
       case MOVING, BUSY, UNKNOWN -> new Answer.Retry(status, message, reply.retryAfterMs(), null);
       case OK -> reply.usage() == null ? limit(reply) : usage(reply.usage());
       default -> new Answer.Refused(status, message);
@@ -178,6 +185,12 @@ final class HttpJson {
     json.writeStringField("workspace", request.workspace());
     if (!request.key().isEmpty()) {
       json.writeStringField("key", request.key());
+    }
+    if (request.party().names(Per.SUBJECT)) {
+      json.writeStringField("subject", request.party().subject());
+    }
+    if (request.party().names(Per.MEMBER)) {
+      json.writeStringField("member", request.party().member());
     }
     writeIfAny("amounts", request.amounts(), json);
     writeIfAny("hold", request.growTo(), json);

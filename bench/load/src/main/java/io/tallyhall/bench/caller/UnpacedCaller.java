@@ -95,6 +95,13 @@ public final class UnpacedCaller implements Caller {
   }
 
   private void answered(Attempt attempt, Answer answer) {
+    if (answer instanceof Answer.Onward onward
+        && attempt.request() instanceof Request.Decide decide) {
+      Request next = decide.sentOn(onward);
+      send(new Attempt(next, next.position(), attempt.timeoutMs(), attempt.listener(), 0));
+      return;
+    }
+
     if (answer instanceof Answer.Retry retry && retry.route() != null) {
       Route route = retry.route();
       routes.subMap(route.bounds().first(), route.bounds().last()).clear();

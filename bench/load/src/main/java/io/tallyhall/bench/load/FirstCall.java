@@ -39,7 +39,7 @@ final class FirstCall extends KeyedCall {
     long size = holds == null ? amount : amount + holds.extra().draw(draws);
     long asked = holds != null && holds.grow() ? size / 2 : size;
     Decide request = load.newRequest(tenant, op, asked, startAt);
-    AuditedKey auditedKey = load.lane.recorder.newKey(tenant.audited);
+    AuditedKey auditedKey = load.lane.recorder.newKey(tenant.audited.metBy(request.party()));
     FirstCall call = new FirstCall(load, request, auditedKey, startAt);
     if (holds != null) {
       call.planSettlement(holds, amount, size);

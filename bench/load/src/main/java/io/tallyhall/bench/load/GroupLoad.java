@@ -4,6 +4,7 @@ import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Party;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
@@ -134,19 +135,22 @@ final class GroupLoad {
   Decide newRequest(Tenant tenant, Op op, long amount, long startAt) {
     Group.Holds holds = holdsOf(op);
     long epochMs = lane.epochMs(startAt);
-    return plan.labelled(
-        new Decide(
-            op,
-            tenant.workspace(),
-            plan.newKey(tenant, lane.nextKeyNumber(), epochMs),
-            plan.amounts(amount, 0),
-            holds == null ? 0 : Math.round(holds.ttlS() * 1_000),
-            false,
-            epochMs));
+    Party party = plan.parties.pick(draws);
+    Decide request =
+        plan.labelled(
+            new Decide(
+                op,
+                tenant.workspace(),
+                plan.parties.keyOf(party, plan.newKey(tenant, lane.nextKeyNumber(), epochMs)),
+                plan.amounts(amount, 0),
+                holds == null ? 0 : Math.round(holds.ttlS() * 1_000),
+                false,
+                epochMs));
+    return party.isNone() ? request : request.by(party);
   }
 
   void sendOrphan(Tenant tenant, Decide request, long startAt) {
-    AuditedKey auditedKey = lane.recorder.newKey(tenant.audited);
+    AuditedKey auditedKey = lane.recorder.newKey(tenant.audited.metBy(request.party()));
     new KeyedCall(this, CallKind.RESENDS, request, request.position(), auditedKey, startAt).start();
   }
 
@@ -178,11 +182,11 @@ final class GroupLoad {
 
   private void check(Tenant tenant, long startAt) {
     Amounts amounts = plan.amounts(plan.group.amount().draw(draws), 0);
-    Decide request = Decide.check(tenant.workspace(), amounts);
+    Decide request = Decide.check(tenant.workspace(), amounts).by(plan.parties.pick(draws));
     new LoadCall(this, CallKind.READS, request, request.position(), startAt) {
       @Override
       void audit(Answer answer, long sentAt, long now) {
-        lane.recorder.checked(tenant.audited, amounts, answer, sentAt, now);
+        lane.recorder.checked(tenant.audited.metBy(request.party()), amounts, answer, sentAt, now);
       }
     }.start();
   }

@@ -33,6 +33,7 @@ public final class GroupPlan {
   public final List<Tenant> tenants = new ArrayList<>();
   public final List<LimitSpec> specs = new ArrayList<>();
   public final Amounts historyAmounts;
+  public final Parties parties;
 
   private final RunPlan plan;
   private final String keyHead;
@@ -46,6 +47,7 @@ public final class GroupPlan {
     this.plan = plan;
     this.group = group;
     keyHead = group.keys().head();
+    parties = new Parties(group.subjects());
     labels = IntStream.range(0, group.labels()).mapToObj(plan::labelsOf).toArray(Labels[]::new);
     stretchS = popularity.stretchS;
     hottest = popularity.hottest();
@@ -54,8 +56,9 @@ public final class GroupPlan {
       Group.Limit limit = group.limits().get(i);
       String meter =
           (limit.unit() == Group.Unit.REQUEST ? "requests" : "tokens") + (i == 0 ? "" : i);
-      specs.add(new LimitSpec(meter, limit.period(), "UTC", plan.anchorMs(group, i)));
-      if (limit.period() != PeriodKind.MINUTE) {
+      specs.add(
+          new LimitSpec(meter, limit.period(), "UTC", plan.anchorMs(group, i), limit.level()));
+      if (limit.period() != PeriodKind.MINUTE && specs.getLast().isPooled()) {
         historyMeters.put(meter, 1L);
       }
     }
@@ -205,6 +208,9 @@ public final class GroupPlan {
       String workspace = "%s-%s-%d".formatted(plan.runName, group.name(), i);
       AuditedWorkspace audited =
           plan.audit.workspace(workspace, group.name(), senders[i] == Tenant.Sender.ALL_PARTS);
+      if (group.subjects() != null) {
+        audited.follow(parties.followed());
+      }
       tenants.add(
           new Tenant(audited, senders[i], through - historySoFar, sizes, spent, seeds.nextLong()));
       historySoFar = through;

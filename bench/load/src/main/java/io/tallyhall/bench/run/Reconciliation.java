@@ -15,13 +15,13 @@ import io.tallyhall.bench.plan.GroupPlan;
 import io.tallyhall.bench.plan.RunPlan;
 import io.tallyhall.bench.plan.Tenant;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** After the load: learns the outcome of every key still in doubt or held, then reads all usage. */
 final class Reconciliation {
@@ -96,12 +96,14 @@ final class Reconciliation {
         instants.add(anchorMs - 1);
       }
     }
-    return Stream.concat(
-        instants.stream().map(at -> read(lane, tenant, at)), Stream.of(read(lane, tenant, null)));
+    Set<Request> reads = new LinkedHashSet<>();
+    instants.forEach(at -> reads.add(new Request.ReadUsage(tenant.workspace(), at)));
+    reads.add(new Request.ReadUsage(tenant.workspace(), null));
+    group.parties.followed().forEach(party -> reads.addAll(party.usageReads(tenant.workspace())));
+    return reads.stream().map(read -> read(lane, tenant, read));
   }
 
-  private static UnmeasuredCall read(Lane lane, Tenant tenant, @Nullable Long atMs) {
-    Request read = new Request.ReadUsage(tenant.workspace(), atMs);
+  private static UnmeasuredCall read(Lane lane, Tenant tenant, Request read) {
     return UnmeasuredCall.expecting(
         Status.OK,
         read,

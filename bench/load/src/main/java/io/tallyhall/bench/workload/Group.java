@@ -1,6 +1,7 @@
 package io.tallyhall.bench.workload;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Rules;
 import java.util.List;
@@ -22,8 +23,10 @@ public record Group(
     @JsonProperty(required = true) KeyShapes keys,
     @JsonProperty(required = true) Client client,
     long history,
-    int labels) {
+    int labels,
+    @Nullable Subjects subjects) {
   private static final int REHEARSAL_WORKSPACES = 200;
+  private static final int REHEARSAL_SUBJECTS = 50;
 
   public Group {
     Rules.checkText("name", name);
@@ -37,12 +40,28 @@ public record Group(
     Checks.within("labels", labels, 0, 100_000);
     Checks.within("history", (double) history, 0, 1e11);
     Checks.that(holds != null || mix.reserve() == 0, "holds is required with reserve");
+    for (Limit limit : limits) {
+      Checks.that(limit.level() == Per.WORKSPACE || subjects != null, "per needs subjects");
+      Checks.that(
+          limit.level() != Per.MEMBER || (subjects != null && subjects.members() > 0),
+          "per member needs members");
+    }
   }
 
   public record Mix(
       double check, double charge, double reserve, double record, double usage, double putLimit) {
     public Mix {
       Checks.shares("the shares of mix", check, charge, reserve, record, usage, putLimit);
+    }
+  }
+
+  /** Who makes each workspace's requests. */
+  public record Subjects(
+      @JsonProperty(required = true) int count, double zipf, int members, boolean ownKeys) {
+    public Subjects {
+      Checks.within("count", count, 1, 100_000_000);
+      Checks.within("zipf", zipf, 0, 20);
+      Checks.within("members", members, 0, 1_000_000);
     }
   }
 
@@ -57,7 +76,8 @@ public record Group(
       @Nullable Long size,
       @Nullable Double cover,
       double used,
-      @Nullable Integer shards) {
+      @Nullable Integer shards,
+      @Nullable Per per) {
     public Limit {
       Checks.that(
           List.of(PeriodKind.MINUTE, PeriodKind.HOUR, PeriodKind.DAY, PeriodKind.MONTH)
@@ -69,6 +89,11 @@ public record Group(
       Checks.within("used", used, 0, 1);
       Checks.that(cover == null || used < 1, "used must be below 1 with cover");
       Checks.within("shards", shards == null ? 1 : shards, 1, 1_024);
+      Checks.that(per == null || (cover == null && used == 0), "per goes with size alone");
+    }
+
+    public Per level() {
+      return per == null ? Per.WORKSPACE : per;
     }
 
     public long cost(long amount) {
@@ -97,7 +122,8 @@ public record Group(
   Group rehearsal(double seconds) {
     List<Limit> ample =
         limits.stream()
-            .map(it -> new Limit(PeriodKind.MONTH, it.unit, Rules.MAX_AMOUNT, null, 0, null))
+            .map(
+                it -> new Limit(PeriodKind.MONTH, it.unit, Rules.MAX_AMOUNT, null, 0, null, it.per))
             .toList();
     return new Group(
         name,
@@ -113,7 +139,10 @@ public record Group(
         keys,
         client,
         0,
-        labels);
+        labels,
+        subjects == null
+            ? null
+            : new Subjects(REHEARSAL_SUBJECTS, 0, Math.min(2, subjects.members), subjects.ownKeys));
   }
 
   /** With the settlements and resends that follow, but without retries. */

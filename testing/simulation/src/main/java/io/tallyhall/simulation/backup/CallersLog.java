@@ -129,7 +129,7 @@ public final class CallersLog {
     Request.Decide admission = requireNonNull(key.admission);
     return new WorkLine(
             admission.key(), admission.workspace(), admission.key(), amounts, timeMs, op)
-        .labelled(admission.labels());
+        .labelled(admission.labels())
         .by(admission.party());
   }
 

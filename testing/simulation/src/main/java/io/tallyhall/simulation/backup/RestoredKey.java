@@ -392,7 +392,7 @@ sealed class RestoredKey permits RestoredStream {
             false,
             admission.firstSentAtMs(),
             admission.owner())
-        .labelled(admission.labels());
+        .labelled(admission.labels())
         .by(admission.party());
   }
 

@@ -24,8 +24,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Judges one workspace of a restored cluster by the old cluster's history. */
 public final class RestoredWorkspace {
@@ -41,7 +41,7 @@ public final class RestoredWorkspace {
   private final SavedBackup backup;
   private final CallersLog log;
   private final List<RestoredKey> keys = new ArrayList<>();
-  private final RestoredUsage usage;
+
   private @Nullable RestoredLineItems lineItems;
   private final List<RestoredUsage> usages;
 

@@ -6,11 +6,13 @@ import static io.tallyhall.simulation.world.World.SECOND;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Party;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.RecordKey;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
+import io.tallyhall.api.SubjectKey;
 import io.tallyhall.simulation.history.History;
 import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.SimulatedCluster;
@@ -182,9 +184,7 @@ public final class RandomWorkload {
       Key key = new Key(callers, random, reserve, commitOf(reserve.amounts()));
       keys.add(key);
       List<Request> reads =
-          List.of(
-              new Request.ReadUsage(workspace.name, null),
-              Request.Decide.check(workspace.name, workspace.someAmounts()));
+          List.of(new Request.ReadUsage(workspace.name, null), workspace.someCheck());
       left[0] += reads.size() + Key.STEPS_OF_A_HOLD;
       reads.forEach(read -> callers.askUntilDecided(read, _ -> left[0]--));
       key.reserveExtendAndCommit(() -> left[0]--);
@@ -210,7 +210,8 @@ public final class RandomWorkload {
     for (Workspace workspace : workspaces) {
       workspace.spendTheRest(
           (amounts, done) ->
-              callers.askUntilDecided(admission(workspace, Op.CHARGE, amounts, 0), done));
+              callers.askUntilDecided(
+                  admission(workspace, workspace.firstParty(), Op.CHARGE, amounts, 0), done));
     }
   }
 
@@ -219,7 +220,8 @@ public final class RandomWorkload {
     for (Workspace workspace : workspaces) {
       workspace.spendTheRest(
           (amounts, done) -> {
-            Request.Decide reserve = admission(workspace, Op.RESERVE, amounts, Rules.MAX_TTL_MS);
+            Request.Decide reserve =
+                admission(workspace, workspace.firstParty(), Op.RESERVE, amounts, Rules.MAX_TTL_MS);
             Key key = new Key(callers, random, reserve, Amounts.NONE);
             callers.askUntilDecided(reserve, done.andThen(_ -> key.releaseAndLookUp()));
           });
@@ -238,10 +240,13 @@ public final class RandomWorkload {
           (rest, _) -> {
             for (int i = 0; i < HOLDS_FOR_THE_REST; i++) {
               Amounts piece = divided(rest, HOLDS_FOR_THE_REST);
-              callers.askUntilDecided(admission(workspace, Op.RESERVE, piece, ttlMs), _ -> {});
+              callers.askUntilDecided(
+                  admission(workspace, workspace.firstParty(), Op.RESERVE, piece, ttlMs), _ -> {});
             }
-            afterwards.add(Request.Decide.check(workspace.name, divided(rest, 2)));
-            afterwards.add(admission(workspace, Op.CHARGE, divided(rest, 2), 0));
+            afterwards.add(
+                Request.Decide.check(workspace.name, divided(rest, 2)).by(workspace.firstParty()));
+            afterwards.add(
+                admission(workspace, workspace.firstParty(), Op.CHARGE, divided(rest, 2), 0));
           });
     }
     return () -> afterwards.forEach(request -> callers.askUntilDecided(request, _ -> {}));
@@ -269,9 +274,7 @@ public final class RandomWorkload {
     maybe(0.12, workspace::read);
     maybe(0.02, workspace::browse);
     itemising.sometimesRead();
-    maybe(
-        0.06,
-        () -> callers.call(Request.Decide.check(workspace.name, workspace.someAmounts()), _ -> {}));
+    maybe(0.06, () -> callers.call(workspace.someCheck(), _ -> {}));
     maybe(0.3, () -> random.pick(keys).askAgain());
   }
 
@@ -317,14 +320,21 @@ public final class RandomWorkload {
   private void recordTheRest(Workspace workspace, Request.Decide reserve) {
     Request.Decide record =
         Request.Decide.record(workspace.name, RecordKey.of(reserve.key()), workspace.someAmounts())
+            .by(reserve.party())
             .firstSentAt(world.epochMillis());
     keys.add(new Key(callers, random, record, Amounts.NONE));
     keys.getLast().admit();
   }
 
   private Request.Decide admission(Workspace workspace, Op op, Amounts amounts, long ttlMs) {
-    return new Request.Decide(
-            op, workspace.name, "k" + ++keysMade, amounts, ttlMs, false, world.epochMillis())
+    return admission(workspace, workspace.someParty(), op, amounts, ttlMs);
+  }
+
+  private Request.Decide admission(
+      Workspace workspace, Party party, Op op, Amounts amounts, long ttlMs) {
+    String key = SubjectKey.of(random.chance(0.5) ? party : Party.NONE, "k" + ++keysMade);
+    return new Request.Decide(op, workspace.name, key, amounts, ttlMs, false, world.epochMillis())
+        .by(party)
         .labelled(itemising.someLabels());
   }
 

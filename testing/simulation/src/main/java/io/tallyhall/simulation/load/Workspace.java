@@ -132,6 +132,10 @@ final class Workspace {
     return Amounts.of(amounts);
   }
 
+  Request.Decide someCheck() {
+    return Request.Decide.check(name, someAmounts()).by(someParty());
+  }
+
   Party someParty() {
     return random.chance(0.4) ? firstParty() : random.pick(parties);
   }
