@@ -7,6 +7,10 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.ListSubjects;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Per;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.client.ClientSettings;
@@ -69,13 +73,19 @@ final class Driver {
       case "put_limit" -> {
         LimitSpec spec =
             LimitSpec.of(
-                name, PeriodKind.valueOf(fields.path("period").asText().toUpperCase(Locale.ROOT)));
+                name, PeriodKind.valueOf(fields.path("period").asText().toUpperCase(Locale.ROOT))).withPer(Per.valueOf(fields.path("per").asText("workspace").toUpperCase(Locale.ROOT)));
         long size = fields.path("limit").asLong();
         yield json(
             fields.has("replace")
                 ? client.replaceLimit(workspace, name, spec, size)
                 : client.putLimit(workspace, name, spec, size));
       }
+      case "override_limit" -> {
+        Long size = fields.hasNonNull("limit") ? fields.path("limit").asLong() : null;
+        yield json(client.overrideLimit(workspace, party(fields), name, size));
+      }
+      case "subject_usage" -> json(client.usage(workspace, party(fields)));
+      case "subjects" -> json(client.send(new ListSubjects(workspace, Position.home(workspace), 100)));
       case "report" -> {
         String key = fields.path("key").asText();
         Duration ttl = Duration.ofMillis(fields.path("ttl_ms").asLong());
@@ -218,12 +228,16 @@ case "grant" -> {
     return new Request.Decide(
         op,
         fields.path("workspace").asText(),
-        fields.path("key").asText(op == Op.CHECK ? "" : TallyhallClient.newKey()),
+        fields.path("key").asText(op == Op.CHECK ? "" : TallyhallClient.newKey(party(fields))),
         amounts(fields),
         fields.path("ttl_ms").asLong(),
         fields.has("finish_only"),
         0,
-        fields.path("owner").asText()).labelled(Labels.of(labels));
+        fields.path("owner").asText()).labelled(Labels.of(labels)).by(party(fields));
+  }
+
+  private static Party party(JsonNode fields) {
+    return Party.of(fields.path("subject").textValue(), fields.path("member").textValue());
   }
 
   /** The fields that the scenarios look at. */
@@ -232,6 +246,11 @@ case "grant" -> {
     if (answer instanceof Answer.Allowed allowed) {
       json.put("replayed", allowed.replayed());
       json.put("hold", allowed.hold() == null ? null : word(allowed.hold().state()));
+    } else if (answer instanceof Answer.Denied denied) {
+      json.put("subject", denied.subject()).put("member", denied.member());
+    } else if (answer instanceof Answer.Subjects page) {
+      ArrayNode subjects = json.putArray("subjects");
+      page.subjects().forEach(each -> subjects.addObject().put("subject", each.name()).putPOJO("usage", each.usage()));
     } else if (answer instanceof Answer.Committed committed) {
       json.putPOJO("shortfall", committed.shortfall().toMap());
     } else if (answer instanceof Answer.Reported reported) {

@@ -7,6 +7,8 @@ import { Client, RefusedError } from "tallyhall";
 const FAILURE = new Error("the work failed");
 let drain = async () => {};
 
+const partyOf = ({ subject, member }) => ({ subject, member });
+
 async function wait(gate) {
   mkdirSync(`${gate}/reached`);
   while (!existsSync(`${gate}/open`)) {
@@ -17,7 +19,15 @@ async function wait(gate) {
 async function scope(client, fields) {
   const { workspace, amounts, key, owner, ttl_ms: ttlMs, include_usage: includeUsage } = fields;
   const signal = fields.cancel_after_ms && AbortSignal.timeout(fields.cancel_after_ms);
-  const options = { key, owner, ttlMs, includeUsage, signal, labels: fields.labels };
+  const options = {
+    key,
+    owner,
+    ttlMs,
+    includeUsage,
+    signal,
+    ...partyOf(fields),
+    labels: fields.labels,
+  };
   const result = { status: "returned", ran: false };
   const remaining = (hold) => hold.usage?.find(({ name }) => name === "tokens").remaining;
   try {
@@ -88,7 +98,9 @@ for await (const line of createInterface({ input: process.stdin })) {
     token: fields.token,
     timeoutMs: fields.timeout_ms,
   });
+  const party = partyOf(fields);
   const options = {
+    ...party,
     key,
     finishOnly: fields.finish_only,
     includeUsage: fields.include_usage,
@@ -99,13 +111,16 @@ for await (const line of createInterface({ input: process.stdin })) {
     reserve: () => client.reserve(workspace, amounts, { ...options, ttlMs, owner }),
     commit: () => client.commit(workspace, key, amounts),
     report: () => client.report(workspace, key, amounts, { final: fields.final, ttlMs }),
-    record: () => client.record(workspace, amounts, { key }),
+    record: () => client.record(workspace, amounts, { key, ...party }),
     release: () => client.release(workspace, key),
     extend: () => client.extend(workspace, key, ttlMs),
-    check: () => client.check(workspace, amounts),
+    check: () => client.check(workspace, amounts, party),
     lookup: () => client.lookup(workspace, key),
     usage: () => client.usage(workspace, { includeDeleted: fields.include_deleted }),
-    put_limit: () => client.putLimit(workspace, name, { limit, period, replace }),
+    put_limit: () => client.putLimit(workspace, name, { limit, period, replace, per: fields.per }),
+    override_limit: () => client.overrideLimit(workspace, party, name, limit),
+    subject_usage: () => client.subjectUsage(workspace, party),
+    subjects: () => client.subjects(workspace),
     grant: () => client.grant(workspace, name, fields.amount, key),
     invoice: () =>
       client.invoice(workspace, new Date(fields.ended_from), new Date(fields.ended_before)),

@@ -3,6 +3,7 @@
 /** Whole numbers by meter. */
 export type Amounts = Readonly<Record<string, number>>;
 export type Labels = Readonly<Record<string, string>>;
+export type Per = "workspace" | "subject" | "member";
 export type Period = "minute" | "hour" | "day" | "week" | "month" | "year" | "lifetime";
 export type HoldState = "open" | "committed" | "released" | "expired";
 
@@ -29,7 +30,14 @@ export interface Limit {
   meter: string;
   time_zone: string;
   anchor?: string;
+  per?: Per;
   version: number;
+}
+
+export interface SubjectsPage {
+  subjects: { subject: string; usage: Usage[] }[];
+  /** Null on the last page. */
+  next_cursor: string | null;
 }
 
 /** One line item. */
@@ -100,6 +108,9 @@ export interface Denied {
   decided_at: string;
   limit: string;
   resets_at: string | null;
+  /** One of these is present if the limit is that subject's or that member's. */
+  subject?: string;
+  member?: string;
 }
 
 export interface Committed {
@@ -127,6 +138,8 @@ export interface Reported {
 export interface Found {
   status: "found";
   decision: "allowed" | "denied" | "voided";
+  subject?: string;
+  member?: string;
   amounts: Amounts;
   decided_at: string;
   hold?: HoldState;

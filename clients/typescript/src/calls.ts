@@ -14,15 +14,18 @@ import type {
   Recording,
   Report,
   Settlement,
+  SubjectsPage,
   Usage,
 } from "./answers.js";
 import type {
   ChargeOptions,
+  CheckOptions,
   CommitOptions,
   DecisionOptions,
   FeedOptions,
   InvoiceOptions,
   LimitOptions,
+  Party,
   RecordOptions,
   ReportOptions,
   ReserveOptions,
@@ -37,21 +40,24 @@ import {
   type Fields,
   fieldsOf,
   InvalidArgument,
+  newKey,
+  pathOfParty,
   segmentsOf,
 } from "./request.js";
 
 type Ok<Result> = Answer<{ status: "ok" } & Result>;
 
 const COMMON: Argument[] = ["includeUsage", "firstSentAt"];
+const PARTY: Argument[] = ["subject", "member"];
 const OPTIONS: Record<Decide, Argument[]> = {
-  charge: ["key", "labels", "finishOnly", ...COMMON],
-  reserve: ["key", "labels", "finishOnly", "ttlMs", "owner", ...COMMON],
-  record: ["key", "labels", ...COMMON],
+  charge: ["key", ...PARTY, "labels", "finishOnly", ...COMMON],
+  reserve: ["key", ...PARTY, "labels", "finishOnly", "ttlMs", "owner", ...COMMON],
+  record: ["key", ...PARTY, "labels", ...COMMON],
   commit: COMMON,
   report: ["ttlMs", "final", "hold", ...COMMON],
   release: COMMON,
   extend: COMMON,
-  check: COMMON,
+  check: [...PARTY, ...COMMON],
   lookup: COMMON,
 };
 
@@ -125,7 +131,7 @@ export class Calls {
   }
 
   /** Whether the amounts would fit now. Changes nothing. */
-  check(workspace: string, amounts: Amounts, options?: DecisionOptions): Promise<Check> {
+  check(workspace: string, amounts: Amounts, options?: CheckOptions): Promise<Check> {
     return this.#decide("check", { workspace, amounts }, options);
   }
 
@@ -142,6 +148,26 @@ export class Calls {
       method: "GET",
       segments: segmentsOf(workspace, "usage"),
       query: fieldsOf(given, ["at", "includeDeleted"]),
+    }));
+  }
+
+  /** The figures of a subject or of its member. `at` may lie in this period or the last. */
+  subjectUsage(workspace: string, party: Party, at?: Date): Promise<Ok<{ usage: Usage[] }>> {
+    return this.#ask(() => ({
+      op: "usage",
+      method: "GET",
+      segments: segmentsOf(workspace, ...pathOfParty(party), "usage"),
+      query: fieldsOf(party, PARTY, fieldsOf({ at }, ["at"])),
+    }));
+  }
+
+  /** A page of the subjects that have usage or an override. */
+  subjects(workspace: string, cursor?: string, pageSize?: number): Promise<Ok<SubjectsPage>> {
+    return this.#ask(() => ({
+      op: "subjects",
+      method: "GET",
+      segments: segmentsOf(workspace, "subjects"),
+      query: fieldsOf({ cursor, pageSize }, ["cursor", "pageSize"]),
     }));
   }
 
@@ -207,6 +233,7 @@ export class Calls {
         "limit",
         "period",
         "meter",
+        "per",
         "timeZone",
         "anchor",
         "ifVersion",
@@ -227,6 +254,24 @@ export class Calls {
       method: "DELETE",
       segments: segmentsOf(workspace, "limits", name),
       query: fieldsOf({ ifVersion }, ["ifVersion"]),
+      changeKey: changeKeyOf(key),
+    }));
+  }
+
+  /** Gives one subject or member its own size of a limit. Null ends the override. */
+  overrideLimit(
+    workspace: string,
+    party: Party,
+    name: string,
+    limit: number | null,
+    key: string = crypto.randomUUID(),
+  ): Promise<Change> {
+    return this.#askWithKey(key, () => ({
+      op: "overrideLimit",
+      method: limit === null ? "DELETE" : "PUT",
+      segments: segmentsOf(workspace, ...pathOfParty(party), "limits", name),
+      query: fieldsOf(party, PARTY),
+      body: limit === null ? undefined : fieldsOf({ limit }, ["limit"]),
       changeKey: changeKeyOf(key),
     }));
   }
@@ -255,7 +300,9 @@ export class Calls {
     required: Fields,
     options: RecordOptions = {},
   ): Promise<Result> {
-    const key = OPTIONS[op].includes("key") ? (options?.key ?? crypto.randomUUID()) : required.key;
+    const key = OPTIONS[op].includes("key")
+      ? (options?.key ?? newKey(options?.subject))
+      : required.key;
     const answer = await this.#ask<Fields>(() => {
       const body = { key, first_sent_at: nowAsText() };
       fieldsOf(required, Object.keys(required) as Argument[], body);

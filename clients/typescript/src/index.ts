@@ -2,6 +2,7 @@
 export type * from "./answers.js";
 export { Client } from "./client.js";
 export type * from "./options.js";
+export { subjectKey } from "./request.js";
 export type { Reservation } from "./reservation.js";
 export { RefusedError } from "./reservation.js";
 export { recordKey } from "./tally.js";

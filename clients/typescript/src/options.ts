@@ -1,4 +1,4 @@
-import type { Amounts, Labels, Period } from "./answers.js";
+import type { Amounts, Labels, Per, Period } from "./answers.js";
 
 export interface ClientOptions {
   /** A bearer token. */
@@ -20,6 +20,14 @@ export interface DecisionOptions {
   includeUsage?: boolean;
 }
 
+/** A workspace's subject, such as a user or a team, and perhaps one of that subject's members. */
+export interface Party {
+  subject: string;
+  member?: string;
+}
+
+export interface CheckOptions extends DecisionOptions, Partial<Party> {}
+
 export interface CommitOptions extends DecisionOptions {
   /** When the call was first sent, if not now. */
   firstSentAt?: Date;
@@ -34,7 +42,7 @@ export interface ReportOptions extends CommitOptions {
   hold?: Amounts;
 }
 
-export interface RecordOptions extends CommitOptions {
+export interface RecordOptions extends CommitOptions, Partial<Party> {
   /** Made for you unless given. */
   key?: string;
   /** Up to four, for its line item. */
@@ -85,9 +93,11 @@ export interface LimitOptions {
   limit: number;
   period: Period;
   meter?: string;
+  /** Who has a counter of their own; the workspace unless given. */
+  per?: Per;
   timeZone?: string;
   anchor?: Date;
   ifVersion?: number;
-  /** Lets the meter, period, zone and anchor change too. */
+  /** Lets the other fields change too. */
   replace?: boolean;
 }

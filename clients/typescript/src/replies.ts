@@ -86,6 +86,8 @@ const STATUSES_BY_OP: Record<Op, Status[]> = {
   limits: ["ok", "not_found"],
   feed: ["ok", "conflict"],
   history: ["ok", "not_found"],
+  subjects: ["ok", "not_found"],
+  overrideLimit: ["ok", "conflict", "not_found"],
   putLimit: ["ok", "conflict"],
   deleteLimit: ["ok", "conflict", "not_found"],
 };

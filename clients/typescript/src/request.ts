@@ -3,10 +3,21 @@
  * are checked here. The node checks the values.
  */
 
+import type { Party } from "./options.js";
+
 export type Decide =
   "charge" | "reserve" | "commit" | "report" | "record" | "release" | "extend" | "check" | "lookup";
 export type Op =
-  Decide | "grant" | "usage" | "limits" | "putLimit" | "deleteLimit" | "feed" | "history";
+  | Decide
+  | "grant"
+  | "usage"
+  | "limits"
+  | "putLimit"
+  | "deleteLimit"
+  | "overrideLimit"
+  | "subjects"
+  | "feed"
+  | "history";
 export type Fields = Record<string, unknown>;
 
 export interface Call {
@@ -20,6 +31,7 @@ export interface Call {
   changeKey?: string;
 }
 
+const MAX_KEY_BYTES = 255;
 const SETTLEMENTS: Op[] = ["commit", "release", "extend", "record", "report"];
 /** A repeat of one of these is a replay. `clients/conformance/joins.csv` has the rules. */
 const JOINABLE: Op[] = ["charge", "reserve", "commit", "record"];
@@ -32,6 +44,9 @@ const TYPES = {
   workspace: "string",
   key: "string",
   owner: "string",
+  subject: "string",
+  member: "string",
+  per: "string",
   period: "string",
   meter: "string",
   timeZone: "string",
@@ -114,6 +129,23 @@ export function segmentsOf(...segments: string[]): string[] {
     }
   }
   return segments;
+}
+
+/** The names go in the query, where no proxy takes their dots and slashes for a path's. */
+export function pathOfParty(party: Party): string[] {
+  encode("subject", party?.subject);
+  return party.member === undefined ? ["subjects", "-"] : ["subjects", "-", "members", "-"];
+}
+
+/** A key that lies with the subject's counters, which saves its requests a step. */
+export function subjectKey(subject: string, unique: string): string {
+  const key = `~for/${subject}/${unique}`;
+  return new TextEncoder().encode(key).length <= MAX_KEY_BYTES ? key : unique;
+}
+
+export function newKey(subject: unknown): string {
+  const unique = crypto.randomUUID();
+  return typeof subject === "string" ? subjectKey(subject, unique) : unique;
 }
 
 export function changeKeyOf(key: unknown): string {

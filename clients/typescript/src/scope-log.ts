@@ -8,10 +8,14 @@ import { type Bill, sumOf } from "./unbilled.js";
 const MAX_LINES = 1_000;
 
 /** The options of its reserve that a scope's bills, records and lines repeat. */
-export type Details = Pick<RecordOptions, "labels">;
+export type Details = Pick<RecordOptions, "subject" | "member" | "labels">;
 
-export function detailsOf({ labels }: Details): Details {
-  return { ...(labels && { labels: flatten(Object(labels)) }) };
+export function detailsOf({ subject, member, labels }: Details): Details {
+  return {
+    ...(subject && { subject }),
+    ...(member && { member }),
+    ...(labels && { labels: flatten(Object(labels)) }),
+  };
 }
 
 export function billedBy(answer: Settled): Amounts {

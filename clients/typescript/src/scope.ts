@@ -2,7 +2,7 @@ import type { Amounts, Decision, Extension, Rejected, Usage } from "./answers.js
 import { Calls } from "./calls.js";
 import type { ReserveOptions } from "./options.js";
 import { type AnyAnswer, isBilled, isUndecided, undecided } from "./replies.js";
-import { type Call, flatten } from "./request.js";
+import { type Call, flatten, newKey } from "./request.js";
 import { resendInRounds } from "./resend-round.js";
 import type { Resender } from "./resender.js";
 import { RefusedError, type Reservation, type Settled, type Work } from "./reservation.js";
@@ -47,7 +47,7 @@ export class Scope implements Reservation {
     options: ReserveOptions,
   ) {
     const { owner = crypto.randomUUID(), firstSentAt = new Date(), ttlMs = 60_000 } = options;
-    this.key = options.key ?? crypto.randomUUID();
+    this.key = options.key ?? newKey(options.subject);
     this.#options = { ...options, key: this.key, owner, firstSentAt };
     [this.#ttlMs, this.#isResumable] = [ttlMs, options.owner !== undefined];
     this.#log = new ScopeLog(workspace, this.key, flatten(Object(amounts)), detailsOf(options));

@@ -8,14 +8,17 @@ from tallyhall._answers import (
     HistoryRow,
     Labels,
     Limit,
+    Per,
     Period,
     Refused,
     Status,
+    SubjectUsage,
     Unbilled,
     Usage,
 )
 from tallyhall._async import AsyncClient
 from tallyhall._blocking import Client
+from tallyhall._calls import subject_key
 from tallyhall._reservations import AsyncReservation, Reservation
 from tallyhall._tally import record_key
 
@@ -30,11 +33,14 @@ __all__ = [
     "HistoryRow",
     "Labels",
     "Limit",
+    "Per",
     "Period",
     "Refused",
     "Reservation",
     "Status",
+    "SubjectUsage",
     "Unbilled",
     "Usage",
     "record_key",
+    "subject_key",
 ]

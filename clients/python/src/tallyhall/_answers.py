@@ -7,6 +7,7 @@ from typing import Any, Literal
 
 Amounts = Mapping[str, int]
 Labels = Mapping[str, str]
+Per = Literal["workspace", "subject", "member"]
 Period = Literal["minute", "hour", "day", "week", "month", "year", "lifetime"]
 Status = Literal[
     "ok", "allowed", "denied", "voided", "committed", "released", "extended", "expired",
@@ -54,6 +55,15 @@ class Limit:
     time_zone: str
     version: int
     anchor: datetime | None = None
+    per: Per = "workspace"
+
+
+@dataclass(frozen=True)
+class SubjectUsage:
+    """One subject's figures for the current periods."""
+
+    subject: str
+    usage: list[Usage]
 
 
 @dataclass(frozen=True)
@@ -88,6 +98,7 @@ class Answer:
     limit that denied it, or in a lookup one that its work passed. `limits` holds the definitions
     that a call about limits returned. `billed` is all of a key's work that has been billed, and
     `meter` the one that has `no_limit`. `ticket` is for the client's own next attempt at a change.
+    A denial has a `subject` or a `member` if the limit is theirs.
     """
 
     status: Status
@@ -111,6 +122,9 @@ class Answer:
     retry_after_ms: int = 0
     usage: list[Usage] | None = None
     limits: list[Limit] | None = None
+    subject: str | None = None
+    member: str | None = None
+    subjects: list[SubjectUsage] | None = None
     ticket: str | None = None
     rows: list[FeedRow] | None = None
     next_cursor: str | None = None
@@ -155,6 +169,8 @@ class Bill:
     amounts: Amounts
     first_sent_at: str | None = field(default=None, compare=False)
     labels: Labels | None = None
+    subject: str | None = None
+    member: str | None = None
 
     def __repr__(self) -> str:
         shown = {k: v for k, v in vars(self).items() if v is not None or k == "first_sent_at"}
@@ -172,7 +188,13 @@ class Unbilled(Exception):
         return f"closing gave up on work that may be unbilled: {self.bills}"
 
 
-_LISTS = {"usage": Usage, "limits": Limit, "rows": FeedRow, "history": HistoryRow}
+_LISTS = {
+    "usage": Usage,
+    "subjects": SubjectUsage,
+    "limits": Limit,
+    "rows": FeedRow,
+    "history": HistoryRow,
+}
 _FIELDS: dict[type, set[str]] = {
     kind: {each.name for each in fields(kind)} for kind in (Answer, *_LISTS.values())
 }
@@ -185,9 +207,6 @@ def parse_answer(body: dict[str, Any], key: str | None) -> Answer:
     values = {**_DEFAULTS, "amounts": {}, "committed": {}, "shortfall": {}, "billed": {}}
     _read_fields(Answer, body, values)
     values["key"] = key
-    for name, kind in _LISTS.items():
-        if name in body:
-            values[name] = [kind(**_read_fields(kind, item, {})) for item in body[name]]
     # A frozen dataclass's constructor would take longer than all the rest of this function.
     answer = object.__new__(Answer)
     object.__setattr__(answer, "__dict__", values)
@@ -195,10 +214,12 @@ def parse_answer(body: dict[str, Any], key: str | None) -> Answer:
 
 
 def _read_fields(kind: type, body: dict[str, Any], values: dict[str, Any]) -> dict[str, Any]:
-    """Leaves out fields that a newer server added, and parses instants."""
+    """Leaves out fields that a newer server added, and parses instants and lists."""
     known = _FIELDS[kind]
     for name in body:
         if name in known:
             value = body[name]
+            if name in _LISTS:
+                value = [_LISTS[name](**_read_fields(_LISTS[name], item, {})) for item in value]
             values[name] = datetime.fromisoformat(value) if name in _INSTANTS and value else value
     return values

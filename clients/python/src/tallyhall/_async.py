@@ -53,6 +53,8 @@ class AsyncClient(BaseClient[Awaited]):
         ttl: float = 60,
         key: str | None = None,
         owner: str | None = None,
+        subject: str | None = None,
+        member: str | None = None,
         labels: Labels | None = None,
         include_usage: bool = False,
     ) -> AsyncIterator[AsyncReservation]:
@@ -60,7 +62,14 @@ class AsyncClient(BaseClient[Awaited]):
 
         Of several blocks with one `key`, only one runs. To resume a hold, give its `owner`.
         """
-        options = {"ttl": ttl, "key": key, "labels": labels, "include_usage": include_usage}
+        options = {
+            "ttl": ttl,
+            "key": key,
+            "subject": subject,
+            "member": member,
+            "labels": labels,
+            "include_usage": include_usage,
+        }
         # Running reports bypass the event loop, which the work may block. A transport needs it.
         sender = self._sender() if self._transport else self._blocking_sender()
         scope = self._new_scope(sender.add, workspace, amounts, owner, **options)
@@ -89,6 +98,8 @@ class AsyncClient(BaseClient[Awaited]):
         ttl: float = 60,
         key: str | None = None,
         owner: str | None = None,
+        subject: str | None = None,
+        member: str | None = None,
         labels: Labels | None = None,
         include_usage: bool = False,
     ) -> AsyncIterator[AsyncReservation]:
@@ -99,6 +110,8 @@ class AsyncClient(BaseClient[Awaited]):
             ttl=ttl,
             key=key,
             owner=owner,
+            subject=subject,
+            member=member,
             labels=labels,
             include_usage=include_usage,
         ) as hold:

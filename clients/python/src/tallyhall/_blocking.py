@@ -51,6 +51,8 @@ class Client(BaseClient[Answer]):
         ttl: float = 60,
         key: str | None = None,
         owner: str | None = None,
+        subject: str | None = None,
+        member: str | None = None,
         labels: Labels | None = None,
         include_usage: bool = False,
     ) -> Iterator[Reservation]:
@@ -58,7 +60,14 @@ class Client(BaseClient[Answer]):
 
         Of several blocks with one `key`, only one runs. To resume a hold, give its `owner`.
         """
-        options = {"ttl": ttl, "key": key, "labels": labels, "include_usage": include_usage}
+        options = {
+            "ttl": ttl,
+            "key": key,
+            "subject": subject,
+            "member": member,
+            "labels": labels,
+            "include_usage": include_usage,
+        }
         scope = self._new_scope(self._blocking_sender().add, workspace, amounts, owner, **options)
         hold = Reservation(self, scope)
         try:
@@ -83,6 +92,8 @@ class Client(BaseClient[Answer]):
         ttl: float = 60,
         key: str | None = None,
         owner: str | None = None,
+        subject: str | None = None,
+        member: str | None = None,
         labels: Labels | None = None,
         include_usage: bool = False,
     ) -> Iterator[Reservation]:
@@ -93,6 +104,8 @@ class Client(BaseClient[Answer]):
             ttl=ttl,
             key=key,
             owner=owner,
+            subject=subject,
+            member=member,
             labels=labels,
             include_usage=include_usage,
         ) as hold:

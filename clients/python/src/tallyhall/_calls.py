@@ -6,10 +6,12 @@ from collections.abc import Mapping
 from datetime import UTC, datetime
 from typing import Any, Generic, Literal, TypeVar
 
-from tallyhall._answers import Amounts, Labels, Period
+from tallyhall._answers import Amounts, Labels, Per, Period
 from tallyhall._call import Call
 
 Result = TypeVar("Result")
+
+_MAX_KEY_BYTES = 255
 
 
 class Calls(ABC, Generic[Result]):
@@ -24,6 +26,8 @@ class Calls(ABC, Generic[Result]):
         amounts: Amounts,
         *,
         key: str | None = None,
+        subject: str | None = None,
+        member: str | None = None,
         labels: Labels | None = None,
         finish_only: bool = False,
         include_usage: bool = False,
@@ -31,7 +35,9 @@ class Calls(ABC, Generic[Result]):
     ) -> Result:
         """Checks and charges, at most once for the key. Without a key, one is made."""
         fields = {
-            "key": _key_or_new(key),
+            "key": _key_or_new(key, subject),
+            "subject": subject,
+            "member": member,
             "amounts": _copy_amounts(amounts),
             "labels": _copy_labels(labels),
             "finish_only": finish_only,
@@ -46,6 +52,8 @@ class Calls(ABC, Generic[Result]):
         ttl: float = 60,
         key: str | None = None,
         owner: str | None = None,
+        subject: str | None = None,
+        member: str | None = None,
         labels: Labels | None = None,
         finish_only: bool = False,
         include_usage: bool = False,
@@ -56,7 +64,9 @@ class Calls(ABC, Generic[Result]):
         While the hold is open, a reserve of its key by another `owner` is a `conflict`.
         """
         fields = {
-            "key": _key_or_new(key),
+            "key": _key_or_new(key, subject),
+            "subject": subject,
+            "member": member,
             "amounts": _copy_amounts(amounts),
             "labels": _copy_labels(labels),
             "finish_only": finish_only,
@@ -109,13 +119,17 @@ class Calls(ABC, Generic[Result]):
         amounts: Amounts,
         *,
         key: str | None = None,
+        subject: str | None = None,
+        member: str | None = None,
         labels: Labels | None = None,
         include_usage: bool = False,
         first_sent_at: datetime | None = None,
     ) -> Result:
         """Bills work that is already done, once for the key. What does not fit is `overage`."""
         fields = {
-            "key": _key_or_new(key),
+            "key": _key_or_new(key, subject),
+            "subject": subject,
+            "member": member,
             "amounts": _copy_amounts(amounts),
             "labels": _copy_labels(labels),
         }
@@ -132,9 +146,18 @@ class Calls(ABC, Generic[Result]):
         fields = {"key": key, "ttl_ms": _milliseconds(ttl)}
         return self._decide("extend", workspace, fields, include_usage)
 
-    def check(self, workspace: str, amounts: Amounts, *, include_usage: bool = False) -> Result:
+    def check(
+        self,
+        workspace: str,
+        amounts: Amounts,
+        *,
+        subject: str | None = None,
+        member: str | None = None,
+        include_usage: bool = False,
+    ) -> Result:
         """Whether the amounts would fit now. Changes nothing."""
-        return self._decide("check", workspace, {"amounts": _copy_amounts(amounts)}, include_usage)
+        fields = {"subject": subject, "member": member, "amounts": _copy_amounts(amounts)}
+        return self._decide("check", workspace, fields, include_usage)
 
     def lookup(self, workspace: str, key: str, *, include_usage: bool = False) -> Result:
         """What was decided for a key. Changes nothing."""
@@ -146,6 +169,21 @@ class Calls(ABC, Generic[Result]):
         """The figures of the current periods, or of those that hold `at`."""
         query = _without_none(at=_instant(at), include_deleted=include_deleted or None)
         return self._run(Call("usage", "GET", (workspace, "usage"), query=query))
+
+    def subject_usage(
+        self, workspace: str, subject: str, *, member: str | None = None, at: datetime | None = None
+    ) -> Result:
+        """The `usage` of a subject or of its member. `at` may lie in this period or the last."""
+        path, query = _party_path(workspace, subject, member)
+        query |= _without_none(at=_instant(at))
+        return self._run(Call("usage", "GET", (*path, "usage"), query=query))
+
+    def subjects(
+        self, workspace: str, cursor: str | None = None, *, page_size: int | None = None
+    ) -> Result:
+        """A page of the `subjects` that have usage or an override, and its `next_cursor`."""
+        query = _without_none(cursor=cursor, page_size=page_size)
+        return self._run(Call("subjects", "GET", (workspace, "subjects"), query=query))
 
     def invoice(
         self,
@@ -191,6 +229,7 @@ class Calls(ABC, Generic[Result]):
         period: Period,
         *,
         meter: str | None = None,
+        per: Per | None = None,
         time_zone: str | None = None,
         anchor: datetime | None = None,
         if_version: int | None = None,
@@ -205,6 +244,7 @@ class Calls(ABC, Generic[Result]):
             limit=limit,
             period=period,
             meter=meter,
+            per=per,
             time_zone=time_zone,
             anchor=_instant(anchor),
             if_version=if_version,
@@ -218,6 +258,22 @@ class Calls(ABC, Generic[Result]):
     ) -> Result:
         path, query = (workspace, "limits", name), _without_none(if_version=if_version)
         return self._run(Call("delete_limit", "DELETE", path, None, query, _key_or_new(key)))
+
+    def override_limit(
+        self,
+        workspace: str,
+        name: str,
+        limit: int | None,
+        *,
+        subject: str,
+        member: str | None = None,
+        key: str | None = None,
+    ) -> Result:
+        """Gives one subject or member its own size of a limit. None ends the override."""
+        path, query = _party_path(workspace, subject, member)
+        path, key = (*path, "limits", name), _key_or_new(key)
+        method, body = ("DELETE", None) if limit is None else ("PUT", {"limit": limit})
+        return self._run(Call("override_limit", method, path, body, query, key))
 
     def grant(self, workspace: str, name: str, amount: int, *, key: str | None = None) -> Result:
         """Adds to this period's limit, once for the key."""
@@ -254,9 +310,27 @@ class CallBuilder(Calls[Call]):
 BUILD = CallBuilder()
 
 
-def _key_or_new(key: str | None) -> str:
+def _key_or_new(key: str | None, subject: str | None = None) -> str:
     """An empty key is sent as it is, so that the node refuses it."""
-    return str(uuid.uuid4()) if key is None else key
+    if key is not None:
+        return key
+    return str(uuid.uuid4()) if subject is None else subject_key(subject, str(uuid.uuid4()))
+
+
+def subject_key(subject: str, unique: str) -> str:
+    """A key that lies with the subject's counters, which saves its requests a step."""
+    key = f"~for/{subject}/{unique}"
+    return key if len(key.encode(errors="replace")) <= _MAX_KEY_BYTES else unique
+
+
+def _party_path(
+    workspace: str, subject: str, member: str | None
+) -> tuple[tuple[str, ...], dict[str, Any]]:
+    """The names go in the query, where no proxy takes their dots and slashes for a path's."""
+    if not (isinstance(subject, str) and isinstance(member, str | None)):
+        raise TypeError(f"subject and member must be text, not {subject!r} and {member!r}")
+    below = () if member is None else ("members", "-")
+    return (workspace, "subjects", "-", *below), _without_none(subject=subject, member=member)
 
 
 def _without_none(**fields: Any) -> dict[str, Any]:

@@ -56,13 +56,20 @@ _STATUSES_BY_OP = {
     "limits": {"ok", "not_found"},
     "feed": {"ok", "conflict"},
     "history": {"ok", "not_found"},
+    "subjects": {"ok", "not_found"},
     "put_limit": {"ok", "conflict"},
+    "override_limit": {"ok", "conflict", "not_found"},
     "delete_limit": {"ok", "conflict", "not_found"},
 }
 REFUSALS_UNREAD = ("moving", "busy", "unknown", "invalid", "unauthorized", "forbidden")
 _CUT_SHORT = "the body ended early"
 _TICKET = re.compile(r"[0-9]+")
-_RESULT_FIELDS = {"put_limit": "version", "delete_limit": "version", "feed": "rows"}
+_RESULT_FIELDS = {
+    "put_limit": "version",
+    "delete_limit": "version",
+    "override_limit": "version",
+    "feed": "rows",
+}
 
 
 def read_failure(error: Exception, url: str, call: Call) -> Answer:

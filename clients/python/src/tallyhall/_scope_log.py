@@ -8,7 +8,7 @@ from tallyhall._answers import UNDECIDED, Amounts, Answer, Bill
 
 _MAX_LINES = 1_000
 # The fields of its reserve that a scope's bills, records and lines repeat.
-DETAILS = ("labels",)
+DETAILS = ("subject", "member", "labels")
 
 
 def billed_by(answer: Answer) -> Amounts:

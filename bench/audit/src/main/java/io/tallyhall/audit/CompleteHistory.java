@@ -40,14 +40,11 @@ public final class CompleteHistory {
   /** Takes all attempts on a workspace, in the order in which they began. Returns its keys. */
   public Map<String, KeyOutcome> add(String name, List<Exchange> attempts) {
     AuditedWorkspace workspace = audit.workspace(name, "", false);
-    if (attempts.stream()
-        .anyMatch(it -> it.request() instanceof Request.PutLimit put && !put.spec().isPooled())) {
-      workspace.follow(
-          attempts.stream()
-              .map(it -> partyOf(it.request()))
-              .filter(party -> !party.isNone())
-              .toList());
-    }
+    workspace.follow(
+        attempts.stream()
+            .map(it -> partyOf(it.request()))
+            .filter(party -> !party.isNone())
+            .toList());
     group(attempts, CompleteHistory::changeId)
         .values()
         .forEach(ofChange -> change(workspace, ofChange));

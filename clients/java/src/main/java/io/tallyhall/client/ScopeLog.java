@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** What the cluster has said of a scope, as the lines that {@code tallyhall restore} reads. */
 final class ScopeLog {
@@ -92,11 +93,17 @@ final class ScopeLog {
             json(line.call.op().name().toLowerCase(Locale.ROOT)),
             json(line.amounts),
             Instant.ofEpochMilli(line.timeMs),
-            line.outcome + details());
+            line.outcome
+                + field("subject", reserve.party().subject())
+                + field("member", reserve.party().member())
+                + labels());
   }
 
-  /** The fields of the reserve that every line repeats. */
-  private String details() {
+  private static String field(String name, @Nullable String text) {
+    return text == null ? "" : "," + json(name) + ":" + json(text);
+  }
+
+  private String labels() {
     return reserve.labels().isEmpty()
         ? ""
         : reserve.labels().toMap().entrySet().stream()
