@@ -1913,7 +1913,7 @@ components:
       additionalProperties: false
       properties:
         restore: { $ref: "#/components/schemas/Long" }
-        step: { enum: [BEGUN, CANCELLED, FINISHED] }
+        step: { enum: [BEGUN, CANCELLED, FINISHED, LAID_OUT, LOADED] }
     BackupRestoreCall:
       type: object
       additionalProperties: false

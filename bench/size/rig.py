@@ -121,7 +121,7 @@ class Rig:
 
     def evict(self) -> None:
         """Drops this rig's keys from the page cache."""
-        for path in (*self.root.glob("node*/records-*"), *self.root.glob("backup/*")):
+        for path in (*self.root.glob("node*/records-*"), *self.root.glob("backup/**/*.records")):
             with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 

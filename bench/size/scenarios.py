@@ -89,33 +89,37 @@ def backup(rig: Rig, options: argparse.Namespace) -> None:
     rig.split("w0", 32)
     history = rig.add_history(options.keys, options.hours, 1)
     time.sleep(options.settle)
-    took, result = timed(rig, "backup")
-    say(f"whole backup: {result['copied_bytes'] / took / 1e6:.0f} MB/s")
+    took, results = timed(rig, "backup", options.parts)
+    say(f"whole backup: {sum(each['copied_bytes'] for each in results) / took / 1e6:.0f} MB/s")
     for _ in range(2):
-        timed(rig, "backup")
+        timed(rig, "backup", options.parts)
     for nodes in options.nodes:
         rig.destroy(rig.nodes)
         rig.found(nodes)
-        took, _ = timed(rig, "restore")
+        took, _ = timed(rig, "restore", options.parts)
         with Traffic(rig, history, 0, 5000) as traffic:
             traffic.run_for(6)
         stored = [round(rig.figures(node)["record_bytes"] / 1e6) for node in rig.nodes]
         say(f"restore into {nodes}: {options.keys / took / 1e6:.2f} million keys/s; MB {stored}")
 
 
-def timed(rig: Rig, command: str) -> tuple[float, dict[str, Any]]:
+def timed(rig: Rig, command: str, parts: int) -> tuple[float, list[dict[str, Any]]]:
     rig.evict()
     began, nodes, own = time.time(), rig.figures()["cpu"], sum(os.times()[2:4])
     url = f"--url=http://127.0.0.1:{rig.port}"
-    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
-    process = rig.spawn(command, rig.root / "backup", url, "--json", **pipes)
-    out, err = process.communicate()
-    if process.returncode:
-        raise RuntimeError(err[-2000:] + out)
+    words = (command, rig.root / "backup", url, "--json")
+    each = [[f"--part={i + 1}/{parts}"] for i in range(parts)] if parts > 1 else [[]]
+    with (rig.root / "command.log").open("w") as log:
+        processes = [
+            rig.spawn(*words, *flags, stdout=subprocess.PIPE, stderr=log) for flags in each
+        ]
+    outs = [process.communicate()[0] for process in processes]
+    if any(process.returncode for process in processes):
+        raise RuntimeError((rig.root / "command.log").read_text()[-2000:] + "".join(outs))
     took = time.time() - began
     nodes, own = rig.figures()["cpu"] - nodes, sum(os.times()[2:4]) - own
     say(f"{command} took {took:.1f} s; CPU of the nodes {nodes:.0f} s, of the command {own:.0f} s")
-    return took, json.loads(out)
+    return took, [json.loads(out) for out in outs]
 
 
 def disk_rate(root: Path) -> float:
@@ -148,6 +152,7 @@ def main() -> None:
     add("--resends", type=int, default=100, help="old keys a second")
     add("--settle", type=int, default=0, help="seconds for merges after the start")
     add("--nodes", type=int, nargs="+", default=[3], help="sizes of cluster to restore into")
+    add("--parts", type=int, default=1, help="commands that back up and restore together")
     add("--port", type=int, default=7400, help="the first of 60")
     add("--in", dest="parent", default=".", help="where to make, and then delete, the data")
     add("--tallyhall", default=Path(__file__).parents[2] / "tallyhall", help="the launcher")

@@ -29,7 +29,11 @@ public final class Backup {
    * @param salvage whether to take a range without a working leader from its best replica
    * @param keepMs how far back {@link Generations} reach; 0 keeps none
    */
-  public record Options(long bytesPerSecond, boolean salvage, long keepMs) {}
+  public record Options(long bytesPerSecond, boolean salvage, long keepMs, Share share) {
+    public Options(long bytesPerSecond, boolean salvage, long keepMs) {
+      this(bytesPerSecond, salvage, keepMs, Share.WHOLE);
+    }
+  }
 
   /**
    * @param silentNodes the members that did not answer
@@ -167,6 +171,8 @@ public final class Backup {
     }
     if (before.isPresent() && before.get().cluster() != map.overview().cluster()) {
       throw new IOException("the folder holds a backup of another cluster; name an empty folder");
+    } else if (before.isPresent() && !before.get().bounds().equals(options.share().bounds())) {
+      throw new IOException("the folder holds another part of a backup; name an empty folder");
     } else if (before.isPresent() && !before.get().salvagedParts().isEmpty()) {
       throw new IOException(
           "the folder holds a salvage, which cannot be added to; name an empty folder");
@@ -192,14 +198,18 @@ public final class Backup {
             earlier,
             new ReplicaCopier(cluster, folder, earlier, pace),
             new SourceSlots(),
+            options.share().bounds(),
             options.salvage(),
             startedMs,
             partsDone,
             out);
-    int streams = Math.min(MAX_STREAMS, map.answeringNodes() * SourceSlots.PER_NODE);
+    int slots = map.answeringNodes() * SourceSlots.PER_NODE;
+    int streams = Math.clamp(slots / options.share().count(), 1, MAX_STREAMS);
     TreeMap<Position, StretchCopier> copied = new TreeMap<>();
     // What a salvage takes for a range depends on what it found for those before.
-    for (List<Bounds> wave : Stretches.inWaves(options.salvage() ? List.of() : map.ledFirsts())) {
+    for (List<Bounds> wave :
+        Stretches.inWaves(
+            options.salvage() ? List.of() : map.ledFirsts(), options.share().bounds())) {
       List<StretchCopier> copiers = new ArrayList<>();
       for (Bounds stretch : wave) {
         copiers.add(new StretchCopier(run, stretch, new SplittableRandom(random.nextLong())));
@@ -216,6 +226,8 @@ public final class Backup {
         () ->
             "copied %d of about %d ranges, %s"
                 .formatted(
-                    partsDone.get(), map.ranges(), ProgressLines.megabytes(pace.copiedBytes())));
+                    partsDone.get(),
+                    Math.ceilDiv(map.ranges(), options.share().count()),
+                    ProgressLines.megabytes(pace.copiedBytes())));
   }
 }

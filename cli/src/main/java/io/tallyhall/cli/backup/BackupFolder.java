@@ -106,13 +106,14 @@ final class BackupFolder {
    * Reads a folder into which a backup may be running. A run that ends deletes the files that it
    * has replaced, so a reading that failed meanwhile starts over.
    */
-  static <T> T readBesideBackups(Disk disk, Reading<T> reading) throws IOException {
+  static <T> T readBesideBackups(List<? extends Disk> disks, Reading<T> reading)
+      throws IOException {
     for (int tries = 0; tries < READINGS; tries++) {
-      List<Long> ids = idsIn(disk);
+      List<Long> ids = idsIn(disks);
       try {
         return reading.read();
       } catch (IOException e) {
-        if (ids.equals(idsIn(disk))) {
+        if (ids.equals(idsIn(disks))) {
           throw e;
         }
       }
@@ -122,8 +123,12 @@ final class BackupFolder {
             .formatted(READINGS));
   }
 
-  private static List<Long> idsIn(Disk disk) throws IOException {
-    return new BackupFolder(disk).generations().stream().map(Generation::id).toList();
+  private static List<Long> idsIn(List<? extends Disk> disks) throws IOException {
+    List<Long> ids = new ArrayList<>();
+    for (Disk disk : disks) {
+      new BackupFolder(disk).generations().forEach(each -> ids.add(each.id()));
+    }
+    return ids;
   }
 
   boolean has(String name) {

@@ -7,6 +7,7 @@ import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.storage.records.RecordSpan;
 import io.tallyhall.storage.records.RecordStore;
 import io.tallyhall.storage.records.RecordTally;
+import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     are {@code WHOLE}
  * @param retentionMs how long the cluster kept keys; 0 if the backup is of format 1
  * @param forgottenThroughMs records that ended at or before this may have expired; 0 if none has
- * @param parts tile the keyspace, in order
+ * @param parts tile the keyspace or one {@link Share} of it, in order
  * @param tokens by name, as the cluster stores them
  * @param zoneRules the editions of the nodes' time zone tables; null before format 4
  * @param tokensAge null before format 4
@@ -99,6 +100,12 @@ record BackupManifest(
           Stream.ofNullable(image), Stream.ofNullable(later).map(LaterImage::image));
     }
 
+    /** It must overlap those bounds. */
+    Part within(Bounds share) {
+      return new Part(
+          bounds.intersect(share), source, timeMs, nextSinceMs, image, reached, cutLog, later);
+    }
+
     /** The same state, for some of its positions in a salvage. */
     Part asEarlierBackupOf(Bounds some) {
       return new Part(some, Source.EARLIER_BACKUP, timeMs, nextSinceMs, image, null, false, later);
@@ -169,6 +176,66 @@ record BackupManifest(
    *     Otherwise they are restored all the same, but a later run does not rely on them.
    */
   record Span(RecordSpan records, RecordTally tally, boolean proven) {}
+
+  /** One backup of the shares that several runs took, which need not be of one time. */
+  static BackupManifest joined(List<BackupManifest> shares) throws IOException {
+    BackupManifest joined = shares.getFirst();
+    for (BackupManifest next : shares.subList(1, shares.size())) {
+      if (next.cluster != joined.cluster
+          || !joined.bounds().last().next().equals(next.bounds().first())) {
+        throw new IOException("the folder's parts are not those of one cluster's backup");
+      }
+      joined = joined.followedBy(next);
+    }
+    if (!joined.bounds().equals(Bounds.ALL)) {
+      throw new IOException(
+          "the folder holds only a part of a backup; name the folder with all parts");
+    }
+    return joined;
+  }
+
+  private BackupManifest followedBy(BackupManifest next) {
+    BackupManifest newer = next.tokensCompleteUntilMs() > tokensCompleteUntilMs() ? next : this;
+    return new BackupManifest(
+        format,
+        Math.max(1, id ^ next.id),
+        cluster,
+        Math.min(beganAtMs, next.beganAtMs),
+        Math.max(retentionMs, next.retentionMs),
+        Math.max(forgottenThroughMs, next.forgottenThroughMs),
+        Stream.concat(parts.stream(), next.parts.stream()).toList(),
+        Stream.concat(records.stream(), next.records.stream()).toList(),
+        newer.tokens,
+        Stream.of(this, next)
+            .flatMap(each -> Stream.ofNullable(each.zoneRules))
+            .flatMap(List::stream)
+            .distinct()
+            .toList(),
+        newer.tokensAge);
+  }
+
+  /** With only the parts and files that those bounds need. */
+  BackupManifest within(Bounds share) {
+    return new BackupManifest(
+        format,
+        id,
+        cluster,
+        beganAtMs,
+        retentionMs,
+        forgottenThroughMs,
+        parts.stream()
+            .filter(part -> part.bounds().overlaps(share))
+            .map(part -> part.within(share))
+            .toList(),
+        records.stream().filter(file -> file.overlaps(share)).toList(),
+        tokens,
+        zoneRules,
+        tokensAge);
+  }
+
+  Bounds bounds() {
+    return new Bounds(parts.getFirst().bounds().first(), parts.getLast().bounds().last());
+  }
 
   /** Format 1 does not say what it dropped, but kept every record for the shortest retention. */
   BackupManifest fromFormat1() {

@@ -1,5 +1,7 @@
 package io.tallyhall.cli.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
@@ -17,6 +19,7 @@ import io.tallyhall.storage.records.ExportedRecords;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,7 +29,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Reads a backup as the items of a restore. It has checked every file before it gives any. */
 final class BackupReader {
@@ -35,8 +37,12 @@ final class BackupReader {
 
   static final int FILES_AT_ONCE = 8;
 
-  private final BackupFolder folder;
+  private final Map<String, BackupFolder> foldersByFile = new HashMap<>();
+  private final BackupManifest whole;
+
+  /** Of the share that is read. */
   private final BackupManifest manifest;
+
   private final List<Generation> generations;
   private final ProgressLines progress;
   private final Set<String> damaged = ConcurrentHashMap.newKeySet();
@@ -44,20 +50,38 @@ final class BackupReader {
   /** Reads the newest backup, or the newest that has no decision from {@code before} or later. */
   BackupReader(
       ClusterAccess cluster,
-      Disk disk,
-      @Nullable Instant before,
-      boolean skipDamagedKeys,
+      List<? extends Disk> disks,
+      Share share,
+      Restore.Options options,
       ProgressLines progress)
       throws IOException {
     this.progress = progress;
-    folder = new BackupFolder(disk);
-    generations = folder.generations();
-    manifest = before == null ? newest() : lastBefore(before);
-    check(cluster, skipDamagedKeys);
+    List<BackupManifest> manifests = new ArrayList<>();
+    List<Generation> ofLast = List.of();
+    for (Disk disk : disks) {
+      BackupFolder folder = new BackupFolder(disk);
+      ofLast = folder.generations();
+      try {
+        manifests.add(
+            options.before() == null
+                ? newest(folder, ofLast)
+                : lastBefore(options.before(), folder, ofLast));
+      } catch (IOException e) {
+        throw disks.size() == 1
+            ? e
+            : new IOException("part " + (manifests.size() + 1) + ": " + e.getMessage(), e);
+      }
+      manifests.getLast().files().forEach(file -> foldersByFile.put(file, folder));
+    }
+    generations = ofLast;
+    whole = BackupManifest.joined(manifests);
+    manifest = whole.within(share.bounds());
+    check(cluster, options.skipDamagedKeys());
   }
 
+  /** Of all shares. */
   BackupManifest manifest() {
-    return manifest;
+    return whole;
   }
 
   List<Generation> generations() {
@@ -90,15 +114,16 @@ final class BackupReader {
       BackupManifest.Image image = part.image();
       if (part.cutLog()) {
         merger.noteCutLog(part.bounds(), part.nextSinceMs());
+      } else if (part.source() == BackupManifest.Source.WHOLE) {
+        merger.noteCurrent(part.bounds());
       }
       items.run(
           image == null
               ? merger.addLost(part.bounds())
-              : merger.add(image.bounds(), folder.read(image.file()), part.bounds()));
+              : merger.add(image.bounds(), read(image.file()), part.bounds()));
       BackupManifest.LaterImage later = part.later();
       if (later != null) {
-        merger.addLaterLimits(
-            later.image().bounds(), folder.read(later.image().file()), part.bounds());
+        merger.addLaterLimits(later.image().bounds(), read(later.image().file()), part.bounds());
       }
       int done = i + 1;
       progress.update(
@@ -106,12 +131,12 @@ final class BackupReader {
     }
   }
 
-  /** All the sound keys within the bounds. */
+  /** All the sound keys within the bounds, also in other shares. */
   ChunkMerge keysWithin(Bounds bounds) throws IOException {
     ChunkMerge merge = new ChunkMerge(bounds);
-    for (RecordsFile file : manifest.records()) {
+    for (RecordsFile file : whole.records()) {
       if (file.overlaps(bounds) && !damaged.contains(file.file())) {
-        folder.addTo(merge, file);
+        folderOf(file.file()).addTo(merge, file);
       }
     }
     return merge;
@@ -119,7 +144,7 @@ final class BackupReader {
 
   void readKeys(RecordsFile file, BiConsumer<Position, KeyRecords.Stored> visitor)
       throws IOException {
-    for (byte[] chunk : folder.read(file.file())) {
+    for (byte[] chunk : read(file.file())) {
       ExportedRecords.forEach(
           chunk,
           (position, stored) -> {
@@ -162,7 +187,16 @@ final class BackupReader {
         });
   }
 
-  private BackupManifest newest() throws IOException {
+  private BackupFolder folderOf(String file) {
+    return requireNonNull(foldersByFile.get(file));
+  }
+
+  private List<byte[]> read(String file) throws IOException {
+    return folderOf(file).read(file);
+  }
+
+  private static BackupManifest newest(BackupFolder folder, List<Generation> generations)
+      throws IOException {
     try {
       return folder
           .manifest()
@@ -179,7 +213,8 @@ final class BackupReader {
     }
   }
 
-  private BackupManifest lastBefore(Instant before) throws IOException {
+  private static BackupManifest lastBefore(
+      Instant before, BackupFolder folder, List<Generation> generations) throws IOException {
     for (Generation generation : generations.reversed()) {
       if (generation.newestMs() < before.toEpochMilli()) {
         return folder.manifest(generation.manifest());
@@ -201,7 +236,7 @@ final class BackupReader {
         FILES_AT_ONCE,
         file -> {
           try {
-            folder.read(file);
+            read(file);
           } catch (DamagedException e) {
             found.put(file, e);
           }

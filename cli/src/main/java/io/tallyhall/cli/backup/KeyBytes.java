@@ -27,13 +27,17 @@ final class KeyBytes {
   private final NavigableMap<Position, AtomicLong> fromEdge = new TreeMap<>();
   private final NavigableSet<Position> givenEdges;
 
-  KeyBytes(ClusterAccess cluster, BackupReader backup, Collection<Position> newClustersEdges)
+  KeyBytes(
+      ClusterAccess cluster,
+      BackupReader backup,
+      List<RecordsFile> files,
+      Collection<Position> newClustersEdges)
       throws IOException {
     givenEdges = new TreeSet<>(newClustersEdges);
     List<Position> edges = new ArrayList<>(newClustersEdges);
     backup.manifest().parts().forEach(part -> edges.add(part.bounds().first()));
     SplitPoints.withEdges(edges).forEach(edge -> fromEdge.put(edge, new AtomicLong()));
-    cluster.forEach(backup.soundKeyFiles(), BackupReader.FILES_AT_ONCE, file -> add(backup, file));
+    cluster.forEach(files, BackupReader.FILES_AT_ONCE, file -> add(backup, file));
   }
 
   /** The bounds should begin and end at edges. */

@@ -50,9 +50,11 @@ final class KeyLoader {
   }
 
   /** Once the ranges have their limits. */
-  void loadAll(KeyBytes keys) throws IOException {
+  void loadAll(KeyBytes keys, Bounds share) throws IOException {
     int atOnce = Math.min(MOST_AT_ONCE, PIECES_PER_NODE * (map.answeringNodes() + 1));
-    List<Bounds> pieces = new ArrayList<>(keys.inPiecesOf(keys.within(Bounds.ALL) / (4L * atOnce)));
+    List<Bounds> pieces = new ArrayList<>(keys.inPiecesOf(keys.within(share) / (4L * atOnce)));
+    pieces.removeIf(piece -> !piece.overlaps(share));
+    pieces.replaceAll(share::intersect);
     // Neighbours tend to share their nodes.
     Collections.shuffle(pieces, new SplittableRandom(restore));
     cluster.forEach(pieces, atOnce, this::load);

@@ -109,6 +109,7 @@ public final class Restore {
    * @param generations all the backups in the folder, oldest first
    * @param displacedTokens the backup's tokens whose names the new cluster had given to others
    * @param finishedBefore an earlier run had done it all, so this one changed nothing
+   * @param partsLeft the numbers of the shares that others must load before the cluster opens
    */
   public record Result(
       BackupSummary backup,
@@ -124,7 +125,8 @@ public final class Restore {
       List<String> revokedTokens,
       List<Generation> generations,
       List<String> displacedTokens,
-      boolean finishedBefore) {}
+      boolean finishedBefore,
+      List<Integer> partsLeft) {}
 
   /** One of a folder's backups, between two instants in RFC 3339. */
   public record Generation(String completeUntil, String nothingAfter) {}
@@ -132,18 +134,29 @@ public final class Restore {
   private static final int DOUBTS_SHOWN = 10;
 
   private final ClusterAccess cluster;
+  private final Share share;
   private final Options options;
   private final ProgressLines progress;
   private final BackupReader backup;
   private final RestorePlan plan;
   private final Set<String> revoked = new TreeSet<>();
 
-  private Restore(ClusterAccess cluster, Disk disk, Options options, Consumer<String> out)
+  private Restore(
+      ClusterAccess cluster,
+      List<? extends Disk> disks,
+      Share share,
+      Options options,
+      Consumer<String> out)
       throws IOException {
     this.cluster = cluster;
+    if (options.skipDamagedKeys() && share.count() > 1) {
+      throw new IllegalArgumentException(
+          "--skip-damaged-keys must check every file, so it takes no --part");
+    }
+    this.share = share;
     this.options = options;
     progress = new ProgressLines(cluster, out);
-    backup = new BackupReader(cluster, disk, options.before(), options.skipDamagedKeys(), progress);
+    backup = new BackupReader(cluster, disks, share, options, progress);
     plan = RestorePlan.of(cluster, backup, options);
     options
         .changesOf(LoggedChange.Revocation.class)
@@ -163,8 +176,20 @@ public final class Restore {
   /** Says what {@link #run} would do, and calls no node. */
   public static Result check(
       ClusterAccess cluster, Disk disk, Options options, Consumer<String> out) throws IOException {
+    return check(cluster, List.of(disk), Share.WHOLE, options, out);
+  }
+
+  /** {@code disks} have a whole backup, or one share each. */
+  public static Result check(
+      ClusterAccess cluster,
+      List<? extends Disk> disks,
+      Share share,
+      Options options,
+      Consumer<String> out)
+      throws IOException {
     return BackupFolder.readBesideBackups(
-        disk, () -> new Restore(cluster, disk, options, out).result(List.of(), false));
+        disks,
+        () -> new Restore(cluster, disks, share, options, out).result(List.of(), false, List.of()));
   }
 
   public static Result run(ClusterAccess cluster, Disk disk, Consumer<String> out)
@@ -175,8 +200,21 @@ public final class Restore {
   /** Throws {@link IllegalArgumentException}, having changed nothing, if a line is wrong. */
   public static Result run(ClusterAccess cluster, Disk disk, Options options, Consumer<String> out)
       throws IOException {
+    return run(cluster, List.of(disk), Share.WHOLE, options, out);
+  }
+
+  /**
+   * Loads that share, whatever shares the backup was taken in. The last to end opens the cluster.
+   */
+  public static Result run(
+      ClusterAccess cluster,
+      List<? extends Disk> disks,
+      Share share,
+      Options options,
+      Consumer<String> out)
+      throws IOException {
     try {
-      return new Restore(cluster, disk, options, out).run();
+      return new Restore(cluster, disks, share, options, out).run();
     } catch (ClusterAccess.Unavailable e) {
       throw new IOException(e.getMessage() + ". The restore is not finished; run it again", e);
     }
@@ -193,21 +231,36 @@ public final class Restore {
     boolean loads = begin(target, map);
     boolean finishedBefore = !loads && target.isOpen();
     if (loads) {
-      KeyBytes sizes = new RestoreLayout(cluster, map, progress).fit(backup);
+      KeyBytes sizes = layOut(target, new RestoreLayout(cluster, map, progress));
       ImageMerger merger = new ImageMerger(plan.input());
       backup.merge(merger, "loaded", target::loadMerged);
       for (LostKeys keys : merger.lostKeys()) {
         target.load(keys);
       }
       backup.readLateBindings(cluster, target::load);
-      loader.loadAll(sizes);
+      loader.loadAll(sizes, share.bounds());
       for (Map.Entry<String, String> token : tokens().entrySet()) {
         cluster.restoreToken(token.getKey(), token.getValue());
       }
     }
-    target.finish();
+    List<Integer> partsLeft = loads && share.count() > 1 ? target.markLoaded(share) : List.of();
+    if (partsLeft.isEmpty()) {
+      target.finish();
+    }
     map.refresh();
-    return result(displacedTokens(map.overview()), finishedBefore);
+    return result(displacedTokens(map.overview()), finishedBefore, partsLeft);
+  }
+
+  private KeyBytes layOut(RestoreTarget target, RestoreLayout layout) throws IOException {
+    if (share.number() > 1) {
+      target.awaitLayout(progress);
+      return layout.measure(backup);
+    }
+    KeyBytes sizes = layout.fit(backup);
+    if (share.count() > 1) {
+      target.announceLayout();
+    }
+    return sizes;
   }
 
   /** A finished restore cannot be given more lines, so this is the last moment to find them. */
@@ -283,7 +336,8 @@ public final class Restore {
             .toList());
   }
 
-  private Result result(List<String> displacedTokens, boolean finishedBefore) {
+  private Result result(
+      List<String> displacedTokens, boolean finishedBefore, List<Integer> partsLeft) {
     return new Result(
         BackupSummary.of(backup.manifest()),
         retentionHours(),
@@ -298,7 +352,8 @@ public final class Restore {
         List.copyOf(revoked),
         backup.generations().stream().map(Generations.Generation::describe).toList(),
         displacedTokens,
-        finishedBefore);
+        finishedBefore,
+        partsLeft);
   }
 
   private long retentionHours() {

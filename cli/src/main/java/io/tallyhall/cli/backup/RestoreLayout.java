@@ -7,6 +7,7 @@ import io.tallyhall.node.backup.BackupReply.Layout;
 import io.tallyhall.node.backup.BackupReply.LedRange;
 import io.tallyhall.node.backup.BackupRequest;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
@@ -48,7 +49,9 @@ final class RestoreLayout {
   /** It changes nothing if it is run again, or if every node has every range. */
   KeyBytes fit(BackupReader backup) throws IOException {
     Survey first = surveyOnceStarted();
-    KeyBytes keys = new KeyBytes(cluster, backup, first.edges());
+    List<BackupManifest.RecordsFile> files = new ArrayList<>(backup.manifest().records());
+    files.removeAll(backup.damagedKeyFiles());
+    KeyBytes keys = new KeyBytes(cluster, backup, files, first.edges());
     if (first.hasSpareNodes()) {
       long piece = Math.ceilDiv(keys.within(Bounds.ALL), PIECES_PER_NODE * first.takers().size());
       List<Position> cuts = keys.inPiecesOf(piece).stream().map(Bounds::first).toList();
@@ -58,6 +61,12 @@ final class RestoreLayout {
       map.retrying(_ -> spread(keys));
     }
     return keys;
+  }
+
+  /** In place of {@link #fit}, once another command has done that. */
+  KeyBytes measure(BackupReader backup) throws IOException {
+    return new KeyBytes(
+        cluster, backup, backup.soundKeyFiles(), map.retrying(_ -> survey()).edges());
   }
 
   /** A cluster that has just been founded would otherwise be laid out on its quickest nodes. */

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Sends the steps of one restore to the leaders of a cluster, whose ranges may split meanwhile. */
@@ -22,6 +23,7 @@ final class RestoreTarget {
   private static final int COMMAND_BYTES = 256 << 10;
   private static final long SPREAD_MS = 5_000;
   private static final long POLL_MS = 50;
+  private static final long LAYOUT_POLL_MS = 500;
 
   private record Sent(Bounds bounds, int items, BackupReply.Restored reply) {}
 
@@ -50,7 +52,7 @@ final class RestoreTarget {
         return false;
       }
       marked = true;
-      mark(RestoreMark.BEGUN);
+      mark(RestoreMark.BEGUN, id);
       onEveryRange(Step.BEGIN);
       return true;
     } catch (ClusterAccess.Unavailable e) {
@@ -85,9 +87,47 @@ final class RestoreTarget {
             .toList());
   }
 
+  void announceLayout() throws IOException {
+    mark(RestoreMark.LAID_OUT, id);
+  }
+
+  /** For as long as the first share takes, which checks its files and moves ranges before. */
+  void awaitLayout(ProgressLines progress) throws IOException {
+    while (!RestoreMark.LAID_OUT.isIn(map.overview().settings(), id)) {
+      progress.update(() -> "waiting for part 1 to place the ranges");
+      cluster.pause(LAYOUT_POLL_MS);
+      map.refresh();
+    }
+  }
+
+  /**
+   * Returns the numbers of the shares that are not loaded. Of two that end together, one sees both.
+   */
+  List<Integer> markLoaded(Share share) throws IOException {
+    mark(RestoreMark.LOADED, idOf(share));
+    map.refresh();
+    return map.retrying(
+        _ -> {
+          Map<String, String> settings = map.overview().settings();
+          List<Integer> left =
+              share.all().stream()
+                  .filter(each -> !RestoreMark.LOADED.isIn(settings, idOf(each)))
+                  .map(Share::number)
+                  .toList();
+          if (left.contains(share.number())) {
+            throw new ClusterAccess.Unavailable("no node has heard that this part is loaded");
+          }
+          return left;
+        });
+  }
+
+  private long idOf(Share share) {
+    return id + ((long) share.count() << Integer.SIZE) + share.number();
+  }
+
   void finish() throws IOException {
     onEveryRange(Step.FINISH);
-    mark(RestoreMark.FINISHED);
+    mark(RestoreMark.FINISHED, id);
   }
 
   /** Tells each range that has some of those positions. */
@@ -120,11 +160,11 @@ final class RestoreTarget {
   /** Someone began to use the cluster after the check. */
   private void cancel() throws IOException {
     onEveryRange(Step.CANCEL);
-    mark(RestoreMark.CANCELLED);
+    mark(RestoreMark.CANCELLED, id);
   }
 
   /** Returns once each node that answers knows of it, or soon will. */
-  private void mark(RestoreMark mark) throws IOException {
+  private void mark(RestoreMark mark, long id) throws IOException {
     map.retrying(
         attempt -> {
           List<ReplicaMap.Replica> up = map.replicasAt(Position.MIN);
@@ -138,13 +178,13 @@ final class RestoreTarget {
     List<String> nodes = new ArrayList<>(cluster.nodes());
     nodes.removeAll(map.silentNodes());
     for (String node : nodes) {
-      while (cluster.millis() < deadlineMs && lacks(node, mark)) {
+      while (cluster.millis() < deadlineMs && lacks(node, mark, id)) {
         cluster.pause(POLL_MS);
       }
     }
   }
 
-  private boolean lacks(String node, RestoreMark mark) throws IOException {
+  private boolean lacks(String node, RestoreMark mark, long id) throws IOException {
     try {
       var has = cluster.call(node, new BackupRequest.Inventory(), BackupReply.Inventory.class);
       return !mark.isIn(has.settings(), id);

@@ -38,6 +38,7 @@ final class StretchCopier {
       EarlierBackup earlier,
       ReplicaCopier copier,
       SourceSlots slots,
+      Bounds share,
       boolean salvage,
       long startedMs,
       AtomicInteger partsDone,
@@ -200,7 +201,7 @@ final class StretchCopier {
     BackupReply.Barrier barrier = barrierAt(leader.node(), first);
     boolean alone = map.replicasAt(first).size() == 1;
     String node = takeSource(first, leader, turn, attempt);
-    Bounds rest = new Bounds(first, Position.MAX);
+    Bounds rest = new Bounds(first, run.share().last());
     var open =
         new BackupRequest.Open(random.nextLong(), barrier.range(), rest, barrier.index(), 0, false);
     ReplicaCopier.Copy copy;
@@ -283,7 +284,8 @@ final class StretchCopier {
   /** A survivor may have missed a split, so it is used only up to the next range that is known. */
   private Part bestLeftAt(Position first) throws IOException {
     Part old = earlier.partAt(first);
-    Bounds wanted = earlier.withinOnePart(map.untilNextRange(first));
+    Bounds wanted =
+        earlier.withinOnePart(ReplicaCopier.upTo(map.untilNextRange(first), run.share()));
     ClusterAccess.Unavailable failure = null;
     for (Replica survivor : withLongestLog(map.replicasAt(first))) {
       if (old != null && old.isAheadOf(survivor.info())) {

@@ -19,10 +19,13 @@ final class Stretches {
    * A wave's stretches may be copied at once, in any order. Each comes in a later wave than its
    * workspace's home, since the merge of images was designed for a home that is no newer than its
    * holders.
+   *
+   * @param within has whole workspaces
    */
-  static List<List<Bounds>> inWaves(Collection<Position> rangeFirsts) {
+  static List<List<Bounds>> inWaves(Collection<Position> rangeFirsts, Bounds within) {
     TreeSet<Position> firsts = new TreeSet<>(rangeFirsts);
-    firsts.add(Position.MIN);
+    firsts.removeIf(first -> !within.contains(first));
+    firsts.add(within.first());
     TreeMap<Position, Integer> waveByFirst = new TreeMap<>();
     List<List<Bounds>> waves = new ArrayList<>();
     for (Position first : firsts) {
@@ -33,7 +36,7 @@ final class Stretches {
         waves.add(new ArrayList<>());
       }
       Position next = firsts.higher(first);
-      waves.get(wave).add(new Bounds(first, next == null ? Position.MAX : next.previous()));
+      waves.get(wave).add(new Bounds(first, next == null ? within.last() : next.previous()));
     }
     return waves;
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tallyhall.cli.backup.Backup;
+import io.tallyhall.cli.backup.Share;
 import io.tallyhall.server.runtime.FolderDisk;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -32,7 +33,7 @@ public final class BackupCommands {
     @Option(
         names = "--mb-per-s",
         paramLabel = "N",
-        description = "How fast the nodes are read, in all (100 for each node).")
+        description = "How fast the nodes are read, in all (250 for each node).")
     private @Nullable Integer megabytesPerSecond;
 
     @Option(
@@ -48,6 +49,13 @@ public final class BackupCommands {
             "Take each range that has lost its majority from its best surviving replica, which may lack the last decisions.")
     private boolean salvage;
 
+    @Option(
+        names = "--part",
+        paramLabel = "I/N",
+        description =
+            "Copy only the Ith of N parts of the workspaces, into a subfolder. Each may run on another machine.")
+    private String part = "1/1";
+
     @Override
     JsonNode ask(Api api) throws IOException {
       if (megabytesPerSecond != null && megabytesPerSecond < 1) {
@@ -59,8 +67,10 @@ public final class BackupCommands {
           new Backup.Options(
               megabytesPerSecond == null ? 0 : megabytesPerSecond * 1_000_000L,
               salvage,
-              TimeUnit.HOURS.toMillis(keepHours));
-      try (FolderDisk disk = new FolderDisk(requireNonNull(folder))) {
+              TimeUnit.HOURS.toMillis(keepHours),
+              Share.parse(part));
+      try (FolderDisk disk =
+          new FolderDisk(PartFolders.toWrite(requireNonNull(folder), options.share()))) {
         disk.keepToOwner(Backup.filesIn(disk));
         return ok(
             Backup.take(

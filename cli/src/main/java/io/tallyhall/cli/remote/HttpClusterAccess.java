@@ -192,7 +192,7 @@ final class HttpClusterAccess implements ClusterAccess {
 
   private static JsonNode bodyOf(BackupRequest request) {
     if (request instanceof BackupRequest.Load page) {
-      ByteWriter out = new ByteWriter();
+      ByteWriter out = new ByteWriter(BackupRequest.PAGE_BYTES);
       page.write(out);
       return new BinaryNode(out.toArray());
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhall.cli.backup.ClusterAccess;
 import io.tallyhall.cli.backup.Restore;
+import io.tallyhall.cli.backup.Share;
 import io.tallyhall.cli.billing.ChangeFile;
 import io.tallyhall.cli.billing.LimitFile;
 import io.tallyhall.cli.billing.WorkFile;
@@ -17,6 +18,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -91,6 +93,13 @@ public final class RestoreCommand extends RemoteCommand {
       description = "Found a cluster of this one node, which can never admit another.")
   private boolean single;
 
+  @Option(
+      names = "--part",
+      paramLabel = "I/N",
+      description =
+          "Check and load only the Ith of N parts of the workspaces. Run all N with the same files, on any machines.")
+  private String part = "1/1";
+
   @Option(names = "--check", description = "Only say what would be restored; needs no cluster.")
   private boolean check;
 
@@ -98,12 +107,16 @@ public final class RestoreCommand extends RemoteCommand {
   JsonNode ask(Api api) throws IOException {
     Restore.Options options = options();
     ClusterAccess cluster = new HttpClusterAccess(api, false).foundingSingle(single);
-    try (FolderDisk disk = FolderDisk.readOnly(requireNonNull(folder))) {
-      return BackupCommands.ok(
-          check
-              ? Restore.check(cluster, disk, options, err()::println)
-              : Restore.run(cluster, disk, options, err()::println));
+    // They hold no lock, so there is nothing to close.
+    List<FolderDisk> disks = new ArrayList<>();
+    for (Path path : PartFolders.toRead(requireNonNull(folder))) {
+      disks.add(FolderDisk.readOnly(path));
     }
+    Share share = Share.parse(part);
+    return BackupCommands.ok(
+        check
+            ? Restore.check(cluster, disks, share, options, err()::println)
+            : Restore.run(cluster, disks, share, options, err()::println));
   }
 
   private Restore.Options options() {
@@ -147,11 +160,21 @@ public final class RestoreCommand extends RemoteCommand {
     String until = backup.path("complete_until").asText();
     JsonNode skipped = answer.path("skipped_files");
     if (check) {
-      out.println("the backup as of " + until + (skipped.isEmpty() ? " is sound" : " is usable"));
+      out.println(
+          (part.equals("1/1") ? "" : "part " + part + " of ")
+              + "the backup as of "
+              + until
+              + (skipped.isEmpty() ? " is sound" : " is usable"));
       if (answer.path("generations").size() > 1) {
         out.println("The folder has these backups, of which --before picks one:");
         TextTable.print(out, answer.path("generations"), "complete_until", "nothing_after");
       }
+    } else if (!answer.path("parts_left").isEmpty()) {
+      out.println(
+          "part "
+              + part
+              + " is loaded; the cluster opens after these: "
+              + TextTable.text(answer.path("parts_left")));
     } else {
       out.println(
           "restored; what was decided after "

@@ -239,7 +239,7 @@ class BackupCompletenessTest extends LoadedCluster {
     backUp(source);
     List<Long> read = new ArrayList<>();
     BackupFolder.readBesideBackups(
-        folder,
+        List.of(folder),
         () -> {
           BackupManifest manifest = manifest();
           read.add(manifest.id());

@@ -67,7 +67,12 @@ class SalvageSourcesTest extends LoadedCluster {
     var salvaged = Backup.take(source, folder, SALVAGE, source.random, _ -> {}).backup().salvaged();
     assertThat(salvaged).anyMatch(part -> part.source().equals("damaged_survivor"));
     assertThat(
-            new BackupReader(source, folder, null, false, new ProgressLines(source, _ -> {}))
+            new BackupReader(
+                    source,
+                    List.of(folder),
+                    Share.WHOLE,
+                    Restore.Options.ONLY_THE_BACKUP,
+                    new ProgressLines(source, _ -> {}))
                 .lostKeys())
         .isNotEmpty();
     assertThat(keysInFolder()).isNotEmpty();

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class StretchesTest {
   @Test
   void withNoKnownRangeTheKeyspaceIsOneStretch() {
-    assertThat(Stretches.inWaves(List.of())).containsExactly(List.of(Bounds.ALL));
+    assertThat(Stretches.inWaves(List.of(), Bounds.ALL)).containsExactly(List.of(Bounds.ALL));
   }
 
   @Test
@@ -21,7 +21,9 @@ class StretchesTest {
     Position laterHolder = new Position(7, 10, 0);
     Position unrelated = new Position(9, 0, 0);
 
-    assertThat(Stretches.inWaves(List.of(unrelated, laterHolder, holderAndLaterHome, holder, home)))
+    assertThat(
+            Stretches.inWaves(
+                List.of(unrelated, laterHolder, holderAndLaterHome, holder, home), Bounds.ALL))
         .containsExactly(
             List.of(
                 between(Position.MIN, home),

@@ -37,7 +37,7 @@ final class BackupEndpoints {
     for (Class<?> type : BackupRequest.class.getPermittedSubclasses()) {
       routes.add(
           "POST /v1/admin/backup/" + type.getSimpleName().toLowerCase(Locale.ROOT),
-          Routes.Guard.of(Scope.ADMIN),
+          Routes.Guard.of(Scope.ADMIN), type != BackupRequest.Load.class,
           call -> serve(node, call, parse(call.content(), type.asSubclass(BackupRequest.class))));
     }
   }
@@ -80,7 +80,7 @@ final class BackupEndpoints {
     CharSequence binary = HttpHeaderValues.APPLICATION_OCTET_STREAM;
     if (reply instanceof BackupReply.Page page
         && call.headers().contains(HttpHeaderNames.ACCEPT, binary, true)) {
-      ByteWriter out = new ByteWriter();
+      ByteWriter out = new ByteWriter(BackupRequest.PAGE_BYTES);
       page.write(out);
       return Responses.content(
           Status.OK.httpCode(), binary, Unpooled.wrappedBuffer(out.array(), 0, out.size()));

@@ -172,7 +172,7 @@ final class HttpExchange implements Responder {
     }
     byte[] content = body.toArray();
     body = null;
-    long parsedBytes = ParsedSize.of(content);
+    long parsedBytes = route.endpoint().takesJson() ? ParsedSize.of(content) : 2L * content.length;
     if (content.length <= SMALL_BODY_BYTES) {
       hold(parsedBytes - content.length);
     } else {

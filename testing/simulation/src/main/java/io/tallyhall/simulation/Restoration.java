@@ -5,7 +5,9 @@ import static io.tallyhall.simulation.world.World.SECOND;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.tallyhall.cli.backup.ClusterAccess;
 import io.tallyhall.cli.backup.Restore;
+import io.tallyhall.cli.backup.Share;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.simulation.backup.BackupJob;
 import io.tallyhall.simulation.backup.CallersLog;
@@ -27,6 +29,7 @@ import io.tallyhall.simulation.world.SimulatedCluster;
 import io.tallyhall.simulation.world.Violation;
 import io.tallyhall.simulation.world.World;
 import io.tallyhall.simulation.world.ZoneTable;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -45,6 +48,8 @@ final class Restoration {
   private static final double WORK_CHANCE = 0.5;
   private static final double LATER_CHANGE_CHANCE = 0.7;
   private static final double ONLY_CHANGES_CHANCE = 0.3;
+  private static final double ABSENTEE_CHANCE = 0.3;
+  private static final double SHARES_CHANCE = 0.2;
   private static final int EARLY_RESENDS = 20;
 
   /**
@@ -144,7 +149,11 @@ final class Restoration {
     if (job != null) {
       progress.demandCommand(job::run, job::failure, true);
     }
-    if (random.chance(0.7)) {
+    Machine absentee = random.chance(ABSENTEE_CHANCE) ? random.pick(cluster.machines()) : null;
+    if (absentee != null) {
+      restoreWithout(absentee);
+    }
+    if (result == null && random.chance(0.7)) {
       restoreAmidFaults(random.between(SECOND, 4 * SECOND));
     }
     if (result == null || random.chance(0.2)) {
@@ -153,6 +162,10 @@ final class Restoration {
     progress.demand("getting ready after the restore", cluster::isReady);
     if (random.chance(0.3)) {
       nemesis.restartEverything();
+    }
+    if (absentee != null) {
+      nemesis.makeLeader(absentee);
+      world.runFor(random.between(0, 500 * MILLI));
     }
     if (options.guesses() == requireNonNull(result).undetermined().isEmpty()) {
       throw new Violation("restore", "it must refuse exactly when a period is undetermined");
@@ -182,6 +195,14 @@ final class Restoration {
       throw new Violation(
           "restore", "%d open holds are lost, and it counted %d".formatted(lost, told.lostHolds()));
     }
+  }
+
+  /** Keys are in no log, so a machine that misses some must notice that by itself. */
+  private void restoreWithout(Machine absentee) {
+    restore(
+        new SimulatedAccess(world, cluster)
+            .interruptedBy(absentee::cutPower, random.scaleBetween(5, 200)));
+    absentee.start();
   }
 
   private void restoreAmidFaults(long nanos) {
@@ -253,12 +274,22 @@ final class Restoration {
   private boolean runCommand(SimulatedAccess access) {
     String name = options.work().isEmpty() ? "restore" : "restore --work";
     Optional<Restore.Result> finished =
-        access.run(
-            options.guesses() ? name + " --accept-guesses" : name,
-            nodes -> Restore.run(nodes, input.folder(), options, this::trace));
+        access.run(options.guesses() ? name + " --accept-guesses" : name, this::runEachShare);
     failure = access.failure();
     result = finished.orElse(result);
     return finished.isPresent();
+  }
+
+  /** What the shares say between them is what a check of the whole says. */
+  private Restore.Result runEachShare(ClusterAccess nodes) throws IOException {
+    if (!random.chance(SHARES_CHANCE)) {
+      return Restore.run(nodes, input.folder(), options, this::trace);
+    }
+    world.reached("restore in parts");
+    for (Share share : new Share(1, random.pickInt(2, 3, 5)).all()) {
+      Restore.run(nodes, List.of(input.folder()), share, options, this::trace);
+    }
+    return Restore.check(nodes, input.folder(), options, this::trace);
   }
 
   private void trace(String line) {

@@ -12,7 +12,11 @@ public enum RestoreMark {
   BEGUN,
   /** Takes {@link #BEGUN} back. */
   CANCELLED,
-  FINISHED;
+  FINISHED,
+  /** In a restore by several commands: the ranges are where the keys are to go. */
+  LAID_OUT,
+  /** One of those commands has done its part. Each part has an id of its own. */
+  LOADED;
 
   /** Why such a cluster is not ready. */
   public static final String UNFINISHED = "a restore is under way or was interrupted";
@@ -40,7 +44,13 @@ public enum RestoreMark {
   }
 
   public String keyFor(long restore) {
-    return this == FINISHED ? FINISHED_KEY : BEGUN_PREFIX + HexFormat.of().toHexDigits(restore);
+    String id = HexFormat.of().toHexDigits(restore);
+    return switch (this) {
+      case BEGUN, CANCELLED -> BEGUN_PREFIX + id;
+      case FINISHED -> FINISHED_KEY;
+      case LAID_OUT -> "restore/laid-out/" + id;
+      case LOADED -> "restore/loaded/" + id;
+    };
   }
 
   public boolean isIn(Map<String, String> settings, long restore) {

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Merges the images of a backup, which must be added in order of position. */
 public final class ImageMerger {
@@ -58,6 +59,7 @@ public final class ImageMerger {
   private final List<LostKeys> lostKeys;
   private long forgottenThroughMs;
   private long restoredAtMs;
+  private @Nullable Bounds current;
 
   /** By the last image of a range that had been used, which shows the old cluster's format. */
   private boolean cutsFall = true;
@@ -94,7 +96,7 @@ public final class ImageMerger {
     imageTimes.put(used.first(), image.timeMs());
     cutsFall = image.timeMs() == 0 ? cutsFall : image.usesFormat6();
     if (!bounds.equals(used)) {
-      behind.add(new Behind(used, image.timeMs(), image.timeMs() != 0));
+      behind.add(new Behind(used, image.timeMs(), image.timeMs() != 0 || used.equals(current)));
     }
     boolean handedOver = !bounds.first().equals(used.first());
     if (handedOver) {
@@ -128,6 +130,11 @@ public final class ImageMerger {
   /** Before the image of those positions is added: it may lack the usage of keys since then. */
   public void noteCutLog(Bounds bounds, long sinceMs) {
     behind.add(new Behind(bounds, sinceMs, false));
+  }
+
+  /** Likewise: it comes from a range with a majority, so if it is empty, so was that. */
+  public void noteCurrent(Bounds bounds) {
+    current = bounds;
   }
 
   /** As {@link #add}, for positions of which nothing is left. */

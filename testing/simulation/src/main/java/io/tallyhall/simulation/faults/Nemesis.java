@@ -186,7 +186,11 @@ public final class Nemesis {
 
   /** Has some machine lead every range that it can. */
   public void changeLeaders() {
-    operator.makeLeader(anyMachine());
+    makeLeader(anyMachine());
+  }
+
+  public void makeLeader(Machine machine) {
+    operator.makeLeader(machine);
   }
 
   /** See {@link MutedAtAVerdict}. Returns what ends it. */
