@@ -22,6 +22,8 @@ final class FakeDemand {
 
   private static final Callers SHARED = new Callers("", 528);
 
+  long nodeCapacityBytes = 1L << 50;
+
   private final Map<Long, Callers> ownCallers = new HashMap<>();
   private final NavigableMap<Position, Use> workspaces = new TreeMap<>();
   private final Map<Position, Double> checkRates = new TreeMap<>();

@@ -27,6 +27,9 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
   boolean overloaded;
   long lookups;
 
+  /** Of a usual node's room. */
+  double capacityShare = 1;
+
   /** By how much callers that time out and resend inflate what this node measures. */
   double surge = 1;
 
@@ -172,6 +175,11 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
   @Override
   public long bytesWithin(Bounds bounds) {
     return demand.bytes(bounds);
+  }
+
+  @Override
+  public long capacityBytes() {
+    return (long) (capacityShare * demand.nodeCapacityBytes);
   }
 
   @Override

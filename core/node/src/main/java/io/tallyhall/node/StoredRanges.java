@@ -32,6 +32,11 @@ record StoredRanges(
   }
 
   @Override
+  public long capacityBytes() {
+    return records.capacityBytes();
+  }
+
+  @Override
   public Optional<Position> midpoint(Bounds bounds) {
     return records.midpoint(bounds);
   }

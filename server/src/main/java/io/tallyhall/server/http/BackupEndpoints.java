@@ -37,7 +37,8 @@ final class BackupEndpoints {
     for (Class<?> type : BackupRequest.class.getPermittedSubclasses()) {
       routes.add(
           "POST /v1/admin/backup/" + type.getSimpleName().toLowerCase(Locale.ROOT),
-          Routes.Guard.of(Scope.ADMIN), type != BackupRequest.Load.class,
+          Routes.Guard.of(Scope.ADMIN),
+          type != BackupRequest.Load.class,
           call -> serve(node, call, parse(call.content(), type.asSubclass(BackupRequest.class))));
     }
   }

@@ -33,7 +33,10 @@ final class Routes {
       String method,
       List<String> segments,
       List<String> queryNames,
-      Guard guard, boolean takesJson, Consumer<HttpCall> handler) { private boolean matches(List<String> path) {
+      Guard guard,
+      boolean takesJson,
+      Consumer<HttpCall> handler) {
+    private boolean matches(List<String> path) {
       if (path.size() != segments.size()) {
         return false;
       }
@@ -61,11 +64,15 @@ final class Routes {
   private final Map<String, Found> byPlainUrl = new HashMap<>();
 
   /** The pattern reads like {@code GET /v1/things/{name}?cursor&page_size}. */
-  void add(String pattern, Guard guard, Consumer<HttpCall> handler) { add(pattern, guard, true, handler); }
+  void add(String pattern, Guard guard, Consumer<HttpCall> handler) {
+    add(pattern, guard, true, handler);
+  }
 
-void add(String pattern, Guard guard, boolean takesJson, Consumer<HttpCall> handler) { String[] parts = pattern.split("[ ?&]", -1);
+  void add(String pattern, Guard guard, boolean takesJson, Consumer<HttpCall> handler) {
+    String[] parts = pattern.split("[ ?&]", -1);
     List<String> queryNames = List.of(parts).subList(2, parts.length);
-    var endpoint = new Endpoint(parts[0], segments(parts[1]), queryNames, guard, takesJson, handler);
+    var endpoint =
+        new Endpoint(parts[0], segments(parts[1]), queryNames, guard, takesJson, handler);
     endpoints.add(endpoint);
     if (endpoint.segments().stream().noneMatch(Routes::isVariable)) {
       byPlainUrl.putIfAbsent(parts[1], new Found(endpoint, Map.of()));

@@ -309,7 +309,7 @@ class DiagnosisTest {
   }
 
   private void leading(long node, int ranges, Arrears arrears) {
-    var load = new Load(0, 0, 0, 0, ranges, ranges, true, 1, false, null);
+    var load = new Load(0, 0, 0, 0, ranges, ranges, true, 1, false, null, 0, 0);
     healthCheck.up(
         node,
         new Report(

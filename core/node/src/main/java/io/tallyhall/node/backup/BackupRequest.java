@@ -12,8 +12,8 @@ import java.util.List;
  * A call to one particular node. Each may be repeated. In snake case, each is its own JSON body.
  */
 public sealed interface BackupRequest {
-/** About the most that a page of keys takes, either way. */
-int PAGE_BYTES = 1_100_000;
+  /** About the most that a page of keys takes, either way. */
+  int PAGE_BYTES = 1_100_000;
 
   /** Answered by {@link BackupReply.Inventory}. */
   record Inventory() implements BackupRequest {}

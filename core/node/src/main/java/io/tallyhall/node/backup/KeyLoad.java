@@ -37,7 +37,7 @@ final class KeyLoad {
   KeyLoad(Bounds bounds, Ledger ledger, RecordStore store, Workers workers) {
     this.bounds = bounds;
     this.workers = workers;
-    records = store.beginRestore(bounds, new JobsInOrder(workers));
+    records = store.beginRestore(bounds);
     sieve = new ChunkSieve(ledger.timeMs(), new ReadableRecords(ledger, bounds)::has);
   }
 

@@ -24,11 +24,13 @@ public record Load(
     boolean open,
     double price,
     boolean priced,
-    @Nullable SlowResource slow) {
+    @Nullable SlowResource slow,
+    long recordBytes,
+    long recordCapacity) {
   /** What a range weighs before any request, so that an idle cluster balances by count. */
   public static final double IDLE_WEIGHT = 5;
 
-  public static final Load NONE = new Load(0, 0, 0, 0, 0, 0, false, 1, false, null);
+  public static final Load NONE = new Load(0, 0, 0, 0, 0, 0, false, 1, false, null, 0, 0);
 
   /** A node of release 0.3 tells neither its price nor its work. */
   public Load {
@@ -56,6 +58,11 @@ public record Load(
     return applied + IDLE_WEIGHT * replicas;
   }
 
+  /** Unknown for a node of release 0.5.0. */
+  public Storage storage() {
+    return new Storage(recordBytes, recordCapacity);
+  }
+
   public boolean canLead() {
     return open && slow == null;
   }
@@ -77,6 +84,8 @@ public record Load(
         open,
         price,
         priced,
-        slow);
+        slow,
+        recordBytes,
+        recordCapacity);
   }
 }

@@ -17,6 +17,9 @@ public interface LocalRanges {
 
   long bytesWithin(Bounds bounds);
 
+  /** How many such bytes this node can hold in all, by its disk or its index memory. */
+  long capacityBytes();
+
   /** A position that about halves those bytes. */
   Optional<Position> midpoint(Bounds bounds);
 

@@ -47,6 +47,7 @@ public final class NodeLoadMeter {
   private final ResourceMeter resources;
   private final PeerLoads peerLoads;
   private final Focus focus;
+  private final RecordSizes sizes;
   private final Price price = new Price();
   private final Map<Long, RangeGauge> gauges = new LinkedHashMap<>();
 
@@ -80,6 +81,7 @@ public final class NodeLoadMeter {
     this.replicas = replicas;
     this.ranges = ranges;
     this.focus = new Focus(replicas);
+    this.sizes = new RecordSizes(replicas, ranges);
     this.resources = resources;
     this.peerLoads = peerLoads;
     this.measuredMillis = clock.monotonicMillis();
@@ -124,6 +126,9 @@ public final class NodeLoadMeter {
       gauge.sinceMillis = clock.monotonicMillis();
       active.put(view.group(), gauge);
     }
+    if (bounds != null && !bounds.equals(gauge.bounds)) {
+      sizes.measureNext(view.group());
+    }
     gauge.leading = view.serving();
     gauge.bounds = bounds;
     count(gauge, 1);
@@ -159,6 +164,7 @@ public final class NodeLoadMeter {
     if (gauge != null) {
       count(gauge, -1);
     }
+    sizes.dropped(group);
     active.remove(group);
     pending.remove(group);
   }
@@ -179,6 +185,7 @@ public final class NodeLoadMeter {
         .ifPresentOrElse(price::measured, () -> price.unmeasured(now - measuredMillis, usualPrice));
 
     pending.values().removeIf(change -> change.untilMillis() < now);
+    sizes.measure(pending.keySet(), peerLoads.ownLanes());
     for (long group : ranges.active()) {
       RangeGauge gauge = gauges.get(group);
       if (gauge != null && active.putIfAbsent(group, gauge) == null) {
@@ -251,6 +258,10 @@ public final class NodeLoadMeter {
 
   public void stopExpecting(long group) {
     pending.remove(group);
+  }
+
+  public RecordSizes sizes() {
+    return sizes;
   }
 
   public Traffic traffic(long group) {
@@ -328,7 +339,9 @@ public final class NodeLoadMeter {
         open,
         price.value(),
         price.isMeasured(),
-        slow);
+        slow,
+        sizes.storage().bytes(),
+        sizes.storage().capacity());
   }
 
   /** As it will be once the agreed changes are made. */

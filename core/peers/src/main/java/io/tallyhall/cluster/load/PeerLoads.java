@@ -125,6 +125,10 @@ public final class PeerLoads {
         Math.max(overview.meanLed(), led / count), Math.max(overview.meanCost(), cost / count));
   }
 
+  int ownLanes() {
+    return book.self().lanes();
+  }
+
   /** The median of the prices that the known nodes have measured, if any has. */
   double usualPrice(double otherwise) {
     double[] prices =

@@ -2,7 +2,6 @@ package io.tallyhall.cluster.placement;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tallyhall.api.Bounds;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.placement.BalancePlanner.Plan;
 import io.tallyhall.cluster.placement.BalancePlanner.Way;
@@ -52,6 +51,7 @@ public final class Balancer implements Splitter.Spreading {
   private final Regrouper regrouper;
   private final Tolerance tolerance;
   private final BalancePlanner planner;
+  private final RoomMaker roomMaker;
   private final Set<Long> handedOver = new HashSet<>();
 
   /** Since when each way has had a plan, or has been under way. */
@@ -82,6 +82,7 @@ public final class Balancer implements Splitter.Spreading {
     this.regrouper = regrouper;
     this.tolerance = tolerance;
     this.planner = planner;
+    this.roomMaker = new RoomMaker(site, offers, relocations);
   }
 
   /** Returns whether this node carries far more than its share, or is spreading slices. */
@@ -90,6 +91,7 @@ public final class Balancer implements Splitter.Spreading {
     Load own = site.meter().expected();
     tolerance.tick(own);
     offers.tick(own);
+    roomMaker.tick(enabled);
     active = enabled;
     if (isRecent(site.meter().slicedMillis())
         || moveRequester.isMovingALeader()
@@ -198,12 +200,11 @@ public final class Balancer implements Splitter.Spreading {
     return splitMillis > site.nowMillis() - SPREAD_MILLIS;
   }
 
-  private long patienceMillis(Offer offer) {
+  static long patienceMillis(Offer offer) {
     if (!offer.replica()) {
       return HANDOVER_PATIENCE_MILLIS;
     }
-    Bounds bounds = requireNonNull(requireNonNull(site.replicas().view(offer.group())).bounds());
-    return COPY_PATIENCE_MILLIS + site.ranges().bytesWithin(bounds) / COPIED_BYTES_PER_MILLI;
+    return COPY_PATIENCE_MILLIS + offer.recordBytes() / COPIED_BYTES_PER_MILLI;
   }
 
   private boolean isMovable(ReplicaView view) {

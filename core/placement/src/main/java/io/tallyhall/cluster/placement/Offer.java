@@ -1,6 +1,7 @@
 package io.tallyhall.cluster.placement;
 
 import io.tallyhall.cluster.load.Load;
+import io.tallyhall.cluster.load.Storage;
 import io.tallyhall.cluster.load.Traffic;
 
 /**
@@ -16,6 +17,7 @@ record Offer(
     int callers,
     int voters,
     long heapBytes,
+    long recordBytes,
     boolean lead,
     boolean replica,
     Reason reason,
@@ -35,7 +37,18 @@ record Offer(
 
   Offer upTo(double limit) {
     return new Offer(
-        group, rate, callers, voters, heapBytes, lead, replica, reason, urgent, giver, limit);
+        group,
+        rate,
+        callers,
+        voters,
+        heapBytes,
+        recordBytes,
+        lead,
+        replica,
+        reason,
+        urgent,
+        giver,
+        limit);
   }
 
   /** The giver's figure that this offer would lower. */
@@ -67,6 +80,15 @@ record Offer(
   }
 
   boolean suits(Load taker) {
-    return lead ? taker.canLead() : taker.takesFrom(giver);
+    return (lead ? taker.canLead() : taker.takesFrom(giver)) && leavesRoomOn(taker);
+  }
+
+  /** Balancing may nearly fill a node only to relieve a fuller one. */
+  boolean leavesRoomOn(Load taker) {
+    Storage after = taker.storage().plus(recordBytes);
+    return !replica
+        || reason == Reason.NEEDED
+        || !after.isNearlyFull()
+        || (reason == Reason.BALANCE && after.fill() <= giver.storage().fill());
   }
 }

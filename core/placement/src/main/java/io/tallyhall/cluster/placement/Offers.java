@@ -69,6 +69,7 @@ public final class Offers {
         traffic.callers(),
         view.voters().size(),
         site.host().memory().bytesOf(group),
+        site.meter().sizes().of(group),
         lead,
         replica,
         reason,
@@ -144,6 +145,9 @@ public final class Offers {
     if (offer.replica() && site.host().room().hasRefusedCopy(offer.group())) {
       return false;
     }
+    if (site.replicas().view(offer.group()) == null && !offer.leavesRoomOn(site.meter().actual())) {
+      return false;
+    }
     // A copy that has been begun is counted already.
     long growth = offer.heapBytes() - site.host().memory().bytesOf(offer.group());
     if (offer.replica()
@@ -166,6 +170,9 @@ public final class Offers {
     }
     long expectedMillis = offer.replica() ? REPLICA_EXPECTED_MILLIS : LEADERSHIP_EXPECTED_MILLIS;
     site.meter().expect(offer.group(), offer.traffic(), offer.lead(), true, expectedMillis);
+    if (offer.replica()) {
+      site.meter().sizes().expect(offer.group(), offer.recordBytes());
+    }
     listeners.forEach(listener -> listener.accept(offer));
     return true;
   }

@@ -78,7 +78,7 @@ public final class Placement {
     if (!stopping && !leaving && !restoring) {
       pairer.tick();
     }
-    // A restore has placed the ranges by their keys, which balancing does not weigh.
+    // A restore has placed the ranges by keys that are still to come.
     boolean balancing = settings.balance() && !leaving && !stopping && !restoring;
 
     return balancer.tick(balancing) || wanting;

@@ -1,6 +1,7 @@
 package io.tallyhall.cluster.placement;
 
 import io.tallyhall.cluster.load.PeerLoads.MemberLoad;
+import io.tallyhall.cluster.load.Storage;
 import io.tallyhall.cluster.routes.ReplicationPolicy;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.ReplicaView;
@@ -206,6 +207,7 @@ public final class Repairer {
    * well; this lane's number; the emptiest.
    */
   private Optional<MemberLoad> bestPlace(ReplicaView view, long leaving) {
+    long bytes = site.meter().sizes().of(view.group());
     return offers.takers().stream()
         .filter(taker -> !view.voters().contains(taker.member().id()))
         .filter(taker -> LaneRules.mayJoin(taker.member(), leaving, view, site.book()))
@@ -214,6 +216,9 @@ public final class Repairer {
                     taker -> offers.seemsFull(taker.member().id()))
                 .thenComparingInt(taker -> relocations.overlap(taker.member(), view, leaving))
                 .thenComparing(taker -> !view.learners().contains(taker.member().id()))
+                .thenComparingDouble(
+                    taker ->
+                        Math.max(Storage.NEARLY_FULL, taker.load().storage().plus(bytes).fill()))
                 .thenComparing(taker -> taker.load().slow() != null)
                 .thenComparing(taker -> taker.member().lane() != site.book().self().lane())
                 .thenComparingDouble(taker -> taker.load().stored()));

@@ -5,6 +5,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.cluster.directory.SharedSettingsCache;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.PeerLoads;
+import io.tallyhall.cluster.load.Storage;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.replication.LedRange;
 import io.tallyhall.replication.ReplicaView;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,7 +61,14 @@ public final class SplitPolicy {
    */
   private static final int USUAL_MOST_WAYS = 64;
 
+  /** Only ranges with requests count, since the others cost a node nothing. */
   private static final int USUAL_MOST_LED = 64;
+
+  /** Ranges grow with the retention, but one must still be copied in a few minutes. */
+  private static final int MOST_DAYS_IN_A_RANGE = 8;
+
+  private static final int RANGES_PER_FULL_NODE = 16;
+
   private static final double SATURATING_RATE = 20_000;
 
   private final Site site;
@@ -69,6 +78,7 @@ public final class SplitPolicy {
   private final PlacementSettings settings;
   private final Map<Long, Long> hotSinceMillis = new HashMap<>();
   private long nextSizeCheckMillis;
+  private long activeLed;
 
   public SplitPolicy(
       Site site,
@@ -92,6 +102,7 @@ public final class SplitPolicy {
     boolean checkSize = now >= nextSizeCheckMillis;
     nextSizeCheckMillis = checkSize ? now + SIZE_CHECK_MILLIS : nextSizeCheckMillis;
     Load own = site.meter().actual();
+    activeLed = site.meter().activeLed().count();
     PeerLoads.Mean means = site.peerLoads().mean(own);
     hotSinceMillis.keySet().removeIf(group -> !site.replicas().leads(group));
     for (ReplicaView view : site.meter().inFocus()) {
@@ -102,8 +113,8 @@ public final class SplitPolicy {
           && !splitter.isSplitting(range.group())
           && !sharedSettings.isPinned(range.bounds())) {
         checkLoad(range, led, own, means);
-        if (checkSize && site.ranges().bytesWithin(range.bounds()) > settings.maxRangeBytes()) {
-          split(range, bySize(range.bounds()), "size");
+        if (checkSize && site.ranges().bytesWithin(range.bounds()) > mostBytes(view, own)) {
+          split(range, bySize(range.bounds(), mostBytes(view, own)), "size");
         } else if (checkSize) {
           long most = site.host().memory().use().budgetBytes() / RANGES_PER_STATE_BUDGET;
           led.accountsMidpoint(most).ifPresent(home -> split(range, List.of(home), "accounts"));
@@ -114,10 +125,31 @@ public final class SplitPolicy {
     }
   }
 
+  /** A range on a nearly full node must be small enough to even out the room that others have. */
+  private long mostBytes(ReplicaView view, Load own) {
+    double days = (double) sharedSettings.current().retentionMs() / TimeUnit.DAYS.toMillis(1);
+    long most = (long) (settings.maxRangeBytes() * Math.clamp(days, 1, MOST_DAYS_IN_A_RANGE));
+    Storage fullest = own.storage();
+    Storage emptiest = null;
+    for (PeerLoads.MemberLoad node : site.peerLoads().all().values()) {
+      Storage storage = node.load().storage();
+      if (view.voters().contains(node.member().id())) {
+        fullest = storage.fill() > fullest.fill() ? storage : fullest;
+      } else if (node.load().open() && storage.capacity() > 0) {
+        emptiest = emptiest == null || storage.fill() < emptiest.fill() ? storage : emptiest;
+      }
+    }
+    if (emptiest == null || !fullest.isNearlyFull()) {
+      return most;
+    }
+    long piece = emptiest.capacity() / RANGES_PER_FULL_NODE;
+    return emptiest.plus(piece).fill() < fullest.fill() ? Math.min(most, piece) : most;
+  }
+
   private void checkLoad(RangeDescriptor range, LedRange led, Load own, PeerLoads.Mean mean) {
     long group = range.group();
     double rate = site.meter().traffic(group).rate();
-    double limit = limit(own, mean.led());
+    double limit = limit(mean.led());
     double margin = tolerance.isAtRest(false) ? MARGIN_AT_REST : 1;
     if (rate <= margin * limit
         || !site.meter().isKnown(group)
@@ -128,8 +160,7 @@ public final class SplitPolicy {
 
     long lasted = site.nowMillis() - hotSinceMillis.computeIfAbsent(group, _ -> site.nowMillis());
     // While load sets in, the mean lags behind; this node's other ranges are a fresher measure.
-    double freshLimit =
-        Math.max(Math.max(limit, LEAST_CLEAR_LIMIT), limit(own, otherLoad(own, rate)));
+    double freshLimit = Math.max(Math.max(limit, LEAST_CLEAR_LIMIT), limit(otherLoad(own, rate)));
     if (lasted >= PATIENCE_MILLIS) {
       boolean inTheWay = own.cost() > margin * OVERLOAD * mean.cost() || rate > margin * 2 * limit;
       split(range, byLoad(range.bounds(), led, rate, limit, inTheWay), "load");
@@ -138,8 +169,8 @@ public final class SplitPolicy {
     }
   }
 
-  private double limit(Load own, double ledByANode) {
-    double least = own.leaders() < USUAL_MOST_LED ? 0 : SATURATING_RATE;
+  private double limit(double ledByANode) {
+    double least = activeLed < USUAL_MOST_LED ? 0 : SATURATING_RATE;
     return Math.max(Math.max(least, settings.minSplitRate()), SHARE_OF_MEAN * ledByANode);
   }
 
@@ -196,7 +227,7 @@ public final class SplitPolicy {
         : SplitPoints.spread(row.firstOfWorkspace(), 1);
   }
 
-  private List<Position> bySize(Bounds bounds) {
+  private List<Position> bySize(Bounds bounds, long mostBytes) {
     if (bounds.withinOneWorkspace()) {
       return SplitPoints.evenly(bounds, 2);
     }
@@ -206,8 +237,7 @@ public final class SplitPolicy {
         .map(
             home ->
                 home.equals(bounds.first())
-                        || site.ranges().bytesWithin(Bounds.ofWorkspace(home))
-                            > settings.maxRangeBytes() / 4
+                        || site.ranges().bytesWithin(Bounds.ofWorkspace(home)) > mostBytes / 4
                     ? SplitPoints.spread(home, 1)
                     : List.of(home))
         .orElse(List.of());

@@ -68,7 +68,7 @@ public record RecordSpan(Bounds bounds, long fromMs, long throughMs) {
   private static final class Sum {
     private final long windowMs;
     private Position first = Position.MAX;
-    private Position last = Position.MIN;
+    private final Row last = new Row();
     private long oldestMs = Long.MAX_VALUE;
     private long newestMs;
     private long count;
@@ -80,7 +80,11 @@ public record RecordSpan(Bounds bounds, long fromMs, long throughMs) {
 
     void add(Row row) {
       first = row.compareTo(first) < 0 ? row.position() : first;
-      last = row.compareTo(last) > 0 ? row.position() : last;
+      if (row.compareTo(last.workspace, last.keyHigh, last.keyLow) > 0) {
+        last.workspace = row.workspace;
+        last.keyHigh = row.keyHigh;
+        last.keyLow = row.keyLow;
+      }
       oldestMs = Math.min(oldestMs, row.endedAtMs);
       newestMs = Math.max(newestMs, row.endedAtMs);
       count++;
@@ -89,7 +93,7 @@ public record RecordSpan(Bounds bounds, long fromMs, long throughMs) {
 
     Tallied result() {
       return new Tallied(
-          new RecordSpan(new Bounds(first, last), oldestMs, newestMs),
+          new RecordSpan(new Bounds(first, last.position()), oldestMs, newestMs),
           new RecordTally(windowMs, count, digest));
     }
   }
