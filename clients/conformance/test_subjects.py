@@ -1,6 +1,7 @@
 """Limits for each subject and member, through every client."""
 
 import json
+from datetime import UTC, datetime
 from pathlib import Path
 
 from cluster import Cluster, eventually
@@ -56,3 +57,28 @@ def test_a_scope_that_loses_its_hold_records_the_work_for_its_subject(
     assert [line["op"] for line in lines] == ["release", "record"]
     assert all(line.items() >= party.items() for line in lines)
     assert used_by(client, workspace, subject=ANN) == [2]
+
+
+def test_a_restore_keeps_counters_overrides_and_keys(tmp_path: Path) -> None:
+    cluster, ann = Cluster(tmp_path), "/v1/workspaces/w/subjects/ann"
+    charge = {"workspace": "w", "subject": "ann", "amounts": {"tokens": 2}}
+    try:
+        each = {"limit": 3, "period": "lifetime", "per": "subject"}
+        cluster.http.put("/v1/workspaces/w/limits/tokens", json=each).raise_for_status()
+        cluster.http.put(f"{ann}/limits/tokens", json={"limit": 9}).raise_for_status()
+        cluster.post("/v1/charge", key="saved", **charge)
+        cluster.post("/v1/admin/split", workspace="w", ways=4)
+        cluster.command("backup", tmp_path / "backup")
+        line = charge | {"key": "logged", "op": "charge", "time": datetime.now(UTC).isoformat()}
+        (tmp_path / "work.jsonl").write_text(json.dumps(line))
+
+        cluster.start_empty()
+        cluster.command("restore", tmp_path / "backup", "--work", tmp_path / "work.jsonl")
+        for key in ("saved", "logged"):
+            assert cluster.post("/v1/charge", key=key, **charge)["replayed"]
+            other = cluster.post("/v1/charge", key=key, **charge | {"subject": "bob"})
+            assert other["status"] == "mismatch"
+        [row] = cluster.http.get(f"{ann}/usage").json()["usage"]
+        assert (row["limit"], row["used"]) == (9, 4)
+    finally:
+        cluster.stop()

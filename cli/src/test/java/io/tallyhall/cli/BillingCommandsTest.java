@@ -47,6 +47,20 @@ class BillingCommandsTest {
   }
 
   @Test
+  void aSubjectHasItsOwnCounterAndSize() {
+    run("limits set teams calls 10 --period lifetime --per subject").ok();
+    assertThat(run("record teams a calls=1").err()).contains("subject is required");
+    run("record teams a calls=8 --subject ..ann/..").ok();
+    assertThat(run("reserve teams b calls=8 --subject ..ann/..").err()).contains("denied");
+    run("subjects set teams ..ann/.. calls 20").ok();
+    run("reserve teams c calls=8 --ttl-ms 3600000 --subject ..ann/..").ok();
+    assertThat(run("subjects usage teams ..ann/..").ok()).containsPattern("20 +8 +8 +4 ");
+    run("release teams c").ok();
+    run("subjects unset teams ..ann/.. calls").ok();
+    assertThat(run("subjects list teams").ok()).containsPattern("ann.* 10 +8 +0 +2 ");
+  }
+
+  @Test
   void onlyTheOwnerOfAnOpenHoldMayGoOn() {
     run("limits set shared gpu 100 --period lifetime").ok();
     String reserve = "reserve shared job gpu=60 --ttl-ms 3600000 --owner ";
