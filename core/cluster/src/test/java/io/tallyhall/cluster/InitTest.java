@@ -78,6 +78,15 @@ class InitTest {
   }
 
   @Test
+  void anOrdersObstacleIsNotHiddenByTheAnswerToARoutineApplication() {
+    start(2, 0, SEEDS);
+    for (int repeat = 0; repeat < 60; repeat++) {
+      Failed failed = cluster.admin(cluster.node("n2"), REPLICATED, Failed.class);
+      assertThat(failed.message()).contains("n3:1", "silent");
+    }
+  }
+
+  @Test
   void anOrderToAWipedNodeOnlyBringsItBackToItsCluster() {
     start(3, 0, SEEDS);
     TestNode first = cluster.node("n1");

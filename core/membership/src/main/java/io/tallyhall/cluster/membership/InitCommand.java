@@ -64,7 +64,7 @@ public final class InitCommand {
   private String awaited() {
     JoinResponse joined = file.content().admission();
     if (joined == null) {
-      return joining.waitsFor();
+      return joining.orderWaitsFor();
     }
     return joined.foundingRanges() > 0 ? "every founder to start" : "its disk";
   }

@@ -73,6 +73,8 @@ public final class JoinService {
   private record ApplicationReply(
       boolean empty, @Nullable JoinResponse admission, String waitsFor) {}
 
+  private record Obstacle(String waitsFor, long toldMillis) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(JoinService.class);
   private static final RpcMethod<Application, ApplicationReply> APPLY =
       new RpcMethod<>("apply", Application.class, ApplicationReply.class);
@@ -99,8 +101,8 @@ public final class JoinService {
   private Supplier<@Nullable JoinResponse> joinResponse = () -> null;
   private BooleanSupplier mayBecomeSingle = () -> false;
   private boolean isSeed;
-  private String waitsFor = "";
-  private long waitToldMillis;
+  private @Nullable Obstacle toJoining;
+  private @Nullable Obstacle toFounding;
 
   /** Blocks to read the bootstrap plan. */
   public JoinService(
@@ -183,9 +185,17 @@ public final class JoinService {
 
   /** What this node waits for, while it is in no cluster. */
   public String waitsFor() {
-    boolean isFresh = !waitsFor.isEmpty() && now() - waitToldMillis < WARNING_MILLIS;
-    return isFresh
-        ? waitsFor
+    return describe(toJoining);
+  }
+
+  /** Routine applications go on beside an order, and are only told to wait for one. */
+  String orderWaitsFor() {
+    return describe(toFounding);
+  }
+
+  private String describe(@Nullable Obstacle last) {
+    return last != null && now() - last.toldMillis() < WARNING_MILLIS
+        ? last.waitsFor()
         : "its seeds %s, which are silent or admit nobody yet".formatted(seeds);
   }
 
@@ -237,8 +247,8 @@ public final class JoinService {
             return;
           }
           if (!response.waitsFor().isEmpty()) {
-            waitsFor = response.waitsFor();
-            waitToldMillis = now();
+            toJoining = new Obstacle(response.waitsFor(), now());
+            toFounding = order > 0 ? toJoining : toFounding;
           }
           seedSelector.answered(address, now());
           bootstrapper.seedAnswered(address, response.empty());
