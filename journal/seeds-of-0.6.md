@@ -37,6 +37,14 @@ The two started again, agreed with each other, and stamped that time. Once their
 Those two nodes see what they would see after two days of downtime, so no rule can refuse it, and P9 covers only a minority of clocks. The simulation knew that for a power cut everywhere, but not for single crashes that add up to one.
 The fault was changed, and not the product. Ending the second jump at a restart would have been simpler, but would have dropped the restarts beside two wrong clocks, which must give a tie.
 
+## A lost record passed for a forgotten one
+
+Seed 72005672 at `26157a39`. A salvage took a damaged replica, which had lost a hold's own record but kept a later addition to it. `restore --work` took the missing record for one that had expired, and made none.
+The key was refused as `too_old` and its period was named as unsure, so no bill was wrong, but a logged key must replay.
+
+The first addition says what was billed before it. That commit is now judged like any other line that the backup lacks. The seed passes on its build with only this change.
+Test: `ImageMergerTest.aLoggedKeyThatLostItsOwnRecordButNotItsAdditionGetsThatRecordBack`.
+
 ## Still open
 
 All are at `b93fecfb`. Seeds from 71500000 ran with `--faults=SPLIT,MOVE,JOIN,KILL,GRACEFUL_RESTART,POWER_CUT,COPIED_FOLDERS,NEW_ADDRESSES,OLD_DISK,REORDERING,STALLED_LINKS,FULL_DISK,CLOCK_JUMP,PARTITION`. The causes are read from traces, and no fix has confirmed them.
@@ -59,4 +67,3 @@ Of 10,000 seeds from 72006000, on the code of `f7dc0ecc`, four failed. One more 
 | 72012422 | A full disk was not freed in time. Fixed. Since [ageing in running time](running-age.md), expiry had marked only live files. The inputs of a merge that a full disk kept from being saved were never emptied |
 | 72012695 | The salvage that stops at another cluster's address, as above |
 | 72013327 | `status` counted too few unavailable ranges, in an outage that it did report |
-| 72005672, at `26157a39` | After a salvage with damaged and lost ranges, and `restore --work`, a reported key that had a line in the log answered `too_old`. The restore had named its period as unsure. Whether the product or the check is wrong is not known |

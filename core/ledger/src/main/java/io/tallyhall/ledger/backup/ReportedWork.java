@@ -41,6 +41,9 @@ final class ReportedWork {
 
   private final Map<Position, Stored> stored = new HashMap<>();
 
+  /** The newest addition of each key whose own record the backup lacks. */
+  private final Map<Position, KeyRecord.Addition> orphans = new HashMap<>();
+
   /** {@code limits} are the backup's. */
   ReportedWork(WorkLog work, LimitSet limits) {
     this.work = work;
@@ -70,7 +73,7 @@ final class ReportedWork {
       stored.put(line.position(), new Stored(ended, own.endedAtMs()));
       return ofEndedHold(line, ended.end(), added);
     } else if (own == null && !added.isEmpty()) {
-      return ofEndedHold(line, null, added);
+      return ofOrphanedAdditions(line, added);
     }
     return work.hasReports(line) && !work.hasEnded(line) ? ofUnknownHold(line) : null;
   }
@@ -105,7 +108,22 @@ final class ReportedWork {
     return lines;
   }
 
-  /** {@code end} is null if the hold's own record has been forgotten. */
+  /**
+   * The hold's own record is forgotten or lost. The first addition says what was billed before it,
+   * so that commit is judged like any other that the backup lacks, and a lost one gets its record.
+   */
+  private List<WorkLine> ofOrphanedAdditions(WorkLine line, List<KeyRecord.Addition> added) {
+    EndedHold.Link link = added.getFirst().link();
+    WorkLine commit =
+        line.billing(Op.COMMIT, limits.amountsOf(link.before()), link.holdDecidedAtMs());
+    bills.put(commit, new Bill(null, false, false, 0));
+    orphans.put(line.position(), added.getLast());
+    List<WorkLine> lines = ofEndedHold(line, null, added);
+    lines.addFirst(commit);
+    return lines;
+  }
+
+  /** {@code end} is null if the backup lacks the hold's own record. */
   private List<WorkLine> ofEndedHold(
       WorkLine line, KeyRecord.@Nullable HoldEnd end, List<KeyRecord.Addition> added) {
     List<KeyRecord.Work> records = new ArrayList<>(added);
@@ -147,7 +165,7 @@ final class ReportedWork {
 
   /** Notes the record that a key's commit is restored with. */
   void noteCommit(RestoreItem.OfRecord commit) {
-    var ended = new EndedHold((KeyRecord.HoldEnd) commit.record(), null);
+    var ended = new EndedHold((KeyRecord.HoldEnd) commit.record(), orphans.get(commit.position()));
     stored.put(commit.position(), new Stored(ended, commit.endedAtMs()));
   }
 

@@ -10,8 +10,11 @@ import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.EndedHold;
+import io.tallyhall.ledger.Fit;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.LostKeys;
 import io.tallyhall.ledger.PendingClaim;
 import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.budget.BudgetCounters;
@@ -167,6 +170,31 @@ class ImageMergerTest {
           .extracting(item -> ((RestoreItem.OfPeriod) item).counters())
           .containsExactly(new BudgetCounters(0, 800, 0, 0, 5));
     }
+  }
+
+  @Test
+  void aLoggedKeyThatLostItsOwnRecordButNotItsAdditionGetsThatRecordBack() {
+    Ledger image = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
+    image.advanceTo(NOW_MS);
+    var put = new Request.PutLimit("w", "t", LimitSpec.of("t", PeriodKind.DAY), 100, null, 0);
+    image.apply(new Command.Change(HOME, put, new Period(0, 86_400_000), false));
+    Cost ten = image.accounts().find(HOME, "w").limitSet().costOf(Amounts.of("t", 10));
+    var line = new WorkLine("", "w", "k", Amounts.of("t", 30), NOW_MS + 2, Op.REPORT);
+    var link = new EndedHold.Link(NOW_MS, 1, ten, Fit.of(ten));
+    var added = new KeyRecord.Addition(NOW_MS + 1, link, ten, Fit.of(ten));
+    WorkLog work = new WorkLog(List.of(line), key -> "record of " + key);
+    work.note(new RestoreItem.OfRecord(added.positionFor(line.position()), NOW_MS + 1, added));
+    var lost = List.of(new LostKeys(Bounds.ALL, NOW_MS + 2));
+    var input =
+        new MergeInput(work, List.of(), lost, 0, NOW_MS, (_, _, _) -> null, 0, List.of(), 0);
+
+    List<RestoreItem> items = new ImageMerger(input).add(Bounds.ALL, piecesOf(image), Bounds.ALL);
+
+    assertThat(items)
+        .filteredOn(RestoreItem.OfRecord.class::isInstance)
+        .map(item -> ((RestoreItem.OfRecord) item).position())
+        .containsExactlyInAnyOrder(
+            line.position(), EndedHold.positionOf(line.position(), NOW_MS, 2));
   }
 
   private static List<RestoreItem> merge(Ledger... ranges) {
