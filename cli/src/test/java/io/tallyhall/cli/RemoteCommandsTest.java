@@ -52,6 +52,31 @@ class RemoteCommandsTest {
   }
 
   @Test
+  void followsTheFeedIntoFilesAndGoesOnFromThere() throws IOException {
+    run("limits set items tokens 100 --period year").ok();
+    cluster.http(1).send("PUT", "/v1/workspaces/items", "{'itemise':true}").expect(200, "ok");
+    String feed = "feed --once --workspace items --to " + dir.resolve("rows");
+    run("record items first tokens=7 --label model=large").ok();
+    assertThat(run(feed).ok()).startsWith("wrote 1 ");
+    cluster
+        .http(1)
+        .decide("charge", "items", "second", ",'amounts':{'tokens':3},'labels':{'model':'large'}")
+        .expect(200, "allowed");
+    assertThat(run(feed).ok()).startsWith("wrote 1 ");
+
+    assertThat(dir.resolve("rows/000000000001.jsonl"))
+        .content()
+        .hasLineCount(1)
+        .contains("first", "large");
+    assertThat(dir.resolve("rows/000000000002.jsonl"))
+        .content()
+        .hasLineCount(1)
+        .contains("second", "large");
+    assertThat(run("history items --group model").ok()).contains("model=large");
+    assertThat(run(feed + " --part 1/2").err()).contains("follows part 1/1 of the workspace items");
+  }
+
+  @Test
   void reportsAStreamsWork() {
     run("limits set streams tokens 100 --period day").ok();
     run("reserve streams s tokens=10").ok();

@@ -7,6 +7,8 @@ import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
+import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.api.WorkspaceEdit;
 import io.tallyhall.audit.history.AuditSettings;
 import io.tallyhall.bench.cluster.TargetCluster;
 import io.tallyhall.bench.load.Generator;
@@ -73,7 +75,7 @@ final class SetUp {
     if (group.group.labels() == 0) {
       return Stream.of();
     }
-    Request put = new Request.ListLimits(tenant.workspace());
+    Request put = WorkspaceChange.put(tenant.workspace(), WorkspaceEdit.NONE.itemising(true), -1);
     return Stream.of(UnmeasuredCall.expecting(Status.OK, put, (_, _, _) -> {}));
   }
 

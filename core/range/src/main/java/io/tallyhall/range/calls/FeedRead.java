@@ -91,7 +91,10 @@ public final class FeedRead {
 
   private long endOfSpanFrom(long fromMs) {
     long longestMs = keptSinceMs() + FIRST_SPAN_MS + 2 * Math.max(0, fromMs - keptSinceMs());
-    return Math.min(longestMs, Math.min(nowMs() - SETTLE_MS, ledger.nextRecordsFromMs()));
+    long endMs = Math.min(longestMs, Math.min(nowMs() - SETTLE_MS, ledger.nextRecordsFromMs()));
+    // A restore that is run again stores some records again, under a later time. One span must have
+    // both.
+    return Math.max(endMs, ledger.restoreState().finishedAtMs() + 1);
   }
 
   /** A range's time may have run ahead, and the others would not reach it. */

@@ -48,15 +48,21 @@ final class FeedRows {
     }
   }
 
-  /** On any thread. */
+  /** On any thread. A record that a restore has stored twice makes one row. */
   List<FeedRow> decode() {
     List<FeedRow> rows = new ArrayList<>(records.size());
+    String lastId = "";
     for (RecordPages.Found found : records) {
       ByteReader in = new ByteReader(found.payload());
       Details details = requireNonNull(Details.ofRecord(in));
       LineItem item = requireNonNull(details.item());
       KeyRecord record = KeyRecord.read(found.endedAtMs(), in);
       Cost billed = record.billed();
+      String id = idOf(found.position(), record.decidedAtMs());
+      if (id.equals(lastId)) {
+        continue;
+      }
+      lastId = id;
       String key = new String(item.key(), UTF_8);
       Names its = namesOf(Details.across(details, found.position()), key);
       if (billed != null
@@ -65,7 +71,7 @@ final class FeedRows {
           && (only == null || only.equals(its.workspace))) {
         rows.add(
             new FeedRow(
-                idOf(found.position(), record.decidedAtMs()),
+                id,
                 FeedRow.Type.BILLED,
                 its.workspace,
                 key,

@@ -8,6 +8,8 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.ReadHistory;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.api.WorkspaceEdit;
 import io.tallyhall.audit.history.AuditSettings;
 import io.tallyhall.simulation.history.LineItemCheck;
 import io.tallyhall.simulation.world.SeededRandom;
@@ -48,7 +50,7 @@ final class Itemising {
     this.callers = callers;
     this.check = check;
     random = world.newRandom();
-    share = 0 / 100.0;
+    share = random.pickInt(0, 70, 100) / 100.0;
   }
 
   /** Before the workspace's first key. */
@@ -62,7 +64,9 @@ final class Itemising {
     }
     workspaces.add(workspace);
 
-    Request put = new Request.ListLimits(workspace);
+    Request put =
+        WorkspaceChange.put(
+            workspace, WorkspaceEdit.NONE.itemising(true), random.random().nextLong());
     callers.askUntilDecided(
         put,
         answer -> answer.status() == Status.OK,

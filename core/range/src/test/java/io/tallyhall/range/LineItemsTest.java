@@ -1,0 +1,264 @@
+package io.tallyhall.range;
+
+import static io.tallyhall.range.Rig.SHOP;
+import static io.tallyhall.range.Rig.tokens;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.FeedPage;
+import io.tallyhall.api.FeedRow;
+import io.tallyhall.api.FeedSelection;
+import io.tallyhall.api.HistoryPage;
+import io.tallyhall.api.HistorySum;
+import io.tallyhall.api.Labels;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.ReadFeed;
+import io.tallyhall.api.ReadHistory;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.api.WorkspaceEdit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LineItemsTest {
+  private static final Labels LARGE = Labels.of("model", "large");
+  private static final long HOUR_MS = 3_600_000;
+
+  private Rig rig = new Rig();
+  private @Nullable String cursor;
+  private long completeThroughMs;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void eachBillIsOneRowAndTheyAddUpToTheInvoice(int ways) {
+    itemise(100, ways);
+    rig.ask(
+        Request.Decide.charge(SHOP, "charged", tokens(10))
+            .labelled(LARGE)
+            .by(Party.of("team", "ann")));
+    rig.charge("denied", 1_000);
+    rig.reserve("released", 5, 1_000);
+    rig.ask(Request.Decide.release(SHOP, "released"));
+    rig.reserve("expired", 5, 1_000);
+    rig.ask(Request.Decide.reserve(SHOP, "stream", tokens(5), 1_000).labelled(LARGE));
+    rig.ask(Request.Decide.report(SHOP, "stream", tokens(3), 1_000));
+    assertThat(follow())
+        .extracting(
+            FeedRow::key, FeedRow::amounts, FeedRow::subject, FeedRow::member, FeedRow::labels)
+        .containsExactly(tuple("charged", tokens(10), "team", "ann", LARGE));
+
+    rig.pass(3_000);
+    rig.ask(Request.Decide.finalReport(SHOP, "stream", tokens(7)));
+    rig.ask(Request.Decide.record(SHOP, "recorded", tokens(200)));
+
+    assertThat(follow())
+        .extracting(FeedRow::key, FeedRow::amounts, FeedRow::labels)
+        .containsExactlyInAnyOrder(
+            tuple("stream", tokens(3), LARGE),
+            tuple("stream", tokens(4), LARGE),
+            tuple("recorded", tokens(200), Labels.NONE));
+    assertThat(rig.usage().used() + rig.usage().overage()).isEqualTo(217);
+    assertThat(history(ReadHistory.Step.HOUR, "model"))
+        .containsExactlyInAnyOrder(row(0, LARGE, 17), row(0, Labels.NONE, 200));
+    rig.assertSound();
+  }
+
+  @Test
+  void otherLabelsAreAMismatchOnlyUnderAnItemisedKey() {
+    rig = Rig.withLimit(100, 1);
+    rig.ask(Request.Decide.charge(SHOP, "before", tokens(1)).labelled(LARGE));
+    setItemise(true);
+    rig.ask(Request.Decide.charge(SHOP, "charge", tokens(1)).labelled(LARGE));
+    rig.ask(Request.Decide.charge(SHOP, "denied", tokens(500)).labelled(LARGE));
+    rig.ask(Request.Decide.reserve(SHOP, "hold", tokens(1), 60_000).labelled(LARGE));
+    setItemise(false);
+    rig.charge("after", 1);
+
+    assertThat(rig.charge("before", 1).status()).isEqualTo(Status.ALLOWED);
+    assertThat(
+            List.of(
+                rig.charge("charge", 1), rig.charge("denied", 500), rig.reserve("hold", 1, 60_000)))
+        .extracting(Answer::status)
+        .containsOnly(Status.MISMATCH);
+    rig.ask(Request.Decide.commit(SHOP, "hold", Amounts.NONE));
+    assertThat(follow()).extracting(FeedRow::key).containsExactlyInAnyOrder("charge", "hold");
+  }
+
+  @Test
+  void theCursorWaitsForAClaimThatWillBeStoredUnderAnEarlierTime() {
+    itemise(1_000, 2);
+    String key = rig.keyIn(1);
+    long claimedAtMs = rig.millis();
+    rig.delivers = _ -> false;
+    rig.send(Request.Decide.charge(SHOP, key, tokens(600)));
+    rig.pass(2_000);
+    assertThat(follow()).isEmpty();
+    assertThat(completeThroughMs).isLessThanOrEqualTo(claimedAtMs);
+
+    rig.delivers = _ -> true;
+    rig.pass(2_000);
+
+    assertThat(follow())
+        .extracting(FeedRow::key, FeedRow::decidedAtMs)
+        .containsExactly(tuple(key, claimedAtMs));
+  }
+
+  @Test
+  void aSplitAndANewLeaderInMidPassLoseAndRepeatNothing() {
+    itemise(1_000, 1);
+    List<String> keys = chargeMany(60);
+    rig.pass(200);
+    List<FeedRow> rows = new ArrayList<>();
+    while (rows.isEmpty()) {
+      rows.addAll(next(FeedSelection.ALL).rows());
+    }
+    rig.split(8);
+    rig.settle();
+    rig.ranges.forEach(range -> range.changeLeader(true));
+    rows.addAll(follow());
+
+    assertThat(rows).extracting(FeedRow::key).containsExactlyInAnyOrderElementsOf(keys);
+    assertThat(history(ReadHistory.Step.DAY)).containsExactly(row(0, Labels.NONE, 60));
+  }
+
+  @Test
+  void aRowAtTheEndOfASpanComesOnce() {
+    itemise(1_000, 1);
+    rig.charge("k", 1);
+    long chargedAtMs = rig.millis();
+    rig.pass(100);
+    List<FeedRow> rows = new ArrayList<>();
+    while (completeThroughMs < chargedAtMs) {
+      rows.addAll(next(FeedSelection.ALL).rows());
+    }
+    assertThat(completeThroughMs).isEqualTo(chargedAtMs);
+    rows.addAll(follow());
+
+    assertThat(rows).hasSize(1);
+  }
+
+  @Test
+  void partsShareTheRowsAndNoCursor() {
+    itemise(1_000, 4);
+    List<String> keys = chargeMany(60);
+    List<FeedRow> rows = new ArrayList<>();
+    for (int part = 1; part <= 3; part++) {
+      cursor = null;
+      assertThat(rows.addAll(follow(new FeedSelection(SHOP, part, 3)))).isTrue();
+    }
+
+    assertThat(rows).extracting(FeedRow::key).containsExactlyInAnyOrderElementsOf(keys);
+    assertThatThrownBy(this::follow).hasMessageContaining("same workspace and part");
+  }
+
+  @Test
+  void aCursorOfAnotherClusterOrBeyondTheRetentionIsRefused() {
+    itemise(1_000, 1);
+    follow();
+    Request read = ReadFeed.of(FeedSelection.ALL, cursor, 10);
+    rig.clusterId++;
+    assertThat(rig.ask(read).status()).isEqualTo(Status.CONFLICT);
+    rig.clusterId--;
+    rig.skipTo(Rig.START_MS + 24 * HOUR_MS);
+    assertThat(rig.ask(read).status()).isEqualTo(Status.OK);
+    rig.skipTo(Rig.START_MS + 26 * HOUR_MS);
+    assertThat(rig.ask(read).status()).isEqualTo(Status.TOO_OLD);
+  }
+
+  @Test
+  void historyKeepsItsSpansAndTellsOnlySoManyLabelsApart() {
+    itemise(1_000, 1);
+    for (int i = 0; i < 260; i++) {
+      rig.ask(
+          Request.Decide.charge(SHOP, "k" + i, tokens(1)).labelled(Labels.of("model", "m" + i)));
+    }
+    assertThat(history(ReadHistory.Step.HOUR, "model"))
+        .hasSize(257)
+        .contains(row(0, Labels.of("model", "other"), 4));
+
+    rig.skipTo(Rig.START_MS + 48 * HOUR_MS);
+    assertThat(history(ReadHistory.Step.HOUR)).isEmpty();
+    assertThat(history(ReadHistory.Step.DAY)).containsExactly(row(0, Labels.NONE, 260));
+
+    rig.skipTo(Rig.START_MS + 40 * 24 * HOUR_MS);
+    rig.ask(Request.Decide.charge(SHOP, "late", tokens(2)).labelled(LARGE));
+    assertThat(history(ReadHistory.Step.DAY, "model")).containsExactly(row(40 * 24, LARGE, 2));
+    rig.assertSound();
+  }
+
+  @Test
+  void newLabelsTakeNoMemoryThatTheWorkspaceLacks() {
+    itemise(1_000, 1);
+    rig.budgetBytes = 0;
+    rig.pass(100);
+    rig.ask(Request.Decide.charge(SHOP, "k", tokens(3)).labelled(LARGE));
+
+    assertThat(follow()).extracting(FeedRow::labels).containsExactly(LARGE);
+    assertThat(history(ReadHistory.Step.DAY, "model"))
+        .containsExactly(row(0, Labels.of("model", "other"), 3));
+  }
+
+  private void itemise(long size, int ways) {
+    rig = Rig.withLimit(size, ways);
+    setItemise(true);
+  }
+
+  private void setItemise(boolean on) {
+    Request put = WorkspaceChange.put(SHOP, WorkspaceEdit.NONE.itemising(on), on ? 1 : 2);
+    assertThat(rig.ask(put).status()).isEqualTo(Status.OK);
+  }
+
+  private List<String> chargeMany(int count) {
+    List<String> keys = IntStream.range(0, count).mapToObj(i -> "key" + i).toList();
+    keys.forEach(key -> rig.charge(key, 1));
+    return keys;
+  }
+
+  private List<FeedRow> follow() {
+    return follow(FeedSelection.ALL);
+  }
+
+  private List<FeedRow> follow(FeedSelection selection) {
+    rig.pass(200);
+    List<FeedRow> rows = new ArrayList<>();
+    FeedPage page;
+    do {
+      page = next(selection);
+      rows.addAll(page.rows());
+    } while (page.hasMore());
+    return rows;
+  }
+
+  private FeedPage next(FeedSelection selection) {
+    FeedPage page = (FeedPage) rig.ask(ReadFeed.of(selection, cursor, 7));
+    cursor = page.nextCursor();
+    completeThroughMs = page.completeThroughMs();
+    return page;
+  }
+
+  private List<HistoryPage.Row> history(ReadHistory.Step by, String... group) {
+    HistorySum sum = new HistorySum();
+    ReadHistory read = new ReadHistory(SHOP, by, List.of(group));
+    for (Position next = read.position(); next != null; ) {
+      HistoryPage page = (HistoryPage) rig.ask(read.from(next));
+      sum.add(page);
+      next = page.next();
+    }
+    return sum.total().rows();
+  }
+
+  private static HistoryPage.Row row(long hour, Labels labels, long amount) {
+    return new HistoryPage.Row(Rig.START_MS + hour * HOUR_MS, labels, Map.of("tokens", amount));
+  }
+}
