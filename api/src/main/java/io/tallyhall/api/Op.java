@@ -17,6 +17,11 @@ public enum Op {
     return this == CHARGE || this == RESERVE;
   }
 
+  /** Whether the call never changes anything. */
+  public boolean onlyReads() {
+    return this == CHECK || this == LOOKUP;
+  }
+
   /** Whether the call is about a hold that exists already. */
   public boolean settles() {
     return this == COMMIT || this == RELEASE || this == EXTEND || this == REPORT;

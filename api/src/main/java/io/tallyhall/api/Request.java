@@ -19,6 +19,16 @@ public sealed interface Request {
     return this instanceof Decide decide && decide.op().settles();
   }
 
+  /** Whether it takes budget or settles a hold. No other call may keep such a one waiting. */
+  default boolean decides() {
+    return this instanceof Decide decide && !decide.op().onlyReads();
+  }
+
+  /** Whose turn it takes in a queue. A workspace's decisions have one, and its other calls one. */
+  default long turnAt(Position position) {
+    return decides() ? position.workspace() : ~position.workspace();
+  }
+
   /** A request about one workspace. Unless it has a key it goes to the workspace's home. */
   sealed interface OnWorkspace extends Request {
     String workspace();

@@ -89,22 +89,22 @@ final class SendWindow {
   }
 
   boolean hasRoomFor(Attempt attempt) {
-    long workspace = attempt.position.workspace();
-    return shares.admits(workspace, window) && !waiting.holds(workspace);
+    long turn = turnOf(attempt);
+    return shares.admits(turn, window) && !waiting.holds(turn);
   }
 
   /** A resend takes the place that its call would have had, had it waited here all along. */
   void enqueue(Attempt attempt, long nowNanos, long nowMs) {
-    long workspace = attempt.position.workspace();
+    long turn = turnOf(attempt);
     long ageMs =
         attempt.request instanceof Request.Decide call && call.firstSentAtMs() != 0
             ? Math.min(nowMs - call.firstSentAtMs(), MOST_AGE_MS)
             : 0;
     if (ageMs < LEAST_RESEND_AGE_MS || attempt.request.settles()) {
-      waiting.add(attempt, workspace, attempt.request.settles(), nowNanos, attempt.deadlineNanos);
+      waiting.add(attempt, turn, attempt.request.settles(), nowNanos, attempt.deadlineNanos);
     } else {
       long ageNanos = MILLISECONDS.toNanos(ageMs);
-      waiting.addResend(attempt, workspace, ageNanos, nowNanos, attempt.deadlineNanos);
+      waiting.addResend(attempt, turn, ageNanos, nowNanos, attempt.deadlineNanos);
     }
   }
 
@@ -112,7 +112,7 @@ final class SendWindow {
   @Nullable Attempt poll(long nowNanos) {
     Attempt next = null;
     while (shares.admitsAny(window)
-        && (next = waiting.poll(nowNanos, workspace -> shares.admits(workspace, window))) != null
+        && (next = waiting.poll(nowNanos, first -> shares.admits(turnOf(first), window))) != null
         && next.state == State.WITHDRAWN) {
       next = null;
     }
@@ -130,7 +130,7 @@ final class SendWindow {
     attempt.sweepsSinceSent = 0;
     attempt.state = attempt.direct ? State.LAPSED : State.SENT;
     if (!attempt.direct) {
-      shares.enter(attempt.position.workspace(), 1);
+      shares.enter(turnOf(attempt), 1);
     }
   }
 
@@ -208,10 +208,14 @@ final class SendWindow {
     return found;
   }
 
+  private static long turnOf(Attempt attempt) {
+    return attempt.request.turnAt(attempt.position);
+  }
+
   private void lapse(Attempt attempt) {
     if (attempt.state == State.SENT) {
       attempt.state = State.LAPSED;
-      shares.leave(attempt.position.workspace(), 1);
+      shares.leave(turnOf(attempt), 1);
       forget(attempt);
     }
   }

@@ -37,13 +37,22 @@ public final class FairQueue<T> {
       return settlements.size() + resends.size() + others.size();
     }
 
-    Queue<Waiting<T>> next() {
-      if (!settlements.isEmpty()) {
+    /** Where the next that may start is the first, if there is one. */
+    @Nullable Queue<Waiting<T>> next(Predicate<T> mayStart) {
+      if (first(settlements, mayStart) != null) {
         return settlements;
-      } else if (resends.isEmpty() || others.isEmpty()) {
-        return others.isEmpty() ? resends : others;
       }
-      return resends.element().sinceNanos() - others.element().sinceNanos() < 0 ? resends : others;
+      Waiting<T> resend = first(resends, mayStart);
+      Waiting<T> other = first(others, mayStart);
+      if (resend == null) {
+        return other == null ? null : others;
+      }
+      return other == null || resend.sinceNanos() - other.sinceNanos() < 0 ? resends : others;
+    }
+
+    private @Nullable Waiting<T> first(Queue<Waiting<T>> queue, Predicate<T> mayStart) {
+      Waiting<T> first = queue.peek();
+      return first != null && mayStart.test(first.item()) ? first : null;
     }
   }
 
@@ -81,12 +90,13 @@ public final class FairQueue<T> {
     size++;
   }
 
-  /** The next item of a workspace that may start one. Expires those that it passes. */
-  public @Nullable T poll(long nowNanos, LongPredicate mayStart) {
+  /** The next item that may start, but none from behind one that may not. Expires those it passes. */
+  public @Nullable T poll(long nowNanos, Predicate<T> mayStart) {
     for (int left = turns.size(); left > 0; left--) {
       Lane<T> lane = turns.remove();
       expire(lane, nowNanos);
-      T next = lane.size() > 0 && mayStart.test(lane.workspace()) ? take(lane) : null;
+      Queue<Waiting<T>> from = lane.next(mayStart);
+      T next = from == null ? null : take(from);
       requeue(lane);
       if (next != null) {
         return next;
@@ -133,9 +143,9 @@ public final class FairQueue<T> {
     return lane;
   }
 
-  private T take(Lane<T> lane) {
+  private T take(Queue<Waiting<T>> from) {
     size--;
-    return lane.next().remove().item();
+    return from.remove().item();
   }
 
   private void expire(Lane<T> lane, long nowNanos) {

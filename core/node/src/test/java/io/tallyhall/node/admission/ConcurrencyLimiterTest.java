@@ -1,5 +1,9 @@
 package io.tallyhall.node.admission;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.ArrayList;
+import io.tallyhall.api.Op;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Answer;
@@ -46,6 +50,41 @@ class ConcurrencyLimiterTest {
       limiter.enter(hot, weight);
     }
     assertThat(flood("hot", PATIENT_MS)).isEqualTo(32_768);
+  }
+
+  @Test
+  void aReadTakesNoMoreOfTheTimeThanADecision() {
+    int weight = ConcurrencyLimiter.weightOf(new Request.ReadUsage("hot", null));
+    int reads = 0;
+    for (; limiter.admits(1, weight, 100, false); reads++) {
+      limiter.enter(1, weight);
+    }
+
+    assertThat(reads).isEqualTo(flood("hot", 100));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CHECK", "LOOKUP", "CHARGE"})
+  void callsThatWaitElsewhereNeitherShrinkTheRoomNorCutAWindow(Op op) {
+    List<FlowController.Connection> callers = open(50);
+    int weight = ConcurrencyLimiter.weightOf(op);
+    for (int interval = 0; interval < 10; interval++) {
+      callers.forEach(FlowController.Connection::frameRead);
+      List<Integer> waiting = new ArrayList<>();
+      for (int i = 0; i < 20_000; i++) {
+        if (limiter.admits(1, weight, 100, false)) {
+          limiter.enter(1, weight);
+          waiting.add(limiter.stepAside(1, weight));
+        }
+      }
+      for (int i = 0; i < waiting.size(); i++) {
+        limiter.leave(1, waiting.get(i), i < 100 ? ALLOWED : limiter.refusal(now), 90, 10);
+      }
+      nextInterval();
+    }
+
+    assertThat(callers.getFirst().update()).isEqualTo(new FlowControl(2_000, 0));
+    assertThat(flood("hot", 100)).isEqualTo(4_000);
   }
 
   @Test

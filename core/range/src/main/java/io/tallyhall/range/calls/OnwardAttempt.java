@@ -20,6 +20,11 @@ final class OnwardAttempt extends RangeAttempt {
   }
 
   @Override
+  public void stepAside() {
+    first.stepAside();
+  }
+
+  @Override
   public boolean isBesideBinding() {
     return true;
   }

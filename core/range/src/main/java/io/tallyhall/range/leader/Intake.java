@@ -1,12 +1,17 @@
 package io.tallyhall.range.leader;
 
+import java.util.function.Predicate;
+import io.tallyhall.storage.KeyRecords;
+import io.tallyhall.ledger.Ledger;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.Prefetch;
 
 /**
- * Starts calls only as fast as the range's log takes them, and a bounded number in each turn. What
- * must wait does so here, fairly and before any work is spent on it, so the log's own queue stays
- * short, and escrow and replication do not wait behind many calls.
+ * Starts calls only once the time is confirmed, as fast as the range's log takes them, and a bounded
+ * number in each turn. The rest wait in the {@link Backlog}, fairly and before any work is spent on
+ * them, so escrow and replication do not wait behind many calls.
  */
 public final class Intake {
 
@@ -21,6 +26,9 @@ public final class Intake {
   private final ProposalPipeline pipeline;
   private final LeaderContext node;
   private final RangeRefusals refusals;
+  private final RangeTime time;
+  private final Ledger ledger;
+  private final TimeGate gate;
   private final Starter starter;
   private final Backlog backlog;
   private final RangeAttempt[] group = new RangeAttempt[GROUP];
@@ -32,10 +40,13 @@ public final class Intake {
   private int startedInTurn;
   private boolean drainDue;
 
-  public Intake(LeaderTerm term, Starter starter) {
+  public Intake(LeaderTerm term, TimeGate gate, Starter starter) {
     pipeline = term.pipeline();
     node = term.node();
     refusals = term.refusals();
+    time = term.time();
+    ledger = term.ledger();
+    this.gate = gate;
     this.starter = starter;
     backlog =
         new Backlog(
@@ -44,15 +55,34 @@ public final class Intake {
               refusals.busy(attempt, "busy: the range has more requests than it can decide");
             });
     pipeline.whenRoomReturns(this::drainSoon);
+    gate.listen(this::drainSoon);
   }
 
   public void offer(RangeAttempt attempt) {
-    if (backlog.isEmpty() && takeSlot()) {
+    if (!gate.isClosed() && backlog.isEmpty() && takeSlot()) {
       gather(attempt);
+    } else if (gate.isClosed() && mayHaveARecord(attempt)) {
+      node.records().find(attempt.position(), attempt.filesRuledOut(), new AtTheGate(attempt));
     } else {
-      backlog.add(attempt, node.nanos());
+      enqueue(attempt, gate.nextQuestion());
+    }
+  }
+
+  private boolean mayHaveARecord(RangeAttempt attempt) {
+    return attempt.request() instanceof Request.Decide decide
+        && decide.op() != Op.CHECK
+        && time.isKnown()
+        && ledger.holds().terms(attempt.position()) == null;
+  }
+
+  private void enqueue(RangeAttempt attempt, TimeGate.Question question) {
+    if (pipeline.owns(attempt.position())) {
+      backlog.add(attempt, node.nanos(), question, gate.isClosed());
       pipeline.keepTicking();
+      gate.knock();
       drainSoon();
+    } else {
+      node.redispatch(attempt);
     }
   }
 
@@ -65,9 +95,7 @@ public final class Intake {
 
   /** After a split, or the end of the term: every waiting call finds its owner afresh. */
   public void redispatchAll() {
-    for (RangeAttempt attempt; (attempt = backlog.poll(node.nanos())) != null; ) {
-      node.redispatch(attempt);
-    }
+    backlog.takeAll().forEach(node::redispatch);
   }
 
   private void drainSoon() {
@@ -79,8 +107,16 @@ public final class Intake {
 
   private void drain() {
     drainDue = false;
-    for (RangeAttempt attempt;
-        !backlog.isEmpty() && takeSlot() && (attempt = backlog.poll(node.nanos())) != null; ) {
+    if (!time.isKnown() && !node.awaitsTime()) {
+      backlog.takeAll().forEach(attempt -> refusals.busy(attempt, RangeRefusals.NO_TIME));
+    }
+    Predicate<TimeGate.Question> passes = gate::passes;
+    while (!backlog.isEmpty() && takeSlot()) {
+      RangeAttempt attempt = backlog.poll(node.nanos(), passes);
+      if (attempt == null) {
+        gate.knock();
+        return;
+      }
       gather(attempt);
     }
     drainSoon();
@@ -125,5 +161,29 @@ public final class Intake {
       startedInTurn = 0;
     }
     return pipeline.hasRoom() && node.tryStart(startedInTurn++);
+  }
+
+  /** A resend that finds its record needs no time, and may have been waiting long enough. */
+  private final class AtTheGate implements KeyRecords.Lookup {
+    private final RangeAttempt attempt;
+
+    AtTheGate(RangeAttempt attempt) {
+      this.attempt = attempt;
+    }
+
+    @Override
+    public void found(KeyRecords.Stored record) {
+      enqueue(attempt.knowing(record), TimeGate.Question.NEEDLESS);
+    }
+
+    @Override
+    public void absent() {
+      enqueue(attempt, gate.nextQuestion());
+    }
+
+    @Override
+    public void unavailable() {
+      absent();
+    }
   }
 }

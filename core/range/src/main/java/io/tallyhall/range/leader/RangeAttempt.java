@@ -42,15 +42,34 @@ public abstract class RangeAttempt {
     return null;
   }
 
+  /**
+   * It now waits for the disk, another range or another attempt. How long that takes says nothing
+   * of this node's speed, so it gives up its place among the calls that the node is working on.
+   */
+  public void stepAside() {}
+
   final RangeAttempt knowing(KeyRecords.Stored record) {
-    return new RangeAttempt(request, position, deadlineNanos) {
+    return with(deadlineNanos, record);
+  }
+
+  final RangeAttempt postponed(long nanos) {
+    return with(Math.min(deadlineNanos, Long.MAX_VALUE - nanos) + nanos, knownRecord());
+  }
+
+  private RangeAttempt with(long newDeadlineNanos, KeyRecords.@Nullable Stored record) {
+    return new RangeAttempt(request, position, newDeadlineNanos) {
+      @Override
+      public void stepAside() {
+        RangeAttempt.this.stepAside();
+      }
+
       @Override
       public void reply(Answer answer) {
         RangeAttempt.this.reply(answer);
       }
 
       @Override
-      public KeyRecords.Stored knownRecord() {
+      public KeyRecords.@Nullable Stored knownRecord() {
         return record;
       }
     };
