@@ -29,6 +29,7 @@ class JoinsTest {
     if (waits) {
       client.router.resizeWindow("a", 1);
       attempt(Decide.charge("w", "blocker", ONE));
+      attempt(Decide.lookup("w", "blocker"));
       client.sent.clear();
     }
     List<Answer> toFirst = attempt(request(op, "identical"));

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +73,10 @@ public final class FairQueue<T> {
     return size == 0;
   }
 
+  public int size() {
+    return size;
+  }
+
   public boolean holds(long workspace) {
     return size > 0 && lanes.containsKey(workspace);
   }
@@ -90,7 +93,9 @@ public final class FairQueue<T> {
     size++;
   }
 
-  /** The next item that may start, but none from behind one that may not. Expires those it passes. */
+  /**
+   * The next item that may start, but none from behind one that may not. Expires those it passes.
+   */
   public @Nullable T poll(long nowNanos, Predicate<T> mayStart) {
     for (int left = turns.size(); left > 0; left--) {
       Lane<T> lane = turns.remove();

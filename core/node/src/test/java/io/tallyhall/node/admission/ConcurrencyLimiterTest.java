@@ -1,20 +1,20 @@
 package io.tallyhall.node.admission;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.ArrayList;
-import io.tallyhall.api.Op;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.FlowControl;
+import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ConcurrencyLimiterTest {
   private static final long PATIENT_MS = 10_000;

@@ -75,7 +75,8 @@ final class FixedCapacityNode {
     }
     returns.setSpareRate(decisionsPerMs * 1_000);
     credit = Math.min(credit, 1) + decisionsPerMs;
-    for (RangeAttempt next; credit >= 1 && (next = backlog.poll(time.nanos(), _ -> true)) != null; ) {
+    for (RangeAttempt next;
+        credit >= 1 && (next = backlog.poll(time.nanos(), _ -> true)) != null; ) {
       RangeAttempt started = next;
       credit--;
       time.after(COMMIT_NANOS, () -> started.reply(new Answer.Allowed(1, null, false)));

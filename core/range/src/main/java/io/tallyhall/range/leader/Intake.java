@@ -1,17 +1,17 @@
 package io.tallyhall.range.leader;
 
-import java.util.function.Predicate;
-import io.tallyhall.storage.KeyRecords;
-import io.tallyhall.ledger.Ledger;
-import io.tallyhall.api.Request;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
 import io.tallyhall.api.bytes.Prefetch;
+import io.tallyhall.ledger.Ledger;
+import io.tallyhall.storage.KeyRecords;
+import java.util.function.Predicate;
 
 /**
- * Starts calls only once the time is confirmed, as fast as the range's log takes them, and a bounded
- * number in each turn. The rest wait in the {@link Backlog}, fairly and before any work is spent on
- * them, so escrow and replication do not wait behind many calls.
+ * Starts calls only once the time is confirmed, as fast as the range's log takes them, and a
+ * bounded number in each turn. The rest wait in the {@link Backlog}, fairly and before any work is
+ * spent on them, so escrow and replication do not wait behind many calls.
  */
 public final class Intake {
 

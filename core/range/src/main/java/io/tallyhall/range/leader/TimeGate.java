@@ -125,8 +125,8 @@ public final class TimeGate {
       message.start().run();
     }
     if (term.pipeline().owns(term.ledger().bounds().first())) {
- listener.run();
-    knock();
-}
+      listener.run();
+      knock();
+    }
   }
 }

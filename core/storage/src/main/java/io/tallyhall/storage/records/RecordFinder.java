@@ -3,17 +3,32 @@ package io.tallyhall.storage.records;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.Prefetch;
+import io.tallyhall.api.fairness.FairQueue;
+import io.tallyhall.api.fairness.FairShares;
+import io.tallyhall.api.fairness.Patience;
+import io.tallyhall.platform.Clock;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.storage.DiskFailures;
 import io.tallyhall.storage.KeyRecords;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** Looks a key up in the files: filters not yet probed here, and blocks in a worker. */
+/**
+ * Looks a key up in the files: filters not yet probed here, and blocks in a worker. Workspaces take
+ * turns at the disk, and so do a workspace's old keys and the few new ones that pass a filter.
+ */
 final class RecordFinder {
   private static final int MAX_WAITING_READS = 8_192;
   private static final int READS_PER_JOB = 8;
+
+  /** Two for each worker, so that none is idle. More would wait where no turns are taken. */
+  private static final int MOST_JOBS = 16;
+
+  private static final long FOR_EVER_NANOS = Long.MAX_VALUE / 4;
+  private static final int COUNTER_BITS = 10;
 
   /** Room for a block of the usual size. A new one for each read was most of a worker's garbage. */
   private static final ThreadLocal<byte[]> SCRATCH =
@@ -21,6 +36,7 @@ final class RecordFinder {
 
   private record Read(
       Position position,
+      long turn,
       List<RecordFile> candidates,
       KeyRecords.@Nullable Stored recent,
       long damageBefore,
@@ -31,14 +47,17 @@ final class RecordFinder {
   private final Workers workers;
   private final Catalog catalog;
   private final FlushedTables kept;
-  private List<Read> gathered = new ArrayList<>();
+  private final Clock clock;
+  private final FairShares shares = new FairShares(COUNTER_BITS);
+  private final Queue<Read> expired = new ArrayDeque<>();
+  private final FairQueue<Read> waiting = new FairQueue<>(Patience.IN_NODE, expired::add);
   private int jobs;
-  private int waitingReads;
   private long reads;
 
-  RecordFinder(Workers workers, Catalog catalog, FlushedTables kept) {
+  RecordFinder(Workers workers, Clock clock, Catalog catalog, FlushedTables kept) {
     this.kept = kept;
     this.workers = workers;
+    this.clock = clock;
     this.catalog = catalog;
   }
 
@@ -71,10 +90,13 @@ final class RecordFinder {
             : candidates(position, hash, ruledOut, known);
     if (candidates == null) {
       answer(known, lookup);
-    } else if (waitingReads == MAX_WAITING_READS) {
-      lookup.unavailable();
+      return;
+    }
+    long turn = lookup.isOfAnOldKey() ? ~position.workspace() : position.workspace();
+    if (shares.admits(turn, MAX_WAITING_READS)) {
+      readLater(new Read(position, turn, candidates, known, catalog.damageCount(), lookup));
     } else {
-      readLater(new Read(position, candidates, known, catalog.damageCount(), lookup));
+      lookup.unavailable();
     }
   }
 
@@ -129,44 +151,63 @@ final class RecordFinder {
     return newestMs - known.endedAtMs() >= KeyRecords.MIN_REUSE_MS;
   }
 
-  /** Waking a thread costs more than a cached read, so reads gather while a job is under way. */
   private void readLater(Read read) {
-    waitingReads++;
     reads++;
+    shares.enter(read.turn(), 1);
     catalog.retain(read.candidates());
-    gathered.add(read);
-    if (jobs == 0 || gathered.size() == READS_PER_JOB) {
-      submitGathered();
+    read.lookup().waitsForDisk();
+    long now = clock.nanos();
+    waiting.add(
+        read,
+        read.turn(),
+        false,
+        now,
+        Math.min(read.lookup().deadlineNanos(), now + FOR_EVER_NANOS));
+    // Waking a thread costs more than a cached read, so reads gather while a job is under way.
+    if (jobs == 0 || (jobs < MOST_JOBS && waiting.size() >= READS_PER_JOB)) {
+      submitWaiting();
     }
   }
 
-  private void submitGathered() {
-    List<Read> batch = gathered;
-    gathered = new ArrayList<>();
+  private void submitWaiting() {
+    long now = clock.nanos();
+    List<Read> batch = new ArrayList<>(READS_PER_JOB);
+    for (Read read;
+        batch.size() < READS_PER_JOB && (read = waiting.poll(now, _ -> true)) != null; ) {
+      batch.add(read);
+    }
     jobs++;
     workers.submit(
         Workers.Lane.READ,
         () -> readAll(batch),
         results -> {
           jobs--;
-          if (!gathered.isEmpty()) {
-            submitGathered();
+          if (!waiting.isEmpty()) {
+            submitWaiting();
           }
           results.forEach(this::finish);
+          for (Read late; (late = expired.poll()) != null; ) {
+            end(late);
+            late.lookup().unavailable();
+          }
         },
         DiskFailures::stopUnlessFull);
   }
 
   private void finish(Result result) {
     Read read = result.read();
-    waitingReads--;
     catalog.report(result.badBlocks());
-    catalog.release(read.candidates());
+    end(read);
     if (!result.badBlocks().isEmpty() && catalog.damageCount() != read.damageBefore()) {
       read.lookup().unavailable();
     } else {
       answer(result.newest(), read.lookup());
     }
+  }
+
+  private void end(Read read) {
+    shares.leave(read.turn(), 1);
+    catalog.release(read.candidates());
   }
 
   private static List<Result> readAll(List<Read> reads) {

@@ -162,14 +162,20 @@ public final class SimulatedProcess implements Clock {
     long came = nanos();
     long deadline = came + timeoutMs * MILLI;
     RangeAttempt call =
-        RangeAttempt.of(
-            request,
-            request.position(),
-            deadline,
-            answer -> {
-              limiter.leave(workspace, weight, answer, nanos() - came, deadline - nanos());
-              caller.accept(answer);
-            });
+        new RangeAttempt(request, request.position(), deadline) {
+          private int weighs = weight;
+
+          @Override
+          public void stepAside() {
+            weighs = limiter.stepAside(workspace, weighs);
+          }
+
+          @Override
+          public void reply(Answer answer) {
+            limiter.leave(workspace, weighs, answer, nanos() - came, deadline - nanos());
+            caller.accept(answer);
+          }
+        };
     probeFiles(call);
     laneOf(call).attempt(call);
   }
