@@ -12,6 +12,11 @@ public interface Memory {
   /** Zeroed, aligned to a cache line, and freed with the arena. */
   MemorySegment allocate(Arena arena, long bytes);
 
+  /** For tables of which there are thousands, so that none may be rounded up to gain speed. */
+  default Memory unrounded() {
+    return this;
+  }
+
   /**
    * Tables up to this size may be left to the collector. That suits a simulation, which makes
    * thousands a second, and whose crashed nodes free nothing.

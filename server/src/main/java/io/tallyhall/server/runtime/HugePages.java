@@ -25,6 +25,22 @@ public final class HugePages implements Memory {
   private static final long MAP_FAILED = -1;
   private static final int MADV_HUGEPAGE = 14;
 
+  private final boolean roundsUp;
+
+  public HugePages() {
+    this(true);
+  }
+
+  private HugePages(boolean roundsUp) {
+    this.roundsUp = roundsUp;
+  }
+
+  /** The end of such a table is in small pages. */
+  @Override
+  public Memory unrounded() {
+    return new HugePages(false);
+  }
+
   @Override
   public MemorySegment allocate(Arena arena, long bytes) {
     if (bytes < LEAST_MAPPED_BYTES) {
@@ -37,7 +53,7 @@ public final class HugePages implements Memory {
     MemorySegment mapping = map(arena, rounded + PAGE_BYTES);
     MemorySegment aligned = mapping.asSlice(Math.floorMod(-mapping.address(), PAGE_BYTES), bytes);
     // Only advice: where it is refused, the pages are small.
-    Libc.MADVISE.call(aligned, rounded, MADV_HUGEPAGE);
+    Libc.MADVISE.call(aligned, roundsUp ? rounded : bytes, MADV_HUGEPAGE);
     return aligned;
   }
 

@@ -29,7 +29,7 @@ final class RibbonFilter extends KeyFilter {
 
   /** Each of the {@code folds} leaves out half of the columns. */
   RibbonFilter(Memory memory, long keys, long unfoldedBytes, int folds) {
-    super(memory, foldedBytes(keys, unfoldedBytes, folds));
+    super(memory.unrounded(), foldedBytes(keys, unfoldedBytes, folds));
     shards = shardsFor(keys);
     tableBytes = tableBytes(keys);
     columns = COLUMNS >> folds;
