@@ -220,7 +220,7 @@ public final class Server {
             .sharingADisk(threads.size());
     List<Lanes.Seat> seats = new ArrayList<>();
     for (DecisionThread thread : threads) {
-      seats.add(new Lanes.Seat(environment(seats.size(), thread), tuning, thread));
+      seats.add(new Lanes.Seat(environment(seats.size(), thread), tuning, thread::execute));
     }
     var logic =
         new Lanes(

@@ -10,7 +10,6 @@ import io.tallyhall.platform.Workers;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -21,7 +20,7 @@ import java.util.function.Consumer;
  */
 public final class Lanes {
   /** What one lane is given. {@code thread} runs tasks on its decision thread, in order. */
-  public record Seat(Environment environment, Tuning tuning, Executor thread) {}
+  public record Seat(Environment environment, Tuning tuning, Consumer<Runnable> thread) {}
 
   /** Runs jobs that block, in any order or at once, and returns their results in order. */
   public interface Opener {
@@ -120,6 +119,6 @@ public final class Lanes {
   }
 
   private void on(int lane, Consumer<Node> task) {
-    seats.get(lane).thread().execute(() -> task.accept(lane(lane)));
+    seats.get(lane).thread().accept(() -> task.accept(lane(lane)));
   }
 }
