@@ -29,11 +29,13 @@ class Rig:
     def __init__(self, launcher: Path, root: Path, port: int, flags: list[str]) -> None:
         self.launcher, self.root, self.port, self.flags = launcher, root, port, flags
         self.founders = 0
+        self.cores_per_node = 0
         self.nodes: dict[int, subprocess.Popen[str]] = {}
         self._started: list[subprocess.Popen[str]] = []
 
-    def spawn(self, *words: object, **options: Any) -> subprocess.Popen[str]:
-        command = [str(word) for word in (self.launcher, *words)]
+    def spawn(self, *words: object, cores: str = "", **options: Any) -> subprocess.Popen[str]:
+        confined = ["taskset", "-c", cores] if cores else []
+        command = [str(word) for word in (*confined, self.launcher, *words)]
         environment = {"TALLYHALL_JAVA_OPTS": "-Xmx2g", **os.environ}
         self._started.append(subprocess.Popen(command, env=environment, text=True, **options))
         return self._started[-1]
@@ -59,7 +61,9 @@ class Rig:
                 own.append(f"--{name}=127.0.0.1:{self.port + offset + i}")
             with (self.root / f"node{i}.log").open("a") as log:
                 words = ["node", *own, "--warm-up-seconds=0", *self.flags, *flags]
-                self.nodes[i] = self.spawn(*words, stdout=log, stderr=log)
+                first, count = i * self.cores_per_node, self.cores_per_node
+                cores = f"{first}-{first + count - 1}" if count else ""
+                self.nodes[i] = self.spawn(*words, cores=cores, stdout=log, stderr=log)
 
     def is_ready(self, node: int) -> bool:
         if self.nodes[node].poll() is not None:
@@ -185,6 +189,12 @@ class Traffic:
             if self._process.poll() is not None:
                 raise RuntimeError("the traffic has stopped")
             time.sleep(0.02)
+
+    def answered(self) -> int:
+        return sum(second["new"]["calls"] + second["old"]["calls"] for second in self._seconds)
+
+    def undecided(self) -> int:
+        return int(self._seconds[-1]["undecided"])
 
     def waits_since(self, began: float) -> str:
         p99 = [second["new"]["p99_ms"] for second in self._seconds if second["at"] > began] or [0]

@@ -103,6 +103,28 @@ def backup(rig: Rig, options: argparse.Namespace) -> None:
         say(f"restore into {nodes}: {options.keys / took / 1e6:.2f} million keys/s; MB {stored}")
 
 
+def double(rig: Rig, options: argparse.Namespace) -> None:
+    """Three nodes with 4 MB of index each are filled, and again once three more have joined."""
+    rig.flags = ["--index-memory-mb=4"]
+    rig.found(3)
+    rig.put_limits(24)
+    first = fill(rig, options.rate)
+    rig.start([3, 4, 5])
+    time.sleep(45)
+    more = fill(rig, options.rate)
+    say(*map(rig.describe, rig.nodes))
+    say(f"three nodes took {first} keys, and six {(first + more) / first:.2f} times as many")
+
+
+def fill(rig: Rig, rate: int) -> int:
+    """Charges new keys until a second's worth has been refused, and counts the others."""
+    with Traffic(rig, "0,1,256,24", rate, 0) as traffic:
+        traffic.run_for(1)
+        while traffic.undecided() < rate:
+            traffic.run_for(1)
+        return traffic.answered() - traffic.undecided()
+
+
 def timed(rig: Rig, command: str, parts: int) -> tuple[float, list[dict[str, Any]]]:
     rig.evict()
     began, nodes, own = time.time(), rig.figures()["cpu"], sum(os.times()[2:4])
@@ -138,7 +160,7 @@ def disk_rate(root: Path) -> float:
 
 
 def main() -> None:
-    scenarios = {each.__name__: each for each in (decide, rebuild, split, backup)}
+    scenarios = {each.__name__: each for each in (decide, rebuild, split, backup, double)}
     parser = argparse.ArgumentParser(
         description=__doc__,
         epilog=" ".join(f"{name}: {each.__doc__}" for name, each in scenarios.items()),
@@ -153,6 +175,7 @@ def main() -> None:
     add("--settle", type=int, default=0, help="seconds for merges after the start")
     add("--nodes", type=int, nargs="+", default=[3], help="sizes of cluster to restore into")
     add("--parts", type=int, default=1, help="commands that back up and restore together")
+    add("--cores", type=int, default=0, help="of its own for each node, from core 0 on")
     add("--port", type=int, default=7400, help="the first of 60")
     add("--in", dest="parent", default=".", help="where to make, and then delete, the data")
     add("--tallyhall", default=Path(__file__).parents[2] / "tallyhall", help="the launcher")
@@ -164,6 +187,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory(prefix="keybench-", dir=options.parent) as folder:
         root = Path(folder).absolute()
         with contextlib.closing(Rig(launcher, root, options.port, flags)) as rig:
+            rig.cores_per_node = options.cores
             scenarios[options.scenario](rig, options)
         say(f"the disk alone writes {disk_rate(root):.0f} MB a second")
 
