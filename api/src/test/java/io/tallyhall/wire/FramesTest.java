@@ -6,8 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.FeedCursor;
+import io.tallyhall.api.FeedPage;
+import io.tallyhall.api.FeedRow;
+import io.tallyhall.api.FeedSelection;
 import io.tallyhall.api.FlowControl;
+import io.tallyhall.api.HistoryPage;
 import io.tallyhall.api.HoldState;
+import io.tallyhall.api.Labels;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.ListSubjects;
@@ -15,6 +21,8 @@ import io.tallyhall.api.Party;
 import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.ReadFeed;
+import io.tallyhall.api.ReadHistory;
 import io.tallyhall.api.ReadSubject;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Route;
@@ -52,6 +60,7 @@ class FramesTest {
   private static final Position POSITION = Position.of("wö", "k");
   private static final Route ROUTE = new Route(9, Bounds.ALL, 2, 3, "a:1", List.of("a:1", "b:2"));
   private static final Answer.HoldView HOLD = new Answer.HoldView(HoldState.EXPIRED, 77);
+  private static final Labels LABELS = Labels.of("model", "größer");
   private static final Party PARTY = Party.of("sö", "m");
   private static final Answer.Limit LIMIT = new Answer.Limit("monthly", SPEC, 5, 6);
 
@@ -96,7 +105,10 @@ class FramesTest {
           new ReadSubject("w", PARTY, 9L),
           new ListSubjects("wö", POSITION, 10),
           new SetOverride("w", PARTY, "each", 5L, 8).withTicket(9),
-          new Request.TakeTicket("w", PARTY));
+          new Request.TakeTicket("w", PARTY),
+          Request.Decide.record("w", "k", AMOUNTS).labelled(LABELS),
+          new ReadFeed(new FeedSelection("wö", 2, 3), new FeedCursor(1, 2, 3, 4, POSITION), 10),
+          new ReadHistory("wö", ReadHistory.Step.HOUR, List.of("model"), POSITION));
 
   private static final List<Answer> ANSWERS =
       List.of(
@@ -134,7 +146,15 @@ class FramesTest {
               List.of(
                   new Answer.Subject(
                       "s", List.of(new LimitUsage("a", "b", 1, 2, 3, 4, 5, 6, false)))),
-              null));
+              null),
+          new FeedPage(
+              List.of(
+                  new FeedRow("id", FeedRow.Type.BILLED, "w", "k", AMOUNTS, 1, "s", "m", LABELS)),
+              "next",
+              2,
+              true),
+          new HistoryPage(
+              List.of(new HistoryPage.Row(1, LABELS, Map.of("tokens", 2L))), 3, POSITION));
 
   /** Requests, and answers to the invalid ones, by id. */
   private static final class Received extends TreeMap<Long, Object>

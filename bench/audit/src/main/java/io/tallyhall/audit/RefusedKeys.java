@@ -1,13 +1,13 @@
 package io.tallyhall.audit;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.audit.history.Exchange;
 import io.tallyhall.audit.limits.AuditedWorkspace;
-import io.tallyhall.wire.RequestCodec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +28,9 @@ final class RefusedKeys {
 
   void add(AuditedWorkspace workspace, Exchange refused) {
     workspaces.add(workspace);
-    RequestCodec.write(refused.request(), attempts);
+    Request.Decide request = refused.decide();
+    request.write(attempts.u8(request.op().ordinal()));
+    request.writeOptions(attempts);
     attempts.fixed64(refused.start()).fixed64(refused.end()).bool(refused.status() == Status.BUSY);
     if (workspaces.size() == KEYS_PER_CHUNK) {
       endChunk();
@@ -41,7 +43,7 @@ final class RefusedKeys {
     for (Chunk chunk; (chunk = chunks.poll()) != null; ) {
       ByteReader in = new ByteReader(chunk.attempts());
       for (AuditedWorkspace workspace : chunk.workspaces()) {
-        Request sent = RequestCodec.read(in);
+        Request sent = Request.Decide.read(in.oneOf(Op.values()), in).readOptions(in);
         Exchange refused = new Exchange(sent, in.fixed64());
         long end = in.fixed64();
         Status status = in.bool() ? Status.BUSY : Status.MOVING;
