@@ -324,6 +324,7 @@ public final class Server {
         });
     node.watchRoutes(routes -> binary.values().forEach(each -> each.announce(routes)));
     int threads = binary.size();
+    node.shareIoThreads(threads);
     node.watchComingTraffic(
         coming ->
             binary.forEach(

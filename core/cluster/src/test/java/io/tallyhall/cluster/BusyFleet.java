@@ -40,11 +40,15 @@ final class BusyFleet {
 
   /** Equal machines in three zones, with the hot workspace pinned to one range. */
   BusyFleet(int nodes, long seed) {
+    this(nodes, 3, seed);
+  }
+
+  BusyFleet(int nodes, int zones, long seed) {
     cluster = new TestCluster(seed).plan(nodes);
     cluster.latencyNanos = 1_500_000;
     for (int i = 0; i < nodes; i++) {
       TestNode node = cluster.nodes.get(i);
-      node.zone = "zone" + i % 3;
+      node.zone = "zone" + i % zones;
       node.machine = "machine" + i;
       capacities.put(node, new Capacity(node, cluster.demand, cluster.random.split()));
     }

@@ -102,6 +102,11 @@ public final class RunningNode {
         });
   }
 
+  public void shareIoThreads(int threads) {
+    double each = (double) threads / lanes().size();
+    lanes().forEach(lane -> lane.execute(logic -> logic.resources().setIoThreads(each)));
+  }
+
   /** Whether the node is ready and has time to spare. Waits for the decision thread. */
   public boolean isCalm() {
     var calm = new CompletableFuture<Boolean>();

@@ -1,5 +1,6 @@
 package io.tallyhall.cluster.load;
 
+import java.util.stream.DoubleStream;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.platform.Clock;
@@ -127,6 +128,12 @@ public final class PeerLoads {
 
   int ownLanes() {
     return book.self().lanes();
+  }
+
+  /** The geometric mean of this node's price and those that the known nodes have measured. */
+  double meanPrice(double own) {
+    DoubleStream others = all().values().stream().map(MemberLoad::load).filter(Load::priced).mapToDouble(Load::price);
+    return StrictMath.exp(DoubleStream.concat(DoubleStream.of(own), others).map(StrictMath::log).average().orElseThrow());
   }
 
   /** The median of the prices that the known nodes have measured, if any has. */

@@ -12,6 +12,14 @@ final class Price {
   /** A change of less than this factor is not told. */
   private static final double STEP = 1.2;
 
+  /** Like machines measure prices this far apart, mostly because a light node's caches are cold. */
+  private static final double ERROR = 1.3;
+
+  /** Between these the allowance ends: without room, a slow machine taken for a usual one queues. */
+  private static final double ROOMY_THREAD = 8_000;
+
+  private static final double FULL_THREAD = 11_000;
+
   private static final int SAMPLES_TO_RISE = 8;
   private static final int SAMPLES_TO_FALL = 60;
 
@@ -22,10 +30,23 @@ final class Price {
 
   private final Queue<Double> samples = new ArrayDeque<>();
   private double price = 1;
+  private double mean = 1;
+  private double error = 1;
   private boolean measured;
 
+  /**
+   * The mean price, or the nearest to it that is within the error of what this node has measured. So
+   * like machines soon tell the same one.
+   */
   double value() {
-    return price;
+    return Math.clamp(mean, price / error, price * error);
+  }
+
+  /** {@code workOfAThread} is a mean node's cost, for each I/O thread that this one has. */
+  void compareWith(double meanPrice, double workOfAThread) {
+    mean = meanPrice;
+    double room = Math.clamp((FULL_THREAD - workOfAThread) / (FULL_THREAD - ROOMY_THREAD), 0, 1);
+    error = 1 + (ERROR - 1) * room;
   }
 
   boolean isMeasured() {

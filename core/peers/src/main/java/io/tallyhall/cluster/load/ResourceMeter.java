@@ -28,6 +28,7 @@ public final class ResourceMeter {
   private static final double STALL_POWER = 3;
 
   private final Clock clock;
+  private double ioThreads = 1;
   private long sends;
   private long sendNanos;
   private long sleptNanos;
@@ -66,6 +67,15 @@ public final class ResourceMeter {
       workedNanos = 0;
       measuredNanos = now;
     }
+  }
+
+  /** This node's part of its process's I/O threads. */
+  public void setIoThreads(double threads) {
+    ioThreads = threads;
+  }
+
+  double ioThreads() {
+    return ioThreads;
   }
 
   /** An I/O thread has sent that many frames to callers. */

@@ -17,9 +17,12 @@ public record Traffic(double rate, int callers) {
   /** A second, at the slowest pace that a node asks for. */
   private static final double FRAMES_OF_A_CALLER = 62.5;
 
+  /** A second. A node asks for no pace below this, so even a few callers send a frame a request. */
+  private static final double UNPACED_FRAMES = 10_000;
+
   /** The work of leading it, beyond that of following it. */
   public double leading() {
-    double frames = callers == 0 ? rate : Math.min(rate, callers * FRAMES_OF_A_CALLER);
+    double frames = callers == 0 ? rate : Math.min(rate, Math.max(UNPACED_FRAMES, callers * FRAMES_OF_A_CALLER));
     return FRAME * frames + DECIDING * rate;
   }
 }

@@ -1,5 +1,6 @@
 package io.tallyhall.cluster.placement;
 
+import io.tallyhall.cluster.load.NodeLoadMeter;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.cluster.load.Load;
@@ -35,6 +36,9 @@ public final class Balancer implements Splitter.Spreading {
   /** Copies slow every node that they touch, so only an overloaded node starts them faster. */
   private static final long COPY_GAP_MILLIS = 200;
 
+  /** Sudden load of this many requests a second counts as overload, which takes seconds to show. */
+  private static final double HURRIED_RATE = 3 * NodeLoadMeter.LEAST_HOT_RATE;
+
   private static final int MOVES_AT_ONCE = 4;
 
   /** A follower waits this long after ranges have moved, since their new leaders may relieve it. */
@@ -58,6 +62,7 @@ public final class Balancer implements Splitter.Spreading {
   private final Map<Way, Long> wantedSinceMillis = new EnumMap<>(Way.class);
 
   private long slicedHereMillis = Long.MIN_VALUE;
+  private long suddenMillis = Long.MIN_VALUE;
   private long nextCopyMillis = Long.MIN_VALUE;
   private long regroupedMillis = Long.MIN_VALUE;
   private int leaders;
@@ -111,7 +116,9 @@ public final class Balancer implements Splitter.Spreading {
   }
 
   @Override
-  public void spread(long slice, boolean wasHot) {
+  public void spread(long slice, Splitter.Haste haste) {
+    boolean wasHot = haste != Splitter.Haste.NONE;
+    suddenMillis = haste == Splitter.Haste.SUDDEN ? site.nowMillis() : suddenMillis;
     dealIfIdle(slice);
     slicedHereMillis = wasHot ? site.nowMillis() : slicedHereMillis;
     sliceWaits = wasHot;
@@ -155,15 +162,15 @@ public final class Balancer implements Splitter.Spreading {
     Optional<Plan> followedCopy = due(Way.FOLLOWED_COPY, movable, own);
     sliceWaits = isSpreading() && (toFollower.isPresent() || ledCopy.isPresent());
 
+    boolean hurries = site.meter().isOverloaded() || (isRecent(suddenMillis) && own.led() > HURRIED_RATE);
     // A follower that has its share already is left for last: a copy may make it needless.
-    boolean mayCopy =
-        site.meter().isOverloaded()
+    boolean mayCopy = hurries
             ? moveRequester.count() < 2 * MOVES_AT_ONCE
             : moveRequester.count() < MOVES_AT_ONCE && now >= nextCopyMillis;
     if (toFollower.isPresent()
         && (ledCopy.isEmpty()
             || toFollower.get().afterWithStandby() <= tolerance.ceiling(true)
-            || (site.meter().isOverloaded() && !mayCopy))) {
+            || (hurries && !mayCopy))) {
       handOver(toFollower.get());
     } else if (mayCopy) {
       ledCopy

@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SplitPolicy {
   private static final Logger LOG = LoggerFactory.getLogger(SplitPolicy.class);
+  private static final String SUDDEN_LOAD = "sudden load";
   private static final double SHARE_OF_MEAN = 0.35;
 
   /** Pieces are cut to this part of the limit, so that noise does not split them again. */
@@ -165,7 +166,7 @@ public final class SplitPolicy {
       boolean inTheWay = own.cost() > margin * OVERLOAD * mean.cost() || rate > margin * 2 * limit;
       split(range, byLoad(range.bounds(), led, rate, limit, inTheWay), "load");
     } else if (lasted >= CLEAR_PATIENCE_MILLIS && rate > CLEAR_EXCESS * freshLimit) {
-      split(range, byLoad(range.bounds(), led, rate, 2 * freshLimit, true), "load");
+      split(range, byLoad(range.bounds(), led, rate, 2 * freshLimit, true), SUDDEN_LOAD);
     }
   }
 
@@ -185,7 +186,7 @@ public final class SplitPolicy {
   }
 
   private void split(RangeDescriptor range, List<Position> points, String cause) {
-    if (splitter.split(range.group(), points)) {
+    if (splitter.split(range.group(), points, cause.equals(SUDDEN_LOAD))) {
       hotSinceMillis.remove(range.group());
       LOG.debug("Splitting range {} for its {}, at {} points", range.group(), cause, points.size());
     }

@@ -31,10 +31,20 @@ public final class Splitter {
   /** The answer to an order; {@code noMemory} if the new ranges would not fit. */
   public record SplitReply(RangePage page, boolean noMemory) {}
 
+  /** How soon the slices of a split should leave. */
+  public enum Haste {
+    /** When balancing comes to them. */
+    NONE,
+    /** A hot range that its node carries: one at a time, so that no caller notices. */
+    STEADY,
+    /** Load has just set in, and may be far more than its node has let in: all at once. */
+    SUDDEN
+  }
+
   /** Where slices go. */
   public interface Spreading {
-    /** A split, perhaps of a hot range, has made a slice on this node. */
-    void spread(long slice, boolean wasHot);
+    /** A split has made a slice on this node. */
+    void spread(long slice, Haste haste);
 
     /** Whether every slice here has a taker, or should stay. */
     boolean isReadyForASlice();
@@ -57,17 +67,17 @@ public final class Splitter {
   /** The cuts that are still to be made in what was one range. */
   private static final class Order {
     final NavigableSet<Position> points;
-    final boolean wasHot;
+    final Haste haste;
     final long slicingUntilMillis;
     long group;
     Position first = Position.MIN;
     List<Position> proposed = List.of();
     long proposedMillis;
 
-    Order(List<Position> points, boolean wasHot, boolean bySlices, long nowMillis) {
+    Order(List<Position> points, Haste haste, boolean bySlices, long nowMillis) {
       this.points = new TreeSet<>(points);
 
-      this.wasHot = wasHot;
+      this.haste = haste;
       this.slicingUntilMillis = nowMillis + (bySlices ? SLICING_MILLIS : 0);
       this.proposedMillis = nowMillis - SLICE_GAP_MILLIS;
     }
@@ -89,7 +99,7 @@ public final class Splitter {
               // done.
               boolean noMemory = !isSplitting(order.group()) && lacksMemory(order);
               if (!noMemory) {
-                split(order.group(), order.points());
+                split(order.group(), order.points(), false);
               }
               return new SplitReply(
                   site.routes()
@@ -103,15 +113,16 @@ public final class Splitter {
   }
 
   /** False unless a cut has been proposed, or is about to be. */
-  boolean split(long group, List<Position> points) {
+  boolean split(long group, List<Position> points, boolean forSuddenLoad) {
     Bounds bounds = ledBounds(group);
     List<Position> inside = bounds == null ? List.of() : SplitPoints.inside(bounds, points);
     if (inside.isEmpty() || orders.stream().anyMatch(order -> order.group == group)) {
       return false;
     }
+    Haste haste = forSuddenLoad ? Haste.SUDDEN : isHot(group) ? Haste.STEADY : Haste.NONE;
     boolean bySlices =
-        isHot(group) && inside.size() <= MOST_SLICED && !hook.stallsSlicesOf(inside.getFirst());
-    Order order = new Order(inside, isHot(group), bySlices, site.nowMillis());
+        haste == Haste.STEADY && inside.size() <= MOST_SLICED && !hook.stallsSlicesOf(inside.getFirst());
+    Order order = new Order(inside, haste, bySlices, site.nowMillis());
     orders.add(order);
     advance(order);
     return orders.contains(order);
@@ -191,7 +202,7 @@ public final class Splitter {
                 hook.sliceMade(
                     slice.group(),
                     slice.bounds(),
-                    () -> requireNonNull(spreading).spread(slice.group(), order.wasHot)));
+                    () -> requireNonNull(spreading).spread(slice.group(), order.haste)));
   }
 
   /** First the workspace's own edges. Then slices from the top, so that its home stays here. */

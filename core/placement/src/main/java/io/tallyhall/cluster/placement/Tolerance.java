@@ -1,5 +1,6 @@
 package io.tallyhall.cluster.placement;
 
+import java.util.DoubleSummaryStatistics;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.PeerLoads;
 import java.util.HashMap;
@@ -40,6 +41,10 @@ public final class Tolerance {
   private Load lastOwn = Load.NONE;
   private double meanCost;
   private double meanLed;
+
+  /** By how much the dearest known node exceeds the cheapest. Like machines need no allowance. */
+  private double priceSpread;
+
   private int knownMembers;
   private long tickedMillis;
   private long handedOverMillis = Long.MIN_VALUE;
@@ -62,6 +67,10 @@ public final class Tolerance {
     meanLed = Math.max(meanLed * decay, mean.led());
     tickedMillis = now;
     watchForMoves(own);
+    DoubleSummaryStatistics prices =
+        lastLoads.values().stream().mapToDouble(Load::price).summaryStatistics();
+    prices.accept(own.price());
+    priceSpread = prices.getMax() / prices.getMin() - 1;
   }
 
   double mean(boolean lead) {
@@ -87,12 +96,12 @@ public final class Tolerance {
     boolean atRest = isAtRest(copying);
     double ofCounts = atRest ? NOISE_AT_REST * Math.sqrt(mean(lead)) : 0;
     int drifts = lastOwn.priced() ? (atRest ? 1 : 0) + (copying ? 1 : 0) : 0;
-    return ofCounts + (lead ? drifts * PRICE_NOISE * mean(true) : storedSpread());
+    return ofCounts + (lead ? drifts * Math.min(PRICE_NOISE, priceSpread) * mean(true) : storedSpread());
   }
 
   /** How much more than others a set of quick machines rightly stores, since it leads more. */
   double storedSpread() {
-    return lastOwn.priced() ? PRICE_SPREAD * mean(false) : 0;
+    return lastOwn.priced() ? Math.min(PRICE_SPREAD, priceSpread) * mean(false) : 0;
   }
 
   boolean isAtRest(boolean copying) {

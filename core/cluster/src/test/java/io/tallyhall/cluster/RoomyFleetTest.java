@@ -1,0 +1,71 @@
+package io.tallyhall.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The drills {@code split} and {@code hot}, on eight machines whose prices differ by up to half. */
+class RoomyFleetTest {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aSplitEndsWithAnEvenLoad(long seed) {
+    BusyFleet fleet = roomyFleet(seed);
+    fleet.cluster.demand.set(BusyFleet.HOT, 120_000, 0);
+
+    fleet.run(15).split(32).run(20);
+
+    assertEven(fleet);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void workspacesThatTurnHotTogetherSpreadAtOnce(long seed) {
+    BusyFleet fleet = roomyFleet(seed).run(15);
+    List<String> workspaces = List.of("a", "b", "c");
+    for (String workspace : workspaces) {
+      fleet.cluster.demand.giveOwnCallers(workspace, 16);
+      fleet.cluster.demand.set(workspace, 25_000, 0);
+    }
+
+    fleet.run(5);
+    assertThat(workspaces).allMatch(workspace -> leadersOf(fleet, workspace) >= 3);
+    fleet.run(15);
+    assertEven(fleet);
+  }
+
+  private static BusyFleet roomyFleet(long seed) {
+    BusyFleet fleet = new BusyFleet(8, 1, seed);
+    for (TestNode node : fleet.cluster.nodes) {
+      node.cluster.resources().setIoThreads(4);
+      fleet.capacity(node).slowness = fleet.cluster.random.nextDouble(0.3, 0.45);
+    }
+    fleet.cluster.demand.setSkewed(2_000, 24_000);
+    return fleet;
+  }
+
+  private static long leadersOf(BusyFleet fleet, String workspace) {
+    Bounds whole = Bounds.ofWorkspace(Position.home(workspace));
+    return fleet.cluster.groups().stream()
+        .filter(range -> whole.covers(range.bounds()))
+        .mapToLong(range -> range.leader())
+        .distinct()
+        .count();
+  }
+
+  private static void assertEven(BusyFleet fleet) {
+    assertEven(fleet, node -> node.cluster.load().led());
+    assertEven(fleet, node -> node.cluster.load().applied());
+  }
+
+  private static void assertEven(BusyFleet fleet, ToDoubleFunction<TestNode> load) {
+    DoubleSummaryStatistics loads = fleet.cluster.nodes.stream().mapToDouble(load).summaryStatistics();
+    assertThat(loads.getMin()).isGreaterThanOrEqualTo(0.75 * loads.getAverage());
+    assertThat(loads.getMax()).isLessThanOrEqualTo(1.25 * loads.getAverage());
+  }
+}
