@@ -10,7 +10,9 @@ import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The drills {@code split} and {@code hot}, on eight machines whose prices differ by up to half. */
+/**
+ * The drills {@code split} and {@code hot}, on eight machines whose prices differ by up to half.
+ */
 class RoomyFleetTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
@@ -64,7 +66,8 @@ class RoomyFleetTest {
   }
 
   private static void assertEven(BusyFleet fleet, ToDoubleFunction<TestNode> load) {
-    DoubleSummaryStatistics loads = fleet.cluster.nodes.stream().mapToDouble(load).summaryStatistics();
+    DoubleSummaryStatistics loads =
+        fleet.cluster.nodes.stream().mapToDouble(load).summaryStatistics();
     assertThat(loads.getMin()).isGreaterThanOrEqualTo(0.75 * loads.getAverage());
     assertThat(loads.getMax()).isLessThanOrEqualTo(1.25 * loads.getAverage());
   }

@@ -56,6 +56,10 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
     Bounds bounds;
     boolean frozen;
     long confirmedUntilMs = Long.MAX_VALUE;
+
+    /** How long it takes to confirm the time. */
+    long roundTripMs;
+
     private int pipeline;
 
     Range(Bounds bounds, StateMachine machine, StateMachine follower) {
@@ -79,6 +83,15 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
     @Override
     public boolean mustConfirmTime() {
       return confirmedUntilMs != Long.MAX_VALUE;
+    }
+
+    @Override
+    public void afterTimeIsConfirmed(Runnable action) {
+      if (roundTripMs == 0) {
+        action.run();
+      } else {
+        timers.after(roundTripMs, action);
+      }
     }
 
     @Override
@@ -132,6 +145,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   long budgetBytes = 1L << 40;
   long forgottenThroughMs;
   boolean slowDisk;
+  long deadlineNanos = Long.MAX_VALUE;
   boolean timeAgreed = true;
   private final Map<Position, Stored> stored = new HashMap<>();
   private final Timers timers = new Timers(this);
@@ -228,7 +242,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
         RangeAttempt.of(
             request,
             request.position(),
-            Long.MAX_VALUE,
+            deadlineNanos,
             answer -> {
               if (answer instanceof Answer.Onward onward) {
                 hops.add(() -> start(((Request.Decide) request).sentOn(onward), answers));

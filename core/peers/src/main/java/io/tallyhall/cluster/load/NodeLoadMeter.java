@@ -180,7 +180,8 @@ public final class NodeLoadMeter {
     judgeOverload(now);
     expired = !ranges.hasValidCertificate();
     double usualPrice = peerLoads.usualPrice(price.value());
-    price.compareWith(peerLoads.meanPrice(price.value()), hotWork * usualPrice / resources.ioThreads());
+    price.compareWith(
+        peerLoads.meanPrice(price.value()), hotWork * usualPrice / resources.ioThreads());
     resources
         .takePrice()
         .ifPresentOrElse(price::measured, () -> price.unmeasured(now - measuredMillis, usualPrice));

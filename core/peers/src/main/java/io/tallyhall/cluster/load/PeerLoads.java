@@ -1,6 +1,5 @@
 package io.tallyhall.cluster.load;
 
-import java.util.stream.DoubleStream;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.platform.Clock;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.DoubleStream;
 
 /**
  * The few other nodes whose load this node knows: its peers, from their heartbeats, and the latest
@@ -132,8 +132,13 @@ public final class PeerLoads {
 
   /** The geometric mean of this node's price and those that the known nodes have measured. */
   double meanPrice(double own) {
-    DoubleStream others = all().values().stream().map(MemberLoad::load).filter(Load::priced).mapToDouble(Load::price);
-    return StrictMath.exp(DoubleStream.concat(DoubleStream.of(own), others).map(StrictMath::log).average().orElseThrow());
+    DoubleStream others =
+        all().values().stream().map(MemberLoad::load).filter(Load::priced).mapToDouble(Load::price);
+    return StrictMath.exp(
+        DoubleStream.concat(DoubleStream.of(own), others)
+            .map(StrictMath::log)
+            .average()
+            .orElseThrow());
   }
 
   /** The median of the prices that the known nodes have measured, if any has. */

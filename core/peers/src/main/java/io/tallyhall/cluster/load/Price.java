@@ -15,7 +15,9 @@ final class Price {
   /** Like machines measure prices this far apart, mostly because a light node's caches are cold. */
   private static final double ERROR = 1.3;
 
-  /** Between these the allowance ends: without room, a slow machine taken for a usual one queues. */
+  /**
+   * Between these the allowance ends: without room, a slow machine taken for a usual one queues.
+   */
   private static final double ROOMY_THREAD = 8_000;
 
   private static final double FULL_THREAD = 11_000;
@@ -35,8 +37,8 @@ final class Price {
   private boolean measured;
 
   /**
-   * The mean price, or the nearest to it that is within the error of what this node has measured. So
-   * like machines soon tell the same one.
+   * The mean price, or the nearest to it that is within the error of what this node has measured.
+   * So like machines soon tell the same one.
    */
   double value() {
     return Math.clamp(mean, price / error, price * error);

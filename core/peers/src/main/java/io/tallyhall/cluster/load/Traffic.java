@@ -22,7 +22,10 @@ public record Traffic(double rate, int callers) {
 
   /** The work of leading it, beyond that of following it. */
   public double leading() {
-    double frames = callers == 0 ? rate : Math.min(rate, Math.max(UNPACED_FRAMES, callers * FRAMES_OF_A_CALLER));
+    double frames =
+        callers == 0
+            ? rate
+            : Math.min(rate, Math.max(UNPACED_FRAMES, callers * FRAMES_OF_A_CALLER));
     return FRAME * frames + DECIDING * rate;
   }
 }

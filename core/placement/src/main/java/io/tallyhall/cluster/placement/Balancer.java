@@ -1,9 +1,9 @@
 package io.tallyhall.cluster.placement;
 
-import io.tallyhall.cluster.load.NodeLoadMeter;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.cluster.load.Load;
+import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.placement.BalancePlanner.Plan;
 import io.tallyhall.cluster.placement.BalancePlanner.Way;
 import io.tallyhall.replication.ReplicaView;
@@ -162,9 +162,11 @@ public final class Balancer implements Splitter.Spreading {
     Optional<Plan> followedCopy = due(Way.FOLLOWED_COPY, movable, own);
     sliceWaits = isSpreading() && (toFollower.isPresent() || ledCopy.isPresent());
 
-    boolean hurries = site.meter().isOverloaded() || (isRecent(suddenMillis) && own.led() > HURRIED_RATE);
+    boolean hurries =
+        site.meter().isOverloaded() || (isRecent(suddenMillis) && own.led() > HURRIED_RATE);
     // A follower that has its share already is left for last: a copy may make it needless.
-    boolean mayCopy = hurries
+    boolean mayCopy =
+        hurries
             ? moveRequester.count() < 2 * MOVES_AT_ONCE
             : moveRequester.count() < MOVES_AT_ONCE && now >= nextCopyMillis;
     if (toFollower.isPresent()

@@ -121,7 +121,9 @@ public final class Splitter {
     }
     Haste haste = forSuddenLoad ? Haste.SUDDEN : isHot(group) ? Haste.STEADY : Haste.NONE;
     boolean bySlices =
-        haste == Haste.STEADY && inside.size() <= MOST_SLICED && !hook.stallsSlicesOf(inside.getFirst());
+        haste == Haste.STEADY
+            && inside.size() <= MOST_SLICED
+            && !hook.stallsSlicesOf(inside.getFirst());
     Order order = new Order(inside, haste, bySlices, site.nowMillis());
     orders.add(order);
     advance(order);

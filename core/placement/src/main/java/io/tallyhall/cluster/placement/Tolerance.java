@@ -1,8 +1,8 @@
 package io.tallyhall.cluster.placement;
 
-import java.util.DoubleSummaryStatistics;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.PeerLoads;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -96,7 +96,8 @@ public final class Tolerance {
     boolean atRest = isAtRest(copying);
     double ofCounts = atRest ? NOISE_AT_REST * Math.sqrt(mean(lead)) : 0;
     int drifts = lastOwn.priced() ? (atRest ? 1 : 0) + (copying ? 1 : 0) : 0;
-    return ofCounts + (lead ? drifts * Math.min(PRICE_NOISE, priceSpread) * mean(true) : storedSpread());
+    return ofCounts
+        + (lead ? drifts * Math.min(PRICE_NOISE, priceSpread) * mean(true) : storedSpread());
   }
 
   /** How much more than others a set of quick machines rightly stores, since it leads more. */

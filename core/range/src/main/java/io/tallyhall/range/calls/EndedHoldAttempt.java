@@ -60,10 +60,9 @@ final class EndedHoldAttempt extends KeyAttempt {
     ended = found;
     if (lastStoredMs() <= term.node().records().forgottenThroughMs(term.node().millis())) {
       // A later addition may have expired with another file, so the key counts as forgotten.
-      new KeyAttempt(calls, attempt).absent();
-    } else if (reports() && attempt.knownRecord() != null) {
-      // It passed the time gate as a mere replay.
-      term.time().whenCurrent(this::decide);
+      withTheTime(new KeyAttempt(calls, attempt)::absent);
+    } else if (reports()) {
+      withTheTime(this::decide);
     } else {
       decide();
     }

@@ -71,6 +71,7 @@ public final class Intake {
   private boolean mayHaveARecord(RangeAttempt attempt) {
     return attempt.request() instanceof Request.Decide decide
         && decide.op() != Op.CHECK
+        && !attempt.hasBeenAtTheGate()
         && time.isKnown()
         && ledger.holds().terms(attempt.position()) == null;
   }

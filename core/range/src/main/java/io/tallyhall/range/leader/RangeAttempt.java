@@ -37,7 +37,9 @@ public abstract class RangeAttempt {
 
   public abstract void reply(Answer answer);
 
-  /** Its key's record, if an earlier look-up found one. That may have expired since. */
+  /**
+   * Its key's record, if it has passed the time gate for that. The record may have expired since.
+   */
   public KeyRecords.@Nullable Stored knownRecord() {
     return null;
   }
@@ -47,6 +49,11 @@ public abstract class RangeAttempt {
    * of this node's speed, so it gives up its place among the calls that the node is working on.
    */
   public void stepAside() {}
+
+  /** If so, it gets no second chance to pass as a replay. */
+  boolean hasBeenAtTheGate() {
+    return false;
+  }
 
   final RangeAttempt knowing(KeyRecords.Stored record) {
     return with(deadlineNanos, record);
@@ -58,6 +65,16 @@ public abstract class RangeAttempt {
 
   private RangeAttempt with(long newDeadlineNanos, KeyRecords.@Nullable Stored record) {
     return new RangeAttempt(request, position, newDeadlineNanos) {
+      @Override
+      boolean hasBeenAtTheGate() {
+        return true;
+      }
+
+      @Override
+      public RangeAttempt anew() {
+        return record == null ? this : RangeAttempt.this.with(newDeadlineNanos, null);
+      }
+
       @Override
       public void stepAside() {
         RangeAttempt.this.stepAside();
