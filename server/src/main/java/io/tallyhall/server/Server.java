@@ -116,6 +116,10 @@ public final class Server {
   public static Server start(ServerSettings settings, WarmUp warmUp) throws IOException {
     Server server = new Server(settings, warmUp);
     server.listen();
+    if (settings.warmUp().isPositive()) {
+      InetSocketAddress http = bindAddress(settings, settings.node().http());
+      var _ = warmUp.begun().thenRun(() -> server.scrapeOwnMetrics(http));
+    }
     return server;
   }
 
@@ -342,9 +346,6 @@ public final class Server {
               .scheduleWithFixedDelay(certificate::check, 0, 1, TimeUnit.SECONDS);
     }
     node.start(tokens::update);
-    if (settings.warmUp().isPositive()) {
-      scrapeOwnMetrics();
-    }
     log.info(
         "{} serves HTTP on {}, the binary protocol on {} and peers on {}, {} TLS",
         self.name(),
@@ -386,8 +387,7 @@ public final class Server {
     return room;
   }
 
-  private void scrapeOwnMetrics() throws IOException {
-    InetSocketAddress bound = bindAddress(settings, settings.node().http());
+  private void scrapeOwnMetrics(InetSocketAddress bound) {
     InetAddress host =
         bound.getAddress().isAnyLocalAddress()
             ? InetAddress.getLoopbackAddress()

@@ -42,6 +42,7 @@ public final class WarmUp {
 
   private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
   private final CompletableFuture<Void> firstRound = new CompletableFuture<>();
+  private final CompletableFuture<Void> begun = new CompletableFuture<>();
   private final Duration limit;
   private final boolean besideNode;
   private final Consumer<List<AdminReply>> replies;
@@ -97,11 +98,17 @@ public final class WarmUp {
           .start(
               () -> {
                 awaitCue.run();
+                begun.complete(null);
                 runMuted();
               });
     } else {
       firstRound.complete(null);
     }
+  }
+
+  /** Never, if there is no rehearsal. */
+  public CompletionStage<Void> begun() {
+    return begun;
   }
 
   public CompletionStage<Void> firstRound() {

@@ -52,7 +52,6 @@ public final class Backlog {
     if (next == null) {
       return null;
     }
-    // Over a link slower than the caller's patience, every attempt would be shed as late.
     return next.metClosedGate()
         ? next.attempt().postponed(next.question().heldUntil(nowNanos) - next.sinceNanos())
         : next.attempt();

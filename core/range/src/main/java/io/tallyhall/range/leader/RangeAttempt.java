@@ -59,7 +59,8 @@ public abstract class RangeAttempt {
     return with(deadlineNanos, record);
   }
 
-  final RangeAttempt postponed(long nanos) {
+  /** Over a link slower than the caller's patience, every attempt would be shed as late. */
+  public final RangeAttempt postponed(long nanos) {
     return with(Math.min(deadlineNanos, Long.MAX_VALUE - nanos) + nanos, knownRecord());
   }
 
