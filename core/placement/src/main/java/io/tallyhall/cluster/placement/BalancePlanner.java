@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.NodeLoadMeter;
@@ -66,6 +67,9 @@ public final class BalancePlanner {
    * A move that makes a new peer, or that a slice's callers must follow, must gain this much more.
    */
   private static final double NEW_CONNECTIONS_FACTOR = 4;
+
+  /** Home's work for the other slices is in no rate, and all their claims wait while it moves. */
+  private static final double HOME_FACTOR = 16;
 
   private final Site site;
   private final Offers offers;
@@ -132,7 +136,10 @@ public final class BalancePlanner {
         boolean newConnections =
             lead ? isSlice && !spreading : !site.replicas().peers().contains(id);
         double gain =
-            offer.relief() * (here - after) / (newConnections ? NEW_CONNECTIONS_FACTOR : 1);
+            offer.relief()
+                * (here - after)
+                / (newConnections ? NEW_CONNECTIONS_FACTOR : 1)
+                / (lead && isHomeOfSlices(view) ? HOME_FACTOR : 1);
         if (here - there > gap
             && after <= most
             && gain > (best == null ? 0 : best.gain())
@@ -206,5 +213,11 @@ public final class BalancePlanner {
         .findFirst()
         .map(Member::id)
         .orElse(Peers.NOBODY);
+  }
+
+  private static boolean isHomeOfSlices(ReplicaView view) {
+    Bounds bounds = requireNonNull(view.bounds());
+    Position last = bounds.last();
+    return !last.equals(last.lastOfWorkspace()) && bounds.contains(last.firstOfWorkspace());
   }
 }
