@@ -111,7 +111,7 @@ final class BindingAttempt extends AttemptStep {
     Position position = attempt.position().movedBy(offset);
     if (term.pipeline().owns(position)) {
       Request.Decide next = request.sentOn(onward);
-      calls.start(new OnwardAttempt(attempt, next, position), next, true);
+      calls.start(new OnwardAttempt(term.waits(), attempt, next, position), next, true);
     } else {
       attempt.reply(onward);
     }

@@ -1,5 +1,6 @@
 package io.tallyhall.range.calls;
 
+import io.tallyhall.range.leader.Waits;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
@@ -9,8 +10,9 @@ import io.tallyhall.range.leader.RangeAttempt;
 final class OnwardAttempt extends RangeAttempt {
   private final RangeAttempt first;
 
-  OnwardAttempt(RangeAttempt first, Request.Decide onward, Position position) {
-    super(onward, position, first.deadlineNanos());
+  /** Over slow links the first half may have used up the caller's time, as would every resend's. */
+  OnwardAttempt(Waits waits, RangeAttempt first, Request.Decide onward, Position position) {
+    super(onward, position, waits.deadlineNanos(first.deadlineNanos(), 0));
     this.first = first;
   }
 

@@ -112,7 +112,7 @@ public final class SubjectCalls {
             return onward;
           }
           Request.Decide next = request.sentOn(onward);
-          homeCalls.check(new OnwardAttempt(attempt, next, home), next);
+          homeCalls.check(new OnwardAttempt(term.waits(), attempt, next, home), next);
           return null;
         });
   }

@@ -391,9 +391,7 @@ final class ClaimRequests {
 
     @Override
     public long deadlineNanos() {
-      long slackNanos = waits.overrunNanos(awaitedNanos());
-      long deadline = claimant.deadlineNanos();
-      return deadline < Long.MAX_VALUE - slackNanos ? deadline + slackNanos : deadline;
+      return waits.deadlineNanos(claimant.deadlineNanos(), awaitedNanos());
     }
 
     private void leaveLog() {

@@ -71,12 +71,13 @@ public final class Waits {
   }
 
   /**
-   * How far an attempt may pass its deadline over slow links. Its caller's resends could do no
+   * Over slow links, an attempt may pass its caller's deadline. Its caller's resends could do no
    * better, and a late answer still counts.
    */
-  public long overrunNanos(long otherExchangeNanos) {
+  public long deadlineNanos(long callersNanos, long otherExchangeNanos) {
     long exchange = slowestNanos(otherExchangeNanos);
-    return exchange < SLOW_EXCHANGE_NANOS ? 0 : Wait.PARKED.exchanges * exchange;
+    long overrun = exchange < SLOW_EXCHANGE_NANOS ? 0 : Wait.PARKED.exchanges * exchange;
+    return callersNanos < Long.MAX_VALUE - overrun ? callersNanos + overrun : callersNanos;
   }
 
   /** How long an exchange takes. This range's own log shows first that links have turned slow. */
