@@ -62,7 +62,8 @@ class HandoverTest {
     int hops = caller.call(CHARGES);
 
     assertThat(caller.leader).isEqualTo("b");
-    assertThat(hops).isLessThanOrEqualTo(usualHops + 2);
+    assertThat(usualHops).as("there, two hops and a sync, and back").isLessThanOrEqualTo(5);
+    assertThat(hops).as("and three hops and a sync more").isLessThanOrEqualTo(9);
   }
 
   /** Sends a charge in every step, to the leader that it last heard of. A hop takes a step. */

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
-import io.tallyhall.api.Position;
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.load.PeerLoads.MemberLoad;

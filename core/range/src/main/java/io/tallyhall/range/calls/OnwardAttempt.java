@@ -1,10 +1,10 @@
 package io.tallyhall.range.calls;
 
-import io.tallyhall.range.leader.Waits;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.range.leader.RangeAttempt;
+import io.tallyhall.range.leader.Waits;
 
 /** The second half of an attempt, where one range has both positions. It starts over as a whole. */
 final class OnwardAttempt extends RangeAttempt {
