@@ -43,7 +43,7 @@ public record LimitSpec(
   public long longestPeriodMs() {
     long hourMs = 3_600_000;
     return switch (period) {
-      case MINUTE -> 60_000;
+      case MINUTE -> 2 * 60_000;
       case HOUR -> 2 * hourMs;
       case DAY -> 27 * hourMs;
       case WEEK -> 8 * 24 * hourMs;

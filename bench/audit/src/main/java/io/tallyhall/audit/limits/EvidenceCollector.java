@@ -199,11 +199,22 @@ public final class EvidenceCollector {
               settings.tickNoLaterThan(read.read().start()),
               settings.tickNoEarlierThan(read.read().end()),
               row.limit(),
-              existed && !row.deleted(),
+              existed && !row.deleted() && !mayHaveLostItsOverride(read),
               row.used(),
               row.held(),
               row.overage(),
               row.closed()));
+    }
+
+    /** A deletion ends overrides, also in the period that was over by then. */
+    private boolean mayHaveLostItsOverride(WorkspaceRead read) {
+      return !limit.spec().isPooled()
+          && limit.changes().all.stream()
+              .anyMatch(
+                  it ->
+                      it.deletes
+                          && it.sentAt <= read.read().end()
+                          && it.acknowledgedAt >= settings.earliestAt(period.endMs()));
     }
 
     AuditedPeriod enter(long epochMs) {

@@ -166,12 +166,7 @@ public record WorkspaceRead(AuditedWorkspace workspace, Exchange read, boolean l
         Promise.P5,
         "used + held passes the limit",
         findings);
-    if (!limit.spec().isPooled()
-        && !limit.spec().timeZone().equals("UTC")
-        && row.used() + row.held() + row.overage() == 0) {
-      return; // A range that has decided nothing in a period places it by its own node's zone
-      // rules.
-    }
+
     AuditedPeriod period = limit.periodAt(row.periodStartMs());
     Long atMs = request().atMs();
     boolean isAskedFor =

@@ -2,9 +2,13 @@ package io.tallyhall.ledger.backup;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Per;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.Rules;
 import io.tallyhall.api.SetOverride;
 import io.tallyhall.ledger.Details;
 import io.tallyhall.ledger.Hold;
@@ -16,8 +20,11 @@ import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Sizes;
 import io.tallyhall.ledger.subjects.SubjectRow;
 import io.tallyhall.ledger.subjects.Undecided;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,12 +37,19 @@ import org.jspecify.annotations.Nullable;
  * overrides. The others are passed on as each image is read, since there may be many millions.
  */
 final class MergedSubjects {
+  /** The size that a logged override took the place of, or {@link Sizes#UNSET}. */
+  private record Replaced(int limit, long untilMs, long size) {}
+
+  private record Counted(Party party, MergedBudget budget) {}
+
   private final String workspace;
   private final long hash;
   private final MergedBudgets budgets;
   private final List<LoggedChange.OfOverride> overrides;
   private final Set<Position> logged = new HashSet<>();
   private final Map<Position, SubjectRow> rows = new TreeMap<>();
+  private final Map<Position, List<Replaced>> replaced = new HashMap<>();
+  private final Map<Counted, Long> loggedWork = new LinkedHashMap<>();
 
   MergedSubjects(
       String workspace, MergedBudgets budgets, WorkLog work, List<LoggedChange> changes) {
@@ -75,6 +89,13 @@ final class MergedSubjects {
       if (limit != null && fits && isLiveSince(limit, line.timeMs())) {
         SubjectRow row = rowOf(request.party(), limit);
         row.dropOverridesOfDeleted(budgets.history().setAt(line.timeMs()), line.timeMs());
+        replaced
+            .computeIfAbsent(row.position(), _ -> new ArrayList<>())
+            .add(
+                new Replaced(
+                    limit.id(),
+                    line.timeMs(),
+                    row.overrides(limit) ? row.size(limit, Answer.NEVER) : Sizes.UNSET));
         row.override(
             limit,
             requireNonNullElse(request.size(), Sizes.UNSET),
@@ -108,17 +129,20 @@ final class MergedSubjects {
   }
 
   /** Counts the line for its party, if the limit is theirs. Returns how much of it fitted. */
-  long bill(WorkLine line, Party party, MergedBudget budget, long amount, long held) {
+  long bill(
+      WorkLine line, Party party, MergedBudget budget, long amount, long held, long clockErrorMs) {
     Limit limit = budgets.limitSet().limit(budget.limit);
     if (!PartyBudgets.applies(limit.spec(), party)) {
       return amount;
     }
-    LimitSet then = budgets.history().setAt(line.timeMs());
     SubjectRow row = rowOf(party, limit);
-    long room =
-        row.room(
-            limit.id() < then.limits().size() ? then.limit(limit.id()) : limit,
-            budget.period.endMs());
+    long endMs = budget.period.endMs();
+    // Work that raced a change gets the greater size.
+    long size =
+        Math.max(
+            sizeAt(line.timeMs() - 2 * clockErrorMs, row, limit, endMs),
+            sizeAt(line.timeMs() + 2 * clockErrorMs, row, limit, endMs));
+    long room = size - row.size(limit, endMs) + row.room(limit, endMs);
     long known =
         budget.fitted(line, amount, Math.min(amount, held), held > 0 || line.mayHaveHeld());
     long fitted = line.shortfall().isEmpty() ? Math.clamp(room, known, amount) : known;
@@ -126,7 +150,40 @@ final class MergedSubjects {
     return fitted;
   }
 
+  private long sizeAt(long timeMs, SubjectRow row, Limit limit, long endMs) {
+    LimitSet set = budgets.history().setAt(timeMs);
+    Limit then = limit.id() < set.limits().size() ? set.limit(limit.id()) : limit;
+    return replaced.getOrDefault(row.position(), List.of()).stream()
+        .filter(it -> it.limit == limit.id() && it.untilMs > timeMs)
+        .findFirst()
+        .map(it -> it.size == Sizes.UNSET ? then.size() : it.size)
+        .orElseGet(() -> row.size(then, endMs));
+  }
+
+  /** Where keys were lost: for all the lines, billed before or not. */
+  void noteLogged(Party party, MergedBudget budget, long amount) {
+    LimitSpec spec = budgets.limitSet().limit(budget.limit).spec();
+    if (PartyBudgets.applies(spec, party)) {
+      loggedWork.merge(
+          new Counted(party.upTo(spec.per()), budget),
+          amount,
+          (sum, more) -> Math.min(sum + more, Rules.MAX_AMOUNT));
+    }
+  }
+
+  /** A row and the log each count no work twice, so neither does the greater of them. */
+  private void raiseToLogged(Counted counted, long work, long timeMs) {
+    Limit limit = budgets.limitSet().limit(counted.budget.limit);
+    SubjectRow row = rowOf(counted.party, limit);
+    LimitUsage known = row.usage(limit, counted.budget.period, timeMs, Undecided.NOTHING);
+    long missing = work - known.used() - known.overage();
+    if (counted.budget.unsure && missing > 0) {
+      row.count(limit, counted.budget.period, Use.RECORD, 0, missing, 0);
+    }
+  }
+
   void addItemsTo(List<RestoreItem> items, long timeMs) {
+    loggedWork.forEach((counted, work) -> raiseToLogged(counted, work, timeMs));
     for (SubjectRow row : rows.values()) {
       row.repay(budgets.limitSet(), Undecided.NOTHING);
       row.dropStale(budgets.limitSet(), timeMs);

@@ -238,7 +238,12 @@ record WorkBiller(
           Math.min(
               fits,
               subjects.bill(
-                  line, Details.partyOf(work().detailsOf(line, hold)), budget, amount, held));
+                  line,
+                  Details.partyOf(work().detailsOf(line, hold)),
+                  budget,
+                  amount,
+                  held,
+                  input.clockErrorMs()));
       fit = fit.within(limitSet.limit(budget.limit), Math.max(fits, held));
     }
     fit = line.shortfall().isEmpty() ? fit : asLogged(line, fit, countedIn);
@@ -394,7 +399,9 @@ record WorkBiller(
               : costOf(billed).on(limit.meter());
       if (amount > 0) {
         boolean held = hold != null || line.mayHaveHeld();
-        budgets.at(limit.id(), timeMs).noteLogged(line, amount, held);
+        MergedBudget budget = budgets.at(limit.id(), timeMs);
+        budget.noteLogged(line, amount, held);
+        subjects.noteLogged(Details.partyOf(work().detailsOf(line, hold)), budget, amount);
       }
     }
   }

@@ -28,7 +28,6 @@ import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.subjects.SubjectRow;
 import io.tallyhall.range.escrow.Escrow;
 import io.tallyhall.range.leader.LeaderTerm;
-import io.tallyhall.range.leader.PeriodOpener;
 import io.tallyhall.range.leader.RangeAttempt;
 import io.tallyhall.range.leader.RangeRefusals;
 import io.tallyhall.range.leader.ReadStep;
@@ -44,6 +43,9 @@ import org.jspecify.annotations.Nullable;
 public final class SubjectCalls {
   static final String AWAITS_UPGRADE =
       "busy: this call needs every node of the cluster to run release 0.6.0 or later";
+
+  static final String AWAITS_PERIOD =
+      "busy: the workspace's home has yet to say where the limit's period lies";
 
   /** An uneven split before release 0.6.0 does that to one subject in 2^48. */
   private static final Answer DIVIDED =
@@ -101,10 +103,13 @@ public final class SubjectCalls {
         attempt,
         () -> {
           Account account = ledger.accounts().find(attempt.position(), request.workspace());
-          if (account != null
-              && Replies.refusalByLimits(request, account.limitSet()) == null
-              && !fits(attempt, request, account)) {
-            return null;
+          if (account != null && account.hasHadLimits()) {
+            // Home may know the missing limit already, and would allow what nobody has checked
+            // here.
+            Answer refusal = Replies.refusalByLimits(request, account.limitSet());
+            if (refusal != null || !fits(attempt, request, account)) {
+              return refusal;
+            }
           }
           Answer.Onward onward = new Answer.Onward(1);
           Position home = attempt.position().firstOfWorkspace();
@@ -269,6 +274,24 @@ public final class SubjectCalls {
         .toList();
   }
 
+  /**
+   * The current or the last period, or null if it has been asked for. Nodes' zone rules may differ,
+   * so outside UTC only a period that home has stored will do.
+   */
+  static @Nullable Period agreedPeriod(
+      LeaderTerm term, Escrow escrow, Account account, Limit limit, long atMs) {
+    if (limit.lifetime() != null) {
+      return limit.lifetime();
+    } else if (account.hasPeriod(limit.id(), atMs) || limit.spec().timeZone().equals("UTC")) {
+      return term.periods().find(account, limit.id(), atMs);
+    } else if (account.isHome()) {
+      term.periods().openCurrentAndLast(account, limit.id());
+    } else {
+      escrow.holder(account).askForPeriods();
+    }
+    return null;
+  }
+
   private static List<Limit> limitsPer(Per level, Account account) {
     return account.limitSet().live().stream().filter(limit -> limit.spec().per() == level).toList();
   }
@@ -281,15 +304,12 @@ public final class SubjectCalls {
       RangeAttempt attempt, Account account, List<Limit> limits, long atMs) {
     Map<Limit, Period> periods = new LinkedHashMap<>();
     for (Limit limit : limits) {
-      Period period =
-          limit.lifetime() != null
-              ? limit.lifetime()
-              : term.periods().find(account, limit.id(), ledger.timeMs());
+      Period period = agreedPeriod(term, escrow, account, limit, ledger.timeMs());
       if (period != null && !period.contains(atMs)) {
-        period = term.periods().find(account, limit.id(), period.startMs() - 1);
+        period = agreedPeriod(term, escrow, account, limit, period.startMs() - 1);
       }
       if (period == null) {
-        term.refusals().busy(attempt, PeriodOpener.unknownZone(limit.spec()));
+        term.refusals().busy(attempt, AWAITS_PERIOD);
         return null;
       } else if (period.contains(atMs)) {
         periods.put(limit, period);

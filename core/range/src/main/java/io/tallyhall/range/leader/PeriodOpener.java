@@ -54,6 +54,15 @@ public final class PeriodOpener {
     return refusal;
   }
 
+  /** The two in which a subject's usage can be read. */
+  public void openCurrentAndLast(Account account, int limit) {
+    Period current = find(account, limit, time.nowMs());
+    if (current != null) {
+      openCurrent(account, limit, AHEAD_MS);
+      open(account, limit, current.startMs() - 1);
+    }
+  }
+
   public @Nullable String open(Account account, int limit, long timeMs) {
     if (account.hasPeriod(limit, timeMs)) {
       return null;
