@@ -1,5 +1,9 @@
 package io.tallyhall.cli.billing;
 
+import io.tallyhall.api.ChangeTerms;
+import io.tallyhall.ledger.backup.PlanLine;
+import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.ledger.backup.WorkspaceLine;
 import static io.tallyhall.cli.billing.LogFile.given;
 import static java.util.Objects.requireNonNullElse;
 
@@ -35,7 +39,7 @@ public record ChangeFile(String thousands, @Nullable ZoneId zone) {
 
   private LoggedChange lineOf(LogFile log, String place, Map<String, String> fields) {
     String op = given(fields, "op").toLowerCase(Locale.ROOT);
-    String name = given(fields, "name");
+    if (PlanFields.OPS.contains(op)) { return ofPlans(op, log, place, fields); } String name = given(fields, "name");
     if (op.equals("revoke")) {
       return new LoggedChange.Revocation(name, timeMs(log, fields, "time"));
     }
@@ -63,10 +67,7 @@ public record ChangeFile(String thousands, @Nullable ZoneId zone) {
                   "op", given(fields, "op"), "must be put, delete or grant, or period or revoke");
         };
     long timeMs = timeMs(log, fields, "time");
-    long sentAtMs = has(fields, "sent_at") ? timeMs(log, fields, "sent_at") : timeMs;
-    if (sentAtMs > timeMs) {
-      throw new InvalidRequestException("sent_at must not be after time");
-    }
+    long sentAtMs = sentAtMs(log, fields, timeMs);
     return new ChangeLine(
         place,
         request,
@@ -80,7 +81,19 @@ public record ChangeFile(String thousands, @Nullable ZoneId zone) {
         whole(fields, "period_used"));
   }
 
-  private SetOverride override(String op, Map<String, String> fields) {
+  private LoggedChange ofPlans(String op, LogFile log, String place, Map<String, String> fields) {
+long timeMs = timeMs(log, fields, "time");
+long sentAtMs = sentAtMs(log, fields, timeMs);
+long version = WrittenAmount.parse("version", given(fields, "version"), thousands);
+if (op.endsWith("_plan")) { return new PlanLine(place, PlanFields.planChange(op, fields), sentAtMs, timeMs, version); }
+var change = new WorkspaceChange(given(fields, "workspace"), PlanFields.workspaceAction(op, fields, log), ChangeTerms.of(0).onlyAt(whole(fields, "if_version")));
+long planVersion = has(fields, "plan") ? WrittenAmount.parse("plan_version", given(fields, "plan_version"), thousands) : 0;
+return new WorkspaceLine(place, has(fields, "key") ? change.withKey(headerKey(fields)) : change, sentAtMs, timeMs, version, planVersion, PlanFields.usage(fields, log)); }
+
+private static long sentAtMs(LogFile log, Map<String, String> fields, long timeMs) {
+long sentAtMs = has(fields, "sent_at") ? timeMs(log, fields, "sent_at") : timeMs; if (sentAtMs > timeMs) { throw new InvalidRequestException("sent_at must not be after time"); } return sentAtMs; }
+
+private SetOverride override(String op, Map<String, String> fields) {
     Long size =
         switch (op) {
           case "put" -> WrittenAmount.parse("limit", given(fields, "limit"), thousands);

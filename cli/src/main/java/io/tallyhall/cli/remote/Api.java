@@ -71,10 +71,13 @@ final class Api {
     return run(new Call(Call.Kind.READ, "GET", path, Map.of(), null));
   }
 
-  /** Every item of a paged list. */
+  /** A read that has a body. */
+JsonNode read(String path, JsonNode body) throws IOException { return run(new Call(Call.Kind.READ, "POST", path, Map.of(), body)); }
+
+/** Every item of a paged list. */
   List<JsonNode> getAll(String path, String field) throws IOException {
     List<JsonNode> items = new ArrayList<>();
-    String query = "?page_size=" + Rules.MAX_PAGE;
+    String query = (path.contains("?") ? "&" : "?") + "page_size=" + Rules.MAX_PAGE;
     for (String from = ""; ; ) {
       JsonNode page = get(path + query + from);
       if (!page.path(field).isArray()) {

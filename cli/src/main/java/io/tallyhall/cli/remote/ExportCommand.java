@@ -97,11 +97,18 @@ public final class ExportCommand extends RemoteCommand {
 
   private List<String> workspaces(Api api) throws IOException {
     return onlyFile == null
-        ? WorkspaceCommands.Workspaces.list(api)
+        ? withDeleted(api)
         : SetAside.read(onlyFile, exportedTime());
   }
 
-  private ArrayNode inWindow(Api api, SetAside setAside) throws IOException {
+  /** A deleted workspace's last period must still be invoiced. */
+private static List<String> withDeleted(Api api) throws IOException {
+try { return api.getAll("/v1/workspaces?include_deleted=true", "workspaces").stream().map(JsonNode::asText).distinct().toList(); }
+catch (Api.Refusal refusal) { if (!refusal.is("invalid")) { throw refusal; }
+// A node of 0.5.0, whose cluster can have deleted none.
+return WorkspaceCommands.Workspaces.list(api); } }
+
+private ArrayNode inWindow(Api api, SetAside setAside) throws IOException {
     UsageWindow window =
         new UsageWindow(
             endedBetween.getFirst().toEpochMilli(),
@@ -109,14 +116,14 @@ public final class ExportCommand extends RemoteCommand {
             Objects.requireNonNullElse(name, ""),
             periods.stream().map(LimitRow::parsePeriod).collect(Collectors.toSet()));
     requirePassed(api, endedBetween.getLast());
-    List<String> workspaces = workspaces(api);
+    List<String> workspaces = workspaces(api); UsageReads reads = new UsageReads(api, workspaces, queryOf(window));
     Map<String, JsonNode> read =
         Bulk.readEach(
             workspaces,
             err(),
             workspace -> {
               try {
-                return readWindow(api, workspace, window);
+                return readWindow(reads, workspace);
               } catch (Api.Refusal refusal) {
                 if (!refusal.is("invalid")) {
                   throw refusal;
@@ -166,18 +173,18 @@ public final class ExportCommand extends RemoteCommand {
             .formatted(limit, row.path("period_end").asText());
   }
 
-  /** Null if the workspace has never had the limit that is asked for. */
-  private static @Nullable JsonNode readWindow(Api api, String workspace, UsageWindow window)
-      throws IOException {
-    String query =
-        "/usage?include_deleted=true&ended_from=%s&ended_before=%s%s%s"
+private static String queryOf(UsageWindow window) {
+    return
+        "?include_deleted=true&ended_from=%s&ended_before=%s%s%s"
             .formatted(
                 Instant.ofEpochMilli(window.fromMs()),
                 Instant.ofEpochMilli(window.beforeMs()),
                 window.name().isEmpty() ? "" : "&name=" + window.name(),
                 window.kinds().isEmpty() ? "" : "&period=" + spelt(window.kinds()));
-    try {
-      return api.get(Api.workspacePath(workspace) + query).path("usage");
+}
+
+/** Null if the workspace has never had the limit that is asked for. */
+private static @Nullable JsonNode readWindow(UsageReads reads, String workspace) throws IOException { try { return reads.of(workspace);
     } catch (Api.Refusal refusal) {
       if (refusal.is("no_limit")) {
         return null;
@@ -194,8 +201,7 @@ public final class ExportCommand extends RemoteCommand {
 
   private ArrayNode atOneTime(Api api, SetAside setAside) throws IOException {
     List<String> workspaces = workspaces(api);
-    Map<String, JsonNode> read =
-        Bulk.readEach(workspaces, err(), workspace -> readAt(api, workspace));
+    UsageReads reads = new UsageReads(api, workspaces, "?include_deleted=true" + (at == null ? "" : "&at=" + at)); Map<String, JsonNode> read = Bulk.readEach(workspaces, err(), workspace -> readAt(reads, workspace));
     if (read.isEmpty() && !workspaces.isEmpty()) {
       throw new IllegalArgumentException(
           "--at is in the future, or older than any limit's kept periods");
@@ -239,13 +245,13 @@ public final class ExportCommand extends RemoteCommand {
       return false;
     }
     UsageWindow since = new UsageWindow(at.toEpochMilli() + 1, nowMs, limit);
-    return !Bulk.readEach(workspaces, err(), each -> readWindow(api, each, since)).isEmpty();
+    UsageReads reads = new UsageReads(api, workspaces, queryOf(since)); return !Bulk.readEach(workspaces, err(), each -> readWindow(reads, each)).isEmpty();
   }
 
   /** Null if none of its limits reaches back that far, as with rate limits. */
-  private @Nullable JsonNode readAt(Api api, String workspace) throws IOException {
+  private static @Nullable JsonNode readAt(UsageReads reads, String workspace) throws IOException {
     try {
-      return WorkspaceCommands.readUsage(api, workspace, at, true).path("usage");
+      return reads.of(workspace);
     } catch (Api.Refusal refusal) {
       if (refusal.is("invalid")) {
         return null;

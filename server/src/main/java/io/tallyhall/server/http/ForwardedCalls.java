@@ -1,5 +1,7 @@
 package io.tallyhall.server.http;
 
+import io.tallyhall.server.security.ChangeLog;
+import java.util.function.Supplier;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
@@ -54,7 +56,7 @@ final class ForwardedCalls {
   private final List<Consumer<Boolean>> awaitingHangUp = new ArrayList<>(0);
   private long waitingSinceNanos;
   private final BitSet resentItems = new BitSet();
-  private long heldBytes;
+  private long heldBytes; private Supplier<String> author = () -> "A caller";
   private boolean ended;
 
   ForwardedCalls(
@@ -74,7 +76,10 @@ final class ForwardedCalls {
     this.failed = failed;
   }
 
-  /** {@code item} is the call's place in its batch, or 0. */
+  /** Changes are logged under that name, even if their caller has hung up by then. */
+void actFor(Supplier<String> caller) { author = caller; }
+
+/** {@code item} is the call's place in its batch, or 0. */
   void send(Request request, int item, Consumer<Answer> listener) {
     if (request instanceof Request.LimitChange) {
       whetherCallerWaits(_ -> sendOrWait(request, item, listener));
@@ -144,7 +149,7 @@ final class ForwardedCalls {
         new Resender.Listener() {
           @Override
           public void ended(Answer answer, boolean resent) {
-            if (resent && isReplay(answer)) {
+            if (ChangeLog.covers(request)) { ChangeLog.note(author.get(), request, answer); } if (resent && isReplay(answer)) {
               resentItems.set(item);
             }
             deliver(index, answer);

@@ -54,7 +54,7 @@ record PlanJson(JsonGenerator json) {
     WorkspaceEdit edit = pending.edit();
     json.writeObjectFieldStart("pending");
     instantIfAny("from", pending.fromMs());
-    ifAny("plan", edit.plan());
+    ifAny("plan", edit.plan()); ifAny("plan_version", edit.plan() == null ? null : pending.planVersion());
     instantIfAny("anchor", edit.anchor() == null ? null : edit.anchor().epochMs());
     ifAny("time_zone", edit.timeZone());
     ifAny("itemise", edit.itemise());

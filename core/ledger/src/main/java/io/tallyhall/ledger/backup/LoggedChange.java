@@ -11,7 +11,7 @@ import io.tallyhall.ledger.limits.Sizes;
 
 /** One line of the callers' log of changes. */
 public sealed interface LoggedChange
-    permits ChangeLine, LoggedChange.KnownPeriod, LoggedChange.Revocation, LoggedChange.OfOverride {
+    permits ChangeLine, PlanLine, WorkspaceLine, LoggedChange.KnownPeriod, LoggedChange.Revocation, LoggedChange.OfOverride {
   /** Other content gives other bytes. */
   void write(ByteWriter out);
 

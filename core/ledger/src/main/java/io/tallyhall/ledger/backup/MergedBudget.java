@@ -157,7 +157,10 @@ final class MergedBudget {
     return total(imagedBefore(cut), work -> work.endedBefore(cut) ? work.amount : 0);
   }
 
-  /** With what the holds of that moment went on to cover. */
+  /** The part of that which is known to be no overage. */
+long leastFittedAt(TimedChange change) { return total(used, work -> work.endedBefore(change) ? work.fitted : 0); }
+
+/** With what the holds of that moment went on to cover. */
   long leastUsedIfNoneOwedAt(TimedChange cut) {
     return total(
         imagedBefore(cut),

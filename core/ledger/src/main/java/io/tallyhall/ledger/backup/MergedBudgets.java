@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.backup;
 
+import io.tallyhall.ledger.budget.Adjustments;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tallyhall.api.InvalidRequestException;
@@ -59,7 +60,7 @@ final class MergedBudgets {
   /** Home's accounts, the newest first. */
   private final List<Account> homes = new ArrayList<>();
 
-  private LimitSet imaged = LimitSet.EMPTY;
+  private final Takeovers takeovers = new Takeovers(); private LimitSet imaged = LimitSet.EMPTY;
   private LimitHistory history;
   private long homeTimeMs = Long.MIN_VALUE;
   private long imagedAtMs = Long.MIN_VALUE;
@@ -80,7 +81,11 @@ final class MergedBudgets {
     return history;
   }
 
-  LimitSet imagedLimits() {
+  Takeovers takeovers() { return takeovers; }
+
+Adjustments imagedAdjustmentsOf(MergedBudget budget) { Account home = homeOf(budget); return home == null ? Adjustments.NONE : home.preview(budget.limit, budget.period.middleMs()).pool().adjustments(); }
+
+LimitSet imagedLimits() {
     return imaged;
   }
 
@@ -174,7 +179,7 @@ final class MergedBudgets {
   /** Opens its period, since a gap has the size of the period before it. */
   void resize(int limit, TimedChange put) {
     at(limit, put.atMs());
-    replaysOf(limit).add(new Replayed(put, null));
+    replaysOf(limit).add(new Replayed(put, null)); takeovers.noteMade(put);
   }
 
   void grant(MergedBudget budget, TimedChange grant) {
@@ -326,7 +331,7 @@ final class MergedBudgets {
           limit.grant(each.change);
         }
       } else if (budget.period.contains(each.change.atMs())) {
-        limit.resize(each.change, budget);
+        limit.resize(each.change, takeovers.amountOf(each.change), budget);
       } else if (each.change.atMs() < budget.period.startMs()) {
         limit.beginWith(each.change);
       }
@@ -341,7 +346,7 @@ final class MergedBudgets {
         budget.limit < imaged.limits().size() ? imaged.limit(budget.limit).size() : sizeIfNew;
     Account home = homeOf(budget);
     if (home == null) {
-      return new PeriodLimit(size, size, size, Map.of(), cutsFall);
+      return new PeriodLimit(size, size, size, Map.of(), Adjustments.NONE, cutsFall);
     }
     Pool pool = home.preview(budget.limit, budget.period.middleMs()).pool();
     Limit atHome = homesLimits().limit(budget.limit);
@@ -353,8 +358,7 @@ final class MergedBudgets {
         resized && (isLast || current) ? size : pool.size(),
         resized && current ? pool.capFor(size) : pool.capOncePaid(),
         pool.cap(),
-        pool.grants(),
-        cutsFall || pool.falls());
+        pool.grants(), pool.adjustments(), cutsFall || pool.falls());
   }
 
   /** Home is copied before its holders, so a cut that had settled by then binds them all. */

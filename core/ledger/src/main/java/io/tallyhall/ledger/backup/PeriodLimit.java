@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.backup;
 
+import io.tallyhall.ledger.budget.Adjustments;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
@@ -28,7 +29,7 @@ final class PeriodLimit {
   /** From each change on. */
   private final NavigableMap<Long, Bounds> since = new TreeMap<>();
 
-  private long size;
+  private Adjustments adjustments; private long size;
   private long least;
   private long most;
 
@@ -49,7 +50,7 @@ final class PeriodLimit {
   private @Nullable String contradiction;
 
   /** The two caps differ while a cut is under way. */
-  PeriodLimit(long size, long capOnceCut, long uncut, Map<String, Long> grants, boolean cutsFall) {
+  PeriodLimit(long size, long capOnceCut, long uncut, Map<String, Long> grants, Adjustments adjustments, boolean cutsFall) { this.adjustments = adjustments;
     this.cutsFall = cutsFall;
     this.aim = capOnceCut;
     this.size = size;
@@ -94,19 +95,19 @@ final class PeriodLimit {
   Pool pool(long used, long held) {
     long taken = cut == null ? 0 : Math.clamp(most - held, cut.least(), cut.most());
     long now = Math.max(cut == null ? cap : aim, Math.max(used, taken) + held);
-    return new Pool(size, now, cut == null ? 0 : now - aim, 0, true, grants);
+    return new Pool(size, now, cut == null ? 0 : now - aim, 0, true, grants, adjustments);
   }
 
   private long capFor(long newSize) {
-    return Pool.of(size).withGrants(grants).capFor(newSize);
+    return Pool.of(size).withGrants(grants).with(adjustments).capFor(newSize);
   }
 
   /** For a PUT within the period. No change but a cut lowers the cap. */
-  void resize(TimedChange change, MergedBudget budget) {
+  void resize(TimedChange change, @Nullable Long takenOver, MergedBudget budget) { adjustments = takenOver == null ? adjustments : adjustments.takingOver(takenOver);
     long newSize = sizeOf(change);
     long target = capFor(newSize);
     long leastBefore = least;
-    boolean cuts = newSize < size || (cutsFall && newSize == size && target < aim);
+    boolean cuts = newSize < size || (cutsFall && (newSize == size || takenOver != null) && target < aim);
     aim = cuts ? target : Math.max(aim, target);
     uncut = Math.max(uncut, target);
     if (cuts) {

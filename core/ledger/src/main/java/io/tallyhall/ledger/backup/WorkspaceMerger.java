@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.backup;
 
+import io.tallyhall.ledger.limits.WorkspaceSettings;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Details;
@@ -107,7 +108,7 @@ final class WorkspaceMerger {
    *
    * @param unsureSinceMs usage since then may be missing though its keys are there, or the reverse
    */
-  List<RestoreItem> finish(List<LoggedChange> changes, KeyGaps gaps, long unsureSinceMs) {
+  List<RestoreItem> finish(List<LoggedChange> changes, PlanHistory plans, KeyGaps gaps, long unsureSinceMs) {
     // Before the calendar is asked, so that its periods are fitted to these too.
     holds.values().forEach(each -> budgetsOf(each.hold));
     input.work().releaseRecordedHolds(name, budgets.limitSet());
@@ -116,7 +117,7 @@ final class WorkspaceMerger {
     List<WorkLine> lines = input.work().callsOf(name, budgets.limitSet(), this::holdAt, reported);
     WorkBiller biller = new WorkBiller(budgets, input, gaps, doubts, reported, subjects);
     List<Judged> work = lines.stream().map(line -> judge(line, biller)).toList();
-    ChangeKeys changeKeys = replay(changes, work, gaps);
+    ChangeKeys changeKeys = replay(changes, plans, work, gaps);
     report.changes += subjects.replayOverrides(report);
     boolean unsure =
         unsureSinceMs < Long.MAX_VALUE || work.stream().anyMatch(it -> it.fate == Fate.IN_DOUBT);
@@ -165,16 +166,17 @@ final class WorkspaceMerger {
     return released;
   }
 
-  private ChangeKeys replay(List<LoggedChange> changes, List<Judged> work, KeyGaps gaps) {
+  private ChangeKeys replay(List<LoggedChange> changes, PlanHistory plans, List<Judged> work, KeyGaps gaps) {
     List<WorkLine> toBill = work.stream().filter(Judged::getsRecord).map(Judged::line).toList();
     long firstMs = work.isEmpty() ? input.timeMs() : work.getFirst().line.timeMs();
     long imageMs = Math.max(budgets.homeTimeMs(), gaps.imageTimeMsAt(Position.home(name)));
     ChangeKeys keys = new ChangeKeys(input.work(), gaps.forgottenThroughMs());
-    new ChangeReplay(budgets, keys, doubts, report, input.nowMs())
+    var clocks = new MissingChanges.Clocks(input.clockErrorMs(), imageMs, gaps.restoredAtMs());
+var ofWorkspace = new WorkspaceReplay(name, input, plans, budgets, keys, clocks, doubts, changes); new ChangeReplay(budgets, keys, doubts, report, input.nowMs())
         .replay(
-            changes,
-            new MissingChanges.Clocks(input.clockErrorMs(), imageMs, gaps.restoredAtMs()),
-            new ChangeDates(input, budgets, toBill, firstMs));
+            ofWorkspace.expand(toBill, report), clocks, new ChangeDates(input, budgets, toBill, firstMs));
+WorkspaceSettings settings = ofWorkspace.settings();
+if (settings != null && !settings.equals(budgets.limitSet().settings())) { budgets.history().define(settings, input.timeMs()); }
     return keys;
   }
 
@@ -297,7 +299,7 @@ final class WorkspaceMerger {
         budget.noteOpen(each.hold, budgets.limitSet().amountOn(budget.limit, each.hold.cost()));
       }
     }
-    for (ImagedHold each : oldestFirst) {
+    budgets.takeovers().settle(budgets, doubts); for (ImagedHold each : oldestFirst) {
       if (countIfItFits(each.hold)) {
         keyItems.add(new RestoreItem.OfHold(name, each.hold));
       } else {

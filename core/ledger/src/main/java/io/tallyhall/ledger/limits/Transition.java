@@ -41,8 +41,7 @@ public record Transition(
               settings
                   .with(settings.life().active())
                   .scheduling(
-                      new WorkspaceSettings.Scheduled(
-                          new WorkspaceView.Pending(fromMs, edit, null), plan)));
+                      WorkspaceSettings.Scheduled.of(fromMs, edit, plan)));
       case WorkspaceChange.Put put -> {
         WorkspaceSettings.Scheduled waiting = settings.scheduled();
         boolean cancels =
@@ -64,7 +63,7 @@ public record Transition(
     WorkspaceSettings settings = before.settings();
     WorkspaceSettings.Scheduled waiting = settings.scheduled();
     if (waiting != null && precedes(waiting.plan(), plan)) {
-      settings = settings.scheduling(new WorkspaceSettings.Scheduled(waiting.change(), plan));
+      settings = settings.scheduling(WorkspaceSettings.Scheduled.of(waiting.change().fromMs(), waiting.change().edit(), plan));
     }
     return precedes(settings.plan(), plan)
         ? edit(before, settings, WorkspaceEdit.NONE, plan)

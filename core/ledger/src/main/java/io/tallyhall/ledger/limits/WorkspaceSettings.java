@@ -34,7 +34,9 @@ public record WorkspaceSettings(
       plan = plan == null ? null : Alike.shared(plan);
     }
 
-    private void write(ByteWriter out) {
+    static Scheduled of(long fromMs, WorkspaceEdit edit, @Nullable Plan plan) { return new Scheduled(new WorkspaceView.Pending(fromMs, edit, plan == null ? 0 : plan.version(), null), plan); }
+
+private void write(ByteWriter out) {
       change.write(out);
       out.optional(plan, Plan::write);
     }
@@ -92,7 +94,7 @@ public record WorkspaceSettings(
   public WorkspaceSettings withScheduledRefused(String reason) {
     WorkspaceView.Pending change = requireNonNull(scheduled).change;
     return scheduling(
-            new Scheduled(new WorkspaceView.Pending(change.fromMs(), change.edit(), reason), null))
+            new Scheduled(new WorkspaceView.Pending(change.fromMs(), change.edit(), change.planVersion(), reason), null))
         .withVersion(version + 1);
   }
 

@@ -1,0 +1,97 @@
+package io.tallyhall.cli.remote;
+
+import java.time.format.DateTimeFormatter;
+import java.io.IOException;
+import java.time.Instant;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Objects;
+import io.tallyhall.cli.billing.PlanFields;
+import java.io.PrintWriter;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "workspace", description = "Shows or changes a workspace's plan and settings, or deletes it.",
+    subcommands = {CustomerCommand.Show.class, CustomerCommand.Change.class, CustomerCommand.Delete.class})
+public final class CustomerCommand {
+  private static final String IF_VERSION_HELP = "Only if the workspace has this version.";
+
+  /** A command about one workspace. */
+  abstract static class OnWorkspace extends RemoteCommand {
+    @Parameters(paramLabel = "WORKSPACE")
+    String workspace = "";
+
+    @Override
+    void show(JsonNode answer, PrintWriter out) {
+      TextTable.print(out, List.of(answer), "plan", "plan_version", "anchor", "time_zone", "itemise", "suspended", "deleted", "purging", "version");
+      if (answer.has("pending")) { out.println("pending: " + TextTable.text(answer.path("pending"))); }
+    }
+  }
+
+  @Command(name = "show", description = "Shows a workspace's settings, even if it is deleted.")
+  static final class Show extends OnWorkspace {
+    @Override JsonNode ask(Api api) throws IOException { return api.get(Api.workspacePath(workspace) + "?include_deleted=true"); }
+  }
+
+  @Command(name = "set", description = "Changes a workspace in one step. What is left out stays.")
+  static final class Change extends OnWorkspace {
+    @Option(names = "--plan", paramLabel = "PLAN", description = "Its limits replace the last plan's.")
+    @Nullable String plan;
+
+    @Option(names = "--anchor", paramLabel = "TIME", description = "The start of one of the plan's periods, such as 2027-01-31.")
+    @Nullable String anchor;
+
+    @Option(names = "--time-zone", paramLabel = "ZONE", description = "Where the plan's periods begin.")
+    @Nullable String timeZone;
+
+    @Option(names = "--itemise", negatable = true, description = "Whether new keys appear in the feed.")
+    @Nullable Boolean itemise;
+
+    @Option(names = "--suspended", negatable = true, description = "Whether all new work is denied.")
+    @Nullable Boolean suspended;
+
+    @Option(names = "--from", paramLabel = "TIME", converter = InstantOption.Boundary.class, description = "Make the change only then.")
+    @Nullable Instant from;
+
+    @Option(names = "--if-version", paramLabel = "N", description = IF_VERSION_HELP)
+    @Nullable Long ifVersion;
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      ObjectNode body = Api.body().put("plan", plan).put("time_zone", timeZone).put("itemise", itemise).put("suspended", suspended).put("if_version", ifVersion);
+      body.put("from", Objects.toString(from, null));
+      if (anchor != null) { body.put("anchor", DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(PlanFields.anchor(anchor, zone(api)))); }
+      return api.changeLimit("PUT", Api.workspacePath(workspace), body.removeNulls());
+    }
+
+    /** That of an anchor without an offset. */
+    private String zone(Api api) throws IOException {
+      try {
+        return timeZone != null ? timeZone : api.get(Api.workspacePath(workspace) + "?include_deleted=true").path("time_zone").asText();
+      } catch (Api.Refusal refusal) {
+        if (refusal.is("not_found")) { return ""; }
+        throw refusal;
+      }
+    }
+  }
+
+  @Command(name = "delete", description = "Deletes all of a workspace's limits. Its usage is kept.")
+  static final class Delete extends OnWorkspace {
+    @Option(names = "--purge", description = "Also forget its usage, once its last key has expired.")
+    boolean purge;
+
+    @Option(names = "--if-version", paramLabel = "N", description = IF_VERSION_HELP)
+    @Nullable Long ifVersion;
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      String query = "?purge=" + purge + (ifVersion == null ? "" : "&if_version=" + ifVersion);
+      return api.changeLimit("DELETE", Api.workspacePath(workspace) + query, null);
+    }
+
+    @Override void show(JsonNode answer, PrintWriter out) { out.println("deleted " + workspace + (purge ? "; it will be purged" : "")); }
+  }
+}

@@ -1,0 +1,164 @@
+package io.tallyhall.cli.backup;
+
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.api.Answer;
+import java.util.ArrayList;
+import io.tallyhall.api.ChangeTerms;
+import java.io.IOException;
+import io.tallyhall.api.LimitSpec;
+import java.util.List;
+import io.tallyhall.ledger.backup.LoggedChange;
+import org.jspecify.annotations.Nullable;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Plan;
+import io.tallyhall.api.PlanChange;
+import io.tallyhall.api.PlanLimit;
+import io.tallyhall.ledger.backup.PlanLine;
+import io.tallyhall.api.PlanView;
+import io.tallyhall.api.ReadPlans;
+import io.tallyhall.api.ReadWorkspace;
+import io.tallyhall.api.Request;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.api.WorkspaceEdit;
+import io.tallyhall.ledger.backup.WorkspaceLine;
+import io.tallyhall.api.WorkspaceView;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.tallyhall.cli.backup.MemoryAccess.METER;
+import static io.tallyhall.cli.backup.MemoryAccess.tokens;
+import static io.tallyhall.cli.backup.RestoreRig.billing;
+
+/** Plans and a customer's life, through a backup and the logs since. */
+class RestorePlansTest extends LoggedCluster {
+  private static final WorkspaceEdit EDIT = WorkspaceEdit.NONE;
+
+  private final List<LoggedChange> log = new ArrayList<>();
+
+  RestorePlansTest() throws IOException {}
+
+  @Test
+  void aBackupKeepsPlansSettingsAndWhatAnAnchorTookOver() throws IOException {
+    putPlan("free", 100, true);
+    putPlan("pro", 1_000, false);
+    spend(Op.CHARGE, 30);
+    source.admin(new AdminRequest.Split("acme", 3, null, 0));
+    putWorkspace(anchored().suspending(true).itemising(true), null);
+    putWorkspace(EDIT.onPlan("pro"), rig.nowMs() + 3_600_000);
+    rig.backUp(false);
+
+    assertSame(restore(Restore.Options.ONLY_THE_BACKUP));
+  }
+
+  @Test
+  void aWorkspaceThatGotTheDefaultPlanSinceIsBilledUnderIt() throws IOException {
+    putPlan("free", 100, true);
+    rig.backUp(false);
+    spend(Op.CHARGE, 80);
+    spend(Op.RECORD, 30);
+
+    assertSame(restore(logs()));
+    assertThat(bills(source, rig.nowMs())).contains(List.of(100L, 100L, 10L));
+  }
+
+  @Test
+  void loggedChangesOfPlansAndOfTheWorkspaceAreMadeAgain() throws IOException {
+    putPlan("free", 100, true);
+    spend(Op.CHARGE, 10);
+    rig.backUp(false);
+    putPlan("pro", 1_000, false);
+    spend(Op.CHARGE, 80);
+    putWorkspace(anchored().onPlan("pro"), null);
+    spend(Op.CHARGE, 500);
+    changeCalmly(new Request.Grant("acme", METER, "top-up", 5));
+    putPlan("pro", 2_000, false);
+    changePlan(PlanChange.apply("pro", 0));
+    spend(Op.CHARGE, 900);
+    putWorkspace(EDIT.onPlan("free"), rig.nowMs() + 5_000);
+    source.pause(6_000);
+    spend(Op.RECORD, 7);
+    change(WorkspaceChange.delete("acme", false, 0).withKey("left"), 0);
+
+    assertSame(restore(logs()));
+  }
+
+  @Test
+  void aChangeThatTheLogLacksIsNamed() throws IOException {
+    putPlan("free", 100, true);
+    putPlan("pro", 1_000, false);
+    spend(Op.CHARGE, 10);
+    rig.backUp(false);
+    putWorkspace(EDIT.onPlan("pro"), null);
+    log.removeLast();
+    putWorkspace(EDIT.itemising(true), null);
+
+    assertUndetermined(logs(), "does not follow from 1");
+  }
+
+  @Test
+  void aFirstCallThatMayHaveMetAnotherDefaultIsNamed() throws IOException {
+    putPlan("free", 100, true);
+    rig.backUp(false);
+    spend(Op.CHARGE, 101);
+    putPlan("pro", 1_000, true);
+    spend(Op.RECORD, 150);
+
+    assertUndetermined(logs(), "the default changed");
+  }
+
+  @Test
+  void anAnchorThatMetAHoldNeedsTheUsageAfterIt() throws IOException {
+    putPlan("free", 100, true);
+    source.ask(Request.Decide.reserve("acme", "hold", tokens(40), 3_600_000));
+    rig.backUp(false);
+    putWorkspace(anchored(), null);
+    assertUndetermined(logs(), "the usage just after");
+
+    var line = (WorkspaceLine) log.removeLast();
+    List<WorkspaceLine.Row> rows = ((Answer.Usage) source.ask(new Request.ReadUsage("acme", null))).limits().stream()
+        .map(row -> new WorkspaceLine.Row(row.name(), row.periodStartMs(), row.limit(), row.used())).toList();
+    log.add(new WorkspaceLine("anchor", line.request(), line.sentAtMs(), line.timeMs(), line.version(), 0, rows));
+    assertSame(restore(logs()));
+  }
+
+  private Restore.Options logs() { return billing(work).withChanges(Stream.concat(log.stream(), changes.stream()).toList()); }
+
+  private WorkspaceEdit anchored() { return EDIT.anchoredAt(new WorkspaceEdit.Anchor(rig.nowMs() - 600_000, "UTC")); }
+
+  private void assertSame(MemoryAccess copy) {
+    copy.pause(2_000);
+    assertThat(bills(copy, rig.nowMs())).isEqualTo(bills(source, rig.nowMs()));
+    for (Request read : List.of(new ReadPlans(null), new ReadWorkspace("acme", true), new Request.ListLimits("acme"))) {
+      assertThat(copy.ask(read)).isEqualTo(source.ask(read));
+    }
+  }
+
+  private void putPlan(String name, long size, boolean isDefault) {
+    var monthly = new PlanLimit(METER, LimitSpec.of(METER, PeriodKind.MONTH), size);
+    var yearly = new PlanLimit(name + "-year", LimitSpec.of(METER, PeriodKind.YEAR), 12 * size);
+    changePlan(PlanChange.put(Plan.of(name, monthly, yearly), isDefault, 0));
+  }
+
+  private void changePlan(PlanChange change) {
+    source.pause(1_500);
+    long sentAtMs = rig.nowMs();
+    long version = ((PlanView) source.ask(change)).plan().version();
+    while (((PlanView) source.ask(new ReadPlans(change.plan()))).applying()) { source.pause(20); }
+    log.add(new PlanLine(change.plan(), change, sentAtMs, rig.nowMs(), version));
+    source.pause(1_500);
+  }
+
+  private void putWorkspace(WorkspaceEdit edit, @Nullable Long fromMs) {
+    long planVersion = edit.plan() == null ? 0 : ((PlanView) source.ask(new ReadPlans(edit.plan()))).plan().version();
+    change(new WorkspaceChange("acme", new WorkspaceChange.Put(edit, fromMs), ChangeTerms.of(0)), planVersion);
+  }
+
+  private void change(WorkspaceChange change, long planVersion) {
+    source.pause(1_500);
+    long sentAtMs = rig.nowMs();
+    long version = ((WorkspaceView) source.ask(change)).version();
+    log.add(new WorkspaceLine(change.action().toString(), change, sentAtMs, rig.nowMs(), version, planVersion, List.of()));
+    source.pause(1_500);
+  }
+}
