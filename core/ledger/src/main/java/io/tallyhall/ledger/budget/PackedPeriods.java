@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.budget;
 
+import java.util.Arrays;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.limits.Period;
@@ -10,64 +11,77 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Allotments encoded in one array, in order of time: about 40 bytes each, where objects take 300.
- * It never changes, so frozen images share it.
+ * Allotments in order of time, in about 7 bytes each where objects take 260. Most have only a size
+ * and their usage; the others are also encoded whole. It never changes, so frozen images share it.
  */
 final class PackedPeriods {
+  private static final byte[] NO_BYTES = {};
   static final PackedPeriods NONE = new PackedPeriods(List.of());
 
-  /** One encoded allotment. */
+  // The columns.
+  private static final int START = 0;
+  private static final int LENGTH = 1;
+  private static final int SIZE = 2;
+  private static final int USED = 3;
+  private static final int END_OF_BYTES = 4;
+
+  /** One packed allotment. It has no bytes if its size and usage say all. */
   static final class Entry {
     final Period period;
+    private final long size;
+    private final long used;
     private final byte[] array;
     private final int offset;
     private final int length;
 
-    private Entry(byte[] array, int offset, int length) {
-      this.period = Period.read(new ByteReader(array, offset, length));
-      this.array = array;
-      this.offset = offset;
-      this.length = length;
+    private Entry(Period period, long size, long used, byte[] array, int offset, int length) {
+      this.period = period; this.size = size; this.used = used; this.array = array; this.offset = offset; this.length = length;
     }
 
     static Entry of(Allotment allotment) {
-      ByteWriter out = new ByteWriter();
-      allotment.write(out);
-      return new Entry(out.array(), 0, out.size());
+      Entry plain = new Entry(allotment.period(), allotment.pool().size(), allotment.counters().used(), NO_BYTES, 0, 0);
+      byte[] whole = encode(allotment);
+      return Arrays.equals(whole, encode(plain.unpack())) ? plain : new Entry(plain.period, plain.size, plain.used, whole, 0, whole.length);
     }
 
     /** A copy: changing it changes nothing here. */
     Allotment unpack() {
-      return Allotment.read(new ByteReader(array, offset, length));
+      return length == 0 ? new Allotment(period, Pool.of(size), new BudgetCounters(size - used, used, 0, 0, 0)) : Allotment.read(new ByteReader(array, offset, length));
     }
 
-    void write(ByteWriter out) {
-      out.raw(array, offset, length);
+    void write(ByteWriter out) { if (length == 0) { unpack().write(out); } else { out.raw(array, offset, length); } }
+
+    private static byte[] encode(Allotment allotment) {
+      ByteWriter out = new ByteWriter();
+      allotment.write(out);
+      return out.toArray();
     }
   }
 
+  private final long[] columns;
   private final byte[] bytes;
-
-  /** Where each entry begins, and last where they all end. */
-  private final int[] offsets;
+  private final int size;
 
   private PackedPeriods(List<Entry> inOrder) {
+    size = inOrder.size();
     ByteWriter out = new ByteWriter();
-    offsets = new int[inOrder.size() + 1];
-    for (int i = 0; i < inOrder.size(); i++) {
-      inOrder.get(i).write(out);
-      offsets[i + 1] = out.size();
+    long[][] numbers = new long[END_OF_BYTES + 1][size];
+    for (int i = 0; i < size; i++) {
+      Entry entry = inOrder.get(i);
+      numbers[START][i] = entry.period.startMs();
+      numbers[LENGTH][i] = entry.period.endMs() - entry.period.startMs();
+      numbers[SIZE][i] = entry.size;
+      numbers[USED][i] = entry.used;
+      numbers[END_OF_BYTES][i] = out.raw(entry.array, entry.offset, entry.length).size();
     }
-    bytes = out.toArray();
+    columns = NumberColumns.pack(numbers);
+    bytes = out.size() == 0 ? NO_BYTES : out.toArray();
   }
 
-  int size() {
-    return offsets.length - 1;
-  }
+  int size() { return size; }
 
-  int heapBytes() {
-    return bytes.length + size() * Integer.BYTES;
-  }
+  /** With the headers of this object and its arrays. */
+  int heapBytes() { return size == 0 ? 0 : 56 + bytes.length + columns.length * Long.BYTES; }
 
   List<Entry> entries() {
     List<Entry> entries = new ArrayList<>(size());
@@ -83,7 +97,7 @@ final class PackedPeriods {
     int high = size();
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (entry(middle).period.startMs() <= timeMs) {
+      if (get(START, middle) <= timeMs) {
         low = middle + 1;
       } else {
         high = middle;
@@ -98,8 +112,11 @@ final class PackedPeriods {
   }
 
   private Entry entry(int index) {
-    return new Entry(bytes, offsets[index], offsets[index + 1] - offsets[index]);
-  }
+    long startMs = get(START, index);
+int offset = index == 0 ? 0 : (int) get(END_OF_BYTES, index - 1);
+return new Entry(new Period(startMs, startMs + get(LENGTH, index)), get(SIZE, index), get(USED, index), bytes, offset, (int) get(END_OF_BYTES, index) - offset); }
+
+private long get(int column, int index) { return NumberColumns.get(columns, column, index); }
 
   PackedPeriods with(List<Entry> more) {
     if (more.isEmpty()) {

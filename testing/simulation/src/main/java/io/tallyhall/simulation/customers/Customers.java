@@ -1,0 +1,74 @@
+package io.tallyhall.simulation.customers;
+
+import java.util.function.Consumer;
+import io.tallyhall.simulation.load.Inquiry;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.tallyhall.simulation.world.SeededRandom;
+import io.tallyhall.simulation.world.SimulatedCluster;
+import io.tallyhall.simulation.world.World;
+import static io.tallyhall.simulation.world.World.MILLI;
+
+/** Workspaces that get plans, change them, and are suspended and deleted, all while being charged. */
+public final class Customers {
+  private static final int COUNT = 3;
+
+  private final World world;
+  private final SeededRandom random;
+  private final Inquiry callers;
+  private final PriceList plans;
+  private final List<Customer> customers;
+  private int unstarted;
+
+  public Customers(World world, SimulatedCluster cluster) {
+    this.world = world;
+    random = world.newRandom();
+    callers = new Inquiry(world, cluster);
+    plans = new PriceList(world, random, callers);
+    customers = IntStream.range(0, COUNT).mapToObj(i -> new Customer("customer" + random.between(i * 1_000L, i * 1_000L + 999), world, random, callers, plans)).toList();
+  }
+
+  /** Those to split; some of them have no limit yet. */
+  public List<String> prepare(Consumer<String> await) {
+    PriceList.NAMES.forEach(name -> plans.put(name, () -> {}));
+    await.accept("putting plans");
+    random.some(customers, 0.5).forEach(Customer::charge);
+    await.accept("giving the default plan");
+    return random.some(customers, 0.7).stream().map(customer -> customer.name).toList();
+  }
+
+  public void start(long durationNanos) {
+    spread(random.between(0, 4), durationNanos, plans::editAndPerhapsApply);
+    for (Customer customer : customers) {
+      spread(random.between(10, 60), durationNanos, customer::charge);
+      spread(random.between(2, 10), durationNanos, customer::read);
+      spread(random.between(1, 8), durationNanos, () -> {
+        customer.change();
+        spread(random.between(0, 8), random.scaleBetween(MILLI, 300 * MILLI), customer::charge);
+      });
+    }
+  }
+
+  /** Once the faults are over. */
+  public void audit(Consumer<String> await) {
+    await.accept("ending the customers' calls");
+    customers.forEach(Customer::read);
+    await.accept("reading the customers");
+    customers.forEach(Customer::comeToRest);
+    await.accept("the customers' last change");
+    customers.forEach(Customer::check);
+    customers.forEach(Customer::readUsage);
+    await.accept("reading the customers' usage");
+  }
+
+  public boolean isIdle() { return unstarted == 0 && callers.isIdle() && plans.isIdle(); }
+
+  public String describe() { return callers.describe(); }
+
+  private void spread(long times, long withinNanos, Runnable call) {
+    for (long left = times; left > 0; left--) {
+      unstarted++;
+      world.after(random.between(0, withinNanos), () -> { unstarted--; call.run(); });
+    }
+  }
+}
