@@ -40,6 +40,43 @@ export interface SubjectsPage {
   next_cursor: string | null;
 }
 
+export interface Plan {
+  name: string;
+  /** Left out of the answer to a deletion or an apply. */
+  limits?: Record<string, Omit<Limit, "name" | "version">>;
+  default: boolean;
+  itemise: boolean;
+  applying: boolean;
+  /** How many workspaces could not take it in the last apply. */
+  skipped?: number;
+  version: number;
+}
+
+export interface WorkspaceSettings {
+  plan: string | null;
+  plan_version?: number;
+  anchor?: string;
+  time_zone?: string;
+  itemise: boolean;
+  suspended: boolean;
+  deleted?: true;
+  purging?: boolean;
+  pending?: PendingChange;
+  version: number;
+}
+
+/** A change that waits for its instant. `refused` says why it could not be made then. */
+export interface PendingChange {
+  from: string;
+  plan?: string;
+  plan_version?: number;
+  anchor?: string;
+  time_zone?: string;
+  itemise?: boolean;
+  suspended?: boolean;
+  refused?: string;
+}
+
 /** One line item. */
 export interface FeedRow {
   id: string;
@@ -106,7 +143,9 @@ export interface Allowed {
 export interface Denied {
   status: "denied";
   decided_at: string;
-  limit: string;
+  /** A suspended workspace's denial names no limit. */
+  limit?: string;
+  suspended?: true;
   resets_at: string | null;
   /** One of these is present if the limit is that subject's or that member's. */
   subject?: string;
@@ -138,6 +177,7 @@ export interface Reported {
 export interface Found {
   status: "found";
   decision: "allowed" | "denied" | "voided";
+  suspended?: true;
   subject?: string;
   member?: string;
   amounts: Amounts;

@@ -11,25 +11,31 @@ import type {
   HistoryRow,
   Keyed,
   Limit,
+  Plan,
   Recording,
   Report,
   Settlement,
   SubjectsPage,
   Usage,
+  WorkspaceSettings,
 } from "./answers.js";
 import type {
   ChargeOptions,
   CheckOptions,
   CommitOptions,
   DecisionOptions,
+  DeleteWorkspaceOptions,
   FeedOptions,
   InvoiceOptions,
   LimitOptions,
   Party,
+  PlanLimits,
+  PlanOptions,
   RecordOptions,
   ReportOptions,
   ReserveOptions,
   UsageOptions,
+  WorkspaceOptions,
 } from "./options.js";
 import type { AnyAnswer } from "./replies.js";
 import {
@@ -39,6 +45,7 @@ import {
   type Decide,
   type Fields,
   fieldsOf,
+  fieldsOfEach,
   InvalidArgument,
   newKey,
   pathOfParty,
@@ -46,8 +53,11 @@ import {
 } from "./request.js";
 
 type Ok<Result> = Answer<{ status: "ok" } & Result>;
+type Changed<Result> = Keyed<{ status: "ok" } & Result>;
 
 const COMMON: Argument[] = ["includeUsage", "firstSentAt"];
+const LIMIT: Argument[] = ["limit", "period", "meter", "per", "timeZone", "anchor"];
+const WORKSPACE: Argument[] = ["plan", "anchor", "timeZone", "itemise", "suspended", "from"];
 const PARTY: Argument[] = ["subject", "member"];
 const OPTIONS: Record<Decide, Argument[]> = {
   charge: ["key", ...PARTY, "labels", "finishOnly", ...COMMON],
@@ -229,16 +239,7 @@ export class Calls {
       op: "putLimit",
       method: "PUT",
       segments: segmentsOf(workspace, "limits", name),
-      body: fieldsOf(options, [
-        "limit",
-        "period",
-        "meter",
-        "per",
-        "timeZone",
-        "anchor",
-        "ifVersion",
-        "replace",
-      ]),
+      body: fieldsOf(options, [...LIMIT, "ifVersion", "replace"]),
       changeKey: changeKeyOf(key),
     }));
   }
@@ -288,6 +289,92 @@ export class Calls {
       method: "POST",
       segments: segmentsOf(workspace, "limits", name, "grants"),
       body: fieldsOf({ key, amount }, ["key", "amount"]),
+    }));
+  }
+
+  /** Creates or edits a plan. Its workspaces change only when it is applied. */
+  putPlan(
+    name: string,
+    limits: PlanLimits,
+    options: PlanOptions = {},
+    key: string = crypto.randomUUID(),
+  ): Promise<Changed<Plan>> {
+    return this.#askWithKey(key, () => ({
+      op: "plan",
+      method: "PUT",
+      segments: segmentsOf(name),
+      body: fieldsOf(options, ["default", "itemise", "ifVersion"], {
+        limits: fieldsOfEach(limits, LIMIT),
+      }),
+      changeKey: changeKeyOf(key),
+    }));
+  }
+
+  plan(name: string): Promise<Ok<Plan>> {
+    return this.#ask(() => ({ op: "plan", method: "GET", segments: segmentsOf(name) }));
+  }
+
+  plans(): Promise<Ok<{ plans: Plan[] }>> {
+    return this.#ask(() => ({ op: "plans", method: "GET" }));
+  }
+
+  /** Begins to give it to its workspaces. That goes on while the plan is `applying`. */
+  applyPlan(name: string, key: string = crypto.randomUUID()): Promise<Changed<Plan>> {
+    return this.#askWithKey(key, () => ({
+      op: "plan",
+      method: "POST",
+      segments: segmentsOf(name, "apply"),
+      body: {},
+      changeKey: changeKeyOf(key),
+    }));
+  }
+
+  /** Its workspaces keep their limits. */
+  deletePlan(name: string, key: string = crypto.randomUUID()): Promise<Changed<Plan>> {
+    return this.#askWithKey(key, () => ({
+      op: "plan",
+      method: "DELETE",
+      segments: segmentsOf(name),
+      changeKey: changeKeyOf(key),
+    }));
+  }
+
+  /** Changes a workspace in one step. What is left out stays. */
+  putWorkspace(
+    workspace: string,
+    options: WorkspaceOptions,
+    key: string = crypto.randomUUID(),
+  ): Promise<Changed<WorkspaceSettings>> {
+    return this.#askWithKey(key, () => ({
+      op: "workspace",
+      method: "PUT",
+      segments: segmentsOf(workspace),
+      body: fieldsOf(options, [...WORKSPACE, "ifVersion"]),
+      changeKey: changeKeyOf(key),
+    }));
+  }
+
+  workspace(workspace: string, includeDeleted = false): Promise<Ok<WorkspaceSettings>> {
+    return this.#ask(() => ({
+      op: "workspace",
+      method: "GET",
+      segments: segmentsOf(workspace),
+      query: fieldsOf({ includeDeleted }, ["includeDeleted"]),
+    }));
+  }
+
+  /** Deletes all its limits, and keeps its usage. */
+  deleteWorkspace(
+    workspace: string,
+    options: DeleteWorkspaceOptions = {},
+    key: string = crypto.randomUUID(),
+  ): Promise<Changed<WorkspaceSettings>> {
+    return this.#askWithKey(key, () => ({
+      op: "workspace",
+      method: "DELETE",
+      segments: segmentsOf(workspace),
+      query: fieldsOf(options, ["purge", "ifVersion"]),
+      changeKey: changeKeyOf(key),
     }));
   }
 

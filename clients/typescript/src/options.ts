@@ -101,3 +101,29 @@ export interface LimitOptions {
   /** Lets the other fields change too. */
   replace?: boolean;
 }
+
+export type PlanLimits = Readonly<Record<string, Omit<LimitOptions, "ifVersion" | "replace">>>;
+
+export interface PlanOptions {
+  /** Makes it the plan that new workspaces get. */
+  default?: boolean;
+  itemise?: boolean;
+  ifVersion?: number;
+}
+
+export interface WorkspaceOptions {
+  plan?: string;
+  anchor?: Date;
+  timeZone?: string;
+  itemise?: boolean;
+  suspended?: boolean;
+  /** An instant to wait for. */
+  from?: Date;
+  ifVersion?: number;
+}
+
+export interface DeleteWorkspaceOptions {
+  /** Also forgets it, once its last key has expired. */
+  purge?: boolean;
+  ifVersion?: number;
+}

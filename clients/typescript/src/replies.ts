@@ -88,6 +88,9 @@ const STATUSES_BY_OP: Record<Op, Status[]> = {
   history: ["ok", "not_found"],
   subjects: ["ok", "not_found"],
   overrideLimit: ["ok", "conflict", "not_found"],
+  plans: ["ok"],
+  plan: ["ok", "conflict", "not_found"],
+  workspace: ["ok", "conflict", "not_found"],
   putLimit: ["ok", "conflict"],
   deleteLimit: ["ok", "conflict", "not_found"],
 };
@@ -150,7 +153,8 @@ export function parse(text: string): Body {
 /** A call may be turned away unread, and `invalid` echoes only what it could read. */
 function echoes({ status, workspace, key }: Body, call: Call): boolean {
   if (workspace === undefined && key === undefined) {
-    return call.method !== "POST" || REFUSALS_UNREAD.includes(status as string);
+    const echoesAlways = call.method === "POST" && call.changeKey === undefined;
+    return !echoesAlways || REFUSALS_UNREAD.includes(status as string);
   }
   const isPartial = status === "invalid";
   const same = (echo: unknown, sent: unknown) => echo === sent || (isPartial && echo === undefined);
@@ -164,11 +168,13 @@ function isAnswer(body: Body, code: number, call: Call): body is Body & AnyAnswe
   }
   const [codes, fields]: [number[], string[]] = SHAPES[status];
   const list = call.op === "feed" ? "rows" : call.op;
-  const result = call.method === "GET" ? list : "version";
+  const isList = call.method === "GET" && call.op !== "plan" && call.op !== "workspace";
+  const result = isList ? list : "version";
+  const has = (field: string) => field in body || (field === "limit" && body.suspended === true);
   return (
     // Some gateways pass every body on under 200.
     (codes.includes(code) || code === 200) &&
-    (status === "ok" ? [result] : fields).every((field) => field in body) &&
+    (status === "ok" ? [result] : fields).every(has) &&
     (!("retry_after_ms" in body) || Number.isInteger(body.retry_after_ms)) &&
     (!("ticket" in body) || /^\d+$/.test(String(body.ticket)))
   );

@@ -14,6 +14,9 @@ export type Op =
   | "limits"
   | "putLimit"
   | "deleteLimit"
+  | "plan"
+  | "plans"
+  | "workspace"
   | "overrideLimit"
   | "subjects"
   | "feed"
@@ -23,7 +26,7 @@ export type Fields = Record<string, unknown>;
 export interface Call {
   op: Op;
   method: "GET" | "POST" | "PUT" | "DELETE";
-  /** The path below `/v1/workspaces`. A decision or the feed has none. */
+  /** The path below `/v1/workspaces` or `/v1/plans`. A decision or the feed has none. */
   segments?: string[];
   query?: Fields;
   body?: Fields;
@@ -65,6 +68,12 @@ const TYPES = {
   includeUsage: "boolean",
   includeDeleted: "boolean",
   replace: "boolean",
+  plan: "string",
+  default: "boolean",
+  itemise: "boolean",
+  suspended: "boolean",
+  purge: "boolean",
+  from: "Date",
   at: "Date",
   anchor: "Date",
   endedFrom: "Date",
@@ -121,6 +130,15 @@ export function flatten<T extends object>(given: T): T {
   return copy as T;
 }
 
+/** The same for each of an object's values, such as the limits of a plan. */
+export function fieldsOfEach(given: object, names: readonly Argument[]): Fields {
+  if (!isRecord(given)) {
+    refuse(`limits must be an object, not ${show(given)}`);
+  }
+  const entries = Object.entries(flatten(given));
+  return Object.fromEntries(entries.map(([name, each]) => [name, fieldsOf(each, names)]));
+}
+
 /** Refuses a segment that would change which endpoint the URL means. */
 export function segmentsOf(...segments: string[]): string[] {
   for (const segment of segments) {
@@ -156,7 +174,8 @@ export function changeKeyOf(key: unknown): string {
 }
 
 export function pathOf({ op, segments, query }: Call): string {
-  const path = segments ? `workspaces/${segments.map(encodeURIComponent).join("/")}` : op;
+  const root = op === "plan" ? "plans" : "workspaces";
+  const path = segments ? `${root}/${segments.map(encodeURIComponent).join("/")}` : op;
   const search = query ? String(new URLSearchParams(query as Record<string, string>)) : "";
   return `/v1/${path}${search && `?${search}`}`;
 }

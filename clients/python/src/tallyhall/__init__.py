@@ -10,11 +10,13 @@ from tallyhall._answers import (
     Limit,
     Per,
     Period,
+    Plan,
     Refused,
     Status,
     SubjectUsage,
     Unbilled,
     Usage,
+    WorkspaceSettings,
 )
 from tallyhall._async import AsyncClient
 from tallyhall._blocking import Client
@@ -35,12 +37,14 @@ __all__ = [
     "Limit",
     "Per",
     "Period",
+    "Plan",
     "Refused",
     "Reservation",
     "Status",
     "SubjectUsage",
     "Unbilled",
     "Usage",
+    "WorkspaceSettings",
     "record_key",
     "subject_key",
 ]

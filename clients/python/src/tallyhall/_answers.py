@@ -67,6 +67,35 @@ class SubjectUsage:
 
 
 @dataclass(frozen=True)
+class Plan:
+    """`limits` has each definition as the HTTP API does. A deletion or an apply leaves it empty."""
+
+    name: str
+    version: int
+    default: bool
+    itemise: bool
+    applying: bool
+    skipped: int = 0
+    limits: Mapping[str, Mapping[str, Any]] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class WorkspaceSettings:
+    """`pending` is a change that waits for its instant, as the HTTP API has it."""
+
+    version: int
+    plan: str | None
+    itemise: bool
+    suspended: bool
+    plan_version: int | None = None
+    anchor: datetime | None = None
+    time_zone: str | None = None
+    deleted: bool = False
+    purging: bool = False
+    pending: Mapping[str, Any] | None = None
+
+
+@dataclass(frozen=True)
 class FeedRow:
     """One line item. `decided_at` says which period counts it."""
 
@@ -125,6 +154,9 @@ class Answer:
     subject: str | None = None
     member: str | None = None
     subjects: list[SubjectUsage] | None = None
+    plans: list[Plan] | None = None
+    settings: WorkspaceSettings | None = None
+    suspended: bool = False
     ticket: str | None = None
     rows: list[FeedRow] | None = None
     next_cursor: str | None = None
@@ -202,6 +234,11 @@ _DEFAULTS = vars(Answer("ok"))
 
 
 def parse_answer(body: dict[str, Any], key: str | None) -> Answer:
+    if "plans" in body or "applying" in body:
+        return Answer("ok", key, plans=[_read_plan(each) for each in body.get("plans", [body])])
+    if "plan" in body:
+        settings = WorkspaceSettings(**_read_fields(WorkspaceSettings, body, {}))
+        return Answer("ok", key, settings=settings)
     if "version" in body:
         body = {"status": body["status"], "limits": [body]}
     values = {**_DEFAULTS, "amounts": {}, "committed": {}, "shortfall": {}, "billed": {}}
@@ -211,6 +248,10 @@ def parse_answer(body: dict[str, Any], key: str | None) -> Answer:
     answer = object.__new__(Answer)
     object.__setattr__(answer, "__dict__", values)
     return answer
+
+
+def _read_plan(body: dict[str, Any]) -> Plan:
+    return Plan(**{name: body[name] for name in body.keys() & _FIELDS[Plan]})
 
 
 def _read_fields(kind: type, body: dict[str, Any], values: dict[str, Any]) -> dict[str, Any]:

@@ -58,12 +58,16 @@ class Call:
         return self.method == "GET" or self.op in ("check", "lookup")
 
     @property
+    def root(self) -> str:
+        return "/v1/workspaces/"
+
+    @property
     def path(self) -> str:
         path = f"/v1/{self.op}"
         if self.is_decision:
             return path
         if self.segments:
-            path = "/v1/workspaces/" + "/".join(quote(each, safe="") for each in self.segments)
+            path = self.root + "/".join(quote(each, safe="") for each in self.segments)
         query = urlencode({name: _query_text(value) for name, value in (self.query or {}).items()})
         return f"{path}?{query}" if query else path
 
@@ -87,6 +91,23 @@ class Call:
 
     def finish_only(self) -> "Call":
         return Call(self.op, self.method, self.segments, self.body | {"finish_only": True})
+
+
+class PlanCall(Call):
+    """Its `segments` are the path below `/v1/plans`."""
+
+    __slots__ = ()
+
+    @property
+    def is_change(self) -> bool:
+        return self.method != "GET"
+
+    @property
+    def root(self) -> str:
+        return "/v1/plans/"
+
+    def safe_for_proxies(self) -> Call:
+        return self
 
 
 def _query_text(value: object) -> object:

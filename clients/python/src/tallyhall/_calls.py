@@ -7,7 +7,7 @@ from datetime import UTC, datetime
 from typing import Any, Generic, Literal, TypeVar
 
 from tallyhall._answers import Amounts, Labels, Per, Period
-from tallyhall._call import Call
+from tallyhall._call import Call, PlanCall
 
 Result = TypeVar("Result")
 
@@ -279,6 +279,78 @@ class Calls(ABC, Generic[Result]):
         """Adds to this period's limit, once for the key."""
         body = {"key": _key_or_new(key), "amount": amount}
         return self._run(Call("grant", "POST", (workspace, "limits", name, "grants"), body))
+
+    def put_plan(
+        self,
+        name: str,
+        limits: Mapping[str, Mapping[str, Any]],
+        *,
+        default: bool = False,
+        itemise: bool = False,
+        if_version: int | None = None,
+        key: str | None = None,
+    ) -> Result:
+        """Creates or edits a plan, as in `{"tokens": {"limit": 5000, "period": "month"}}`."""
+        copied = {limit: dict(fields) for limit, fields in limits.items()}
+        body = _without_none(limits=copied, default=default, itemise=itemise, if_version=if_version)
+        return self._run(PlanCall("plan", "PUT", (name,), body, change_key=_key_or_new(key)))
+
+    def plan(self, name: str) -> Result:
+        return self._run(PlanCall("plan", "GET", (name,)))
+
+    def plans(self) -> Result:
+        return self._run(PlanCall("plans", "GET", ()))
+
+    def apply_plan(self, name: str, *, key: str | None = None) -> Result:
+        """Begins to give it to its workspaces. That goes on while the plan is `applying`."""
+        return self._run(PlanCall("plan", "POST", (name, "apply"), change_key=_key_or_new(key)))
+
+    def delete_plan(self, name: str, *, key: str | None = None) -> Result:
+        """Its workspaces keep their limits."""
+        return self._run(PlanCall("plan", "DELETE", (name,), change_key=_key_or_new(key)))
+
+    def put_workspace(
+        self,
+        workspace: str,
+        *,
+        plan: str | None = None,
+        anchor: datetime | None = None,
+        time_zone: str | None = None,
+        itemise: bool | None = None,
+        suspended: bool | None = None,
+        from_: datetime | None = None,
+        if_version: int | None = None,
+        key: str | None = None,
+    ) -> Result:
+        """Changes a workspace in one step, now or at `from_`. What is left out stays."""
+        body = _without_none(
+            plan=plan,
+            anchor=_instant(anchor),
+            time_zone=time_zone,
+            itemise=itemise,
+            suspended=suspended,
+            if_version=if_version,
+        )
+        if from_ is not None:
+            body["from"] = _instant(from_)
+        return self._run(Call("workspace", "PUT", (workspace,), body, change_key=_key_or_new(key)))
+
+    def workspace(self, workspace: str, *, include_deleted: bool = False) -> Result:
+        """Its `settings`."""
+        query = {"include_deleted": include_deleted}
+        return self._run(Call("workspace", "GET", (workspace,), query=query))
+
+    def delete_workspace(
+        self,
+        workspace: str,
+        *,
+        purge: bool = False,
+        if_version: int | None = None,
+        key: str | None = None,
+    ) -> Result:
+        """Deletes all its limits. With `purge`, it is forgotten once its last key has expired."""
+        query = _without_none(purge=purge, if_version=if_version)
+        return self._run(Call("workspace", "DELETE", (workspace,), None, query, _key_or_new(key)))
 
     def _decide(
         self,

@@ -57,6 +57,9 @@ _STATUSES_BY_OP = {
     "feed": {"ok", "conflict"},
     "history": {"ok", "not_found"},
     "subjects": {"ok", "not_found"},
+    "plans": {"ok"},
+    "plan": {"ok", "conflict", "not_found"},
+    "workspace": {"ok", "conflict", "not_found"},
     "put_limit": {"ok", "conflict"},
     "override_limit": {"ok", "conflict", "not_found"},
     "delete_limit": {"ok", "conflict", "not_found"},
@@ -68,6 +71,8 @@ _RESULT_FIELDS = {
     "put_limit": "version",
     "delete_limit": "version",
     "override_limit": "version",
+    "plan": "applying",
+    "workspace": "plan",
     "feed": "rows",
 }
 
@@ -103,7 +108,7 @@ def _arrived_in_part(body: Any, code: int) -> bool:
 def _echoes(body: Any, call: Call) -> bool:
     """A call may be turned away unread, and `invalid` echoes only what it could read."""
     if "workspace" not in body and "key" not in body:
-        return call.method != "POST" or body["status"] in REFUSALS_UNREAD
+        return call.method != "POST" or call.is_change or body["status"] in REFUSALS_UNREAD
     if body["status"] == "invalid":
         return all(body[name] == getattr(call, name) for name in body.keys() & {"workspace", "key"})
     return (body["workspace"], body.get("key")) == (call.workspace, call.key)
@@ -116,6 +121,8 @@ def _is_answer(body: Any, code: int, call: Call) -> bool:
     codes, fields = _SHAPES[status]
     if status == "ok":
         fields = {_RESULT_FIELDS.get(call.op, call.op)}
+    elif status == "denied" and body.get("suspended") is True:
+        fields = fields - {"limit"}
     return (
         # Some gateways pass every body on under 200.
         (code in codes or code == 200)

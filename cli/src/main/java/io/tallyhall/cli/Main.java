@@ -1,5 +1,7 @@
 package io.tallyhall.cli;
 
+import io.tallyhall.cli.remote.CustomerCommand;
+import io.tallyhall.cli.remote.PlansCommand;
 import io.tallyhall.bench.BenchCommand;
 import io.tallyhall.bench.ChaosCommand;
 import io.tallyhall.bench.DemoCommand;
@@ -39,7 +41,7 @@ import picocli.CommandLine.ScopeType;
       InitCommand.class,
       AdoptCommand.class,
       CredentialsCommand.class,
-      LimitsCommand.class,
+      LimitsCommand.class, PlansCommand.class, CustomerCommand.class,
       WorkspaceCommands.Grant.class,
       WorkspaceCommands.Usage.class,
       SubjectsCommand.class,

@@ -1,5 +1,13 @@
 package io.tallyhall.client;
 
+import io.tallyhall.api.ChangeTerms;
+import io.tallyhall.api.Plan;
+import io.tallyhall.api.PlanChange;
+import io.tallyhall.api.ReadPlans;
+import io.tallyhall.api.ReadWorkspace;
+import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.api.WorkspaceEdit;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallyhall.api.Amounts;
@@ -12,6 +20,9 @@ import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.PlanView;
+import io.tallyhall.api.PlanList;
+import io.tallyhall.api.WorkspaceView;
 import io.tallyhall.api.ReadFeed;
 import io.tallyhall.api.ReadHistory;
 import io.tallyhall.api.ReadSubject;
@@ -244,7 +255,34 @@ public final class TallyhallClient implements AutoCloseable {
     return send(new Request.ReadUsage(workspace, null, true, window));
   }
 
-  /** The next line items, as a {@link FeedPage}. A null cursor begins with the oldest. */
+  /** Creates or edits a plan, and answers with its {@link PlanView}, as the next three do. */
+public Answer putPlan(Plan plan, boolean isDefault) { return send(PlanChange.put(plan, isDefault, newChangeId())); }
+
+public Answer plan(String name) { return send(new ReadPlans(requireNonNull(name))); }
+
+/** Begins to give it to its workspaces. That goes on while the plan is applying. */
+public Answer applyPlan(String name) { return send(PlanChange.apply(name, newChangeId())); }
+
+public Answer deletePlan(String name) { return send(PlanChange.delete(name, newChangeId())); }
+
+/** A {@link PlanList}. */
+public Answer plans() { return send(new ReadPlans(null)); }
+
+/** Changes a workspace in one step, and answers with its {@link WorkspaceView}. */
+public Answer putWorkspace(String workspace, WorkspaceEdit edit) { return send(WorkspaceChange.put(workspace, edit, newChangeId())); }
+
+/** The same, for a change that waits until {@code from}. */
+public Answer putWorkspace(String workspace, WorkspaceEdit edit, Instant from) {
+return send(new WorkspaceChange(workspace, new WorkspaceChange.Put(edit, from.toEpochMilli()), ChangeTerms.of(newChangeId()))); }
+
+public Answer workspace(String workspace) { return send(new ReadWorkspace(workspace, false)); }
+
+/** Deletes all its limits. With {@code purge} it is forgotten once its last key has expired. */
+public Answer deleteWorkspace(String workspace, boolean purge) { return send(WorkspaceChange.delete(workspace, purge, newChangeId())); }
+
+private static long newChangeId() { return ThreadLocalRandom.current().nextLong(); }
+
+/** The next line items, as a {@link FeedPage}. A null cursor begins with the oldest. */
   public Answer feed(FeedSelection selection, @Nullable String cursor) {
     return send(ReadFeed.of(selection, cursor, ReadFeed.DEFAULT_ROWS));
   }

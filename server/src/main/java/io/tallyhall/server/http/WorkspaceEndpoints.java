@@ -31,7 +31,7 @@ final class WorkspaceEndpoints {
   private static final long PAGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   static final String WORKSPACE = "/v1/workspaces/{workspace}";
-  private static final String LIMIT = WORKSPACE + "/limits/{name}";
+  private static final String USAGE = "/usage?at&include_deleted&ended_from&ended_before&name&period"; private static final String LIMIT = WORKSPACE + "/limits/{name}";
 
   /** A range lists only its own part, so a page is filled from as many as it takes. */
   record Page<T>(List<T> items, int size, long beganNanos) {
@@ -65,8 +65,7 @@ final class WorkspaceEndpoints {
     relay.accept("GET " + WORKSPACE + "/grants?key", WorkspaceEndpoints::findGrants);
     relay.accept("GET " + WORKSPACE + "/limits", call -> new Request.ListLimits(workspace(call)));
     relay.accept(
-        "GET " + WORKSPACE + "/usage?at&include_deleted&ended_from&ended_before&name&period",
-        WorkspaceEndpoints::usage);
+        "GET " + WORKSPACE + USAGE, call -> usage(call, workspace(call))); routes.add("POST /v1" + USAGE, Routes.Guard.TOKEN, call -> UsageOfMany.read(call, workspace -> usage(call, workspace)));
     SubjectEndpoints.addTo(routes);
     CustomerEndpoints.addTo(routes);
     PlanEndpoints.addTo(routes);
@@ -137,10 +136,10 @@ final class WorkspaceEndpoints {
   }
 
   /** A window is read for an invoice, which must not miss a replaced or deleted limit's usage. */
-  private static Request usage(HttpCall call) {
+  private static Request usage(HttpCall call, String workspace) {
     UsageWindow window = window(call);
     boolean includeDeleted = call.flagQuery("include_deleted", window != null);
-    return new Request.ReadUsage(workspace(call), instant(call, "at"), includeDeleted, window);
+    return new Request.ReadUsage(workspace, instant(call, "at"), includeDeleted, window);
   }
 
   private static @Nullable UsageWindow window(HttpCall call) {

@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.budget;
 
+import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 
@@ -11,7 +12,16 @@ import io.tallyhall.api.bytes.ByteWriter;
 public record Adjustments(long takenOver) {
   public static final Adjustments NONE = new Adjustments(0);
 
-  long capFor(long size) {
+  /**
+ * What a period takes over in all: the old one's own usage, and what that had taken over, except
+ * from this same period.
+ */
+public static long takenOver(long oldUsage, long oldTakenOver, long usage, long takenOver) {
+return Math.clamp(oldUsage + Math.max(0, oldTakenOver - usage), takenOver, Rules.MAX_AMOUNT); }
+
+public Adjustments takingOver(long amount) { return new Adjustments(amount); }
+
+long capFor(long size) {
     return Math.max(0, size - takenOver);
   }
 

@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.budget;
 
+import java.util.NavigableMap;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.ByteReader;
@@ -18,7 +19,7 @@ public final class Allotment {
   private static final long DEBT_FOLLOWS = 1L << 62;
 
   private final Period period;
-  private final TreeMap<HolderName, TransferTotals> links = new TreeMap<>();
+  private NavigableMap<HolderName, TransferTotals> links = Collections.emptyNavigableMap();
   private Pool pool;
 
   /** The pool's, so that the end of a hold reads no other object. */
@@ -202,7 +203,7 @@ public final class Allotment {
     if (given > 0) {
       take(given);
       TransferTotals link = link(peer);
-      links.put(
+      setLink(
           peer, new TransferTotals(link.given().add(BigInteger.valueOf(given)), link.received()));
     }
   }
@@ -212,7 +213,7 @@ public final class Allotment {
     long due = link.dueFrom(peerGiven);
     if (due > 0) {
       free += due;
-      links.put(peer, new TransferTotals(link.given(), peerGiven));
+      setLink(peer, new TransferTotals(link.given(), peerGiven));
       repay();
       payCut();
     }
@@ -279,7 +280,7 @@ public final class Allotment {
 
   Allotment copyAs(Period newPeriod) {
     Allotment copy = new Allotment(newPeriod, pool, counters());
-    copy.links.putAll(links);
+    links.forEach(copy::setLink);
     copy.round = round;
     copy.claimsPaid = claimsPaid;
     copy.debt = debt;
@@ -323,12 +324,15 @@ public final class Allotment {
   private static Allotment read(ByteReader in, Function<ByteReader, BudgetCounters> counters) {
     Allotment allotment = new Allotment(Period.read(in), Pool.read(in), counters.apply(in));
     for (int left = in.count(); left > 0; left--) {
-      allotment.links.put(HolderName.read(in), TransferTotals.read(in));
+      allotment.setLink(HolderName.read(in), TransferTotals.read(in));
     }
     return allotment;
   }
 
-  private void setPool(Pool changed) {
+  /** Most workspaces are never split, so their allotments have no map. */
+private void setLink(HolderName peer, TransferTotals totals) { links = links.isEmpty() ? new TreeMap<>() : links; links.put(peer, totals); }
+
+private void setPool(Pool changed) {
     pool = changed;
     falls = changed.falls();
   }
