@@ -16,6 +16,7 @@ security: [{ bearer: [] }, {}]
 tags:
   - name: decisions
   - name: limits
+  - name: plans
   - name: line items
   - name: admin
   - name: backup
@@ -202,12 +203,153 @@ paths:
       tags: [limits]
       summary: List workspaces, in pages
       parameters:
+        - $ref: "#/components/parameters/deleted_workspaces"
         - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/page_size"
       responses:
         "200":
           description: OK
           content: { application/json: { schema: { $ref: "#/components/schemas/Workspaces" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/workspaces/{workspace}:
+    put:
+      operationId: putWorkspace
+      tags: [plans]
+      summary: Change a workspace's plan or settings, in one step
+      parameters:
+        - $ref: "#/components/parameters/workspace"
+        - $ref: "#/components/parameters/idempotency_key"
+        - $ref: "#/components/parameters/ticket"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/PutWorkspace" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Workspace" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+    get:
+      operationId: getWorkspace
+      tags: [plans]
+      summary: Read a workspace's plan and settings
+      parameters:
+        - $ref: "#/components/parameters/workspace"
+        - $ref: "#/components/parameters/deleted_workspaces"
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Workspace" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+    delete:
+      operationId: deleteWorkspace
+      tags: [plans]
+      summary: Delete all of a workspace's limits, keeping its usage
+      parameters:
+        - $ref: "#/components/parameters/workspace"
+        - $ref: "#/components/parameters/purge"
+        - $ref: "#/components/parameters/if_version"
+        - $ref: "#/components/parameters/idempotency_key"
+        - $ref: "#/components/parameters/ticket"
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Workspace" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/plans:
+    get:
+      operationId: listPlans
+      tags: [plans]
+      summary: List the plans
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Plans" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/plans/{name}:
+    put:
+      operationId: putPlan
+      tags: [plans]
+      summary: Create or edit a plan
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/idempotency_key"
+        - $ref: "#/components/parameters/ticket"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/PutPlan" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Plan" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+    get:
+      operationId: getPlan
+      tags: [plans]
+      summary: Read a plan
+      parameters:
+        - $ref: "#/components/parameters/name"
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Plan" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+    delete:
+      operationId: deletePlan
+      tags: [plans]
+      summary: Delete a plan, whose workspaces keep their limits
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/if_version"
+        - $ref: "#/components/parameters/idempotency_key"
+        - $ref: "#/components/parameters/ticket"
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Plan" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/plans/{name}/apply:
+    post:
+      operationId: applyPlan
+      tags: [plans]
+      summary: Give a plan to every workspace that has an earlier version of it
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/if_version"
+        - $ref: "#/components/parameters/idempotency_key"
+        - $ref: "#/components/parameters/ticket"
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Plan" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/usage:
+    post:
+      operationId: readManyUsages
+      tags: [limits]
+      summary: Read the usage of many workspaces
+      parameters:
+        - $ref: "#/components/parameters/at"
+        - $ref: "#/components/parameters/include_deleted"
+        - $ref: "#/components/parameters/ended_from"
+        - $ref: "#/components/parameters/ended_before"
+        - $ref: "#/components/parameters/only_name"
+        - $ref: "#/components/parameters/only_periods"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/ReadManyUsages" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/ManyUsages" } } }
         4XX: { $ref: "#/components/responses/Refused" }
         5XX: { $ref: "#/components/responses/Undecided" }
   /v1/workspaces/{workspace}/limits:
@@ -989,10 +1131,20 @@ components:
       in: query
       description: Also the deleted limits that have usage, overage or open holds in the period. With a window, the default is true.
       schema: { type: boolean }
+    deleted_workspaces:
+      name: include_deleted
+      in: query
+      description: Also find workspaces that are deleted.
+      schema: { type: boolean }
+    purge:
+      name: purge
+      in: query
+      description: Also forget the workspace and its usage, once its last key has expired.
+      schema: { type: boolean }
     if_version:
       name: if_version
       in: query
-      description: Only if the limit has this version.
+      description: Only if it has this version.
       schema: { $ref: "#/components/schemas/Amount" }
     cursor:
       name: cursor
@@ -1226,6 +1378,106 @@ components:
         per: { $ref: "#/components/schemas/Per" }
         if_version: { $ref: "#/components/schemas/Amount" }
         replace: { type: boolean, description: "Lets the other fields change too, in one step." }
+    PlanLimit:
+      type: object
+      additionalProperties: false
+      required: [limit, period]
+      properties:
+        limit: { $ref: "#/components/schemas/Amount" }
+        period: { $ref: "#/components/schemas/Period" }
+        meter: { $ref: "#/components/schemas/Name" }
+        time_zone: { type: string }
+        anchor: { $ref: "#/components/schemas/Instant" }
+        per: { $ref: "#/components/schemas/Per" }
+    PutPlan:
+      type: object
+      additionalProperties: false
+      required: [limits]
+      properties:
+        limits: { type: object, maxProperties: 64, additionalProperties: { $ref: "#/components/schemas/PlanLimit" } }
+        default: { type: boolean, description: Makes it the plan that new workspaces get. }
+        itemise: { type: boolean }
+        if_version: { $ref: "#/components/schemas/Amount" }
+    Plan:
+      type: object
+      additionalProperties: false
+      required: [name, default, itemise, applying, version]
+      properties:
+        status: { enum: [ok] }
+        name: { $ref: "#/components/schemas/Name" }
+        limits: { type: object, maxProperties: 64, additionalProperties: { $ref: "#/components/schemas/PlanLimit" } }
+        default: { type: boolean }
+        itemise: { type: boolean }
+        applying: { type: boolean }
+        skipped: { type: integer, description: How many workspaces could not take it in the last apply. }
+        version: { $ref: "#/components/schemas/Amount" }
+    Plans:
+      type: object
+      additionalProperties: false
+      required: [status, plans]
+      properties:
+        status: { enum: [ok] }
+        plans: { type: array, items: { $ref: "#/components/schemas/Plan" } }
+    PutWorkspace:
+      type: object
+      additionalProperties: false
+      properties:
+        plan: { $ref: "#/components/schemas/Name" }
+        anchor: { $ref: "#/components/schemas/Instant" }
+        time_zone: { type: string }
+        itemise: { type: boolean }
+        suspended: { type: boolean }
+        from: { $ref: "#/components/schemas/Instant" }
+        if_version: { $ref: "#/components/schemas/Amount" }
+    PendingChange:
+      type: object
+      additionalProperties: false
+      required: [from]
+      properties:
+        from: { $ref: "#/components/schemas/Instant" }
+        plan: { $ref: "#/components/schemas/Name" }
+        plan_version: { $ref: "#/components/schemas/Amount" }
+        anchor: { $ref: "#/components/schemas/Instant" }
+        time_zone: { type: string }
+        itemise: { type: boolean }
+        suspended: { type: boolean }
+        refused: { type: string, description: Why it could not be made at its instant. }
+    Workspace:
+      type: object
+      additionalProperties: false
+      required: [status, plan, itemise, suspended, version]
+      properties:
+        status: { enum: [ok] }
+        plan: { type: [string, "null"] }
+        plan_version: { $ref: "#/components/schemas/Amount" }
+        anchor: { $ref: "#/components/schemas/Instant" }
+        time_zone: { type: string }
+        itemise: { type: boolean }
+        suspended: { type: boolean }
+        deleted: { type: boolean }
+        purging: { type: boolean }
+        pending: { $ref: "#/components/schemas/PendingChange" }
+        version: { $ref: "#/components/schemas/Amount" }
+    ReadManyUsages:
+      type: object
+      additionalProperties: false
+      required: [workspaces]
+      properties:
+        workspaces: { type: array, minItems: 1, maxItems: 1000, items: { $ref: "#/components/schemas/Text" } }
+    ManyUsages:
+      type: object
+      additionalProperties: false
+      required: [status, answers]
+      properties:
+        status: { enum: [ok] }
+        answers:
+          type: array
+          description: In the order of the workspaces. It may end early; then ask again for the rest.
+          items:
+            oneOf:
+              - $ref: "#/components/schemas/UsageAnswer"
+              - $ref: "#/components/schemas/Refused"
+              - $ref: "#/components/schemas/Undecided"
     PutOverride:
       type: object
       additionalProperties: false
@@ -1326,9 +1578,10 @@ components:
     Denied:
       type: object
       additionalProperties: false
-      required: [status, workspace, decided_at, limit, resets_at]
+      required: [status, workspace, decided_at, resets_at]
       properties:
         status: { enum: [denied] }
+        suspended: { type: boolean, description: "In place of `limit`, if the workspace is suspended." }
         workspace: { $ref: "#/components/schemas/Echo" }
         key: { $ref: "#/components/schemas/Echo" }
         decided_at: { $ref: "#/components/schemas/Instant" }
@@ -1409,6 +1662,7 @@ components:
       required: [status, workspace, key, decision, amounts, decided_at, billed]
       properties:
         status: { enum: [found] }
+        suspended: { type: boolean, description: Present if a suspension denied it. }
         workspace: { $ref: "#/components/schemas/Echo" }
         subject: { $ref: "#/components/schemas/Subject" }
         member: { $ref: "#/components/schemas/Member" }

@@ -65,6 +65,7 @@ def test_every_operation_answers_as_described(cluster: Cluster, workspace: str) 
     visit_decisions(tour)
     visit_subjects(tour)
     visit_line_items(tour)
+    visit_plans(tour)
     visit_admin(tour)
     visit_backup(tour)
     assert cluster.http.get("/metrics").headers["content-type"].startswith("text/plain")
@@ -140,6 +141,22 @@ def visit_line_items(tour: Tour) -> None:
     tour.call("readFeed", "ok", workspace=tour.workspace, part="1/1", page_size=10)
     tour.call("readFeed", "invalid", cursor="none")
     tour.call("readHistory", "ok", by="day", group="model")
+
+
+def visit_plans(tour: Tour) -> None:
+    tour.call("putPlan", "ok", {"limits": {"tokens": {"limit": 5, "period": "month"}}})
+    for name in ("getPlan", "listPlans", "applyPlan"):
+        tour.call(name, "ok")
+    calendar = {"anchor": "2027-01-31T00:00:00Z", "time_zone": "Asia/Tokyo"}
+    change = {"plan": "daily", "itemise": True, "suspended": True} | calendar
+    tour.call("putWorkspace", "ok", change)
+    assert tour.call("putWorkspace", "ok", change | {"from": "2999-01-01T00:00:00Z"})["pending"]
+    tour.decide("charge", "denied", key="suspended", amounts={"tokens": 1})
+    tour.decide("lookup", "found", key="suspended")
+    tour.call("readManyUsages", "ok", {"workspaces": [tour.workspace, "never seen"]})
+    tour.call("deleteWorkspace", "ok", purge=True)
+    tour.call("getWorkspace", "ok", include_deleted=True)
+    tour.call("deletePlan", "ok")
 
 
 def visit_admin(tour: Tour) -> None:

@@ -12,6 +12,9 @@ import io.tallyhall.api.Party;
 import io.tallyhall.api.Per;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Plan;
+import io.tallyhall.api.PlanLimit;
+import io.tallyhall.api.WorkspaceEdit;
 import io.tallyhall.api.Request;
 import io.tallyhall.client.ClientSettings;
 import io.tallyhall.client.Decision;
@@ -70,6 +73,21 @@ final class Driver {
           fields.has("cancel_after_ms") ? cancel(client, fields) : scope(client, fields);
       case "usage" ->
           json(client.send(new Request.ReadUsage(workspace, null, fields.has("include_deleted"))));
+      case "put_plan" -> {
+        long size = fields.at("/limits/tokens/limit").asLong();
+        var limit = new PlanLimit("tokens", LimitSpec.of("tokens", PeriodKind.LIFETIME), size);
+        yield json(client.putPlan(Plan.of(workspace, limit), false));
+      }
+      case "plan" -> json(client.plan(workspace));
+      case "plans" -> json(client.plans());
+      case "apply_plan" -> json(client.applyPlan(workspace));
+      case "delete_plan" -> json(client.deletePlan(workspace));
+      case "put_workspace" -> {
+        WorkspaceEdit edit = WorkspaceEdit.NONE.suspending(fields.path("suspended").asBoolean());
+        yield json(client.putWorkspace(workspace, edit.onPlan(fields.path("plan").textValue())));
+      }
+      case "workspace" -> json(client.workspace(workspace));
+      case "delete_workspace" -> json(client.deleteWorkspace(workspace, false));
       case "put_limit" -> {
         LimitSpec spec =
             LimitSpec.of(

@@ -122,6 +122,15 @@ for await (const line of createInterface({ input: process.stdin })) {
     subject_usage: () => client.subjectUsage(workspace, party),
     subjects: () => client.subjects(workspace),
     grant: () => client.grant(workspace, name, fields.amount, key),
+    put_plan: () => client.putPlan(workspace, fields.limits),
+    plan: () => client.plan(workspace),
+    plans: () => client.plans(),
+    apply_plan: () => client.applyPlan(workspace),
+    delete_plan: () => client.deletePlan(workspace),
+    put_workspace: () =>
+      client.putWorkspace(workspace, { plan: fields.plan, suspended: fields.suspended }),
+    workspace: () => client.workspace(workspace),
+    delete_workspace: () => client.deleteWorkspace(workspace),
     invoice: () =>
       client.invoice(workspace, new Date(fields.ended_from), new Date(fields.ended_before)),
     feed: () => client.feed({ workspace, cursor: fields.cursor }),

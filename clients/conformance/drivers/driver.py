@@ -151,6 +151,9 @@ async def run(call: str, token: str, timeout_ms: int, **fields: Any) -> object:
         return await burst(client, fields["charges"])
     if call == "scope":
         return await scope(client, **fields)
+    if "plan" in call:
+        name = fields.pop("workspace")
+        fields |= {} if call == "plans" else {"name": name}
     answer = await finish(getattr(client, call)(**fields))
     return dataclasses.asdict(answer) | {"allowed": answer.allowed}
 

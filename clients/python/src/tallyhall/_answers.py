@@ -228,7 +228,8 @@ _LISTS = {
     "history": HistoryRow,
 }
 _FIELDS: dict[type, set[str]] = {
-    kind: {each.name for each in fields(kind)} for kind in (Answer, *_LISTS.values())
+    kind: {each.name for each in fields(kind)}
+    for kind in (Answer, Plan, WorkspaceSettings, *_LISTS.values())
 }
 _DEFAULTS = vars(Answer("ok"))
 

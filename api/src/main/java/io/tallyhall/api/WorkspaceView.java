@@ -29,14 +29,16 @@ public record WorkspaceView(
    *
    * @param refusal why it could not be made then; null until that has happened
    */
-  public record Pending(long fromMs, WorkspaceEdit edit, long planVersion, @Nullable String refusal) {
+  public record Pending(
+      long fromMs, WorkspaceEdit edit, long planVersion, @Nullable String refusal) {
     public void write(ByteWriter out) {
       edit.write(out.varint(fromMs));
       out.varint(planVersion).optional(refusal, (text, to) -> to.string(text));
     }
 
     public static Pending read(ByteReader in) {
-      return new Pending(in.varint(), WorkspaceEdit.read(in), in.varint(), in.optional(ByteReader::string));
+      return new Pending(
+          in.varint(), WorkspaceEdit.read(in), in.varint(), in.optional(ByteReader::string));
     }
   }
 

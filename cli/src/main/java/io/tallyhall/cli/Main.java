@@ -1,18 +1,18 @@
 package io.tallyhall.cli;
 
-import io.tallyhall.cli.remote.CustomerCommand;
-import io.tallyhall.cli.remote.PlansCommand;
 import io.tallyhall.bench.BenchCommand;
 import io.tallyhall.bench.ChaosCommand;
 import io.tallyhall.bench.DemoCommand;
 import io.tallyhall.cli.remote.BackupCommands;
 import io.tallyhall.cli.remote.ClusterCommands;
+import io.tallyhall.cli.remote.CustomerCommand;
 import io.tallyhall.cli.remote.ExportCommand;
 import io.tallyhall.cli.remote.FeedCommand;
 import io.tallyhall.cli.remote.HistoryCommand;
 import io.tallyhall.cli.remote.InitCommand;
 import io.tallyhall.cli.remote.KeyCommands;
 import io.tallyhall.cli.remote.LimitsCommand;
+import io.tallyhall.cli.remote.PlansCommand;
 import io.tallyhall.cli.remote.RestoreCommand;
 import io.tallyhall.cli.remote.SubjectsCommand;
 import io.tallyhall.cli.remote.TokensCommand;
@@ -41,7 +41,9 @@ import picocli.CommandLine.ScopeType;
       InitCommand.class,
       AdoptCommand.class,
       CredentialsCommand.class,
-      LimitsCommand.class, PlansCommand.class, CustomerCommand.class,
+      LimitsCommand.class,
+      PlansCommand.class,
+      CustomerCommand.class,
       WorkspaceCommands.Grant.class,
       WorkspaceCommands.Usage.class,
       SubjectsCommand.class,

@@ -1,15 +1,19 @@
 package io.tallyhall.cli;
 
-import org.junit.jupiter.api.extension.ExtendWith;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.extension.ExtendWith;
+
 /** Plans and a customer's life, over HTTP, on real processes. */
 @ExtendWith(ProcessCluster.Shared.class)
 class PlansContractTest {
-  private static final String LIMITS = "{'limits':{'tokens':{'limit':%d,'period':'year'},'each':{'limit':5,'period':'year','meter':'calls','per':'subject'}}}";
+  private static final String LIMITS =
+      "{'limits':{'tokens':{'limit':%d,'period':'year'},'each':{'limit':5,'period':'year','meter':'calls','per':'subject'}}}";
 
   private final Http http;
   private final String name = "p" + UUID.randomUUID();
@@ -18,34 +22,75 @@ class PlansContractTest {
 
   PlansContractTest(ProcessCluster cluster) {
     http = cluster.http(2);
-    http.send("PUT", plan, LIMITS.formatted(100)).expect(200, "ok").with("/limits/each/per", "'subject'");
-    http.send("PUT", workspace, "{'plan':'%s'}".formatted(name)).expect(200, "ok").with("/version", "1");
+    http.send("PUT", plan, LIMITS.formatted(100))
+        .expect(200, "ok")
+        .with("/limits/each/per", "'subject'");
+    http.send("PUT", workspace, "{'plan':'%s'}".formatted(name))
+        .expect(200, "ok")
+        .with("/version", "1");
   }
 
   @Test
   void aCustomerChangesItsAnchorAndIsSuspendedAndDeleted() {
     http.send("POST", "/v1/charge", charge("a", "{'tokens':30}")).expect(200, "allowed");
-    http.send("POST", "/v1/charge", charge("b", "{'calls':6}")).expect(429, "denied").with("/limit", "'each'");
+    http.send("POST", "/v1/charge", charge("b", "{'calls':6}"))
+        .expect(429, "denied")
+        .with("/limit", "'each'");
 
-    http.send("PUT", workspace, "{'anchor':'%s','suspended':true,'if_version':1}".formatted(Instant.now().minusSeconds(60))).expect(200, "ok");
+    http.send(
+            "PUT",
+            workspace,
+            "{'anchor':'%s','suspended':true,'if_version':1}"
+                .formatted(Instant.now().minusSeconds(60)))
+        .expect(200, "ok");
     http.get(workspace + "/usage").with("/usage/0/limit", "70").with("/usage/0/next_limit", "100");
-    var denial = http.send("POST", "/v1/charge", charge("c", "{'tokens':1}")).expect(429, "denied").with("/suspended", "true");
+    var denial =
+        http.send("POST", "/v1/charge", charge("c", "{'tokens':1}"))
+            .expect(429, "denied")
+            .with("/suspended", "true");
     assertThat(denial.json().has("limit")).isFalse();
 
     http.send("DELETE", workspace + "?purge=true", "").expect(200, "ok").with("/purging", "true");
     http.get(workspace).expect(404, "not_found");
-    http.send("POST", "/v1/usage?include_deleted=true", "{'workspaces':['%s','%<s-unknown']}".formatted(name))
-        .with("/answers/0/usage/0/used", "30").with("/answers/1/status", "'not_found'");
+    http.send(
+            "POST",
+            "/v1/usage?include_deleted=true",
+            "{'workspaces':['%s','%<s-unknown']}".formatted(name))
+        .with("/answers/0/usage/0/used", "30")
+        .with("/answers/1/status", "'not_found'");
   }
 
   @Test
   void badInputIsRefusedWithItsField() {
-    Map.of("{'limits':{}}", "at least one", "{'limits':{'t':{'limit':1}}}", "limits.t: period", "{'limits':{'T':{}}}", "each name", "{'limits':[]}", "limits must")
-        .forEach((body, cause) -> assertThat(http.send("PUT", plan, body).expect(400, "invalid").json().path("message").asText()).contains(cause));
-    List.of("{}", "{'plan':null}", "{'time_zone':'Mars/Base'}", "{'suspend':true}", "{'itemise':true,'from':'soon'}")
+    Map.of(
+            "{'limits':{}}",
+            "at least one",
+            "{'limits':{'t':{'limit':1}}}",
+            "limits.t: period",
+            "{'limits':{'T':{}}}",
+            "each name",
+            "{'limits':[]}",
+            "limits must")
+        .forEach(
+            (body, cause) ->
+                assertThat(
+                        http.send("PUT", plan, body)
+                            .expect(400, "invalid")
+                            .json()
+                            .path("message")
+                            .asText())
+                    .contains(cause));
+    List.of(
+            "{}",
+            "{'plan':null}",
+            "{'time_zone':'Mars/Base'}",
+            "{'suspend':true}",
+            "{'itemise':true,'from':'soon'}")
         .forEach(body -> http.send("PUT", workspace, body).expect(400, "invalid"));
     http.get(workspace).with("/version", "1");
   }
 
-  private String charge(String key, String amounts) { return "{'workspace':'%s','subject':'s','key':'%s','amounts':%s}".formatted(name, key, amounts); }
+  private String charge(String key, String amounts) {
+    return "{'workspace':'%s','subject':'s','key':'%s','amounts':%s}".formatted(name, key, amounts);
+  }
 }

@@ -3,6 +3,7 @@ package io.tallyhall.cli.backup;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.cli.backup.BackupManifest.Part;
@@ -108,6 +109,11 @@ final class BackupReader {
   /** Gives the items of each part in turn. */
   void merge(ImageMerger merger, String verb, ClusterAccess.Task<List<RestoreItem>> items)
       throws IOException {
+    for (Part part : whole.parts()) {
+      if (part.image() != null && part.bounds().contains(PlanChange.POSITION)) {
+        merger.addPlans(part.image().bounds(), read(part.image().file()));
+      }
+    }
     List<Part> parts = manifest.parts();
     for (int i = 0; i < parts.size(); i++) {
       Part part = parts.get(i);

@@ -3,7 +3,6 @@ package io.tallyhall.cli.backup;
 import io.tallyhall.cli.backup.BackupManifest.RecordsFile;
 import io.tallyhall.cli.billing.LimitRow;
 import io.tallyhall.ledger.LostKeys;
-import io.tallyhall.ledger.backup.ChangeLine;
 import io.tallyhall.ledger.backup.ImageMerger;
 import io.tallyhall.ledger.backup.LoggedChange;
 import io.tallyhall.ledger.backup.WorkLine;
@@ -90,7 +89,7 @@ public final class Restore {
     Stream<Map.Entry<String, Long>> dates() {
       return Stream.concat(
           work.stream().map(line -> Map.entry(line.place(), line.timeMs())),
-          changesOf(ChangeLine.class).map(line -> Map.entry(line.place(), line.timeMs())));
+          changesOf(LoggedChange.Timed.class).map(line -> Map.entry(line.place(), line.timeMs())));
     }
 
     public static final Options ONLY_THE_BACKUP =

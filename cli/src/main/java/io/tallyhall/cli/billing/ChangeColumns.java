@@ -23,7 +23,16 @@ final class ChangeColumns implements CsvColumns {
                   "sent_at",
                   "subject",
                   "member",
-                  "if_version", "plan", "plan_version", "limits", "default", "itemise", "suspended", "from", "purge", "usage"))
+                  "if_version",
+                  "plan",
+                  "plan_version",
+                  "limits",
+                  "default",
+                  "itemise",
+                  "suspended",
+                  "from",
+                  "purge",
+                  "usage"))
           .toList();
 
   /** The rest of a call and its answer, which may so be logged as they are. */

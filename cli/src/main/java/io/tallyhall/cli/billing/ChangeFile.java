@@ -1,17 +1,17 @@
 package io.tallyhall.cli.billing;
 
-import io.tallyhall.api.ChangeTerms;
-import io.tallyhall.ledger.backup.PlanLine;
-import io.tallyhall.api.WorkspaceChange;
-import io.tallyhall.ledger.backup.WorkspaceLine;
 import static io.tallyhall.cli.billing.LogFile.given;
 import static java.util.Objects.requireNonNullElse;
 
+import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.SetOverride;
+import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.ledger.backup.ChangeLine;
 import io.tallyhall.ledger.backup.LoggedChange;
+import io.tallyhall.ledger.backup.PlanLine;
+import io.tallyhall.ledger.backup.WorkspaceLine;
 import io.tallyhall.ledger.limits.Period;
 import java.nio.file.Path;
 import java.time.ZoneId;
@@ -39,7 +39,10 @@ public record ChangeFile(String thousands, @Nullable ZoneId zone) {
 
   private LoggedChange lineOf(LogFile log, String place, Map<String, String> fields) {
     String op = given(fields, "op").toLowerCase(Locale.ROOT);
-    if (PlanFields.OPS.contains(op)) { return ofPlans(op, log, place, fields); } String name = given(fields, "name");
+    if (PlanFields.OPS.contains(op)) {
+      return ofPlans(op, log, place, fields);
+    }
+    String name = given(fields, "name");
     if (op.equals("revoke")) {
       return new LoggedChange.Revocation(name, timeMs(log, fields, "time"));
     }
@@ -82,18 +85,40 @@ public record ChangeFile(String thousands, @Nullable ZoneId zone) {
   }
 
   private LoggedChange ofPlans(String op, LogFile log, String place, Map<String, String> fields) {
-long timeMs = timeMs(log, fields, "time");
-long sentAtMs = sentAtMs(log, fields, timeMs);
-long version = WrittenAmount.parse("version", given(fields, "version"), thousands);
-if (op.endsWith("_plan")) { return new PlanLine(place, PlanFields.planChange(op, fields), sentAtMs, timeMs, version); }
-var change = new WorkspaceChange(given(fields, "workspace"), PlanFields.workspaceAction(op, fields, log), ChangeTerms.of(0).onlyAt(whole(fields, "if_version")));
-long planVersion = has(fields, "plan") ? WrittenAmount.parse("plan_version", given(fields, "plan_version"), thousands) : 0;
-return new WorkspaceLine(place, has(fields, "key") ? change.withKey(headerKey(fields)) : change, sentAtMs, timeMs, version, planVersion, PlanFields.usage(fields, log)); }
+    long timeMs = timeMs(log, fields, "time");
+    long sentAtMs = sentAtMs(log, fields, timeMs);
+    long version = WrittenAmount.parse("version", given(fields, "version"), thousands);
+    if (op.endsWith("_plan")) {
+      return new PlanLine(place, PlanFields.planChange(op, fields), sentAtMs, timeMs, version);
+    }
+    var change =
+        new WorkspaceChange(
+            given(fields, "workspace"),
+            PlanFields.workspaceAction(op, fields, log),
+            ChangeTerms.of(0).onlyAt(whole(fields, "if_version")));
+    long planVersion =
+        has(fields, "plan")
+            ? WrittenAmount.parse("plan_version", given(fields, "plan_version"), thousands)
+            : 0;
+    return new WorkspaceLine(
+        place,
+        has(fields, "key") ? change.withKey(headerKey(fields)) : change,
+        sentAtMs,
+        timeMs,
+        version,
+        planVersion,
+        PlanFields.usage(fields, log));
+  }
 
-private static long sentAtMs(LogFile log, Map<String, String> fields, long timeMs) {
-long sentAtMs = has(fields, "sent_at") ? timeMs(log, fields, "sent_at") : timeMs; if (sentAtMs > timeMs) { throw new InvalidRequestException("sent_at must not be after time"); } return sentAtMs; }
+  private static long sentAtMs(LogFile log, Map<String, String> fields, long timeMs) {
+    long sentAtMs = has(fields, "sent_at") ? timeMs(log, fields, "sent_at") : timeMs;
+    if (sentAtMs > timeMs) {
+      throw new InvalidRequestException("sent_at must not be after time");
+    }
+    return sentAtMs;
+  }
 
-private SetOverride override(String op, Map<String, String> fields) {
+  private SetOverride override(String op, Map<String, String> fields) {
     Long size =
         switch (op) {
           case "put" -> WrittenAmount.parse("limit", given(fields, "limit"), thousands);

@@ -103,7 +103,10 @@ final class LogJson {
   private static String text(CsvColumns columns, String name, JsonNode value) {
     if (value.isObject()
         && (name.equals(WorkColumns.SHORTFALL) || name.equals(WorkColumns.LABELS))) {
-      return value.toString(); } else if ((value.isContainerNode() && PlanFields.NESTED.contains(name)) || (value.isBoolean() && PlanFields.FLAGS.contains(name))) { return value.toString();
+      return value.toString();
+    } else if ((value.isContainerNode() && PlanFields.NESTED.contains(name))
+        || (value.isBoolean() && PlanFields.FLAGS.contains(name))) {
+      return value.toString();
     } else if (value.isTextual()
         || value.isNull()
         || value.isIntegralNumber()

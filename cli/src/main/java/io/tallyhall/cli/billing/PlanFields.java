@@ -1,73 +1,113 @@
 package io.tallyhall.cli.billing;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.time.Instant;
-import com.fasterxml.jackson.databind.JsonNode;
+import static io.tallyhall.cli.billing.LogFile.given;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhall.api.LimitSpec;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.time.OffsetDateTime;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.PlanLimit;
-import java.util.Set;
 import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.api.WorkspaceEdit;
 import io.tallyhall.ledger.backup.WorkspaceLine;
+import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.time.ZoneId;
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
-import static io.tallyhall.cli.billing.LogFile.given;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Reads plans and a workspace's settings from text, for the log of changes and the command line. */
+/**
+ * Reads plans and a workspace's settings from text, for the log of changes and the command line.
+ */
 public final class PlanFields {
   /** Those whose values are JSON. */
   static final Set<String> NESTED = Set.of("limits", "usage");
 
   static final Set<String> FLAGS = Set.of("default", "itemise", "suspended", "purge");
-  static final Set<String> OPS = Set.of("put_plan", "delete_plan", "apply_plan", "put_workspace", "delete_workspace");
+  static final Set<String> OPS =
+      Set.of("put_plan", "delete_plan", "apply_plan", "put_workspace", "delete_workspace");
 
   private PlanFields() {}
 
   /** A date or time without an offset is in that zone, or in UTC if it is empty. */
   public static OffsetDateTime anchor(String text, String zone) {
-    Map<String, String> monthly = Map.of("workspace", "any", "name", "any", "limit", "0", "period", "month", "anchor", text, "time_zone", zone);
+    Map<String, String> monthly =
+        Map.of(
+            "workspace",
+            "any",
+            "name",
+            "any",
+            "limit",
+            "0",
+            "period",
+            "month",
+            "anchor",
+            text,
+            "time_zone",
+            zone);
     LimitSpec spec = LimitRow.parse("", monthly, "").spec();
-    return Instant.ofEpochMilli(requireNonNull(spec.anchorMs())).atZone(ZoneId.of(spec.timeZone())).toOffsetDateTime();
+    return Instant.ofEpochMilli(requireNonNull(spec.anchorMs()))
+        .atZone(ZoneId.of(spec.timeZone()))
+        .toOffsetDateTime();
   }
 
   static PlanChange planChange(String op, Map<String, String> fields) {
     String name = given(fields, "name");
-    if (!op.equals("put_plan")) { return op.equals("apply_plan") ? PlanChange.apply(name, 0) : PlanChange.delete(name, 0); }
+    if (!op.equals("put_plan")) {
+      return op.equals("apply_plan") ? PlanChange.apply(name, 0) : PlanChange.delete(name, 0);
+    }
     List<PlanLimit> limits = new ArrayList<>();
     for (Map.Entry<String, JsonNode> each : json("limits", given(fields, "limits")).properties()) {
       Map<String, String> limit = fieldsOf(each.getValue());
       for (String field : limit.keySet()) {
-        if (!LimitRow.DEFINITION.contains(field)) { throw LimitRow.bad("field", field, "does not belong in a plan's limit"); }
+        if (!LimitRow.DEFINITION.contains(field)) {
+          throw LimitRow.bad("field", field, "does not belong in a plan's limit");
+        }
       }
       limit.putAll(Map.of("workspace", "any", "name", each.getKey()));
       limits.add(LimitRow.parse("", limit, "").toPut().terms());
     }
-    return PlanChange.put(new Plan(name, limits, isTrue(fields, "itemise"), 0), isTrue(fields, "default"), 0);
+    return PlanChange.put(
+        new Plan(name, limits, isTrue(fields, "itemise"), 0), isTrue(fields, "default"), 0);
   }
 
-  static WorkspaceChange.Action workspaceAction(String op, Map<String, String> fields, LogFile log) {
-    if (op.equals("delete_workspace")) { return new WorkspaceChange.Delete(isTrue(fields, "purge")); }
+  static WorkspaceChange.Action workspaceAction(
+      String op, Map<String, String> fields, LogFile log) {
+    if (op.equals("delete_workspace")) {
+      return new WorkspaceChange.Delete(isTrue(fields, "purge"));
+    }
     String anchor = optional(fields, "anchor");
     String from = optional(fields, "from");
-    var edit = new WorkspaceEdit(optional(fields, "plan"), anchor == null ? null : WorkspaceEdit.Anchor.of(anchor(anchor, "")),
-        optional(fields, "time_zone"), flag(fields, "itemise"), flag(fields, "suspended"));
+    var edit =
+        new WorkspaceEdit(
+            optional(fields, "plan"),
+            anchor == null ? null : WorkspaceEdit.Anchor.of(anchor(anchor, "")),
+            optional(fields, "time_zone"),
+            flag(fields, "itemise"),
+            flag(fields, "suspended"));
     return new WorkspaceChange.Put(edit, from == null ? null : log.timeMs("from", from));
   }
 
   static List<WorkspaceLine.Row> usage(Map<String, String> fields, LogFile log) {
-    return json("usage", requireNonNullElse(optional(fields, "usage"), "[]")).valueStream().map(PlanFields::fieldsOf)
-        .map(row -> new WorkspaceLine.Row(given(row, "name"), log.timeMs("period_start", given(row, "period_start")),
-            WrittenAmount.parse("limit", given(row, "limit"), ""), WrittenAmount.parse("used", row.getOrDefault("used", "0"), ""))).toList();
+    return json("usage", requireNonNullElse(optional(fields, "usage"), "[]"))
+        .valueStream()
+        .map(PlanFields::fieldsOf)
+        .map(
+            row ->
+                new WorkspaceLine.Row(
+                    given(row, "name"),
+                    log.timeMs("period_start", given(row, "period_start")),
+                    WrittenAmount.parse("limit", given(row, "limit"), ""),
+                    WrittenAmount.parse("used", row.getOrDefault("used", "0"), "")))
+        .toList();
   }
 
   private static JsonNode json(String field, String text) {
@@ -84,11 +124,15 @@ public final class PlanFields {
     return fields;
   }
 
-  private static boolean isTrue(Map<String, String> fields, String name) { return Objects.equals(flag(fields, name), true); }
+  private static boolean isTrue(Map<String, String> fields, String name) {
+    return Objects.equals(flag(fields, name), true);
+  }
 
   private static @Nullable Boolean flag(Map<String, String> fields, String name) {
     String text = optional(fields, name);
-    if (text != null && !text.matches("(?i)true|false")) { throw LimitRow.bad(name, text, "must be true or false"); }
+    if (text != null && !text.matches("(?i)true|false")) {
+      throw LimitRow.bad(name, text, "must be true or false");
+    }
     return text == null ? null : Boolean.valueOf(text);
   }
 

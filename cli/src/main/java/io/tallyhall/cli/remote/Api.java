@@ -72,9 +72,11 @@ final class Api {
   }
 
   /** A read that has a body. */
-JsonNode read(String path, JsonNode body) throws IOException { return run(new Call(Call.Kind.READ, "POST", path, Map.of(), body)); }
+  JsonNode read(String path, JsonNode body) throws IOException {
+    return run(new Call(Call.Kind.READ, "POST", path, Map.of(), body));
+  }
 
-/** Every item of a paged list. */
+  /** Every item of a paged list. */
   List<JsonNode> getAll(String path, String field) throws IOException {
     List<JsonNode> items = new ArrayList<>();
     String query = (path.contains("?") ? "&" : "?") + "page_size=" + Rules.MAX_PAGE;

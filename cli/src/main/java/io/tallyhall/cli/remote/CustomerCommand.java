@@ -1,21 +1,27 @@
 package io.tallyhall.cli.remote;
 
-import java.time.format.DateTimeFormatter;
-import java.io.IOException;
-import java.time.Instant;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.Objects;
 import io.tallyhall.cli.billing.PlanFields;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "workspace", description = "Shows or changes a workspace's plan and settings, or deletes it.",
-    subcommands = {CustomerCommand.Show.class, CustomerCommand.Change.class, CustomerCommand.Delete.class})
+@Command(
+    name = "workspace",
+    description = "Shows or changes a workspace's plan and settings, or deletes it.",
+    subcommands = {
+      CustomerCommand.Show.class,
+      CustomerCommand.Change.class,
+      CustomerCommand.Delete.class
+    })
 public final class CustomerCommand {
   private static final String IF_VERSION_HELP = "Only if the workspace has this version.";
 
@@ -26,34 +32,69 @@ public final class CustomerCommand {
 
     @Override
     void show(JsonNode answer, PrintWriter out) {
-      TextTable.print(out, List.of(answer), "plan", "plan_version", "anchor", "time_zone", "itemise", "suspended", "deleted", "purging", "version");
-      if (answer.has("pending")) { out.println("pending: " + TextTable.text(answer.path("pending"))); }
+      TextTable.print(
+          out,
+          List.of(answer),
+          "plan",
+          "plan_version",
+          "anchor",
+          "time_zone",
+          "itemise",
+          "suspended",
+          "deleted",
+          "purging",
+          "version");
+      if (answer.has("pending")) {
+        out.println("pending: " + TextTable.text(answer.path("pending")));
+      }
     }
   }
 
   @Command(name = "show", description = "Shows a workspace's settings, even if it is deleted.")
   static final class Show extends OnWorkspace {
-    @Override JsonNode ask(Api api) throws IOException { return api.get(Api.workspacePath(workspace) + "?include_deleted=true"); }
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      return api.get(Api.workspacePath(workspace) + "?include_deleted=true");
+    }
   }
 
   @Command(name = "set", description = "Changes a workspace in one step. What is left out stays.")
   static final class Change extends OnWorkspace {
-    @Option(names = "--plan", paramLabel = "PLAN", description = "Its limits replace the last plan's.")
+    @Option(
+        names = "--plan",
+        paramLabel = "PLAN",
+        description = "Its limits replace the last plan's.")
     @Nullable String plan;
 
-    @Option(names = "--anchor", paramLabel = "TIME", description = "The start of one of the plan's periods, such as 2027-01-31.")
+    @Option(
+        names = "--anchor",
+        paramLabel = "TIME",
+        description = "The start of one of the plan's periods, such as 2027-01-31.")
     @Nullable String anchor;
 
-    @Option(names = "--time-zone", paramLabel = "ZONE", description = "Where the plan's periods begin.")
+    @Option(
+        names = "--time-zone",
+        paramLabel = "ZONE",
+        description = "Where the plan's periods begin.")
     @Nullable String timeZone;
 
-    @Option(names = "--itemise", negatable = true, description = "Whether new keys appear in the feed.")
+    @Option(
+        names = "--itemise",
+        negatable = true,
+        description = "Whether new keys appear in the feed.")
     @Nullable Boolean itemise;
 
-    @Option(names = "--suspended", negatable = true, description = "Whether all new work is denied.")
+    @Option(
+        names = "--suspended",
+        negatable = true,
+        description = "Whether all new work is denied.")
     @Nullable Boolean suspended;
 
-    @Option(names = "--from", paramLabel = "TIME", converter = InstantOption.Boundary.class, description = "Make the change only then.")
+    @Option(
+        names = "--from",
+        paramLabel = "TIME",
+        converter = InstantOption.Boundary.class,
+        description = "Make the change only then.")
     @Nullable Instant from;
 
     @Option(names = "--if-version", paramLabel = "N", description = IF_VERSION_HELP)
@@ -61,18 +102,34 @@ public final class CustomerCommand {
 
     @Override
     JsonNode ask(Api api) throws IOException {
-      ObjectNode body = Api.body().put("plan", plan).put("time_zone", timeZone).put("itemise", itemise).put("suspended", suspended).put("if_version", ifVersion);
+      ObjectNode body =
+          Api.body()
+              .put("plan", plan)
+              .put("time_zone", timeZone)
+              .put("itemise", itemise)
+              .put("suspended", suspended)
+              .put("if_version", ifVersion);
       body.put("from", Objects.toString(from, null));
-      if (anchor != null) { body.put("anchor", DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(PlanFields.anchor(anchor, zone(api)))); }
+      if (anchor != null) {
+        body.put(
+            "anchor",
+            DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(PlanFields.anchor(anchor, zone(api))));
+      }
       return api.changeLimit("PUT", Api.workspacePath(workspace), body.removeNulls());
     }
 
     /** That of an anchor without an offset. */
     private String zone(Api api) throws IOException {
       try {
-        return timeZone != null ? timeZone : api.get(Api.workspacePath(workspace) + "?include_deleted=true").path("time_zone").asText();
+        return timeZone != null
+            ? timeZone
+            : api.get(Api.workspacePath(workspace) + "?include_deleted=true")
+                .path("time_zone")
+                .asText();
       } catch (Api.Refusal refusal) {
-        if (refusal.is("not_found")) { return ""; }
+        if (refusal.is("not_found")) {
+          return "";
+        }
         throw refusal;
       }
     }
@@ -80,7 +137,9 @@ public final class CustomerCommand {
 
   @Command(name = "delete", description = "Deletes all of a workspace's limits. Its usage is kept.")
   static final class Delete extends OnWorkspace {
-    @Option(names = "--purge", description = "Also forget its usage, once its last key has expired.")
+    @Option(
+        names = "--purge",
+        description = "Also forget its usage, once its last key has expired.")
     boolean purge;
 
     @Option(names = "--if-version", paramLabel = "N", description = IF_VERSION_HELP)
@@ -92,6 +151,9 @@ public final class CustomerCommand {
       return api.changeLimit("DELETE", Api.workspacePath(workspace) + query, null);
     }
 
-    @Override void show(JsonNode answer, PrintWriter out) { out.println("deleted " + workspace + (purge ? "; it will be purged" : "")); }
+    @Override
+    void show(JsonNode answer, PrintWriter out) {
+      out.println("deleted " + workspace + (purge ? "; it will be purged" : ""));
+    }
   }
 }

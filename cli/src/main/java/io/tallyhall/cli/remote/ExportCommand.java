@@ -96,19 +96,26 @@ public final class ExportCommand extends RemoteCommand {
   }
 
   private List<String> workspaces(Api api) throws IOException {
-    return onlyFile == null
-        ? withDeleted(api)
-        : SetAside.read(onlyFile, exportedTime());
+    return onlyFile == null ? withDeleted(api) : SetAside.read(onlyFile, exportedTime());
   }
 
   /** A deleted workspace's last period must still be invoiced. */
-private static List<String> withDeleted(Api api) throws IOException {
-try { return api.getAll("/v1/workspaces?include_deleted=true", "workspaces").stream().map(JsonNode::asText).distinct().toList(); }
-catch (Api.Refusal refusal) { if (!refusal.is("invalid")) { throw refusal; }
-// A node of 0.5.0, whose cluster can have deleted none.
-return WorkspaceCommands.Workspaces.list(api); } }
+  private static List<String> withDeleted(Api api) throws IOException {
+    try {
+      return api.getAll("/v1/workspaces?include_deleted=true", "workspaces").stream()
+          .map(JsonNode::asText)
+          .distinct()
+          .toList();
+    } catch (Api.Refusal refusal) {
+      if (!refusal.is("invalid")) {
+        throw refusal;
+      }
+      // A node of 0.5.0, whose cluster can have deleted none.
+      return WorkspaceCommands.Workspaces.list(api);
+    }
+  }
 
-private ArrayNode inWindow(Api api, SetAside setAside) throws IOException {
+  private ArrayNode inWindow(Api api, SetAside setAside) throws IOException {
     UsageWindow window =
         new UsageWindow(
             endedBetween.getFirst().toEpochMilli(),
@@ -116,7 +123,8 @@ private ArrayNode inWindow(Api api, SetAside setAside) throws IOException {
             Objects.requireNonNullElse(name, ""),
             periods.stream().map(LimitRow::parsePeriod).collect(Collectors.toSet()));
     requirePassed(api, endedBetween.getLast());
-    List<String> workspaces = workspaces(api); UsageReads reads = new UsageReads(api, workspaces, queryOf(window));
+    List<String> workspaces = workspaces(api);
+    UsageReads reads = new UsageReads(api, workspaces, queryOf(window));
     Map<String, JsonNode> read =
         Bulk.readEach(
             workspaces,
@@ -173,18 +181,20 @@ private ArrayNode inWindow(Api api, SetAside setAside) throws IOException {
             .formatted(limit, row.path("period_end").asText());
   }
 
-private static String queryOf(UsageWindow window) {
-    return
-        "?include_deleted=true&ended_from=%s&ended_before=%s%s%s"
-            .formatted(
-                Instant.ofEpochMilli(window.fromMs()),
-                Instant.ofEpochMilli(window.beforeMs()),
-                window.name().isEmpty() ? "" : "&name=" + window.name(),
-                window.kinds().isEmpty() ? "" : "&period=" + spelt(window.kinds()));
-}
+  private static String queryOf(UsageWindow window) {
+    return "?include_deleted=true&ended_from=%s&ended_before=%s%s%s"
+        .formatted(
+            Instant.ofEpochMilli(window.fromMs()),
+            Instant.ofEpochMilli(window.beforeMs()),
+            window.name().isEmpty() ? "" : "&name=" + window.name(),
+            window.kinds().isEmpty() ? "" : "&period=" + spelt(window.kinds()));
+  }
 
-/** Null if the workspace has never had the limit that is asked for. */
-private static @Nullable JsonNode readWindow(UsageReads reads, String workspace) throws IOException { try { return reads.of(workspace);
+  /** Null if the workspace has never had the limit that is asked for. */
+  private static @Nullable JsonNode readWindow(UsageReads reads, String workspace)
+      throws IOException {
+    try {
+      return reads.of(workspace);
     } catch (Api.Refusal refusal) {
       if (refusal.is("no_limit")) {
         return null;
@@ -201,7 +211,10 @@ private static @Nullable JsonNode readWindow(UsageReads reads, String workspace)
 
   private ArrayNode atOneTime(Api api, SetAside setAside) throws IOException {
     List<String> workspaces = workspaces(api);
-    UsageReads reads = new UsageReads(api, workspaces, "?include_deleted=true" + (at == null ? "" : "&at=" + at)); Map<String, JsonNode> read = Bulk.readEach(workspaces, err(), workspace -> readAt(reads, workspace));
+    UsageReads reads =
+        new UsageReads(api, workspaces, "?include_deleted=true" + (at == null ? "" : "&at=" + at));
+    Map<String, JsonNode> read =
+        Bulk.readEach(workspaces, err(), workspace -> readAt(reads, workspace));
     if (read.isEmpty() && !workspaces.isEmpty()) {
       throw new IllegalArgumentException(
           "--at is in the future, or older than any limit's kept periods");
@@ -245,7 +258,8 @@ private static @Nullable JsonNode readWindow(UsageReads reads, String workspace)
       return false;
     }
     UsageWindow since = new UsageWindow(at.toEpochMilli() + 1, nowMs, limit);
-    UsageReads reads = new UsageReads(api, workspaces, queryOf(since)); return !Bulk.readEach(workspaces, err(), each -> readWindow(reads, each)).isEmpty();
+    UsageReads reads = new UsageReads(api, workspaces, queryOf(since));
+    return !Bulk.readEach(workspaces, err(), each -> readWindow(reads, each)).isEmpty();
   }
 
   /** Null if none of its limits reaches back that far, as with rate limits. */

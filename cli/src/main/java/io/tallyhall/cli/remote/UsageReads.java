@@ -1,11 +1,12 @@
 package io.tallyhall.cli.remote;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.io.IOException;
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import static java.util.Objects.requireNonNull;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Gatherers;
 
 /** Reads the usage of many workspaces, hundreds in a call. */
@@ -21,7 +22,10 @@ final class UsageReads {
   UsageReads(Api api, List<String> workspaces, String query) throws IOException {
     this.api = api;
     this.query = query;
-    Bulk.forEach(workspaces.stream().gather(Gatherers.windowFixed(WORKSPACES_PER_CALL)).toList(), CALLS_AT_ONCE, this::readTogether);
+    Bulk.forEach(
+        workspaces.stream().gather(Gatherers.windowFixed(WORKSPACES_PER_CALL)).toList(),
+        CALLS_AT_ONCE,
+        this::readTogether);
   }
 
   /** Its rows. One that got no final answer with the others is read by itself, with resends. */
@@ -37,12 +41,20 @@ final class UsageReads {
   private void readTogether(List<String> workspaces) throws IOException {
     JsonNode answers;
     try {
-      answers = api.read("/v1/usage" + query, Api.body().set("workspaces", Api.JSON.valueToTree(workspaces))).path("answers");
+      answers =
+          api.read(
+                  "/v1/usage" + query,
+                  Api.body().set("workspaces", Api.JSON.valueToTree(workspaces)))
+              .path("answers");
     } catch (Api.Refusal refusal) {
       // A node of 0.5.0 lacks the call, and a bad query is best explained by a single read.
-      if (refusal.is("not_found") || refusal.is("invalid")) { return; }
+      if (refusal.is("not_found") || refusal.is("invalid")) {
+        return;
+      }
       throw refusal;
     }
-    for (int i = 0; i < Math.min(answers.size(), workspaces.size()); i++) { early.put(workspaces.get(i), answers.get(i)); }
+    for (int i = 0; i < Math.min(answers.size(), workspaces.size()); i++) {
+      early.put(workspaces.get(i), answers.get(i));
+    }
   }
 }

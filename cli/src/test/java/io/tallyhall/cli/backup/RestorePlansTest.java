@@ -1,34 +1,35 @@
 package io.tallyhall.cli.backup;
 
-import io.tallyhall.cluster.admin.AdminRequest;
+import static io.tallyhall.cli.backup.CheckedLoad.METER;
+import static io.tallyhall.cli.backup.CheckedLoad.tokens;
+import static io.tallyhall.cli.backup.RestoreRig.billing;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tallyhall.api.Answer;
-import java.util.ArrayList;
 import io.tallyhall.api.ChangeTerms;
-import java.io.IOException;
 import io.tallyhall.api.LimitSpec;
-import java.util.List;
-import io.tallyhall.ledger.backup.LoggedChange;
-import org.jspecify.annotations.Nullable;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.PlanLimit;
-import io.tallyhall.ledger.backup.PlanLine;
 import io.tallyhall.api.PlanView;
 import io.tallyhall.api.ReadPlans;
 import io.tallyhall.api.ReadWorkspace;
 import io.tallyhall.api.Request;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.api.WorkspaceEdit;
-import io.tallyhall.ledger.backup.WorkspaceLine;
 import io.tallyhall.api.WorkspaceView;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.tallyhall.cli.backup.MemoryAccess.METER;
-import static io.tallyhall.cli.backup.MemoryAccess.tokens;
-import static io.tallyhall.cli.backup.RestoreRig.billing;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.ledger.backup.LoggedChange;
+import io.tallyhall.ledger.backup.PlanLine;
+import io.tallyhall.ledger.backup.WorkspaceLine;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 
 /** Plans and a customer's life, through a backup and the logs since. */
 class RestorePlansTest extends LoggedCluster {
@@ -116,20 +117,34 @@ class RestorePlansTest extends LoggedCluster {
     assertUndetermined(logs(), "the usage just after");
 
     var line = (WorkspaceLine) log.removeLast();
-    List<WorkspaceLine.Row> rows = ((Answer.Usage) source.ask(new Request.ReadUsage("acme", null))).limits().stream()
-        .map(row -> new WorkspaceLine.Row(row.name(), row.periodStartMs(), row.limit(), row.used())).toList();
-    log.add(new WorkspaceLine("anchor", line.request(), line.sentAtMs(), line.timeMs(), line.version(), 0, rows));
+    List<WorkspaceLine.Row> rows =
+        ((Answer.Usage) source.ask(new Request.ReadUsage("acme", null)))
+            .limits().stream()
+                .map(
+                    row ->
+                        new WorkspaceLine.Row(
+                            row.name(), row.periodStartMs(), row.limit(), row.used()))
+                .toList();
+    log.add(
+        new WorkspaceLine(
+            "anchor", line.request(), line.sentAtMs(), line.timeMs(), line.version(), 0, rows));
     assertSame(restore(logs()));
   }
 
-  private Restore.Options logs() { return billing(work).withChanges(Stream.concat(log.stream(), changes.stream()).toList()); }
+  private Restore.Options logs() {
+    return billing(work).withChanges(Stream.concat(log.stream(), changes.stream()).toList());
+  }
 
-  private WorkspaceEdit anchored() { return EDIT.anchoredAt(new WorkspaceEdit.Anchor(rig.nowMs() - 600_000, "UTC")); }
+  private WorkspaceEdit anchored() {
+    return EDIT.anchoredAt(new WorkspaceEdit.Anchor(rig.nowMs() - 600_000, "UTC"));
+  }
 
   private void assertSame(MemoryAccess copy) {
     copy.pause(2_000);
     assertThat(bills(copy, rig.nowMs())).isEqualTo(bills(source, rig.nowMs()));
-    for (Request read : List.of(new ReadPlans(null), new ReadWorkspace("acme", true), new Request.ListLimits("acme"))) {
+    for (Request read :
+        List.of(
+            new ReadPlans(null), new ReadWorkspace("acme", true), new Request.ListLimits("acme"))) {
       assertThat(copy.ask(read)).isEqualTo(source.ask(read));
     }
   }
@@ -144,21 +159,36 @@ class RestorePlansTest extends LoggedCluster {
     source.pause(1_500);
     long sentAtMs = rig.nowMs();
     long version = ((PlanView) source.ask(change)).plan().version();
-    while (((PlanView) source.ask(new ReadPlans(change.plan()))).applying()) { source.pause(20); }
+    while (((PlanView) source.ask(new ReadPlans(change.plan()))).applying()) {
+      source.pause(20);
+    }
     log.add(new PlanLine(change.plan(), change, sentAtMs, rig.nowMs(), version));
     source.pause(1_500);
   }
 
   private void putWorkspace(WorkspaceEdit edit, @Nullable Long fromMs) {
-    long planVersion = edit.plan() == null ? 0 : ((PlanView) source.ask(new ReadPlans(edit.plan()))).plan().version();
-    change(new WorkspaceChange("acme", new WorkspaceChange.Put(edit, fromMs), ChangeTerms.of(0)), planVersion);
+    long planVersion =
+        edit.plan() == null
+            ? 0
+            : ((PlanView) source.ask(new ReadPlans(edit.plan()))).plan().version();
+    change(
+        new WorkspaceChange("acme", new WorkspaceChange.Put(edit, fromMs), ChangeTerms.of(0)),
+        planVersion);
   }
 
   private void change(WorkspaceChange change, long planVersion) {
     source.pause(1_500);
     long sentAtMs = rig.nowMs();
     long version = ((WorkspaceView) source.ask(change)).version();
-    log.add(new WorkspaceLine(change.action().toString(), change, sentAtMs, rig.nowMs(), version, planVersion, List.of()));
+    log.add(
+        new WorkspaceLine(
+            change.action().toString(),
+            change,
+            sentAtMs,
+            rig.nowMs(),
+            version,
+            planVersion,
+            List.of()));
     source.pause(1_500);
   }
 }

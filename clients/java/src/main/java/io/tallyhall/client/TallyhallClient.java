@@ -1,17 +1,11 @@
 package io.tallyhall.client;
 
-import io.tallyhall.api.ChangeTerms;
-import io.tallyhall.api.Plan;
-import io.tallyhall.api.PlanChange;
-import io.tallyhall.api.ReadPlans;
-import io.tallyhall.api.ReadWorkspace;
-import io.tallyhall.api.WorkspaceChange;
-import io.tallyhall.api.WorkspaceEdit;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.FeedSelection;
 import io.tallyhall.api.HistoryPage;
 import io.tallyhall.api.HistorySum;
@@ -19,19 +13,25 @@ import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Party;
-import io.tallyhall.api.Position;
-import io.tallyhall.api.PlanView;
+import io.tallyhall.api.Plan;
+import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.PlanList;
-import io.tallyhall.api.WorkspaceView;
+import io.tallyhall.api.PlanView;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.ReadFeed;
 import io.tallyhall.api.ReadHistory;
+import io.tallyhall.api.ReadPlans;
 import io.tallyhall.api.ReadSubject;
+import io.tallyhall.api.ReadWorkspace;
 import io.tallyhall.api.RecordKey;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.SubjectKey;
 import io.tallyhall.api.UsageWindow;
+import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.api.WorkspaceEdit;
+import io.tallyhall.api.WorkspaceView;
 import io.tallyhall.routing.Resender;
 import java.time.Duration;
 import java.time.Instant;
@@ -256,33 +256,56 @@ public final class TallyhallClient implements AutoCloseable {
   }
 
   /** Creates or edits a plan, and answers with its {@link PlanView}, as the next three do. */
-public Answer putPlan(Plan plan, boolean isDefault) { return send(PlanChange.put(plan, isDefault, newChangeId())); }
+  public Answer putPlan(Plan plan, boolean isDefault) {
+    return send(PlanChange.put(plan, isDefault, newChangeId()));
+  }
 
-public Answer plan(String name) { return send(new ReadPlans(requireNonNull(name))); }
+  public Answer plan(String name) {
+    return send(new ReadPlans(requireNonNull(name)));
+  }
 
-/** Begins to give it to its workspaces. That goes on while the plan is applying. */
-public Answer applyPlan(String name) { return send(PlanChange.apply(name, newChangeId())); }
+  /** Begins to give it to its workspaces. That goes on while the plan is applying. */
+  public Answer applyPlan(String name) {
+    return send(PlanChange.apply(name, newChangeId()));
+  }
 
-public Answer deletePlan(String name) { return send(PlanChange.delete(name, newChangeId())); }
+  public Answer deletePlan(String name) {
+    return send(PlanChange.delete(name, newChangeId()));
+  }
 
-/** A {@link PlanList}. */
-public Answer plans() { return send(new ReadPlans(null)); }
+  /** A {@link PlanList}. */
+  public Answer plans() {
+    return send(new ReadPlans(null));
+  }
 
-/** Changes a workspace in one step, and answers with its {@link WorkspaceView}. */
-public Answer putWorkspace(String workspace, WorkspaceEdit edit) { return send(WorkspaceChange.put(workspace, edit, newChangeId())); }
+  /** Changes a workspace in one step, and answers with its {@link WorkspaceView}. */
+  public Answer putWorkspace(String workspace, WorkspaceEdit edit) {
+    return send(WorkspaceChange.put(workspace, edit, newChangeId()));
+  }
 
-/** The same, for a change that waits until {@code from}. */
-public Answer putWorkspace(String workspace, WorkspaceEdit edit, Instant from) {
-return send(new WorkspaceChange(workspace, new WorkspaceChange.Put(edit, from.toEpochMilli()), ChangeTerms.of(newChangeId()))); }
+  /** The same, for a change that waits until {@code from}. */
+  public Answer putWorkspace(String workspace, WorkspaceEdit edit, Instant from) {
+    return send(
+        new WorkspaceChange(
+            workspace,
+            new WorkspaceChange.Put(edit, from.toEpochMilli()),
+            ChangeTerms.of(newChangeId())));
+  }
 
-public Answer workspace(String workspace) { return send(new ReadWorkspace(workspace, false)); }
+  public Answer workspace(String workspace) {
+    return send(new ReadWorkspace(workspace, false));
+  }
 
-/** Deletes all its limits. With {@code purge} it is forgotten once its last key has expired. */
-public Answer deleteWorkspace(String workspace, boolean purge) { return send(WorkspaceChange.delete(workspace, purge, newChangeId())); }
+  /** Deletes all its limits. With {@code purge} it is forgotten once its last key has expired. */
+  public Answer deleteWorkspace(String workspace, boolean purge) {
+    return send(WorkspaceChange.delete(workspace, purge, newChangeId()));
+  }
 
-private static long newChangeId() { return ThreadLocalRandom.current().nextLong(); }
+  private static long newChangeId() {
+    return ThreadLocalRandom.current().nextLong();
+  }
 
-/** The next line items, as a {@link FeedPage}. A null cursor begins with the oldest. */
+  /** The next line items, as a {@link FeedPage}. A null cursor begins with the oldest. */
   public Answer feed(FeedSelection selection, @Nullable String cursor) {
     return send(ReadFeed.of(selection, cursor, ReadFeed.DEFAULT_ROWS));
   }
@@ -421,8 +444,7 @@ private static long newChangeId() { return ThreadLocalRandom.current().nextLong(
   }
 
   private static Request.PutLimit newPut(String workspace, String name, LimitSpec spec, long size) {
-    long changeId = ThreadLocalRandom.current().nextLong();
-    return new Request.PutLimit(workspace, name, spec, size, null, changeId);
+    return new Request.PutLimit(workspace, name, spec, size, null, newChangeId());
   }
 
   private static Request.Decide stamped(Request.Decide request) {

@@ -1,10 +1,10 @@
 package io.tallyhall.ledger;
 
-import io.tallyhall.api.ChangeTerms;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.PlanList;
@@ -112,20 +112,26 @@ public final class Plans implements LedgerPart<Plans> {
   }
 
   /** For a restore: as the old cluster made it, unless a later version is here already. */
-public void makeAgain(PlanChange change, long version) {
-StoredPlan stored = byName.get(change.plan());
-long newest = Math.max(lastNumber, version);
-if (stored == null || stored.plan().version() <= version) {
-lastNumber = change.action() instanceof PlanChange.Put ? version - 1 : newest;
-make(new PlanChange(change.plan(), change.action(), ChangeTerms.of(0))); }
-lastNumber = Math.max(lastNumber, newest); }
+  public void makeAgain(PlanChange change, long version) {
+    StoredPlan stored = byName.get(change.plan());
+    long newest = Math.max(lastNumber, version);
+    if (stored == null || stored.plan().version() <= version) {
+      lastNumber = change.action() instanceof PlanChange.Put ? version - 1 : newest;
+      make(new PlanChange(change.plan(), change.action(), ChangeTerms.of(0)));
+    }
+    lastNumber = Math.max(lastNumber, newest);
+  }
 
-/** A backup may have copied a range before an apply came to it, and the plans after its end. */
-public void applyAgain() {
-for (StoredPlan stored : List.copyOf(all())) {
-if (stored.applied() != null) { store(new StoredPlan(stored.plan(), stored.isDefault(), stored.applied(), ++lastNumber, 0)); } } }
+  /** A backup may have copied a range before an apply came to it, and the plans after its end. */
+  public void applyAgain() {
+    for (StoredPlan stored : List.copyOf(all())) {
+      if (stored.applied() != null) {
+        store(new StoredPlan(stored.plan(), stored.isDefault(), stored.applied(), ++lastNumber, 0));
+      }
+    }
+  }
 
-void finish(PlanCommand.Applied done) {
+  void finish(PlanCommand.Applied done) {
     StoredPlan stored = byName.get(done.plan());
     if (stored != null && stored.run() == done.run()) {
       store(new StoredPlan(stored.plan(), stored.isDefault(), stored.applied(), 0, done.skipped()));

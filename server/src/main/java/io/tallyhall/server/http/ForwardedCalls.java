@@ -1,13 +1,12 @@
 package io.tallyhall.server.http;
 
-import io.tallyhall.server.security.ChangeLog;
-import java.util.function.Supplier;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.routing.Resender;
 import io.tallyhall.server.net.CallerMemory;
 import io.tallyhall.server.runtime.RequestRoom;
+import io.tallyhall.server.security.ChangeLog;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that one HTTP request has forwarded, and what their answers take until it ends. */
@@ -56,7 +56,8 @@ final class ForwardedCalls {
   private final List<Consumer<Boolean>> awaitingHangUp = new ArrayList<>(0);
   private long waitingSinceNanos;
   private final BitSet resentItems = new BitSet();
-  private long heldBytes; private Supplier<String> author = () -> "A caller";
+  private long heldBytes;
+  private Supplier<String> author = () -> "A caller";
   private boolean ended;
 
   ForwardedCalls(
@@ -77,9 +78,11 @@ final class ForwardedCalls {
   }
 
   /** Changes are logged under that name, even if their caller has hung up by then. */
-void actFor(Supplier<String> caller) { author = caller; }
+  void actFor(Supplier<String> caller) {
+    author = caller;
+  }
 
-/** {@code item} is the call's place in its batch, or 0. */
+  /** {@code item} is the call's place in its batch, or 0. */
   void send(Request request, int item, Consumer<Answer> listener) {
     if (request instanceof Request.LimitChange) {
       whetherCallerWaits(_ -> sendOrWait(request, item, listener));
@@ -149,7 +152,10 @@ void actFor(Supplier<String> caller) { author = caller; }
         new Resender.Listener() {
           @Override
           public void ended(Answer answer, boolean resent) {
-            if (ChangeLog.covers(request)) { ChangeLog.note(author.get(), request, answer); } if (resent && isReplay(answer)) {
+            if (ChangeLog.covers(request)) {
+              ChangeLog.note(author.get(), request, answer);
+            }
+            if (resent && isReplay(answer)) {
               resentItems.set(item);
             }
             deliver(index, answer);

@@ -196,6 +196,7 @@ final class HttpExchange implements Responder {
               forwarded,
               channel.eventLoop(),
               this);
+      forwarded.actFor(() -> api.tokens.nameOf(call.token()));
       route.endpoint().handler().accept(call);
     } catch (InvalidRequestException e) {
       respond(invalid(e));

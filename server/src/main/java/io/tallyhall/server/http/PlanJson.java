@@ -15,13 +15,15 @@ record PlanJson(JsonGenerator json) {
   void write(PlanView view) throws IOException {
     Plan plan = view.plan();
     json.writeStringField("name", plan.name());
-    json.writeObjectFieldStart("limits");
-    for (PlanLimit limit : plan.limits()) {
-      json.writeObjectFieldStart(limit.name());
-      LimitFields.write(limit, json);
+    if (!plan.limits().isEmpty()) {
+      json.writeObjectFieldStart("limits");
+      for (PlanLimit limit : plan.limits()) {
+        json.writeObjectFieldStart(limit.name());
+        LimitFields.write(limit, json);
+        json.writeEndObject();
+      }
       json.writeEndObject();
     }
-    json.writeEndObject();
     json.writeBooleanField("default", view.isDefault());
     json.writeBooleanField("itemise", plan.itemise());
     json.writeBooleanField("applying", view.applying());
@@ -54,7 +56,8 @@ record PlanJson(JsonGenerator json) {
     WorkspaceEdit edit = pending.edit();
     json.writeObjectFieldStart("pending");
     instantIfAny("from", pending.fromMs());
-    ifAny("plan", edit.plan()); ifAny("plan_version", edit.plan() == null ? null : pending.planVersion());
+    ifAny("plan", edit.plan());
+    ifAny("plan_version", edit.plan() == null ? null : pending.planVersion());
     instantIfAny("anchor", edit.anchor() == null ? null : edit.anchor().epochMs());
     ifAny("time_zone", edit.timeZone());
     ifAny("itemise", edit.itemise());

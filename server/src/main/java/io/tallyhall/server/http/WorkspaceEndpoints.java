@@ -31,7 +31,9 @@ final class WorkspaceEndpoints {
   private static final long PAGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   static final String WORKSPACE = "/v1/workspaces/{workspace}";
-  private static final String USAGE = "/usage?at&include_deleted&ended_from&ended_before&name&period"; private static final String LIMIT = WORKSPACE + "/limits/{name}";
+  private static final String USAGE =
+      "/usage?at&include_deleted&ended_from&ended_before&name&period";
+  private static final String LIMIT = WORKSPACE + "/limits/{name}";
 
   /** A range lists only its own part, so a page is filled from as many as it takes. */
   record Page<T>(List<T> items, int size, long beganNanos) {
@@ -64,8 +66,11 @@ final class WorkspaceEndpoints {
     routes.add("POST " + LIMIT + "/grants", Routes.Guard.TOKEN, WorkspaceEndpoints::grant);
     relay.accept("GET " + WORKSPACE + "/grants?key", WorkspaceEndpoints::findGrants);
     relay.accept("GET " + WORKSPACE + "/limits", call -> new Request.ListLimits(workspace(call)));
-    relay.accept(
-        "GET " + WORKSPACE + USAGE, call -> usage(call, workspace(call))); routes.add("POST /v1" + USAGE, Routes.Guard.TOKEN, call -> UsageOfMany.read(call, workspace -> usage(call, workspace)));
+    relay.accept("GET " + WORKSPACE + USAGE, call -> usage(call, workspace(call)));
+    routes.add(
+        "POST /v1" + USAGE,
+        Routes.Guard.TOKEN,
+        call -> UsageOfMany.read(call, workspace -> usage(call, workspace)));
     SubjectEndpoints.addTo(routes);
     CustomerEndpoints.addTo(routes);
     PlanEndpoints.addTo(routes);

@@ -107,13 +107,18 @@ public final class Tokens {
   }
 
   /** Who has shown it, for the log. */
-public String nameOf(@Nullable Shown token) {
-if (adminHash == null || token == null) { return "A caller without a token"; } else if (adminHash.equals(token.hash())) { return "The admin token"; }
-Known tokens = known;
-StoredToken stored = tokens == null ? null : tokens.byHash.get(token.hash());
-return stored == null ? "A node's or a revoked token" : "The token " + stored.name(); }
+  public String nameOf(@Nullable Shown token) {
+    if (adminHash == null || token == null) {
+      return "A caller without a token";
+    } else if (adminHash.equals(token.hash())) {
+      return "The admin token";
+    }
+    Known tokens = known;
+    StoredToken stored = tokens == null ? null : tokens.byHash.get(token.hash());
+    return stored == null ? "A node's or a revoked token" : "The token " + stored.name();
+  }
 
-/** For {@link TokenTerms#author}. */
+  /** For {@link TokenTerms#author}. */
   public @Nullable String authorOf(@Nullable Shown token) {
     return adminHash == null || token == null || adminHash.equals(token.hash())
         ? null

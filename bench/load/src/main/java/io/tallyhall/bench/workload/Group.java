@@ -24,7 +24,8 @@ public record Group(
     @JsonProperty(required = true) Client client,
     long history,
     int labels,
-    boolean defaultPlan, @Nullable Subjects subjects) {
+    boolean defaultPlan,
+    @Nullable Subjects subjects) {
   private static final int REHEARSAL_WORKSPACES = 200;
   private static final int REHEARSAL_SUBJECTS = 50;
 
@@ -37,7 +38,10 @@ public record Group(
         "shift_every_s", shiftEveryS == null ? 1 : shiftEveryS, 0.001, Checks.MAX_SECONDS);
     Checks.within("tick_ms", tickMs == null ? 1 : tickMs, 0.001, Checks.MAX_MILLIS);
     Checks.within("the number of limits", limits.size(), 1, 32);
-    Checks.within("labels", labels, 0, 100_000); Checks.that(!defaultPlan || limits.stream().allMatch(limit -> limit.size != null), "default_plan needs a size in each limit");
+    Checks.within("labels", labels, 0, 100_000);
+    Checks.that(
+        !defaultPlan || limits.stream().allMatch(limit -> limit.size != null),
+        "default_plan needs a size in each limit");
     Checks.within("history", (double) history, 0, 1e11);
     Checks.that(holds != null || mix.reserve() == 0, "holds is required with reserve");
     for (Limit limit : limits) {
@@ -138,7 +142,9 @@ public record Group(
         holds,
         keys,
         client,
-        0, labels, false,
+        0,
+        labels,
+        false,
         subjects == null
             ? null
             : new Subjects(REHEARSAL_SUBJECTS, 0, Math.min(2, subjects.members), subjects.ownKeys));

@@ -95,14 +95,21 @@ final class ChangeKeys {
     return records;
   }
 
-  /** A key that was forgotten and used again stands for its last use. */
   /** For a change of the whole workspace that the images lack. */
-void add(WorkspaceLine line, Answer answer) {
-if (!line.request().key().isEmpty()) {
-PastChange past = new PastChange(line.request().changeId(), answer);
-if (byKey.putIfAbsent(requireNonNull(PastChange.positionOf(line.request())), new Answered(line.timeMs(), past)) == null) { made.add(past); } } }
+  void add(WorkspaceLine line, Answer answer) {
+    if (!line.request().key().isEmpty()) {
+      PastChange past = new PastChange(line.request().changeId(), answer);
+      if (byKey.putIfAbsent(
+              requireNonNull(PastChange.positionOf(line.request())),
+              new Answered(line.timeMs(), past))
+          == null) {
+        made.add(past);
+      }
+    }
+  }
 
-private void put(TimedChange change, PastChange past) {
+  /** A key that was forgotten and used again stands for its last use. */
+  private void put(TimedChange change, PastChange past) {
     byKey.merge(
         positionOf(change),
         new Answered(change.atMs(), past),

@@ -27,7 +27,7 @@ public record ChangeLine(
     @Nullable Long periodStartMs,
     @Nullable Long periodLimit,
     @Nullable Long periodUsed)
-    implements LoggedChange {
+    implements LoggedChange.Timed {
   private static final long UNDATED = 0;
 
   /** A log may give a period's start in whole seconds. */

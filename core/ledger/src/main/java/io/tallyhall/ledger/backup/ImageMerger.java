@@ -3,11 +3,13 @@ package io.tallyhall.ledger.backup;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.LedgerImage;
 import io.tallyhall.ledger.LostKeys;
+import io.tallyhall.ledger.Plans;
 import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.RestoreState;
 import io.tallyhall.ledger.Subjects;
@@ -59,6 +61,7 @@ public final class ImageMerger {
   private final List<LostKeys> lostKeys;
   private long forgottenThroughMs;
   private long restoredAtMs;
+  private @Nullable PlanHistory plans;
   private @Nullable Bounds current;
 
   /** By the last image of a range that had been used, which shows the old cluster's format. */
@@ -73,7 +76,8 @@ public final class ImageMerger {
         case ChangeLine line -> changesOf(line.request().workspace()).add(line);
         case LoggedChange.KnownPeriod known -> changesOf(known.workspace()).add(known);
         case LoggedChange.OfOverride line -> changesOf(line.request().workspace()).add(line);
-        case LoggedChange.Revocation _ -> {}
+        case WorkspaceLine line -> changesOf(line.request().workspace()).add(line);
+        case LoggedChange.Revocation _, PlanLine _ -> {}
       }
     }
     for (Set<String> names : List.of(changes.keySet(), input.work().workspaces())) {
@@ -125,6 +129,12 @@ public final class ImageMerger {
         }
       }
     }
+  }
+
+  /** Before any other image: that of the range which has the plans, unless it is lost. */
+  public void addPlans(Bounds bounds, List<byte[]> pieces) {
+    Ledger image = LedgerImage.restore(bounds, (_, _, _, _) -> {}, NO_CALENDAR, pieces.iterator());
+    plans = new PlanHistory(image.plans(), image.timeMs(), input, report);
   }
 
   /** Before the image of those positions is added: it may lack the usage of keys since then. */
@@ -254,6 +264,10 @@ public final class ImageMerger {
       names.forEach(this::workspace);
     }
     List<RestoreItem> items = new ArrayList<>();
+    plans = plans == null ? new PlanHistory(new Plans(), 0, input, report) : plans;
+    if (used.contains(PlanChange.POSITION)) {
+      items.addAll(plans.items());
+    }
     for (WorkspaceMerger workspace : List.copyOf(open.values())) {
       String name = workspace.name();
       Bounds bounds = Bounds.ofWorkspace(Position.home(name));
@@ -263,6 +277,7 @@ public final class ImageMerger {
         items.addAll(
             workspace.finish(
                 changes.getOrDefault(name, List.of()),
+                plans,
                 new KeyGaps(forgottenThroughMs, lostKeys, imageTimes, restoredAtMs),
                 behind.stream()
                     .filter(part -> part.misleadsAbout(bounds))

@@ -11,9 +11,19 @@ import io.tallyhall.ledger.limits.Sizes;
 
 /** One line of the callers' log of changes. */
 public sealed interface LoggedChange
-    permits ChangeLine, PlanLine, WorkspaceLine, LoggedChange.KnownPeriod, LoggedChange.Revocation, LoggedChange.OfOverride {
+    permits LoggedChange.Timed,
+        LoggedChange.KnownPeriod,
+        LoggedChange.Revocation,
+        LoggedChange.OfOverride {
   /** Other content gives other bytes. */
   void write(ByteWriter out);
+
+  /** A change that no restored cluster's time may be behind. */
+  sealed interface Timed extends LoggedChange permits ChangeLine, PlanLine, WorkspaceLine {
+    String place();
+
+    long timeMs();
+  }
 
   /** A period as the old cluster gave it, which its zone rules had placed. */
   record KnownPeriod(String workspace, String name, Period period) implements LoggedChange {

@@ -158,9 +158,11 @@ final class MergedBudget {
   }
 
   /** The part of that which is known to be no overage. */
-long leastFittedAt(TimedChange change) { return total(used, work -> work.endedBefore(change) ? work.fitted : 0); }
+  long leastFittedAt(TimedChange change) {
+    return total(used, work -> work.endedBefore(change) ? work.fitted : 0);
+  }
 
-/** With what the holds of that moment went on to cover. */
+  /** With what the holds of that moment went on to cover. */
   long leastUsedIfNoneOwedAt(TimedChange cut) {
     return total(
         imagedBefore(cut),

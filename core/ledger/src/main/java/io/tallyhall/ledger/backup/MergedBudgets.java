@@ -1,6 +1,5 @@
 package io.tallyhall.ledger.backup;
 
-import io.tallyhall.ledger.budget.Adjustments;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tallyhall.api.InvalidRequestException;
@@ -8,6 +7,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Adjustments;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.PastChange;
@@ -60,7 +60,8 @@ final class MergedBudgets {
   /** Home's accounts, the newest first. */
   private final List<Account> homes = new ArrayList<>();
 
-  private final Takeovers takeovers = new Takeovers(); private LimitSet imaged = LimitSet.EMPTY;
+  private final Takeovers takeovers = new Takeovers();
+  private LimitSet imaged = LimitSet.EMPTY;
   private LimitHistory history;
   private long homeTimeMs = Long.MIN_VALUE;
   private long imagedAtMs = Long.MIN_VALUE;
@@ -81,11 +82,18 @@ final class MergedBudgets {
     return history;
   }
 
-  Takeovers takeovers() { return takeovers; }
+  Takeovers takeovers() {
+    return takeovers;
+  }
 
-Adjustments imagedAdjustmentsOf(MergedBudget budget) { Account home = homeOf(budget); return home == null ? Adjustments.NONE : home.preview(budget.limit, budget.period.middleMs()).pool().adjustments(); }
+  Adjustments imagedAdjustmentsOf(MergedBudget budget) {
+    Account home = homeOf(budget);
+    return home == null
+        ? Adjustments.NONE
+        : home.preview(budget.limit, budget.period.middleMs()).pool().adjustments();
+  }
 
-LimitSet imagedLimits() {
+  LimitSet imagedLimits() {
     return imaged;
   }
 
@@ -179,7 +187,8 @@ LimitSet imagedLimits() {
   /** Opens its period, since a gap has the size of the period before it. */
   void resize(int limit, TimedChange put) {
     at(limit, put.atMs());
-    replaysOf(limit).add(new Replayed(put, null)); takeovers.noteMade(put);
+    replaysOf(limit).add(new Replayed(put, null));
+    takeovers.noteMade(put);
   }
 
   void grant(MergedBudget budget, TimedChange grant) {
@@ -358,7 +367,9 @@ LimitSet imagedLimits() {
         resized && (isLast || current) ? size : pool.size(),
         resized && current ? pool.capFor(size) : pool.capOncePaid(),
         pool.cap(),
-        pool.grants(), pool.adjustments(), cutsFall || pool.falls());
+        pool.grants(),
+        pool.adjustments(),
+        cutsFall || pool.falls());
   }
 
   /** Home is copied before its holders, so a cut that had settled by then binds them all. */

@@ -1,9 +1,9 @@
 package io.tallyhall.ledger.backup;
 
-import io.tallyhall.ledger.budget.Adjustments;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
+import io.tallyhall.ledger.budget.Adjustments;
 import io.tallyhall.ledger.budget.Pool;
 import io.tallyhall.ledger.limits.Period;
 import java.util.List;
@@ -29,7 +29,8 @@ final class PeriodLimit {
   /** From each change on. */
   private final NavigableMap<Long, Bounds> since = new TreeMap<>();
 
-  private Adjustments adjustments; private long size;
+  private Adjustments adjustments;
+  private long size;
   private long least;
   private long most;
 
@@ -50,7 +51,14 @@ final class PeriodLimit {
   private @Nullable String contradiction;
 
   /** The two caps differ while a cut is under way. */
-  PeriodLimit(long size, long capOnceCut, long uncut, Map<String, Long> grants, Adjustments adjustments, boolean cutsFall) { this.adjustments = adjustments;
+  PeriodLimit(
+      long size,
+      long capOnceCut,
+      long uncut,
+      Map<String, Long> grants,
+      Adjustments adjustments,
+      boolean cutsFall) {
+    this.adjustments = adjustments;
     this.cutsFall = cutsFall;
     this.aim = capOnceCut;
     this.size = size;
@@ -103,11 +111,13 @@ final class PeriodLimit {
   }
 
   /** For a PUT within the period. No change but a cut lowers the cap. */
-  void resize(TimedChange change, @Nullable Long takenOver, MergedBudget budget) { adjustments = takenOver == null ? adjustments : adjustments.takingOver(takenOver);
+  void resize(TimedChange change, @Nullable Long takenOver, MergedBudget budget) {
+    adjustments = takenOver == null ? adjustments : adjustments.takingOver(takenOver);
     long newSize = sizeOf(change);
     long target = capFor(newSize);
     long leastBefore = least;
-    boolean cuts = newSize < size || (cutsFall && (newSize == size || takenOver != null) && target < aim);
+    boolean cuts =
+        newSize < size || (cutsFall && (newSize == size || takenOver != null) && target < aim);
     aim = cuts ? target : Math.max(aim, target);
     uncut = Math.max(uncut, target);
     if (cuts) {

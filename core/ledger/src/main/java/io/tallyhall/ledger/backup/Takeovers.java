@@ -1,14 +1,17 @@
 package io.tallyhall.ledger.backup;
 
-import io.tallyhall.ledger.budget.Adjustments;
-import java.util.HashMap;
-import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Request;
+import io.tallyhall.ledger.budget.Adjustments;
+import io.tallyhall.ledger.limits.Limit;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.tallyhall.api.Request;
-/** The PUTs made again that took the usage of a limit with another calendar off their first period. */
+
+/**
+ * The PUTs made again that took the usage of a limit with another calendar off their first period.
+ */
 final class Takeovers {
   /** By PUT, in order, what the replaced limit was. */
   private final Map<ChangeLine, LimitSpec> replaced = new LinkedHashMap<>();
@@ -16,35 +19,56 @@ final class Takeovers {
   private final Map<ChangeLine, TimedChange> timed = new HashMap<>();
   private final Map<ChangeLine, Long> amounts = new HashMap<>();
 
-  void add(ChangeLine put, LimitSpec old) { replaced.put(put, old); }
+  void add(ChangeLine put, LimitSpec old) {
+    replaced.put(put, old);
+  }
 
-  void noteMade(TimedChange put) { if (replaced.containsKey(put.line())) { timed.put(put.line(), put); } }
+  void noteMade(TimedChange put) {
+    if (replaced.containsKey(put.line())) {
+      timed.put(put.line(), put);
+    }
+  }
 
   /** Null if that PUT took over nothing. */
-  @Nullable Long amountOf(TimedChange put) { return amounts.get(put.line()); }
+  @Nullable Long amountOf(TimedChange put) {
+    return amounts.get(put.line());
+  }
 
   /** Once all work and holds are noted, and before any period's limit is worked out. */
   void settle(MergedBudgets budgets, Doubts doubts) {
     Map<MergedBudget, Long> takenOver = new HashMap<>();
-    replaced.forEach((line, oldSpec) -> {
-      var put = (Request.PutLimit) line.request();
-      TimedChange change = timed.get(line);
-      Limit old = budgets.limitSet().find(put.name(), oldSpec);
-      Limit next = budgets.limitSet().find(put.name(), put.spec());
-      if (change == null || old == null || next == null) { return; }
-      MergedBudget from = budgets.at(old.id(), change.atMs());
-      MergedBudget to = budgets.at(next.id(), change.atMs());
-      long fromBefore = takenOver.getOrDefault(from, budgets.imagedAdjustmentsOf(from).takenOver());
-      long toBefore = takenOver.getOrDefault(to, budgets.imagedAdjustmentsOf(to).takenOver());
-      long least = Adjustments.takenOver(from.leastFittedAt(change), fromBefore, to.mostTakenAt(change), toBefore);
-      long most = Adjustments.takenOver(from.mostTakenAt(change), fromBefore, to.leastFittedAt(change), toBefore);
-      Long read = line.periodLimit();
-      if (read != null && (read > to.mostTakenAt(change) || read == 0)) { least = Math.clamp(put.size() - read, least, most); }
-      else if (least < Math.min(most, put.size())) {
-        doubts.add(to.limit, to.period, "the usage just after %s, which took over what was used and held".formatted(line.place()));
-      }
-      takenOver.put(to, least);
-      amounts.put(line, least);
-    });
+    replaced.forEach(
+        (line, oldSpec) -> {
+          var put = (Request.PutLimit) line.request();
+          TimedChange change = timed.get(line);
+          Limit old = budgets.limitSet().find(put.name(), oldSpec);
+          Limit next = budgets.limitSet().find(put.name(), put.spec());
+          if (change == null || old == null || next == null) {
+            return;
+          }
+          MergedBudget from = budgets.at(old.id(), change.atMs());
+          MergedBudget to = budgets.at(next.id(), change.atMs());
+          long fromBefore =
+              takenOver.getOrDefault(from, budgets.imagedAdjustmentsOf(from).takenOver());
+          long toBefore = takenOver.getOrDefault(to, budgets.imagedAdjustmentsOf(to).takenOver());
+          long least =
+              Adjustments.takenOver(
+                  from.leastFittedAt(change), fromBefore, to.mostTakenAt(change), toBefore);
+          long most =
+              Adjustments.takenOver(
+                  from.mostTakenAt(change), fromBefore, to.leastFittedAt(change), toBefore);
+          Long read = line.periodLimit();
+          if (read != null && (read > to.mostTakenAt(change) || read == 0)) {
+            least = Math.clamp(put.size() - read, least, most);
+          } else if (least < Math.min(most, put.size())) {
+            doubts.add(
+                to.limit,
+                to.period,
+                "the usage just after %s, which took over what was used and held"
+                    .formatted(line.place()));
+          }
+          takenOver.put(to, least);
+          amounts.put(line, least);
+        });
   }
 }

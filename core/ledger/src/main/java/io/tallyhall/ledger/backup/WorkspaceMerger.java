@@ -1,6 +1,5 @@
 package io.tallyhall.ledger.backup;
 
-import io.tallyhall.ledger.limits.WorkspaceSettings;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Details;
@@ -11,6 +10,7 @@ import io.tallyhall.ledger.backup.MergeReport.Fate;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.ledger.limits.WorkspaceSettings;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -108,7 +108,8 @@ final class WorkspaceMerger {
    *
    * @param unsureSinceMs usage since then may be missing though its keys are there, or the reverse
    */
-  List<RestoreItem> finish(List<LoggedChange> changes, PlanHistory plans, KeyGaps gaps, long unsureSinceMs) {
+  List<RestoreItem> finish(
+      List<LoggedChange> changes, PlanHistory plans, KeyGaps gaps, long unsureSinceMs) {
     // Before the calendar is asked, so that its periods are fitted to these too.
     holds.values().forEach(each -> budgetsOf(each.hold));
     input.work().releaseRecordedHolds(name, budgets.limitSet());
@@ -166,17 +167,24 @@ final class WorkspaceMerger {
     return released;
   }
 
-  private ChangeKeys replay(List<LoggedChange> changes, PlanHistory plans, List<Judged> work, KeyGaps gaps) {
+  private ChangeKeys replay(
+      List<LoggedChange> changes, PlanHistory plans, List<Judged> work, KeyGaps gaps) {
     List<WorkLine> toBill = work.stream().filter(Judged::getsRecord).map(Judged::line).toList();
     long firstMs = work.isEmpty() ? input.timeMs() : work.getFirst().line.timeMs();
     long imageMs = Math.max(budgets.homeTimeMs(), gaps.imageTimeMsAt(Position.home(name)));
     ChangeKeys keys = new ChangeKeys(input.work(), gaps.forgottenThroughMs());
     var clocks = new MissingChanges.Clocks(input.clockErrorMs(), imageMs, gaps.restoredAtMs());
-var ofWorkspace = new WorkspaceReplay(name, input, plans, budgets, keys, clocks, doubts, changes); new ChangeReplay(budgets, keys, doubts, report, input.nowMs())
+    var ofWorkspace =
+        new WorkspaceReplay(name, input, plans, budgets, keys, clocks, doubts, changes);
+    new ChangeReplay(budgets, keys, doubts, report, input.nowMs())
         .replay(
-            ofWorkspace.expand(toBill, report), clocks, new ChangeDates(input, budgets, toBill, firstMs));
-WorkspaceSettings settings = ofWorkspace.settings();
-if (settings != null && !settings.equals(budgets.limitSet().settings())) { budgets.history().define(settings, input.timeMs()); }
+            ofWorkspace.expand(toBill, report),
+            clocks,
+            new ChangeDates(input, budgets, toBill, firstMs));
+    WorkspaceSettings settings = ofWorkspace.settings();
+    if (settings != null && !settings.equals(budgets.limitSet().settings())) {
+      budgets.history().define(settings, input.timeMs());
+    }
     return keys;
   }
 
@@ -299,7 +307,8 @@ if (settings != null && !settings.equals(budgets.limitSet().settings())) { budge
         budget.noteOpen(each.hold, budgets.limitSet().amountOn(budget.limit, each.hold.cost()));
       }
     }
-    budgets.takeovers().settle(budgets, doubts); for (ImagedHold each : oldestFirst) {
+    budgets.takeovers().settle(budgets, doubts);
+    for (ImagedHold each : oldestFirst) {
       if (countIfItFits(each.hold)) {
         keyItems.add(new RestoreItem.OfHold(name, each.hold));
       } else {

@@ -13,15 +13,18 @@ public record Adjustments(long takenOver) {
   public static final Adjustments NONE = new Adjustments(0);
 
   /**
- * What a period takes over in all: the old one's own usage, and what that had taken over, except
- * from this same period.
- */
-public static long takenOver(long oldUsage, long oldTakenOver, long usage, long takenOver) {
-return Math.clamp(oldUsage + Math.max(0, oldTakenOver - usage), takenOver, Rules.MAX_AMOUNT); }
+   * What a period takes over in all: the old one's own usage, and what that had taken over, except
+   * from this same period.
+   */
+  public static long takenOver(long oldUsage, long oldTakenOver, long usage, long takenOver) {
+    return Math.clamp(oldUsage + Math.max(0, oldTakenOver - usage), takenOver, Rules.MAX_AMOUNT);
+  }
 
-public Adjustments takingOver(long amount) { return new Adjustments(amount); }
+  public Adjustments takingOver(long amount) {
+    return new Adjustments(amount);
+  }
 
-long capFor(long size) {
+  long capFor(long size) {
     return Math.max(0, size - takenOver);
   }
 

@@ -1,6 +1,5 @@
 package io.tallyhall.ledger.budget;
 
-import java.util.NavigableMap;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.ByteReader;
@@ -9,6 +8,7 @@ import io.tallyhall.ledger.limits.Period;
 import java.math.BigInteger;
 import java.util.Collections;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -330,9 +330,12 @@ public final class Allotment {
   }
 
   /** Most workspaces are never split, so their allotments have no map. */
-private void setLink(HolderName peer, TransferTotals totals) { links = links.isEmpty() ? new TreeMap<>() : links; links.put(peer, totals); }
+  private void setLink(HolderName peer, TransferTotals totals) {
+    links = links.isEmpty() ? new TreeMap<>() : links;
+    links.put(peer, totals);
+  }
 
-private void setPool(Pool changed) {
+  private void setPool(Pool changed) {
     pool = changed;
     falls = changed.falls();
   }

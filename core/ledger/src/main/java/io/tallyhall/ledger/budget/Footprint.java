@@ -1,14 +1,13 @@
 package io.tallyhall.ledger.budget;
 
-import io.tallyhall.ledger.limits.Limit;
-import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.api.LimitSpec;
-import java.util.List;
+import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanLimit;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.WorkspaceSettings;
-import io.tallyhall.api.PeriodKind;
-import io.tallyhall.ledger.limits.Pauses;
+import java.util.List;
 
 /**
  * What accounts hold, and an estimate from above of the heap that it takes. No command's outcome
@@ -25,24 +24,29 @@ public record Footprint(
   public static final int GRANT_BYTES = 640;
 
   /** With the longest names. */
-public static final int CHANGE_BYTES = 400;
+  public static final int CHANGE_BYTES = 400;
 
-
-  private static final int ACCOUNT_BYTES = 440; private static final int ARRAY_BYTES = 28; private static final int SETTINGS_BYTES = 240; private static final int TEXT_BYTES = 44;
+  private static final int ACCOUNT_BYTES = 440;
+  private static final int ARRAY_BYTES = 28;
+  private static final int SETTINGS_BYTES = 240;
+  private static final int TEXT_BYTES = 44;
   static final int LIMIT_BYTES = 248;
   private static final int PAUSE_BYTES = 48;
   private static final int PERIOD_BYTES = 264;
   private static final int LINK_BYTES = 260;
-  private static final int PACKED_BYTES = 176; private static final int PACKED_PERIOD_BYTES = 6;
-  
-/** A period with a link is also encoded whole. */
-private static final int PACKED_LINK_BYTES = 78;
+  private static final int PACKED_BYTES = 176;
+  private static final int PACKED_PERIOD_BYTES = 6;
 
+  /** A period with a link is also encoded whole. */
+  private static final int PACKED_LINK_BYTES = 78;
 
   private static final long MINUTE_MS = 60_000;
 
   /** What a new limit takes in one range; {@code shared} if the workspace has others. */
-  public static long limitBytes(PlanLimit limit, boolean shared) { return LIMIT_BYTES + textBytes(limit.name(), limit.spec()) + historyBytes(limit.spec().period(), shared);
+  public static long limitBytes(PlanLimit limit, boolean shared) {
+    return LIMIT_BYTES
+        + textBytes(limit.name(), limit.spec())
+        + historyBytes(limit.spec().period(), shared);
   }
 
   /** Counted with the limit, since a charge or read that opens a period is never refused. */
@@ -54,26 +58,47 @@ private static final int PACKED_LINK_BYTES = 78;
             : Periods.READABLE - 1;
     return kind.isEndless()
         ? open
-        : (shared ? 2 * open : open) + PACKED_BYTES + past * (PACKED_PERIOD_BYTES + (shared ? PACKED_LINK_BYTES : 0));
+        : (shared ? 2 * open : open)
+            + PACKED_BYTES
+            + past * (PACKED_PERIOD_BYTES + (shared ? PACKED_LINK_BYTES : 0));
   }
 
   /** An account without its limits. */
-  public static Footprint ofAccount(String name) { return new Footprint(ACCOUNT_BYTES + 2L * name.length(), 1, 0, 0, 0, 0); }
+  public static Footprint ofAccount(String name) {
+    return new Footprint(ACCOUNT_BYTES + 2L * name.length(), 1, 0, 0, 0, 0);
+  }
 
-static Footprint ofChanges(List<byte[]> encoded) { long bytes = 0; for (byte[] change : encoded) { bytes += ARRAY_BYTES + change.length; } return new Footprint(bytes, 0, 0, 0, 0, encoded.size()); }
+  static Footprint ofChanges(List<byte[]> encoded) {
+    long bytes = 0;
+    for (byte[] change : encoded) {
+      bytes += ARRAY_BYTES + change.length;
+    }
+    return new Footprint(bytes, 0, 0, 0, 0, encoded.size());
+  }
 
-/** All of a plan's workspaces share the plan itself. */
-static Footprint ofSettings(LimitSet limitSet) { WorkspaceSettings settings = limitSet.settings(); return ofBytes(settings.version() == 0 ? 0 : SETTINGS_BYTES * (settings.scheduled() == null ? 1L : 2L)); }
+  /** All of a plan's workspaces share the plan itself. */
+  static Footprint ofSettings(LimitSet limitSet) {
+    WorkspaceSettings settings = limitSet.settings();
+    return ofBytes(
+        settings.version() == 0 ? 0 : SETTINGS_BYTES * (settings.scheduled() == null ? 1L : 2L));
+  }
 
   /** Beyond {@link #LIMIT_BYTES}. A plan's limits have the plan's names. */
-static Footprint ofDefinition(Limit limit, LimitSet limitSet) {
-Plan plan = limitSet.settings().plan();
-boolean ofPlan = plan != null && limit.live() && plan.limit(limit.name()) != null;
-return ofBytes((ofPlan ? 0 : textBytes(limit.name(), limit.spec())) + (long) limit.pauses().spans().size() * PAUSE_BYTES); }
+  static Footprint ofDefinition(Limit limit, LimitSet limitSet) {
+    Plan plan = limitSet.settings().plan();
+    boolean ofPlan = plan != null && limit.live() && plan.limit(limit.name()) != null;
+    return ofBytes(
+        (ofPlan ? 0 : textBytes(limit.name(), limit.spec()))
+            + (long) limit.pauses().spans().size() * PAUSE_BYTES);
+  }
 
-private static long textBytes(String name, LimitSpec spec) { return 3L * TEXT_BYTES + name.length() + spec.meter().length() + spec.timeZone().length(); }
+  private static long textBytes(String name, LimitSpec spec) {
+    return 3L * TEXT_BYTES + name.length() + spec.meter().length() + spec.timeZone().length();
+  }
 
-private static Footprint ofBytes(long bytes) { return new Footprint(bytes, 0, 0, 0, 0, 0); }
+  private static Footprint ofBytes(long bytes) {
+    return new Footprint(bytes, 0, 0, 0, 0, 0);
+  }
 
   static Footprint ofLimit(
       long historyBytes, int unpacked, int packed, long packedBytes, long links, long grants) {

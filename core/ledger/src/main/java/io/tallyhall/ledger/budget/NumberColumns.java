@@ -1,6 +1,7 @@
 package io.tallyhall.ledger.budget;
 
 import java.util.Arrays;
+
 /**
  * A table of numbers that never changes. Each column takes only the bits that tell its numbers
  * apart: it counts from its least, in the largest step that reaches them all.
@@ -42,12 +43,18 @@ final class NumberColumns {
   static long get(long[] words, int column, int row) {
     int header = column * HEADER_WORDS;
     long width = words[header + 2] % WIDTHS;
-    if (width == 0) { return words[header]; }
+    if (width == 0) {
+      return words[header];
+    }
     long bit = words[header + 2] / WIDTHS + row * width;
     long steps = words[(int) (bit / Long.SIZE)] >>> bit;
-    if (bit % Long.SIZE + width > Long.SIZE) { steps |= words[(int) (bit / Long.SIZE) + 1] << -bit; }
+    if (bit % Long.SIZE + width > Long.SIZE) {
+      steps |= words[(int) (bit / Long.SIZE) + 1] << -bit;
+    }
     return words[header] + words[header + 1] * (steps & ((1L << width) - 1));
   }
 
-  private static long greatestDivisor(long one, long other) { return other == 0 ? one : greatestDivisor(other, one % other); }
+  private static long greatestDivisor(long one, long other) {
+    return other == 0 ? one : greatestDivisor(other, one % other);
+  }
 }

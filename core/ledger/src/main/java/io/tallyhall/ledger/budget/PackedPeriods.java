@@ -1,10 +1,10 @@
 package io.tallyhall.ledger.budget;
 
-import java.util.Arrays;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -35,21 +35,43 @@ final class PackedPeriods {
     private final int length;
 
     private Entry(Period period, long size, long used, byte[] array, int offset, int length) {
-      this.period = period; this.size = size; this.used = used; this.array = array; this.offset = offset; this.length = length;
+      this.period = period;
+      this.size = size;
+      this.used = used;
+      this.array = array;
+      this.offset = offset;
+      this.length = length;
     }
 
     static Entry of(Allotment allotment) {
-      Entry plain = new Entry(allotment.period(), allotment.pool().size(), allotment.counters().used(), NO_BYTES, 0, 0);
+      Entry plain =
+          new Entry(
+              allotment.period(),
+              allotment.pool().size(),
+              allotment.counters().used(),
+              NO_BYTES,
+              0,
+              0);
       byte[] whole = encode(allotment);
-      return Arrays.equals(whole, encode(plain.unpack())) ? plain : new Entry(plain.period, plain.size, plain.used, whole, 0, whole.length);
+      return Arrays.equals(whole, encode(plain.unpack()))
+          ? plain
+          : new Entry(plain.period, plain.size, plain.used, whole, 0, whole.length);
     }
 
     /** A copy: changing it changes nothing here. */
     Allotment unpack() {
-      return length == 0 ? new Allotment(period, Pool.of(size), new BudgetCounters(size - used, used, 0, 0, 0)) : Allotment.read(new ByteReader(array, offset, length));
+      return length == 0
+          ? new Allotment(period, Pool.of(size), new BudgetCounters(size - used, used, 0, 0, 0))
+          : Allotment.read(new ByteReader(array, offset, length));
     }
 
-    void write(ByteWriter out) { if (length == 0) { unpack().write(out); } else { out.raw(array, offset, length); } }
+    void write(ByteWriter out) {
+      if (length == 0) {
+        unpack().write(out);
+      } else {
+        out.raw(array, offset, length);
+      }
+    }
 
     private static byte[] encode(Allotment allotment) {
       ByteWriter out = new ByteWriter();
@@ -78,10 +100,14 @@ final class PackedPeriods {
     bytes = out.size() == 0 ? NO_BYTES : out.toArray();
   }
 
-  int size() { return size; }
+  int size() {
+    return size;
+  }
 
   /** With the headers of this object and its arrays. */
-  int heapBytes() { return size == 0 ? 0 : 56 + bytes.length + columns.length * Long.BYTES; }
+  int heapBytes() {
+    return size == 0 ? 0 : 56 + bytes.length + columns.length * Long.BYTES;
+  }
 
   List<Entry> entries() {
     List<Entry> entries = new ArrayList<>(size());
@@ -113,10 +139,19 @@ final class PackedPeriods {
 
   private Entry entry(int index) {
     long startMs = get(START, index);
-int offset = index == 0 ? 0 : (int) get(END_OF_BYTES, index - 1);
-return new Entry(new Period(startMs, startMs + get(LENGTH, index)), get(SIZE, index), get(USED, index), bytes, offset, (int) get(END_OF_BYTES, index) - offset); }
+    int offset = index == 0 ? 0 : (int) get(END_OF_BYTES, index - 1);
+    return new Entry(
+        new Period(startMs, startMs + get(LENGTH, index)),
+        get(SIZE, index),
+        get(USED, index),
+        bytes,
+        offset,
+        (int) get(END_OF_BYTES, index) - offset);
+  }
 
-private long get(int column, int index) { return NumberColumns.get(columns, column, index); }
+  private long get(int column, int index) {
+    return NumberColumns.get(columns, column, index);
+  }
 
   PackedPeriods with(List<Entry> more) {
     if (more.isEmpty()) {

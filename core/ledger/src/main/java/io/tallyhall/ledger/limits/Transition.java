@@ -5,7 +5,6 @@ import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.api.WorkspaceEdit;
-import io.tallyhall.api.WorkspaceView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -40,8 +39,7 @@ public record Transition(
               before,
               settings
                   .with(settings.life().active())
-                  .scheduling(
-                      WorkspaceSettings.Scheduled.of(fromMs, edit, plan)));
+                  .scheduling(WorkspaceSettings.Scheduled.of(fromMs, edit, plan)));
       case WorkspaceChange.Put put -> {
         WorkspaceSettings.Scheduled waiting = settings.scheduled();
         boolean cancels =
@@ -63,7 +61,10 @@ public record Transition(
     WorkspaceSettings settings = before.settings();
     WorkspaceSettings.Scheduled waiting = settings.scheduled();
     if (waiting != null && precedes(waiting.plan(), plan)) {
-      settings = settings.scheduling(WorkspaceSettings.Scheduled.of(waiting.change().fromMs(), waiting.change().edit(), plan));
+      settings =
+          settings.scheduling(
+              WorkspaceSettings.Scheduled.of(
+                  waiting.change().fromMs(), waiting.change().edit(), plan));
     }
     return precedes(settings.plan(), plan)
         ? edit(before, settings, WorkspaceEdit.NONE, plan)

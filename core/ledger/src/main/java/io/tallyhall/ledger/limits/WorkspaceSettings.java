@@ -34,9 +34,12 @@ public record WorkspaceSettings(
       plan = plan == null ? null : Alike.shared(plan);
     }
 
-    static Scheduled of(long fromMs, WorkspaceEdit edit, @Nullable Plan plan) { return new Scheduled(new WorkspaceView.Pending(fromMs, edit, plan == null ? 0 : plan.version(), null), plan); }
+    static Scheduled of(long fromMs, WorkspaceEdit edit, @Nullable Plan plan) {
+      return new Scheduled(
+          new WorkspaceView.Pending(fromMs, edit, plan == null ? 0 : plan.version(), null), plan);
+    }
 
-private void write(ByteWriter out) {
+    private void write(ByteWriter out) {
       change.write(out);
       out.optional(plan, Plan::write);
     }
@@ -67,7 +70,7 @@ private void write(ByteWriter out) {
         : scheduled.change.fromMs();
   }
 
-  WorkspaceSettings withVersion(long newVersion) {
+  public WorkspaceSettings withVersion(long newVersion) {
     return new WorkspaceSettings(newVersion, own, plan, scheduled, life);
   }
 
@@ -94,7 +97,10 @@ private void write(ByteWriter out) {
   public WorkspaceSettings withScheduledRefused(String reason) {
     WorkspaceView.Pending change = requireNonNull(scheduled).change;
     return scheduling(
-            new Scheduled(new WorkspaceView.Pending(change.fromMs(), change.edit(), change.planVersion(), reason), null))
+            new Scheduled(
+                new WorkspaceView.Pending(
+                    change.fromMs(), change.edit(), change.planVersion(), reason),
+                null))
         .withVersion(version + 1);
   }
 

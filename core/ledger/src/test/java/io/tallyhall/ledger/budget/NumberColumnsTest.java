@@ -1,8 +1,10 @@
 package io.tallyhall.ledger.budget;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class NumberColumnsTest {
   @Test
   void everyNumberReadsBackWhateverItsColumnsWidth() {
@@ -17,7 +19,9 @@ class NumberColumnsTest {
       long[] packed = NumberColumns.pack(columns);
 
       for (int column = 0; column < columns.length; column++) {
-        for (int row = 0; row < 41; row++) { assertThat(NumberColumns.get(packed, column, row)).isEqualTo(columns[column][row]); }
+        for (int row = 0; row < 41; row++) {
+          assertThat(NumberColumns.get(packed, column, row)).isEqualTo(columns[column][row]);
+        }
       }
     }
   }

@@ -1,0 +1,28 @@
+"""Plans and a customer's life, through every client."""
+
+from cluster import eventually
+from conftest import Driver
+
+
+def test_a_customers_life(client: Driver, workspace: str) -> None:
+    """The plan is named as the workspace is."""
+
+    def status(call: str, **fields: object) -> object:
+        return client(call, workspace, **fields)["status"]
+
+    def check(tokens: int) -> object:
+        return status("check", amounts={"tokens": tokens})
+
+    assert status("put_workspace", plan=workspace) == "not_found"
+    assert status("put_plan", limits={"tokens": {"limit": 5, "period": "lifetime"}}) == "ok"
+    assert status("put_workspace", plan=workspace) == "ok"
+    assert status("put_plan", limits={"tokens": {"limit": 9, "period": "lifetime"}}) == "ok"
+    assert (check(5), check(9)) == ("allowed", "denied")
+    assert {status(call) for call in ("apply_plan", "plan", "plans", "workspace")} == {"ok"}
+    eventually(lambda: check(9) == "allowed")
+
+    assert status("put_workspace", suspended=True) == "ok"
+    assert status("charge", amounts={"tokens": 1}) == "denied"
+
+    assert (status("delete_workspace"), status("workspace")) == ("ok", "not_found")
+    assert (status("delete_plan"), status("plan")) == ("ok", "not_found")
