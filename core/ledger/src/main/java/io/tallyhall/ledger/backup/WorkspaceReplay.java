@@ -153,7 +153,7 @@ final class WorkspaceReplay {
       } else if (nextMs == dueMs) {
         make(
             Transition.ofDue(limitsAt(dueMs), momentAt(dueMs)),
-            unasked("the change from " + Instant.ofEpochMilli(dueMs), dueMs, dueMs + DUE_SLACK_MS));
+            unasked("its pending change", dueMs, dueMs + DUE_SLACK_MS));
       } else {
         apply(applies.remove());
       }

@@ -83,7 +83,9 @@ public final class PeriodOpener {
     }
   }
 
-  public boolean isLogging() {
+  public boolean knows(String zone) { return calendar.knows(zone); }
+
+public boolean isLogging() {
     return !inFlight.isEmpty();
   }
 

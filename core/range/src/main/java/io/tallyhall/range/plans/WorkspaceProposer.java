@@ -42,7 +42,7 @@ public final class WorkspaceProposer {
   public @Nullable Answer submit(WorkspaceChange request, @Nullable Plan plan, LogStep step) {
     if (request.action() instanceof WorkspaceChange.Put put
         && put.edit().timeZone() != null
-        && !term.node().calendar().knows(put.edit().timeZone())) {
+        && !term.periods().knows(put.edit().timeZone())) {
       return LimitSet.UNKNOWN_ZONE;
     }
     return submit(draft(request.position(), request.workspace(), Cause.ASKED, request, plan), step);

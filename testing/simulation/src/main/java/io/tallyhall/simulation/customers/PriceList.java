@@ -98,4 +98,6 @@ final class PriceList {
     if (view.skipped() == 0) { applied.put(name, view.plan().version()); }
     busy = false;
   }
+
+private static long sizeOf(Plan plan) { return requireNonNull(plan.limit(METER)).size(); }
 }
