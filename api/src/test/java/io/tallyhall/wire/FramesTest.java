@@ -1,22 +1,12 @@
 package io.tallyhall.wire;
 
-import io.tallyhall.api.ChangeTerms;
-import io.tallyhall.api.Plan;
-import io.tallyhall.api.PlanChange;
-import io.tallyhall.api.PlanLimit;
-import io.tallyhall.api.PlanList;
-import io.tallyhall.api.PlanView;
-import io.tallyhall.api.ReadPlans;
-import io.tallyhall.api.ReadWorkspace;
-import io.tallyhall.api.WorkspaceChange;
-import io.tallyhall.api.WorkspaceEdit;
-import io.tallyhall.api.WorkspaceView;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.FeedCursor;
 import io.tallyhall.api.FeedPage;
 import io.tallyhall.api.FeedRow;
@@ -31,16 +21,26 @@ import io.tallyhall.api.ListSubjects;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Plan;
+import io.tallyhall.api.PlanChange;
+import io.tallyhall.api.PlanLimit;
+import io.tallyhall.api.PlanList;
+import io.tallyhall.api.PlanView;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.ReadFeed;
 import io.tallyhall.api.ReadHistory;
+import io.tallyhall.api.ReadPlans;
 import io.tallyhall.api.ReadSubject;
+import io.tallyhall.api.ReadWorkspace;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Route;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.UsageWindow;
+import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.api.WorkspaceEdit;
+import io.tallyhall.api.WorkspaceView;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
@@ -72,7 +72,10 @@ class FramesTest {
   private static final Route ROUTE = new Route(9, Bounds.ALL, 2, 3, "a:1", List.of("a:1", "b:2"));
   private static final Answer.HoldView HOLD = new Answer.HoldView(HoldState.EXPIRED, 77);
   private static final Labels LABELS = Labels.of("model", "größer");
-  private static final Plan PLAN = Plan.of("pro", new PlanLimit("monthly", SPEC, 5)); private static final WorkspaceEdit EDIT = new WorkspaceEdit("pro", new WorkspaceEdit.Anchor(-5, "+01:00"), "Asia/Tokyo", true, false); private static final Party PARTY = Party.of("sö", "m");
+  private static final Plan PLAN = Plan.of("pro", new PlanLimit("monthly", SPEC, 5));
+  private static final WorkspaceEdit EDIT =
+      new WorkspaceEdit("pro", new WorkspaceEdit.Anchor(-5, "+01:00"), "Asia/Tokyo", true, false);
+  private static final Party PARTY = Party.of("sö", "m");
   private static final Answer.Limit LIMIT = new Answer.Limit("monthly", SPEC, 5, 6);
 
   /** In the order of protocol.txt, as are the answers. */
@@ -119,9 +122,17 @@ class FramesTest {
           new Request.TakeTicket("w", PARTY),
           Request.Decide.record("w", "k", AMOUNTS).labelled(LABELS),
           new ReadFeed(new FeedSelection("wö", 2, 3), new FeedCursor(1, 2, 3, 4, POSITION), 10),
-          new ReadHistory("wö", ReadHistory.Step.HOUR, List.of("model"), POSITION), new WorkspaceChange("wö", new WorkspaceChange.Put(EDIT, 7L), ChangeTerms.of(8).onlyAt(2L)).withKey("k").withTicket(9),WorkspaceChange.delete("w", true, 8),new ReadWorkspace("w", true),PlanChange.put(PLAN, true, 8).withKey("k"),PlanChange.apply("pro", 8),new ReadPlans("pro"));
+          new ReadHistory("wö", ReadHistory.Step.HOUR, List.of("model"), POSITION),
+          new WorkspaceChange("wö", new WorkspaceChange.Put(EDIT, 7L), ChangeTerms.of(8).onlyAt(2L))
+              .withKey("k")
+              .withTicket(9),
+          WorkspaceChange.delete("w", true, 8),
+          new ReadWorkspace("w", true),
+          PlanChange.put(PLAN, true, 8).withKey("k"),
+          PlanChange.apply("pro", 8),
+          new ReadPlans("pro"));
 
-private static final List<Answer> ANSWERS =
+  private static final List<Answer> ANSWERS =
       List.of(
           new Answer.Allowed(1, null, false),
           new Answer.Allowed(1, HOLD, true),
@@ -165,7 +176,21 @@ private static final List<Answer> ANSWERS =
               2,
               true),
           new HistoryPage(
-              List.of(new HistoryPage.Row(1, LABELS, Map.of("tokens", 2L))), 3, POSITION), new WorkspaceView(1, "pro", 2, -5L, "UTC", true, false, true, false, new WorkspaceView.Pending(7, EDIT, 3, "no")),new PlanView(PLAN, true, false, 3),new PlanList(List.of(new PlanView(PLAN, false, true, 0))),new Answer.Workspaces(List.of("a"), List.of("b"), null));
+              List.of(new HistoryPage.Row(1, LABELS, Map.of("tokens", 2L))), 3, POSITION),
+          new WorkspaceView(
+              1,
+              "pro",
+              2,
+              -5L,
+              "UTC",
+              true,
+              false,
+              true,
+              false,
+              new WorkspaceView.Pending(7, EDIT, 3, "no")),
+          new PlanView(PLAN, true, false, 3),
+          new PlanList(List.of(new PlanView(PLAN, false, true, 0))),
+          new Answer.Workspaces(List.of("a"), List.of("b"), null));
 
   /** Requests, and answers to the invalid ones, by id. */
   private static final class Received extends TreeMap<Long, Object>

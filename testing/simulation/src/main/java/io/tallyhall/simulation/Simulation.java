@@ -1,9 +1,9 @@
 package io.tallyhall.simulation;
 
-import io.tallyhall.simulation.customers.Customers;
 import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
 
+import io.tallyhall.simulation.customers.Customers;
 import io.tallyhall.simulation.faults.Fault;
 import io.tallyhall.simulation.faults.FullUntilExpiry;
 import io.tallyhall.simulation.faults.LastingFault;
@@ -42,7 +42,8 @@ final class Simulation {
   private static final double SCARCITY_CHANCE = 0.5;
   private static final List<Fault> SCARCITY_FAULTS =
       List.of(Fault.SPLIT, Fault.LOST_RANGE_MESSAGES);
-  private static final double CUSTOMERS_CHANCE = 0.4; private static final int MOST_LANES = 3;
+  private static final double CUSTOMERS_CHANCE = 0.4;
+  private static final int MOST_LANES = 3;
   private static final double OTHER_CORES_CHANCE = 0.2;
   private static final int OUTAGE_KEYS = 40;
   private static final int PROBES_PER_WORKSPACE = 6;
@@ -137,7 +138,10 @@ final class Simulation {
       healAndAudit(lullMs);
       progress.demand("restoring every replica after a lull", cluster::isWhole);
     }
-    if (random.chance(CUSTOMERS_CHANCE)) { serveCustomers(); } long lastingMs = world.epochMillis();
+    if (random.chance(CUSTOMERS_CHANCE)) {
+      serveCustomers();
+    }
+    long lastingMs = world.epochMillis();
     nemesis
         .beginLastingFault(nanos -> workload.start(OUTAGE_KEYS, nanos))
         .ifPresent(fault -> demandProgressDuring(fault, lastingMs));
@@ -224,22 +228,23 @@ final class Simulation {
   }
 
   private void serveCustomers() {
-world.reached("customers on plans");
-Customers customers = new Customers(world, cluster);
-var theirProgress = new ProgressWatch(world, cluster, nemesis, customers::describe);
-Consumer<String> await = step -> theirProgress.demand(step, customers::isIdle);
-customers.prepare(await).forEach(nemesis::splitInTwo);
-world.runFor(random.between(0, SECOND));
-long startMs = world.epochMillis();
-long duration = random.between(2 * SECOND, 6 * SECOND);
-nemesis.start((int) random.scaleBetween(1, 20), duration);
-customers.start(duration);
-backups.runAmidFaults(duration);
-healAndAudit(startMs);
-customers.audit(await);
-progress.demand("restoring every replica after the customers", cluster::isWhole); }
+    world.reached("customers on plans");
+    Customers customers = new Customers(world, cluster);
+    var theirProgress = new ProgressWatch(world, cluster, nemesis, customers::describe);
+    Consumer<String> await = step -> theirProgress.demand(step, customers::isIdle);
+    customers.prepare(await).forEach(nemesis::splitInTwo);
+    world.runFor(random.between(0, SECOND));
+    long startMs = world.epochMillis();
+    long duration = random.between(2 * SECOND, 6 * SECOND);
+    nemesis.start((int) random.scaleBetween(1, 20), duration);
+    customers.start(duration);
+    backups.runAmidFaults(duration);
+    healAndAudit(startMs);
+    customers.audit(await);
+    progress.demand("restoring every replica after the customers", cluster::isWhole);
+  }
 
-private void demandProgressDuring(LastingFault.Demand fault, long startMs) {
+  private void demandProgressDuring(LastingFault.Demand fault, long startMs) {
     world.reached("progress demanded during " + fault.name());
     workload.stop();
     // A leader that has lost its quorum takes a moment to notice.

@@ -1,13 +1,12 @@
 package io.tallyhall.bench.run;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.tallyhall.api.Plan;
-import io.tallyhall.api.PlanChange;
-import io.tallyhall.api.PlanLimit;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Plan;
+import io.tallyhall.api.PlanChange;
+import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
@@ -36,6 +35,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,7 +43,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes a plan's workspaces: limits, then shards, then what was spent beforehand. */
 final class SetUp {
-  private static final int SPLITS_AT_ONCE = 8; private static final String PLAN = "bench";
+  private static final int SPLITS_AT_ONCE = 8;
+  private static final String PLAN = "bench";
 
   private final RunPlan plan;
   private final TargetCluster cluster;
@@ -61,7 +62,10 @@ final class SetUp {
 
   void run() throws IOException, InterruptedException {
     putLimits();
-    for (GroupPlan group : plan.groups) { if (group.group.defaultPlan()) { giveDefaultPlan(group); }
+    for (GroupPlan group : plan.groups) {
+      if (group.group.defaultPlan()) {
+        giveDefaultPlan(group);
+      }
       if (group.group.shards() > 0) {
         // Every part pins a shared workspace, or its history could split it first.
         split(cluster, group, group.ours(), group.group.shards(), 0);
@@ -159,26 +163,58 @@ final class SetUp {
   }
 
   /** Parts that share a workspace all send the same requests, which take effect once. */
-  private Stream<UnmeasuredCall> putLimits(GroupPlan group, Tenant tenant, Waits waits) { List<UnmeasuredCall> puts = notePuts(group, tenant, waits).toList(); return group.group.defaultPlan() ? Stream.of() : puts.stream(); }
+  private Stream<UnmeasuredCall> putLimits(GroupPlan group, Tenant tenant, Waits waits) {
+    List<UnmeasuredCall> puts = notePuts(group, tenant, waits).toList();
+    return group.group.defaultPlan() ? Stream.of() : puts.stream();
+  }
 
-/** Each workspace gets its limits with a first charge, of nothing. */
-private void giveDefaultPlan(GroupPlan wanted) {
-Tenant any = wanted.tenants.getFirst();
-List<PlanLimit> limits = IntStream.range(0, wanted.specs.size()).mapToObj(i -> new PlanLimit(wanted.specs.get(i).meter(), wanted.specs.get(i), any.sizes[i])).toList();
-changePlan(PlanChange.put(new Plan(PLAN, limits, false, 0), true, 0));
-Amounts nothing = Amounts.of(limits.stream().filter(limit -> limit.spec().isPooled()).findFirst().orElseThrow().name(), 0);
-LongAdder charged = new LongAdder();
-long began = System.nanoTime();
-generator.runForTenants((_, group, tenant) -> group.equals(wanted)
-? Stream.of(UnmeasuredCall.expecting(Status.ALLOWED, Decide.charge(tenant.workspace(), "first", nothing), (_, _, _) -> charged.increment())) : Stream.of());
-out.printf(Locale.ROOT, "gave %,d workspaces the default plan in %d ms%n", charged.sum(), TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began)); }
+  /** Each workspace gets its limits with a first charge, of nothing. */
+  private void giveDefaultPlan(GroupPlan wanted) {
+    Tenant any = wanted.tenants.getFirst();
+    List<PlanLimit> limits =
+        IntStream.range(0, wanted.specs.size())
+            .mapToObj(
+                i -> new PlanLimit(wanted.specs.get(i).meter(), wanted.specs.get(i), any.sizes[i]))
+            .toList();
+    changePlan(PlanChange.put(new Plan(PLAN, limits, false, 0), true, 0));
+    Amounts nothing =
+        Amounts.of(
+            limits.stream()
+                .filter(limit -> limit.spec().isPooled())
+                .findFirst()
+                .orElseThrow()
+                .name(),
+            0);
+    LongAdder charged = new LongAdder();
+    long began = System.nanoTime();
+    generator.runForTenants(
+        (_, group, tenant) ->
+            group.equals(wanted)
+                ? Stream.of(
+                    UnmeasuredCall.expecting(
+                        Status.ALLOWED,
+                        Decide.charge(tenant.workspace(), "first", nothing),
+                        (_, _, _) -> charged.increment()))
+                : Stream.of());
+    out.printf(
+        Locale.ROOT,
+        "gave %,d workspaces the default plan in %d ms%n",
+        charged.sum(),
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began));
+  }
 
-private void changePlan(PlanChange change) {
-AtomicBoolean sent = new AtomicBoolean();
-generator.runForTenants((_, _, _) -> sent.getAndSet(true) ? Stream.of() : Stream.of(UnmeasuredCall.expecting(Status.OK, change, (_, _, _) -> {}))); }
+  private void changePlan(PlanChange change) {
+    AtomicBoolean sent = new AtomicBoolean();
+    generator.runForTenants(
+        (_, _, _) ->
+            sent.getAndSet(true)
+                ? Stream.of()
+                : Stream.of(UnmeasuredCall.expecting(Status.OK, change, (_, _, _) -> {})));
+  }
 
-/** Tells the audit of each limit. */
-private Stream<UnmeasuredCall> notePuts(GroupPlan group, Tenant tenant, Waits waits) { return IntStream.range(0, group.specs.size())
+  /** Tells the audit of each limit. */
+  private Stream<UnmeasuredCall> notePuts(GroupPlan group, Tenant tenant, Waits waits) {
+    return IntStream.range(0, group.specs.size())
         .mapToObj(
             i -> {
               LimitSpec spec = group.specs.get(i);

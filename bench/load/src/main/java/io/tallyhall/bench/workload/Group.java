@@ -40,7 +40,8 @@ public record Group(
     Checks.within("the number of limits", limits.size(), 1, 32);
     Checks.within("labels", labels, 0, 100_000);
     Checks.that(
-        !defaultPlan || limits.stream().allMatch(limit -> limit.size != null && limit.per == null), "with default_plan, each limit must have a size and no per");
+        !defaultPlan || limits.stream().allMatch(limit -> limit.size != null && limit.per == null),
+        "with default_plan, each limit must have a size and no per");
     Checks.within("history", (double) history, 0, 1e11);
     Checks.that(holds != null || mix.reserve() == 0, "holds is required with reserve");
     for (Limit limit : limits) {

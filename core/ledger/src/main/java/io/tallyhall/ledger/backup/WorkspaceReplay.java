@@ -11,7 +11,6 @@ import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Moment;
 import io.tallyhall.ledger.limits.Transition;
 import io.tallyhall.ledger.limits.WorkspaceSettings;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -83,9 +83,11 @@ public final class PeriodOpener {
     }
   }
 
-  public boolean knows(String zone) { return calendar.knows(zone); }
+  public boolean knows(String zone) {
+    return calendar.knows(zone);
+  }
 
-public boolean isLogging() {
+  public boolean isLogging() {
     return !inFlight.isEmpty();
   }
 

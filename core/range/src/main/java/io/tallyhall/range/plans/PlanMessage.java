@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** What ranges tell each other about plans. Whoever waits for an answer repeats its message. */
 sealed interface PlanMessage {
   /** The first byte, where a message of escrow has its format. */
-  int MARK = 0x50;
+  int MARK = 'P';
 
   /** In place of a plan's name. */
   String THE_DEFAULT = "";

@@ -1,15 +1,18 @@
 package io.tallyhall.simulation.customers;
 
-import java.util.function.Consumer;
+import static io.tallyhall.simulation.world.World.MILLI;
+
 import io.tallyhall.simulation.load.Inquiry;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.SimulatedCluster;
 import io.tallyhall.simulation.world.World;
-import static io.tallyhall.simulation.world.World.MILLI;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
-/** Workspaces that get plans, change them, and are suspended and deleted, all while being charged. */
+/**
+ * Workspaces that get plans, change them, and are suspended and deleted, all while being charged.
+ */
 public final class Customers {
   private static final int COUNT = 3;
 
@@ -25,7 +28,17 @@ public final class Customers {
     random = world.newRandom();
     callers = new Inquiry(world, cluster);
     plans = new PriceList(world, random, callers);
-    customers = IntStream.range(0, COUNT).mapToObj(i -> new Customer("customer" + random.between(i * 1_000L, i * 1_000L + 999), world, random, callers, plans)).toList();
+    customers =
+        IntStream.range(0, COUNT)
+            .mapToObj(
+                i ->
+                    new Customer(
+                        "customer" + random.between(i * 1_000L, i * 1_000L + 999),
+                        world,
+                        random,
+                        callers,
+                        plans))
+            .toList();
   }
 
   /** Those to split; some of them have no limit yet. */
@@ -42,10 +55,13 @@ public final class Customers {
     for (Customer customer : customers) {
       spread(random.between(10, 60), durationNanos, customer::charge);
       spread(random.between(2, 10), durationNanos, customer::read);
-      spread(random.between(1, 8), durationNanos, () -> {
-        customer.change();
-        spread(random.between(0, 8), random.scaleBetween(MILLI, 300 * MILLI), customer::charge);
-      });
+      spread(
+          random.between(1, 8),
+          durationNanos,
+          () -> {
+            customer.change();
+            spread(random.between(0, 8), random.scaleBetween(MILLI, 300 * MILLI), customer::charge);
+          });
     }
   }
 
@@ -61,14 +77,23 @@ public final class Customers {
     await.accept("reading the customers' usage");
   }
 
-  public boolean isIdle() { return unstarted == 0 && callers.isIdle() && plans.isIdle(); }
+  public boolean isIdle() {
+    return unstarted == 0 && callers.isIdle() && plans.isIdle();
+  }
 
-  public String describe() { return callers.describe(); }
+  public String describe() {
+    return callers.describe();
+  }
 
   private void spread(long times, long withinNanos, Runnable call) {
     for (long left = times; left > 0; left--) {
       unstarted++;
-      world.after(random.between(0, withinNanos), () -> { unstarted--; call.run(); });
+      world.after(
+          random.between(0, withinNanos),
+          () -> {
+            unstarted--;
+            call.run();
+          });
     }
   }
 }

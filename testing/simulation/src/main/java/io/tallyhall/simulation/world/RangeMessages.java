@@ -16,7 +16,9 @@ public final class RangeMessages {
     REPORT,
     NOTICE,
     CLAIMS,
-    VERDICTS
+    VERDICTS,
+    /** Any message about plans. Its first byte tells it from escrow's. */
+    PLANS
   }
 
   /** A message begins with its format. */
@@ -50,7 +52,7 @@ public final class RangeMessages {
 
   public RangeMessenger around(Machine sender, RangeMessenger messenger) {
     return (to, message) -> {
-      Kind kind = Kind.values()[message[KIND_OFFSET]];
+      Kind kind = message[0] == 'P' ? Kind.PLANS : Kind.values()[message[KIND_OFFSET]];
       lastClaimant = kind == Kind.CLAIMS ? sender : lastClaimant;
       if (losses.stream().anyMatch(kinds -> kinds.contains(kind))) {
         return;
