@@ -145,6 +145,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   long budgetBytes = 1L << 40;
   long forgottenThroughMs;
   boolean slowDisk;
+  boolean aboutToLead;
   long deadlineNanos = Long.MAX_VALUE;
   boolean timeAgreed = true;
   private final Map<Position, Stored> stored = new HashMap<>();
@@ -173,7 +174,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
             position -> routes.apply(position),
             () -> clusterFormat,
             () -> clusterId);
-    service.start(this, _ -> false, EXPIRING_AT_ONCE);
+    service.start(this, _ -> aboutToLead, EXPIRING_AT_ONCE);
     new Range(
         Bounds.ALL, service.machines().empty(Bounds.ALL), service.machines().empty(Bounds.ALL));
   }
