@@ -66,9 +66,12 @@ final class Layout {
     ranges = held;
   }
 
-  /** Deletes the files that have nothing else. Merges see to the rest, until the next call. True if the positions have changed. */
- boolean free(PositionSet positions) {
- boolean changed = !positions.equals(unwanted);
+  /**
+   * Deletes the files that have nothing else. Merges see to the rest, until the next call. True if
+   * the positions have changed.
+   */
+  boolean free(PositionSet positions) {
+    boolean changed = !positions.equals(unwanted);
     unwanted = positions;
     for (RecordSpan lost : catalog.lostSpans().toList()) {
       vacateWithin(lost.bounds()).forEach(gone -> catalog.forgetLosses(RecordSpan.of(gone)));
@@ -80,8 +83,8 @@ final class Layout {
     if (!whole.isEmpty()) {
       vacateWithin(RecordFile.boundsOf(whole));
       catalog.remove(whole);
-}
- return changed;
+    }
+    return changed;
   }
 
   void keep(Bounds bounds) {
