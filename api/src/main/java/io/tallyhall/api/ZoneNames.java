@@ -19,7 +19,10 @@ final class ZoneNames {
 
   /** An offset has several spellings, of which this gives one. */
   static String normalize(String name) {
-    if (name.equals("UTC")) { return "UTC"; } Matcher offset = OFFSET.matcher(name);
+    if (name.equals("UTC")) {
+      return "UTC";
+    }
+    Matcher offset = OFFSET.matcher(name);
     if (!offset.matches()) {
       Rules.check(REGION.matcher(name).matches(), RULE);
       return name;

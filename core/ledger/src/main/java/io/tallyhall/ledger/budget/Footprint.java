@@ -34,6 +34,10 @@ public record Footprint(
   private static final int PAUSE_BYTES = 48;
   private static final int PERIOD_BYTES = 264;
   private static final int LINK_BYTES = 260;
+
+  /** For each limit of a split workspace: its maps of links, and what its leader notes of it. */
+  private static final int ESCROW_BYTES = 280;
+
   private static final int PACKED_BYTES = 176;
   private static final int PACKED_PERIOD_BYTES = 6;
 
@@ -56,9 +60,11 @@ public record Footprint(
         shared && kind == PeriodKind.MINUTE
             ? Periods.SETTLING_MS / MINUTE_MS
             : Periods.READABLE - 1;
+    long escrow = shared ? ESCROW_BYTES : 0;
     return kind.isEndless()
-        ? open
-        : (shared ? 2 * open : open)
+        ? escrow + open
+        : escrow
+            + (shared ? 2 * open : open)
             + PACKED_BYTES
             + past * (PACKED_PERIOD_BYTES + (shared ? PACKED_LINK_BYTES : 0));
   }
