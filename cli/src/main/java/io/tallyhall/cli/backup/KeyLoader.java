@@ -1,5 +1,6 @@
 package io.tallyhall.cli.backup;
 
+import java.util.concurrent.TimeUnit;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupRequest;
@@ -26,7 +27,10 @@ final class KeyLoader {
   private static final int PAGE_TRIES = 3;
   private static final long PAGE_PAUSE_MS = 50;
 
-  /** After these, which take about two seconds, a majority of the voters is enough. */
+  /** A piece becomes a file for each three hours, and tiny files cost more than their keys. */
+private static final long LEAST_BYTES_A_DAY = 2 << 20;
+
+/** After these, which take about two seconds, a majority of the voters is enough. */
   private static final int TRIES_FOR_ALL = 8;
 
   private final ClusterAccess cluster;
@@ -52,7 +56,9 @@ final class KeyLoader {
   /** Once the ranges have their limits. */
   void loadAll(KeyBytes keys, Bounds share) throws IOException {
     int atOnce = Math.min(MOST_AT_ONCE, PIECES_PER_NODE * (map.answeringNodes() + 1));
-    List<Bounds> pieces = new ArrayList<>(keys.inPiecesOf(keys.within(share) / (4L * atOnce)));
+    long least = TimeUnit.MILLISECONDS.toDays(backup.manifest().retentionMs()) * LEAST_BYTES_A_DAY;
+long size = Math.max(least, keys.within(share) / (4L * atOnce));
+List<Bounds> pieces = new ArrayList<>(keys.inPiecesOf(size));
     pieces.removeIf(piece -> !piece.overlaps(share));
     pieces.replaceAll(share::intersect);
     // Neighbours tend to share their nodes.
