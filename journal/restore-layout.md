@@ -29,7 +29,7 @@ On nine real processes the restore now ends, with 12 of the workspace's 36 range
 
 ## What remains
 
-- It counts keys, and neither their size nor open holds. It takes all nodes to be equally large.
+- It now counts bytes (`KeyBytes`), and reads only the files that an edge cuts. It does not count open holds. It takes all nodes to be equally large.
 - One range of the backup must fit on one node.
 - Nothing moves to or from a node that is down.
-- Loading is no faster, and a cluster with spare nodes reads the folder once more.
+- Loading became faster [later](direct-restore.md).

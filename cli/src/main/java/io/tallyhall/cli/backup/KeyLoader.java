@@ -1,6 +1,5 @@
 package io.tallyhall.cli.backup;
 
-import java.util.concurrent.TimeUnit;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupRequest;
@@ -14,6 +13,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -28,9 +28,9 @@ final class KeyLoader {
   private static final long PAGE_PAUSE_MS = 50;
 
   /** A piece becomes a file for each three hours, and tiny files cost more than their keys. */
-private static final long LEAST_BYTES_A_DAY = 2 << 20;
+  private static final long LEAST_BYTES_A_DAY = 2 << 20;
 
-/** After these, which take about two seconds, a majority of the voters is enough. */
+  /** After these, which take about two seconds, a majority of the voters is enough. */
   private static final int TRIES_FOR_ALL = 8;
 
   private final ClusterAccess cluster;
@@ -57,8 +57,8 @@ private static final long LEAST_BYTES_A_DAY = 2 << 20;
   void loadAll(KeyBytes keys, Bounds share) throws IOException {
     int atOnce = Math.min(MOST_AT_ONCE, PIECES_PER_NODE * (map.answeringNodes() + 1));
     long least = TimeUnit.MILLISECONDS.toDays(backup.manifest().retentionMs()) * LEAST_BYTES_A_DAY;
-long size = Math.max(least, keys.within(share) / (4L * atOnce));
-List<Bounds> pieces = new ArrayList<>(keys.inPiecesOf(size));
+    long size = Math.max(least, keys.within(share) / (4L * atOnce));
+    List<Bounds> pieces = new ArrayList<>(keys.inPiecesOf(size));
     pieces.removeIf(piece -> !piece.overlaps(share));
     pieces.replaceAll(share::intersect);
     // Neighbours tend to share their nodes.
