@@ -2,9 +2,19 @@ package io.tallyhall.server.security;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.PlanChange;
+import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.api.WorkspaceEdit;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,17 +40,59 @@ public final class ChangeLog {
   private static String describe(Request change) {
     return switch (change) {
       case Request.PutLimit put ->
-          "put the limit %s of \"%s\" at %d: %s"
-              .formatted(put.name(), put.workspace(), put.size(), put.spec());
+          "put the limit %s of \"%s\" at %s"
+              .formatted(put.name(), put.workspace(), describe(put.terms()));
       case Request.DeleteLimit delete ->
           "deleted the limit %s of \"%s\"".formatted(delete.name(), delete.workspace());
       case Request.Grant grant ->
           "granted %d on the limit %s of \"%s\", under the key \"%s\""
               .formatted(grant.amount(), grant.name(), grant.workspace(), grant.key());
-      case WorkspaceChange it ->
-          "changed the workspace \"%s\": %s".formatted(it.workspace(), it.action());
-      case PlanChange it -> "changed the plan %s: %s".formatted(it.plan(), it.action());
+      case SetOverride it ->
+          "set the limit %s of \"%s\" for %s to %s"
+              .formatted(
+                  it.name(),
+                  it.workspace(),
+                  it.party(),
+                  Objects.toString(it.size(), "the usual size"));
+      case WorkspaceChange(String workspace, WorkspaceChange.Put put, _) ->
+          "changed the workspace \"%s\": %s".formatted(workspace, describe(put));
+      case WorkspaceChange(String workspace, WorkspaceChange.Delete(boolean purge), _) ->
+          "%s the workspace \"%s\"".formatted(purge ? "purged" : "deleted", workspace);
+      case PlanChange(String plan, PlanChange.Put put, _) ->
+          "put the %s %s: %s"
+              .formatted(
+                  put.isDefault() ? "default plan" : "plan",
+                  plan,
+                  put.content().limits().stream()
+                      .map(limit -> limit.name() + " at " + describe(limit))
+                      .collect(Collectors.joining(", ")));
+      case PlanChange it ->
+          (it.action() == PlanChange.Verb.APPLY ? "applied" : "deleted") + " the plan " + it.plan();
       default -> "made the change " + change;
     };
+  }
+
+  private static String describe(PlanLimit limit) {
+    return "%d %s per %s"
+        .formatted(
+            limit.size(),
+            limit.spec().meter(),
+            limit.spec().period().name().toLowerCase(Locale.ROOT));
+  }
+
+  private static String describe(WorkspaceChange.Put put) {
+    WorkspaceEdit edit = put.edit();
+    Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+    fields.put("plan", edit.plan());
+    fields.put(
+        "anchor", edit.anchor() == null ? null : Instant.ofEpochMilli(edit.anchor().epochMs()));
+    fields.put("time_zone", edit.timeZone());
+    fields.put("itemise", edit.itemise());
+    fields.put("suspended", edit.suspended());
+    fields.put("from", put.fromMs() == null ? null : Instant.ofEpochMilli(put.fromMs()));
+    return fields.entrySet().stream()
+        .filter(field -> field.getValue() != null)
+        .map(field -> field.getKey() + " " + field.getValue())
+        .collect(Collectors.joining(", "));
   }
 }

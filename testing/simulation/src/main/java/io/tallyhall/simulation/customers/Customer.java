@@ -48,6 +48,10 @@ final class Customer {
   private final boolean movesItsAnchor;
 
   private final List<Call<WorkspaceView>> views = new ArrayList<>();
+
+  /** Those from changes. A read may show a change before every range obeys it. */
+  private final List<Call<WorkspaceView>> acknowledged = new ArrayList<>();
+
   private final List<Call<Charge>> charges = new ArrayList<>();
   private int keys;
 
@@ -139,7 +143,7 @@ final class Customer {
 
   private void check(Call<Charge> charge) {
     long first =
-        views.stream()
+        acknowledged.stream()
             .filter(view -> view.end < charge.start)
             .mapToLong(view -> view.result.version())
             .max()
@@ -232,6 +236,9 @@ final class Customer {
         answer -> {
           if (answer instanceof WorkspaceView view) {
             views.add(new Call<>(start, world.stamp(), view));
+            if (request instanceof WorkspaceChange) {
+              acknowledged.add(views.getLast());
+            }
             require(
                 view.plan() == null || view.planVersion() >= oldest.getOrDefault(view.plan(), 0L),
                 "%s has an older plan than %s".formatted(view, oldest));
