@@ -163,6 +163,22 @@ paths:
         "429": { $ref: "#/components/responses/Denied" }
         4XX: { $ref: "#/components/responses/Refused" }
         5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/refund:
+    post:
+      operationId: refund
+      tags: [decisions]
+      summary: Take a billed key's work off the invoice, once
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Refund" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Refunded" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
   /v1/lookup:
     post:
       operationId: lookup
@@ -1279,6 +1295,17 @@ components:
         amounts: { $ref: "#/components/schemas/SomeAmounts" }
         include_usage: { type: boolean }
         first_sent_at: { $ref: "#/components/schemas/Instant" }
+    Refund:
+      type: object
+      description: The key is the billed one. Give no `amounts` for all its work so far.
+      additionalProperties: false
+      required: [workspace]
+      properties:
+        workspace: { $ref: "#/components/schemas/Text" }
+        key: { $ref: "#/components/schemas/Text" }
+        amounts: { $ref: "#/components/schemas/SomeAmounts" }
+        include_usage: { type: boolean }
+        first_sent_at: { $ref: "#/components/schemas/Instant" }
     Record:
       type: object
       description: Each limit takes what fits it, and counts the rest as its `overage`.
@@ -1342,7 +1369,7 @@ components:
       additionalProperties: false
       required: [op, workspace]
       properties:
-        op: { enum: [charge, reserve, commit, report, record, release, extend, check, lookup] }
+        op: { enum: [charge, reserve, commit, report, record, release, extend, refund, check, lookup] }
         workspace: { $ref: "#/components/schemas/Text" }
         subject: { $ref: "#/components/schemas/Subject" }
         member: { $ref: "#/components/schemas/Member" }
@@ -1607,6 +1634,19 @@ components:
         replayed: { type: boolean }
         usage: { $ref: "#/components/schemas/UsageList" }
         usage_error: { $ref: "#/components/schemas/UsageError" }
+    Refunded:
+      type: object
+      additionalProperties: false
+      required: [status, workspace, key, amounts, decided_at]
+      properties:
+        status: { enum: [refunded] }
+        workspace: { $ref: "#/components/schemas/Echo" }
+        key: { $ref: "#/components/schemas/Echo" }
+        amounts: { $ref: "#/components/schemas/Amounts" }
+        decided_at: { $ref: "#/components/schemas/Instant", description: "The refund's own time, whose periods count it." }
+        replayed: { type: boolean }
+        usage: { $ref: "#/components/schemas/UsageList" }
+        usage_error: { $ref: "#/components/schemas/UsageError" }
     Reported:
       type: object
       additionalProperties: false
@@ -1725,6 +1765,7 @@ components:
               - $ref: "#/components/schemas/Denied"
               - $ref: "#/components/schemas/Committed"
               - $ref: "#/components/schemas/Reported"
+              - $ref: "#/components/schemas/Refunded"
               - $ref: "#/components/schemas/Released"
               - $ref: "#/components/schemas/Extended"
               - $ref: "#/components/schemas/Closed"
@@ -1795,7 +1836,7 @@ components:
     Usage:
       type: object
       additionalProperties: false
-      required: [name, meter, limit, used, held, remaining, overage, period_start, period_end, final]
+      required: [name, meter, limit, used, held, remaining, overage, refunded, period_start, period_end, final]
       properties:
         name: { $ref: "#/components/schemas/Name" }
         meter: { $ref: "#/components/schemas/Name" }
@@ -1808,6 +1849,9 @@ components:
         overage:
           $ref: "#/components/schemas/Amount"
           description: Reported work that does not fit. Room that is freed in this period turns it into `used`.
+        refunded:
+          $ref: "#/components/schemas/Amount"
+          description: By the refunds made in this period. An invoice is `used + overage - refunded`.
         next_limit: { $ref: "#/components/schemas/Amount" }
         period_start: { $ref: "#/components/schemas/Instant" }
         period_end: { $ref: "#/components/schemas/End" }

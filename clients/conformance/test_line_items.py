@@ -50,3 +50,14 @@ def test_an_invoice_has_the_periods_that_end_in_its_window(
     window = {"ended_from": now, "ended_before": now + timedelta(days=366)}
     answer = client("invoice", workspace, **{name: at.isoformat() for name, at in window.items()})
     assert [(row["name"], row["used"]) for row in answer["usage"]] == [("yearly", 10)]
+
+
+def test_a_key_is_refunded_once(client: Driver, workspace: str) -> None:
+    assert client("charge", workspace, amounts={"tokens": 10}, key="k")["allowed"]
+    for _ in range(2):
+        answer = client("refund", workspace, key="k", amounts={"tokens": 4})
+        assert (answer["status"], answer["amounts"]) == ("refunded", {"tokens": 4})
+    assert client("refund", workspace, key="k", amounts={"tokens": 5})["status"] == "mismatch"
+    assert client("refund", workspace, key="no", amounts={"tokens": 5})["status"] == "not_found"
+    (usage,) = client("usage", workspace)["usage"]
+    assert (usage["used"], usage["refunded"]) == (10, 4)

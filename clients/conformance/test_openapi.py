@@ -113,6 +113,8 @@ def visit_decisions(tour: Tour) -> None:
     tour.decide("release", "conflict", key="h")
     tour.decide("release", "released", key="unseen")
     tour.decide("lookup", "found", key="h")
+    tour.decide("refund", "refunded", key="h", amounts=one)
+    tour.decide("refund", "conflict", key="unseen")
     items = [{"op": "lookup", "workspace": tour.workspace, "key": key} for key in "abcz"]
     answers = tour.call("batch", "ok", {"requests": items})["answers"]
     kind = "application/x-ndjson"

@@ -104,6 +104,7 @@ final class Driver {
       }
       case "subject_usage" -> json(client.usage(workspace, party(fields)));
       case "subjects" -> json(client.send(new ListSubjects(workspace, Position.home(workspace), 100)));
+      case "refund" -> json(client.refund(workspace, fields.path("key").asText(), amounts(fields)).answer());
       case "report" -> {
         String key = fields.path("key").asText();
         Duration ttl = Duration.ofMillis(fields.path("ttl_ms").asLong());
@@ -273,6 +274,8 @@ case "grant" -> {
       json.putPOJO("shortfall", committed.shortfall().toMap());
     } else if (answer instanceof Answer.Reported reported) {
       json.putPOJO("amounts", reported.amounts().toMap());
+    } else if (answer instanceof Answer.Refunded refunded) {
+      json.putPOJO("amounts", refunded.amounts().toMap());
     } else if (answer instanceof Answer.Found found) {
       json.put("decision", word(found.decision())).putPOJO("amounts", found.amounts().toMap());
     } else if (answer instanceof Answer.Usage usage) {

@@ -110,6 +110,7 @@ for await (const line of createInterface({ input: process.stdin })) {
     charge: () => client.charge(workspace, amounts, options),
     reserve: () => client.reserve(workspace, amounts, { ...options, ttlMs, owner }),
     commit: () => client.commit(workspace, key, amounts),
+    refund: () => client.refund(workspace, key, amounts),
     report: () => client.report(workspace, key, amounts, { final: fields.final, ttlMs }),
     record: () => client.record(workspace, amounts, { key, ...party }),
     release: () => client.release(workspace, key),

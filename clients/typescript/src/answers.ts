@@ -16,6 +16,8 @@ export interface Usage {
   remaining: number;
   /** Work that was reported and did not fit, so `used + overage` is all the work. */
   overage: number;
+  /** By the refunds made in this period. An invoice is `used + overage - refunded`. */
+  refunded: number;
   next_limit?: number;
   period_start: string;
   period_end: string | null;
@@ -203,6 +205,7 @@ export type Settlement = Keyed<Committed | { status: "released" | "expired" }>;
 export type Report = Keyed<Reported | Committed>;
 export type Recording = Keyed<Committed | { status: "voided" }>;
 export type Extension = Keyed<{ status: "extended"; expires_at: string } | { status: "expired" }>;
+export type Refund = Keyed<{ status: "refunded"; amounts: Amounts; decided_at: string }>;
 export type Grant = Keyed<{ status: "granted"; amount: number; period_start: string }>;
 export type Change = Keyed<{ status: "ok" } & Limit>;
 export type Check = Answer<Allowed | Denied> & { allowed: boolean; usage?: Usage[] };

@@ -13,6 +13,7 @@ import type {
   Limit,
   Plan,
   Recording,
+  Refund,
   Report,
   Settlement,
   SubjectsPage,
@@ -68,6 +69,7 @@ const OPTIONS: Record<Decide, Argument[]> = {
   release: COMMON,
   extend: COMMON,
   check: [...PARTY, ...COMMON],
+  refund: COMMON,
   lookup: COMMON,
 };
 
@@ -143,6 +145,16 @@ export class Calls {
   /** Whether the amounts would fit now. Changes nothing. */
   check(workspace: string, amounts: Amounts, options?: CheckOptions): Promise<Check> {
     return this.#decide("check", { workspace, amounts }, options);
+  }
+
+  /** Takes a billed key's work off the invoice, once: these amounts, or else all of it. */
+  refund(
+    workspace: string,
+    key: string,
+    amounts?: Amounts,
+    options?: DecisionOptions,
+  ): Promise<Refund> {
+    return this.#decide("refund", { workspace, key, amounts }, options);
   }
 
   /** What was decided for a key. Changes nothing. */

@@ -6,7 +6,16 @@
 import type { Party } from "./options.js";
 
 export type Decide =
-  "charge" | "reserve" | "commit" | "report" | "record" | "release" | "extend" | "check" | "lookup";
+  | "charge"
+  | "reserve"
+  | "commit"
+  | "report"
+  | "record"
+  | "release"
+  | "extend"
+  | "refund"
+  | "check"
+  | "lookup";
 export type Op =
   | Decide
   | "grant"

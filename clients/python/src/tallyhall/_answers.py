@@ -12,11 +12,14 @@ Period = Literal["minute", "hour", "day", "week", "month", "year", "lifetime"]
 Status = Literal[
     "ok", "allowed", "denied", "voided", "committed", "released", "extended", "expired",
     "conflict", "mismatch", "moving", "busy", "unknown", "no_limit", "not_found", "too_old",
-    "invalid", "unauthorized", "forbidden", "found", "granted", "reported",
+    "invalid", "unauthorized", "forbidden", "found", "granted", "reported", "refunded",
 ]  # fmt: skip
 
 UNDECIDED = {"moving", "busy", "unknown"}
-_SUCCESSES = {"ok", "allowed", "committed", "released", "extended", "found", "granted", "reported"}
+_SUCCESSES = {
+    "ok", "allowed", "committed", "released", "extended", "found", "granted", "reported",
+    "refunded",
+}  # fmt: skip
 _INSTANTS = {
     "decided_at", "expires_at", "resets_at", "period_start", "period_end", "anchor", "start",
     "complete_through",
@@ -28,6 +31,7 @@ class Usage:
     """One limit's figures for one period. A lifetime limit has no `period_end`.
 
     `overage` is work that was reported and did not fit, so `used + overage` is all the work.
+    An invoice is that, less `refunded`.
     """
 
     name: str
@@ -42,6 +46,7 @@ class Usage:
     next_limit: int | None = None
     overage: int = 0
     deleted: bool = False
+    refunded: int = 0
 
 
 @dataclass(frozen=True)

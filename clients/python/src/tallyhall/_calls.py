@@ -159,6 +159,18 @@ class Calls(ABC, Generic[Result]):
         fields = {"subject": subject, "member": member, "amounts": _copy_amounts(amounts)}
         return self._decide("check", workspace, fields, include_usage)
 
+    def refund(
+        self,
+        workspace: str,
+        key: str,
+        amounts: Amounts | None = None,
+        *,
+        include_usage: bool = False,
+    ) -> Result:
+        """Takes a billed key's work off the invoice, once: these amounts, or else all of it."""
+        fields = {"key": key, "amounts": None if amounts is None else _copy_amounts(amounts)}
+        return self._decide("refund", workspace, fields, include_usage)
+
     def lookup(self, workspace: str, key: str, *, include_usage: bool = False) -> Result:
         """What was decided for a key. Changes nothing."""
         return self._decide("lookup", workspace, {"key": key}, include_usage)

@@ -142,6 +142,7 @@ export function usageTable(usage) {
     Held: (limit) => limit.held,
     Remaining: (limit) => limit.remaining,
     Overage: (limit) => limit.overage,
+    Refunded: (limit) => limit.refunded,
     Resets: (limit) => limit.period_end ?? "never",
   });
 }

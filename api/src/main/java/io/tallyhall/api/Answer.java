@@ -221,6 +221,14 @@ public sealed interface Answer {
     }
   }
 
+  /** {@code decidedAtMs} is the refund's own, and names the periods that count it. */
+  record Refunded(Amounts amounts, long decidedAtMs, boolean replayed) implements Answer {
+    @Override
+    public Status status() {
+      return Status.REFUNDED;
+    }
+  }
+
   record Granted(long amount, long periodStartMs, boolean replayed) implements Answer {
     @Override
     public Status status() {

@@ -11,6 +11,7 @@ package io.tallyhall.api;
  * @param overage work reported in this period that does not fit this limit; room that is freed
  *     turns it into {@code used}
  * @param falling how much of {@code limit} a cut will take as holds give it back; not in JSON
+ * @param refunded by the refunds made in this period, whenever their work was billed
  */
 public record LimitUsage(
     String name,
@@ -24,7 +25,8 @@ public record LimitUsage(
     boolean closed,
     boolean deleted,
     long overage,
-    long falling) {
+    long falling,
+    long refunded) {
   public LimitUsage(
       String name,
       String meter,
@@ -49,6 +51,7 @@ public record LimitUsage(
         closed,
         deleted,
         overage,
+        0,
         0);
   }
 

@@ -10,7 +10,8 @@ public enum Op {
   CHECK,
   LOOKUP,
   RECORD,
-  REPORT;
+  REPORT,
+  REFUND;
 
   /** Whether the call asks for budget under a new key. */
   public boolean admits() {

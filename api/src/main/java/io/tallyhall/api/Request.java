@@ -128,6 +128,10 @@ public sealed interface Request {
       }
       if (op.admits() || op == Op.CHECK || op == Op.RECORD || op == Op.REPORT) {
         Rules.check(!amounts.isEmpty(), "amounts must name at least one meter");
+      } else if (op == Op.REFUND) {
+        Rules.check(
+            amounts.isEmpty() || !amounts.isZero(),
+            "amounts must refund something; leave it out to refund all");
       } else if (op != Op.COMMIT) {
         Rules.check(amounts.isEmpty(), "amounts does not belong in this call");
       }
@@ -192,6 +196,11 @@ public sealed interface Request {
     /** A report that also commits an open hold. */
     public static Decide finalReport(String workspace, String key, Amounts totals) {
       return report(workspace, key, totals, Rules.DEFAULT_TTL_MS).asFinal();
+    }
+
+    /** Takes that much of a billed key's work off the invoice, or with no amounts all of it. */
+    public static Decide refund(String workspace, String key, Amounts amounts) {
+      return new Decide(Op.REFUND, workspace, key, amounts, 0, false, 0);
     }
 
     /** Reads what {@link #write} wrote. */

@@ -23,7 +23,8 @@ public enum Status {
   FORBIDDEN(403),
   FOUND(200),
   GRANTED(200),
-  REPORTED(200);
+  REPORTED(200),
+  REFUNDED(200);
 
   private final int httpCode;
 

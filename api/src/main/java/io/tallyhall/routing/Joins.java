@@ -19,7 +19,7 @@ final class Joins {
         && !decide.finishOnly()
         && switch (decide.op()) {
           case CHARGE, RESERVE, COMMIT, RECORD -> true;
-          case RELEASE, EXTEND, REPORT, CHECK, LOOKUP -> false;
+          case RELEASE, EXTEND, REPORT, REFUND, CHECK, LOOKUP -> false;
         };
   }
 

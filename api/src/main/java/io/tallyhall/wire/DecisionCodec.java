@@ -39,6 +39,7 @@ final class DecisionCodec implements FeatureCodec {
   private static final int REPORTED = 22;
   private static final int TIME = 24;
   private static final int DENIED_TO_PARTY = 26;
+  private static final int REFUNDED = 36;
   private static final int FOUND_WITH_PARTY = 50;
   private static final int ONWARD = 51;
 
@@ -118,6 +119,9 @@ final class DecisionCodec implements FeatureCodec {
       writeHold(a.hold(), out);
       Fields.writeOptional(a.grown(), out, (grown, to) -> to.bool(grown));
       Fields.writeOptional(a.decidedAtMs(), out, Fields::writeNumber);
+    } else if (answer instanceof Answer.Refunded a) {
+      a.amounts().write(out.u8(REFUNDED));
+      out.varint(a.decidedAtMs()).bool(a.replayed());
     } else if (answer instanceof Answer.Extended a) {
       out.u8(EXTENDED).varint(a.expiresAtMs());
     } else if (answer instanceof Answer.Conflict a) {
@@ -172,6 +176,7 @@ final class DecisionCodec implements FeatureCodec {
               new Answer.HoldView(in.oneOf(HOLD_STATES), in.varint()),
               Fields.readOptional(in, ByteReader::bool),
               Fields.readOptional(in, ByteReader::varint));
+      case REFUNDED -> new Answer.Refunded(Amounts.read(in), in.varint(), in.bool());
       case EXTENDED -> new Answer.Extended(in.varint());
       case CONFLICT -> new Answer.Conflict(in.string(), in.bool() ? in.oneOf(HOLD_STATES) : null);
       case FOUND -> readFound(in);

@@ -33,6 +33,7 @@ final class LimitCodec implements FeatureCodec {
   private static final int GRANTS = 17;
   private static final int TICKET = 21;
   private static final int USAGE_UNDER_A_CUT = 25;
+  private static final int USAGE_WITH_REFUNDS = 53;
 
   @Override
   public boolean write(Request request, ByteWriter out) {
@@ -115,6 +116,13 @@ final class LimitCodec implements FeatureCodec {
       out.u8(GRANTED).varint(a.amount()).varint(a.periodStartMs()).bool(a.replayed());
     } else if (answer instanceof Answer.Usage a
         && version > Hello.OLDEST_VERSION
+        && a.limits().stream().anyMatch(row -> row.refunded() > 0)) {
+      out.u8(USAGE_WITH_REFUNDS)
+          .list(
+              a.limits(),
+              (row, to) -> writeUsage(row, to).varint(row.falling()).varint(row.refunded()));
+    } else if (answer instanceof Answer.Usage a
+        && version > Hello.OLDEST_VERSION
         && a.limits().stream().anyMatch(row -> row.falling() > 0)) {
       out.u8(USAGE_UNDER_A_CUT)
           .list(a.limits(), (row, to) -> writeUsage(row, to).varint(row.falling()));
@@ -138,8 +146,8 @@ final class LimitCodec implements FeatureCodec {
   public @Nullable Answer readAnswer(int tag, ByteReader in) {
     return switch (tag) {
       case GRANTED -> new Answer.Granted(in.varint(), in.varint(), in.bool());
-      case USAGE, USAGE_UNDER_A_CUT ->
-          new Answer.Usage(in.list(row -> readUsage(row, tag != USAGE)));
+      case USAGE, USAGE_UNDER_A_CUT, USAGE_WITH_REFUNDS ->
+          new Answer.Usage(in.list(row -> readUsage(row, tag)));
       case LIMIT -> readLimit(in);
       case LIMITS -> new Answer.Limits(in.list(LimitCodec::readLimit));
       case TICKET -> new Answer.Ticket(in.fixed64());
@@ -187,7 +195,7 @@ final class LimitCodec implements FeatureCodec {
     return out.varint(usage.overage());
   }
 
-  private static LimitUsage readUsage(ByteReader in, boolean underACut) {
+  private static LimitUsage readUsage(ByteReader in, int tag) {
     return new LimitUsage(
         in.string(),
         in.string(),
@@ -200,6 +208,7 @@ final class LimitCodec implements FeatureCodec {
         in.bool(),
         in.bool(),
         in.varint(),
-        underACut ? in.varint() : 0);
+        tag == USAGE ? 0 : in.varint(),
+        tag == USAGE_WITH_REFUNDS ? in.varint() : 0);
   }
 }

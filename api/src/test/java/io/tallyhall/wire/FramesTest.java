@@ -121,7 +121,7 @@ class FramesTest {
           new SetOverride("w", PARTY, "each", 5L, 8).withTicket(9),
           new Request.TakeTicket("w", PARTY),
           Request.Decide.record("w", "k", AMOUNTS).labelled(LABELS),
-          new ReadFeed(new FeedSelection("wö", 2, 3), new FeedCursor(1, 2, 3, 4, POSITION), 10),
+          new ReadFeed(new FeedSelection("wö", 1, 1), new FeedCursor(1, 2, 3, 4, POSITION), 10),
           new ReadHistory("wö", ReadHistory.Step.HOUR, List.of("model"), POSITION),
           new WorkspaceChange("wö", new WorkspaceChange.Put(EDIT, 7L), ChangeTerms.of(8).onlyAt(2L))
               .withKey("k")
@@ -130,7 +130,8 @@ class FramesTest {
           new ReadWorkspace("w", true),
           PlanChange.put(PLAN, true, 8).withKey("k"),
           PlanChange.apply("pro", 8),
-          new ReadPlans("pro"));
+          new ReadPlans("pro"),
+          Request.Decide.refund("w", "k", AMOUNTS));
 
   private static final List<Answer> ANSWERS =
       List.of(
@@ -190,7 +191,10 @@ class FramesTest {
               new WorkspaceView.Pending(7, EDIT, 3, "no")),
           new PlanView(PLAN, true, false, 3),
           new PlanList(List.of(new PlanView(PLAN, false, true, 0))),
-          new Answer.Workspaces(List.of("a"), List.of("b"), null));
+          new Answer.Workspaces(List.of("a"), List.of("b"), null),
+          new Answer.Refunded(AMOUNTS, 1, true),
+          new Answer.Usage(
+              List.of(new LimitUsage("a", "b", 1, 2, 3, 4, 5, 6, false, true, 7, 8, 9))));
 
   /** Requests, and answers to the invalid ones, by id. */
   private static final class Received extends TreeMap<Long, Object>
@@ -273,6 +277,7 @@ class FramesTest {
 
   @Test
   void requestsKeepTheRecordedBytes() throws IOException {
+
     assertThat(REQUESTS.stream().map(request -> requestBodies(List.of(request)).get(0)))
         .containsExactlyElementsOf(recorded("request"));
   }
@@ -420,7 +425,7 @@ class FramesTest {
     LongFunction<Answer> usage =
         falling ->
             new Answer.Usage(
-                List.of(new LimitUsage("a", "b", 9, 2, 7, 4, 5, 6, false, false, 0, falling)));
+                List.of(new LimitUsage("a", "b", 9, 2, 7, 4, 5, 6, false, false, 0, falling, 0)));
     for (int version : new int[] {2, 3}) {
       ByteWriter out = new ByteWriter();
       AnswerCodec.write(usage.apply(5), version, out);

@@ -53,6 +53,7 @@ import picocli.CommandLine.ScopeType;
       KeyCommands.Commit.class,
       KeyCommands.Report.class,
       KeyCommands.Release.class,
+      KeyCommands.Refund.class,
       WorkspaceCommands.Holds.class,
       WorkspaceCommands.Workspaces.class,
       ExportCommand.class,

@@ -24,7 +24,8 @@ public final class CsvExport {
           "remaining",
           "final",
           "deleted",
-          "overage");
+          "overage",
+          "refunded");
 
   private CsvExport() {}
 

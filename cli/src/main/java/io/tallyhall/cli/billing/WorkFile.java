@@ -42,10 +42,13 @@ public record WorkFile(String thousands, @Nullable ZoneId zone) {
           case "commit" -> Op.COMMIT;
           case "report" -> Op.REPORT;
           case "release" -> Op.RELEASE;
+          case "refund" -> Op.REFUND;
           case "record", "" -> Op.RECORD;
           default ->
               throw LimitRow.bad(
-                  "op", given(fields, "op"), "must be charge, commit, report, record or release");
+                  "op",
+                  given(fields, "op"),
+                  "must be charge, commit, report, record, release or refund");
         };
     Amounts amounts = amounts(fields);
     return new WorkLine(

@@ -218,6 +218,19 @@ public final class KeyCommands {
   }
 
   @Command(
+      name = "refund",
+      description = "Takes a billed key's work off the invoice, once: these amounts, or all of it.")
+  public static final class Refund extends OnKey {
+    @Parameters(index = "2..*", paramLabel = AMOUNT)
+    List<String> amounts = new ArrayList<>();
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      return api.decide("refund", body(amounts));
+    }
+  }
+
+  @Command(
       name = "report",
       description = "Gives a reserved key's total work so far. Its highest totals are billed once.")
   public static final class Report extends OnKey {

@@ -34,6 +34,7 @@ public final class WorkspaceCommands {
         "held",
         "remaining",
         "overage",
+        "refunded",
         "next_limit",
         "period_start",
         "period_end",

@@ -135,6 +135,11 @@ public final class TallyhallClient implements AutoCloseable {
     return decide(Request.Decide.record(workspace, key, amounts));
   }
 
+  /** Refunds a billed key once: these amounts, or with {@link Amounts#NONE} all its work. */
+  public Decision refund(String workspace, String key, Amounts amounts) {
+    return decide(Request.Decide.refund(workspace, key, amounts));
+  }
+
   /**
    * Gives a hold's total work so far, on every reserved meter, and extends the hold by {@code ttl}.
    * If the hold then expires, the highest totals are billed.

@@ -168,6 +168,19 @@ public sealed interface Command {
     }
   }
 
+  /**
+   * Refunds work of a key on those limits, always as a claim. The leader has checked it against the
+   * key's records.
+   */
+  record Refund(
+      Position position,
+      int rank,
+      Claim.Refund work,
+      boolean whole,
+      List<Integer> limits,
+      @Nullable Details details)
+      implements OnKey {}
+
   /** Keeps the rows of subjects and the bindings of their keys. */
   sealed interface OfSubjects extends Command permits SubjectCommand {}
 

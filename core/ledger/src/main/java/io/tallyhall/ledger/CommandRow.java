@@ -29,6 +29,7 @@ final class CommandRow {
   @Nullable Details details;
   private @Nullable Cost cost;
   private EndedHold.@Nullable Link link;
+  private Command.@Nullable Refund refund;
 
   /** Null unless the command may become a claim. */
   @Nullable DenialGrounds grounds;
@@ -74,6 +75,7 @@ final class CommandRow {
         in.skip(Long.BYTES);
         tag = Tag.EXTEND;
       }
+      case REFUND -> refund = KeyCommandCodec.readRefund(position, details, in);
       case RELEASE, REVIEW, CLOSE -> {}
       default -> readOther(in);
     }
@@ -125,6 +127,7 @@ final class CommandRow {
       case EXTEND_UNTIL -> new Command.ExtendUntil(position, untilMs);
       case REVIEW -> new Command.Review(position);
       case CLOSE -> new Command.Close(position, details);
+      case REFUND -> requireNonNull(refund);
       default -> throw new AssertionError(tag + " is about no key");
     };
   }

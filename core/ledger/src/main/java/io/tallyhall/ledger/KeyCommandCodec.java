@@ -3,9 +3,12 @@ package io.tallyhall.ledger;
 import static io.tallyhall.ledger.CommandCodec.start;
 
 import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.budget.Proof;
+import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.LimitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the commands about one key. {@link CommandRow} reads them, with no object made. */
@@ -41,6 +44,11 @@ public final class KeyCommandCodec {
         writeDetails(details, out);
         start(Tag.CLOSE, position, out);
       }
+      case Command.Refund refund -> {
+        writeDetails(refund.details(), out);
+        refund.work().write(start(Tag.REFUND, refund.position(), out).varint(refund.rank()));
+        out.bool(refund.whole()).list(refund.limits(), (limit, to) -> to.varint(limit));
+      }
       case Command.MayClaim mayClaim -> {
         mayClaim.grounds().write(out.u8(Tag.MAY_CLAIM.code));
         write(mayClaim.command(), out);
@@ -75,6 +83,16 @@ public final class KeyCommandCodec {
 
   public static void writeRelease(Position position, ByteWriter out) {
     start(Tag.RELEASE, position, out);
+  }
+
+  static Command.Refund readRefund(Position position, @Nullable Details details, ByteReader in) {
+    return new Command.Refund(
+        position,
+        in.upTo(Integer.MAX_VALUE),
+        Claim.Refund.read(in),
+        in.bool(),
+        in.list(from -> from.upTo(LimitSet.MAX_LIMITS_EVER)),
+        details);
   }
 
   private static void writeDetails(@Nullable Details details, ByteWriter out) {

@@ -126,6 +126,23 @@ public sealed interface KeyRecord extends KeyState {
     }
   }
 
+  /**
+   * A key's one refund. It lies beside the key's record, as an addition numbered 0 would.
+   *
+   * @param whole whether it was all that the key had billed
+   */
+  record Refund(long decidedAtMs, long keyDecidedAtMs, Cost cost, boolean whole)
+      implements KeyRecord {
+    public static Position positionOf(Position key, long keyDecidedAtMs) {
+      return EndedHold.positionOf(key, keyDecidedAtMs, 0);
+    }
+
+    @Override
+    public Position positionFor(Position key) {
+      return positionOf(key, keyDecidedAtMs);
+    }
+  }
+
   /** A PUT or DELETE, at {@link PastChange#positionOf} and so never under a decision's key. */
   record LimitChange(long decidedAtMs, PastChange change, long limitSetVersion)
       implements KeyRecord {}

@@ -47,6 +47,7 @@ final class RecordCodec {
   private static final int ADDITION = 15;
   private static final int BOUND = 17;
   private static final int SUSPENDED = 19;
+  private static final int REFUND = 20;
 
   /** A prefix with the key's {@link Details}, before any other. */
   private static final int DETAILS = 18;
@@ -87,6 +88,10 @@ final class RecordCodec {
         added.link().write(out.u8(ADDITION));
         writeWork(added, out);
       }
+      case KeyRecord.Refund refund -> {
+        refund.cost().write(out.u8(REFUND).varint(refund.keyDecidedAtMs()));
+        out.bool(refund.whole());
+      }
       case LimitChange made -> {
         made.change().write(out.u8(LIMIT_CHANGE));
         out.varint(made.limitSetVersion());
@@ -122,7 +127,8 @@ final class RecordCodec {
     return record instanceof Charged
         || record instanceof Denied
         || record instanceof Recorded
-        || record instanceof Addition;
+        || record instanceof Addition
+        || record instanceof KeyRecord.Refund;
   }
 
   private static void writeCommit(Committed made, long endedAtMs, ByteWriter out) {
@@ -196,6 +202,7 @@ final class RecordCodec {
       case ADDITION ->
           new Addition(endedAtMs, EndedHold.Link.read(in), Cost.read(in), Fit.of(Cost.read(in)));
       case RECORDED -> new Recorded(endedAtMs, Cost.read(in), Fit.of(Cost.read(in)));
+      case REFUND -> new KeyRecord.Refund(endedAtMs, in.varint(), Cost.read(in), in.bool());
       case LIMIT_CHANGE -> new LimitChange(endedAtMs, PastChange.read(in), in.varint());
       case PASSED_LIMIT -> throw new MalformedException("a record names one passed limit");
       case LATE -> throw new MalformedException("a record's age comes first, and once");

@@ -101,6 +101,7 @@ final class RestoreSteps {
           limitSet.hasMetersOf(denied.cost()) && denied.limit() < limitSet.limits().size();
       case KeyRecord.Voided _, KeyRecord.Bound _ -> true;
       case KeyRecord.Unused unused -> limitSet.hasMetersOf(unused.cost());
+      case KeyRecord.Refund refund -> limitSet.hasMetersOf(refund.cost());
       case KeyRecord.Work reported ->
           limitSet.hasMetersOf(reported.asked())
               && reported.fit().passedLimit() < limitSet.limits().size();

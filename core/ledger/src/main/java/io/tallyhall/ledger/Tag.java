@@ -47,7 +47,8 @@ enum Tag {
   BIND(35),
   UNPIN(36),
   TIDY(37),
-  OVERRIDE(38);
+  OVERRIDE(38),
+  REFUND(56);
 
   private static final @Nullable Tag[] BY_CODE = new Tag[256];
 

@@ -94,6 +94,11 @@ final class AnswerJson {
           json.writeStringField("meter", refused.meter());
         }
       }
+      case Answer.Refunded refunded -> {
+        amounts("amounts", refunded.amounts());
+        instant("decided_at", refunded.decidedAtMs());
+        replayed(refunded.replayed());
+      }
       case Answer.Granted granted -> {
         json.writeNumberField("amount", granted.amount());
         instant("period_start", granted.periodStartMs());
@@ -157,6 +162,7 @@ final class AnswerJson {
     json.writeNumberField("held", usage.held());
     json.writeNumberField("remaining", usage.remaining());
     json.writeNumberField("overage", usage.overage());
+    json.writeNumberField("refunded", usage.refunded());
     if (usage.nextLimit() != usage.limit()) {
       json.writeNumberField("next_limit", usage.nextLimit());
     }

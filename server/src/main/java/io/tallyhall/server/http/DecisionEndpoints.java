@@ -52,7 +52,7 @@ final class DecisionEndpoints {
           case CHARGE -> Stream.of("key", "amounts", "labels", "finish_only");
           case RESERVE -> Stream.of("key", "amounts", "labels", "ttl_ms", "owner", "finish_only");
           case RECORD -> Stream.of("key", "amounts", "labels");
-          case COMMIT -> Stream.of("key", "amounts");
+          case COMMIT, REFUND -> Stream.of("key", "amounts");
           case RELEASE, LOOKUP -> Stream.of("key");
           case EXTEND -> Stream.of("key", "ttl_ms");
           case REPORT -> Stream.of("key", "amounts", "ttl_ms", "final", "hold");

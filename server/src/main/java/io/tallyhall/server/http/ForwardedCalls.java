@@ -222,6 +222,7 @@ final class ForwardedCalls {
       case Answer.Committed committed -> committed.replayed();
       case Answer.Closed closed -> closed.replayed();
       case Answer.Granted granted -> granted.replayed();
+      case Answer.Refunded refunded -> refunded.replayed();
       default -> false;
     };
   }

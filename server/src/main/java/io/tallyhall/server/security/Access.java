@@ -51,6 +51,8 @@ public sealed interface Access {
     @Override
     public @Nullable Answer refuse(Request request) {
       return switch (request) {
+        case Request.Decide refund when refund.op() == Op.REFUND ->
+            refuse(BILLING, refund.workspace());
         case Request.Decide decide ->
             refuse(
                 decide.op() == Op.CHECK || decide.op() == Op.LOOKUP ? DECIDE_OR_READ : DECIDE,

@@ -53,7 +53,7 @@ class DenialWaitsTest {
 
   @Test
   void whatACutWillTakeMakesNoRoom() {
-    usage = List.of(new LimitUsage("l", "t", 10, 1, 9, 5, 0, NOW + MONTH, false, false, 0, 5));
+    usage = List.of(new LimitUsage("l", "t", 10, 1, 9, 5, 0, NOW + MONTH, false, false, 0, 5, 0));
     holds.addAll(List.of(hold(3, 90_000), hold(3, 5_000), hold(3, 20_000)));
     assertThat(waitFor(1)).hasValue(20_000 + SLACK);
     assertThat(waitFor(5)).hasValue(MONTH);

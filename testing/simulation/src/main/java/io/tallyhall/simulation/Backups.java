@@ -7,6 +7,7 @@ import io.tallyhall.simulation.backup.SavedBackup;
 import io.tallyhall.simulation.faults.Fault;
 import io.tallyhall.simulation.history.AcknowledgedWork;
 import io.tallyhall.simulation.history.History;
+import io.tallyhall.simulation.refunds.RefundingShop;
 import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.SimulatedCluster;
@@ -89,13 +90,20 @@ final class Backups {
   }
 
   /** Once the cluster has stopped. */
-  void restoreOne(History history) {
+  void restoreOne(History history, @Nullable RefundingShop shop) {
     if (endsInSalvage) {
       // The audit ended before the last load.
       AcknowledgedWork.check(history);
     }
     if (chosen != null) {
-      Restoration.run(world, scenario, history, chosen);
+      Restoration.run(
+          world,
+          scenario,
+          history,
+          chosen,
+          shop != null && chosen.salvaged().isEmpty() && shop.wasPreparedBy(chosen.beganAt())
+              ? shop
+              : null);
     }
   }
 

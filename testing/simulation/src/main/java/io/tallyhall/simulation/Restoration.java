@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.tallyhall.cli.backup.ClusterAccess;
 import io.tallyhall.cli.backup.Restore;
 import io.tallyhall.cli.backup.Share;
+import io.tallyhall.ledger.backup.WorkLine;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.simulation.backup.BackupJob;
 import io.tallyhall.simulation.backup.CallersLog;
@@ -21,6 +22,7 @@ import io.tallyhall.simulation.history.History;
 import io.tallyhall.simulation.history.LoggedPeriods;
 import io.tallyhall.simulation.history.WorkspaceHistory;
 import io.tallyhall.simulation.load.Inquiry;
+import io.tallyhall.simulation.refunds.RefundingShop;
 import io.tallyhall.simulation.watch.ReplicaWatch;
 import io.tallyhall.simulation.world.Alarm;
 import io.tallyhall.simulation.world.Machine;
@@ -31,6 +33,7 @@ import io.tallyhall.simulation.world.World;
 import io.tallyhall.simulation.world.ZoneTable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -55,7 +58,14 @@ final class Restoration {
   /**
    * @param first the result of the restore that {@code folder} stems from, if it does
    */
-  private record Input(MemoryDisk folder, CallersLog log, Restore.@Nullable Result first) {}
+  private record Input(
+      MemoryDisk folder,
+      CallersLog log,
+      Restore.@Nullable Result first,
+      @Nullable ShopLog refunds) {}
+
+  /** A shop that is in the backup, with its log, which may be empty. */
+  private record ShopLog(RefundingShop shop, List<WorkLine> lines, long keptBefore) {}
 
   private final World world;
   private final SeededRandom random;
@@ -83,8 +93,12 @@ final class Restoration {
     this.input = input;
     random = world.newRandom();
     boolean hadWrongClocks = old.faults().stream().anyMatch(Fault::spoilsOneClock);
+    List<WorkLine> lines = new ArrayList<>(input.log().lines());
+    if (input.refunds() != null) {
+      lines.addAll(input.refunds().lines());
+    }
     options =
-        new Restore.Options(input.log().lines(), List.of(), false, ZoneTable.draw(random, true))
+        new Restore.Options(lines, List.of(), false, ZoneTable.draw(random, true))
             .withChanges(
                 input.log().changes(),
                 hadWrongClocks ? CallersLog.CLOCK_ERROR_MS : Restore.Options.CLOCK_ERROR_MS);
@@ -114,7 +128,12 @@ final class Restoration {
   /**
    * The old cluster is taken to have been lost some seconds after the backup, or a later change.
    */
-  static void run(World old, Scenario scenario, History history, SavedBackup backup) {
+  static void run(
+      World old,
+      Scenario scenario,
+      History history,
+      SavedBackup backup,
+      @Nullable RefundingShop shop) {
     SeededRandom random = old.newRandom();
     List<Long> changedAt =
         history.workspaces().stream()
@@ -133,7 +152,18 @@ final class Restoration {
     if (withWork || random.chance(ONLY_CHANGES_CHANCE)) {
       origin.workspaces().forEach(each -> log.addChanges(each, history.periods()));
     }
-    run(old, log.lostAt() / MILLI, scenario, origin, new Input(backup.folder(), log, null));
+    long loggedBefore = withWork ? log.lostAt() : 0;
+    ShopLog refunds =
+        shop == null
+            ? null
+            : new ShopLog(
+                shop, shop.linesBy(loggedBefore), Math.max(backup.beganAt(), loggedBefore));
+    run(
+        old,
+        log.lostAt() / MILLI,
+        scenario,
+        origin,
+        new Input(backup.folder(), log, null, refunds));
   }
 
   private static void run(World old, long afterMs, Scenario scenario, Origin origin, Input input) {
@@ -179,13 +209,26 @@ final class Restoration {
     complete("reading restored usage", each -> each.checkUsage(told));
     complete("reading the restored feed", RestoredWorkspace::readLineItems);
     complete("checking restored line items", each -> each.checkLineItems(told));
+    if (input.refunds() != null) {
+      boolean isExact =
+          told.undetermined().stream()
+              .noneMatch(
+                  it -> it.workspace().equals(RefundingShop.NAME) && it.name().equals("tight"));
+      input.refunds().shop().checkRestored(inquiry, input.refunds().keptBefore(), isExact);
+      progress.demand("refunding again after the restore", inquiry::isIdle);
+    }
     if (job == null) {
       complete("spending the rest after the restore", RestoredWorkspace::spendTheRest);
     } else {
       progress.demandCommand(job::run, job::failure, true);
       world.reached("backup of the restored cluster");
       MemoryDisk folder = job.save().orElseThrow().folder();
-      run(world, world.epochMillis(), scenario, origin, new Input(folder, new CallersLog(0), told));
+      run(
+          world,
+          world.epochMillis(),
+          scenario,
+          origin,
+          new Input(folder, new CallersLog(0), told, null));
     }
   }
 

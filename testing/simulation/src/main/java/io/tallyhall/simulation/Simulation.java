@@ -10,6 +10,7 @@ import io.tallyhall.simulation.faults.LastingFault;
 import io.tallyhall.simulation.faults.Nemesis;
 import io.tallyhall.simulation.history.History;
 import io.tallyhall.simulation.load.RandomWorkload;
+import io.tallyhall.simulation.refunds.RefundingShop;
 import io.tallyhall.simulation.watch.ReplicaWatch;
 import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.SeededRandom;
@@ -38,6 +39,7 @@ final class Simulation {
 
   private static final long LAST_HOLDS_MS = 2_000;
   private static final double CLOSED_FILES_CHANCE = 0.25;
+  private static final double REFUNDS_CHANCE = 0.35;
   private static final double LULL_CHANCE = 0.4;
   private static final double SCARCITY_CHANCE = 0.5;
   private static final List<Fault> SCARCITY_FAULTS =
@@ -58,6 +60,7 @@ final class Simulation {
   private final Nemesis nemesis;
   private final ProgressWatch progress;
   private final Backups backups;
+  private @Nullable RefundingShop shop;
 
   private Simulation(World world, Set<Fault> allowed, double backupShare) {
     this.world = world;
@@ -132,6 +135,10 @@ final class Simulation {
       new Scarcity(world, cluster, nemesis, progress, workload).run();
       progress.demand("restoring every replica after scarcity", cluster::isWhole);
     }
+    if (random.chance(REFUNDS_CHANCE)) {
+      shop = new RefundingShop(world, cluster);
+      makeRefunds(shop);
+    }
     if (random.chance(LULL_CHANCE)) {
       long lullMs = world.epochMillis();
       new Lull(world, cluster, nemesis, progress).run(workload, watch);
@@ -161,7 +168,7 @@ final class Simulation {
     } else {
       spendTheRestAndStop();
     }
-    backups.restoreOne(history);
+    backups.restoreOne(history, shop);
   }
 
   private void spendTheRestAndStop() {
@@ -268,6 +275,25 @@ final class Simulation {
     fault.end().run();
     healAndAudit(startMs);
     progress.demand("restoring every replica after a lasting fault", cluster::isWhole);
+  }
+
+  private void makeRefunds(RefundingShop refunding) {
+    world.reached("refunds");
+    var itsProgress = new ProgressWatch(world, cluster, nemesis, refunding::describe);
+    Consumer<String> await = step -> itsProgress.demand(step, refunding::isIdle);
+    refunding.prepare(await);
+    if (random.chance(0.8)) {
+      nemesis.splitInTwo(RefundingShop.NAME);
+    }
+    world.runFor(random.between(0, SECOND));
+    long startMs = world.epochMillis();
+    long duration = random.between(2 * SECOND, 6 * SECOND);
+    nemesis.start((int) random.scaleBetween(1, 20), duration);
+    refunding.start(duration);
+    backups.runAmidFaults(duration);
+    healAndAudit(startMs);
+    refunding.audit(await);
+    progress.demand("restoring every replica after refunds", cluster::isWhole);
   }
 
   private Set<Long> withoutStranded(Set<Long> groups) {

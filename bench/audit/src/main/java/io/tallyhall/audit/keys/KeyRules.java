@@ -184,7 +184,7 @@ public final class KeyRules {
           (first != null && first.op() != Op.RESERVE)
               || (request.op() == Op.COMMIT
                   && !request.amounts().equals(requireNonNull(key.commit).amounts()));
-      case CHECK, LOOKUP -> false;
+      case CHECK, LOOKUP, REFUND -> false;
     };
   }
 

@@ -4,6 +4,7 @@ import static io.tallyhall.audit.history.AuditSettings.NEVER;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Party;
@@ -211,6 +212,21 @@ public final class AuditedWorkspace {
     grant.periodStartMs = limit.periodAt(granted.periodStartMs()).startMs();
     limit.grants().add(grant);
     return true;
+  }
+
+  /** Notes a refund of work with no subject, whose limits have all stood since before it. */
+  public synchronized void refund(
+      Amounts amounts, long billedAtMs, long refundedAtMs, long sentAt, long acknowledgedAt) {
+    for (AuditedLimit limit : limits) {
+      long startMs = limit.periodAt(refundedAtMs).startMs();
+      if (limit.periodAt(billedAtMs).startMs() == startMs) {
+        grant(
+            limit.name(),
+            new Answer.Granted(amounts.get(limit.spec().meter()), startMs, false),
+            sentAt,
+            acknowledgedAt);
+      }
+    }
   }
 
   List<String> limitNames() {

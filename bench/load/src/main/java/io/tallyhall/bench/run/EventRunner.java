@@ -86,7 +86,10 @@ final class EventRunner {
   }
 
   private Work prepare(Event event) throws IOException, InterruptedException {
-    if (!plan.part.first() && !(event instanceof Event.Split || event instanceof Event.SetLimit)) {
+    if (!plan.part.first()
+        && !(event instanceof Event.Split
+            || event instanceof Event.SetLimit
+            || event instanceof Event.Refund)) {
       return Work.NONE;
     }
     return switch (event) {
@@ -95,6 +98,10 @@ final class EventRunner {
           fault(
               "set the limit of " + set.group() + " to " + set.factor() + " times",
               () -> resize(set));
+      case Event.Refund refund ->
+          harmless(
+              "refund " + refund.keys() + " keys of " + refund.group(),
+              () -> new RefundEvent(refund).run(generator));
       case Event.Move move -> move(move);
       case Event.Rollover rollover -> rollOver(rollover);
       case Event.Replay replay ->

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Event.Split.class, name = "split"),
   @JsonSubTypes.Type(value = Event.Move.class, name = "move"),
   @JsonSubTypes.Type(value = Event.SetLimit.class, name = "set_limit"),
+  @JsonSubTypes.Type(value = Event.Refund.class, name = "refund"),
   @JsonSubTypes.Type(value = Event.Rollover.class, name = "rollover"),
   @JsonSubTypes.Type(value = Event.Replay.class, name = "replay"),
   @JsonSubTypes.Type(value = Event.Surge.class, name = "surge"),
@@ -82,6 +83,19 @@ public sealed interface Event {
       implements OnGroup {
     public SetLimit {
       Checks.within("factor", factor, 0, 1e15);
+    }
+  }
+
+  record Refund(
+      double atS,
+      @JsonProperty(required = true) String group,
+      int limit,
+      @JsonProperty(required = true) int keys,
+      @JsonProperty(required = true) int amount)
+      implements OnGroup {
+    public Refund {
+      Checks.within("keys", keys, 1, 100_000);
+      Checks.within("amount", amount, 1, 1e9);
     }
   }
 

@@ -179,6 +179,9 @@ public record Workload(
             !(event instanceof Event.Replay) || group.history() > 0,
             "replay needs a group with history");
         Checks.that(
+            !(event instanceof Event.Refund) || group.subjects() == null,
+            "refund needs a group without subjects");
+        Checks.that(
             !(event instanceof Event.RateChange) || group.client().inFlight() == null,
             "surge and flood need a group without in_flight");
       }

@@ -7,11 +7,14 @@ import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.ledger.budget.Pool;
+import io.tallyhall.ledger.budget.Refunded;
 import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 
 /** One limit's totals for one period, over all holders, and the logged work that fell into it. */
@@ -57,6 +60,11 @@ final class MergedBudget {
 
   private final List<Open> open = new ArrayList<>();
 
+  /** By time, the room that refunds which the images lack have given back. */
+  final NavigableMap<Long, Long> roomGivenBack = new TreeMap<>();
+
+  private Refunded imagedRefunds = Refunded.NONE;
+  private Refunded loggedRefunds = Refunded.NONE;
   private long used;
   private long overage;
   private long held;
@@ -77,6 +85,7 @@ final class MergedBudget {
 
   /** Overage that home has repaid has been read as used, so it must stay so. */
   void add(Allotment holder) {
+    imagedRefunds = imagedRefunds.plus(holder.counters().refunded());
     repaid += holder.repaid();
     overage = sum(overage, holder.counters().overage());
     long moved = Math.min(repaid, overage);
@@ -92,6 +101,15 @@ final class MergedBudget {
 
   void noteLogged(WorkLine line, long amount, boolean mayBeHeld) {
     logged.add(workOf(line, amount, 0, mayBeHeld));
+  }
+
+  void refund(long timeMs, Refunded refunded) {
+    loggedRefunds = loggedRefunds.plus(refunded);
+    roomGivenBack.merge(timeMs, refunded.room(), MergedBudget::sum);
+  }
+
+  long imagedRoom() {
+    return imagedRefunds.room();
   }
 
   void noteHold(long beganMs) {
@@ -206,7 +224,8 @@ final class MergedBudget {
     long room = Math.max(0, cap - used - held);
     // Nothing may be free beside overage, or a split during the restore would hand it out.
     long paid = Math.min(room, owed);
-    return new BudgetCounters(room - paid, used + paid, held, holds, owed - paid);
+    return new BudgetCounters(
+        room - paid, used + paid, held, holds, owed - paid, imagedRefunds.plus(loggedRefunds));
   }
 
   /**

@@ -335,6 +335,7 @@ final class MergedBudgets {
     limit.continueCut(
         budget, isCutInEveryImage(budget), imagedPuts.getOrDefault(budget.limit, List.of()));
     for (Replayed each : changes) {
+      limit.refundThrough(each.change.atMs(), budget);
       if (each.granted != null) {
         if (each.granted.equals(budget)) {
           limit.grant(each.change);
@@ -345,6 +346,7 @@ final class MergedBudgets {
         limit.beginWith(each.change);
       }
     }
+    limit.refundThrough(Long.MAX_VALUE, budget);
     limit.settle(budget);
     return limit;
   }

@@ -14,9 +14,11 @@ import io.tallyhall.ledger.Details;
 import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.PartyBudgets;
 import io.tallyhall.ledger.RestoreItem;
+import io.tallyhall.ledger.budget.Refunded;
 import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.limits.Sizes;
 import io.tallyhall.ledger.subjects.SubjectRow;
 import io.tallyhall.ledger.subjects.Undecided;
@@ -190,6 +192,12 @@ final class MergedSubjects {
       if (!row.isEmpty()) {
         items.add(itemOf(row, timeMs));
       }
+    }
+  }
+
+  void refund(Party party, Limit limit, Period period, Refunded refunded) {
+    if (PartyBudgets.applies(limit.spec(), party)) {
+      rowOf(party, limit).count(limit, period, refunded);
     }
   }
 

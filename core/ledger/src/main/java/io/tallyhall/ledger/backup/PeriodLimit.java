@@ -44,6 +44,8 @@ final class PeriodLimit {
 
   private long cap;
   private long lastCutMs = Long.MIN_VALUE;
+  private long refundedThroughMs = Long.MIN_VALUE;
+  private long loggedRoom;
 
   /** What would make the bounds meet. */
   private String lacking = "the end of a cut that was under way during the backup";
@@ -202,12 +204,54 @@ final class PeriodLimit {
           "a limit may have " + Pool.MAX_GRANTS + " grants in one period");
     }
     grants.put(grant.key(), grant.amount());
-    aim = Math.min(aim + grant.amount(), Rules.MAX_AMOUNT);
-    long raise = cut == null ? grant.amount() : 0;
+    raise(grant.amount(), change.atMs());
+  }
+
+  /**
+   * Gives back the room of the holders' refunds, and of the logged ones until then. Home's image is
+   * from another instant, so it may have some of that room already.
+   */
+  void refundThrough(long timeMs, MergedBudget budget) {
+    giveBackUpTo(budget.imagedRoom(), Long.MIN_VALUE);
+    budget
+        .roomGivenBack
+        .subMap(refundedThroughMs, false, Math.max(refundedThroughMs, timeMs), true)
+        .forEach(
+            (atMs, room) -> {
+              loggedRoom = Math.min(loggedRoom + room, Rules.MAX_AMOUNT);
+              giveBackUpTo(budget.imagedRoom() + loggedRoom, atMs);
+            });
+    refundedThroughMs = Math.max(refundedThroughMs, timeMs);
+  }
+
+  private void giveBackUpTo(long room, long atMs) {
+    long more = room - adjustments.refunded();
+    if (more > 0) {
+      adjustments = adjustments.refunding(more);
+      raise(more, atMs);
+    }
+  }
+
+  /** A refund that no key remembers can be made again, so its room stays only if it was spent. */
+  private void dropRoomOfUnknownRefunds(MergedBudget budget) {
+    long unknown = adjustments.refunded() - budget.imagedRoom() - loggedRoom;
+    if (unknown > 0) {
+      adjustments = adjustments.refunding(-unknown);
+      aim = Math.max(0, aim - unknown);
+      least = Math.max(0, least - unknown);
+      if (cut == null) {
+        most = Math.max(most - unknown, Math.min(most, budget.allowed()));
+      }
+    }
+  }
+
+  private void raise(long amount, long atMs) {
+    aim = Math.min(aim + amount, Rules.MAX_AMOUNT);
+    long raise = cut == null ? amount : 0;
     least = Math.clamp(least + raise, aim, Rules.MAX_AMOUNT);
     most = Math.clamp(most + raise, aim, Rules.MAX_AMOUNT);
-    uncut = Math.min(uncut + grant.amount(), Rules.MAX_AMOUNT);
-    since.put(change.atMs(), new Bounds(least, most));
+    uncut = Math.min(uncut + amount, Rules.MAX_AMOUNT);
+    since.put(atMs, new Bounds(least, most));
   }
 
   /**
@@ -215,6 +259,7 @@ final class PeriodLimit {
    * billed that may not be true, and no budget is free that may not have been.
    */
   void settle(MergedBudget budget) {
+    dropRoomOfUnknownRefunds(budget);
     long allowed = cut == null ? budget.allowed() : budget.fitted();
     if (allowed > (cut == null ? most : Math.max(aim, cut.most()))) {
       contradiction = "a raise, grant or hold that gave room to the allowed work";

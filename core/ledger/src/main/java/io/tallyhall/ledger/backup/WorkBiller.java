@@ -62,6 +62,11 @@ record WorkBiller(
     } else if (isReported || !work().hasEnded(line)) {
       missingMs = Math.max(missingMs, gaps.missingThroughMsAt(line.decidedAt(line.position())));
     }
+    return fateIfAbsent(line, missingMs);
+  }
+
+  /** Of a line whose record is not in a backup that may lack those until {@code missingMs}. */
+  Fate fateIfAbsent(WorkLine line, long missingMs) {
     long earliestMs = line.timeMs() - MISDATED_MS;
     if (Math.max(earliestMs, expiryMs(line)) > missingMs) {
       return Fate.BILLED;

@@ -49,6 +49,12 @@ public final class WorkLog {
   /** By the first half of each line's hash, which a key's additions share. */
   private final Map<Position, List<RestoreItem.OfRecord>> additions = new HashMap<>();
 
+  /** By workspace and key. */
+  private final Map<String, Map<Position, WorkLine>> refunds = new TreeMap<>();
+
+  /** By the first half of a key's hash, the time of its latest refund in the backup. */
+  private final Map<Position, Long> refundedAtMs = new HashMap<>();
+
   private final List<String> problems = new ArrayList<>();
   private final Set<Position> wanted = new HashSet<>();
   private final Map<Position, RestoreItem.OfRecord> records = new HashMap<>();
@@ -59,8 +65,10 @@ public final class WorkLog {
   /**
    * @param recordKey gives the key under which the clients record a key's work once its hold ended
    */
-  public WorkLog(List<WorkLine> lines, UnaryOperator<String> recordKey) {
+  public WorkLog(List<WorkLine> all, UnaryOperator<String> recordKey) {
     this.recordKey = recordKey;
+    List<WorkLine> lines = all.stream().filter(line -> line.op() != Op.REFUND).toList();
+    all.stream().filter(line -> line.op() == Op.REFUND).forEach(this::addRefund);
     gatherReports(lines);
     for (WorkLine line : lines) {
       if (line.op() != Op.RELEASE && line.op() != Op.REPORT && !hasReports(line)) {
@@ -87,6 +95,14 @@ public final class WorkLog {
       byWorkspace.computeIfAbsent(line.workspace(), _ -> new ArrayList<>()).add(line);
     }
     byWorkspace.values().forEach(each -> each.sort(IN_TIME));
+  }
+
+  private void addRefund(WorkLine line) {
+    refunds
+        .computeIfAbsent(line.workspace(), _ -> new TreeMap<>())
+        .merge(line.position(), line, this::join);
+    wanted.add(line.position());
+    additions.put(halfOf(line.position()), List.of());
   }
 
   /** A release bills nothing, whatever was reported before it. */
@@ -162,7 +178,8 @@ public final class WorkLog {
   public boolean mayNote(RestoreItem.OfRecord stored) {
     Position position = stored.across(stored.details()).position();
     return wanted.contains(position)
-        || (stored.record() instanceof KeyRecord.Addition
+        || ((stored.record() instanceof KeyRecord.Addition
+                || stored.record() instanceof KeyRecord.Refund)
             && additions.containsKey(halfOf(position)));
   }
 
@@ -177,6 +194,8 @@ public final class WorkLog {
     }
     if (wanted.contains(record.position())) {
       records.merge(record.position(), record, (a, b) -> a.endedAtMs() >= b.endedAtMs() ? a : b);
+    } else if (record.record() instanceof KeyRecord.Refund refund) {
+      refundedAtMs.merge(halfOf(record.position()), refund.decidedAtMs(), Math::max);
     } else if (record.record() instanceof KeyRecord.Addition) {
       additions.computeIfPresent(
           halfOf(record.position()),
@@ -194,6 +213,7 @@ public final class WorkLog {
       List<WorkLine> lines = new ArrayList<>();
       byWorkspace.getOrDefault(workspace, List.of()).forEach(line -> lines.addAll(totalsOf(line)));
       lines.addAll(releasesOf(workspace));
+      lines.addAll(refundsOf(workspace));
       for (WorkLine line : lines) {
         ByteWriter out = new ByteWriter().string(line.workspace()).string(line.key());
         line.amounts().write(out.varint(line.timeMs()).u8(line.op().ordinal()));
@@ -212,7 +232,18 @@ public final class WorkLog {
   Set<String> workspaces() {
     Set<String> all = new TreeSet<>(byWorkspace.keySet());
     all.addAll(releases.keySet());
+    all.addAll(refunds.keySet());
     return all;
+  }
+
+  Collection<WorkLine> refundsOf(String workspace) {
+    return refunds.getOrDefault(workspace, Map.of()).values();
+  }
+
+  /** Whether the backup has that refund. An older one is of an earlier use of the key. */
+  boolean hasRefund(WorkLine line) {
+    return refundedAtMs.getOrDefault(halfOf(line.position()), Long.MIN_VALUE)
+        >= line.timeMs() - WorkBiller.MISDATED_MS;
   }
 
   Collection<WorkLine> releasesOf(String workspace) {
@@ -423,7 +454,8 @@ public final class WorkLog {
 
   /** The parties of the lines, and of the records of their keys. */
   Stream<Party> partiesOf(String workspace) {
-    return byWorkspace.getOrDefault(workspace, List.of()).stream()
+    return Stream.concat(
+            byWorkspace.getOrDefault(workspace, List.of()).stream(), refundsOf(workspace).stream())
         .map(line -> Details.partyOf(detailsOf(line, null)));
   }
 

@@ -134,12 +134,16 @@ final class WorkspaceMerger {
               Optional.ofNullable(biller.release(line, released.get(line.position())))
                   .ifPresent(keyItems::add));
     }
+    LoggedRefunds refunds = new LoggedRefunds(name, biller);
+    work.forEach(each -> refunds.noteBill(each.line, each.hold));
+    refunds.count(report);
     if (unsure) {
       nameUnsurePeriods(unsureSinceMs);
     }
     List<RestoreItem> items = new ArrayList<>();
     if (budgets.limitSet().version() > 0) {
       report.attempt("the workspace " + name, () -> settle(billed, biller, changeKeys, items));
+      refunds.addRecordsTo(items);
     }
     return items;
   }

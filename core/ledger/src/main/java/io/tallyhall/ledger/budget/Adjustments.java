@@ -8,9 +8,18 @@ import io.tallyhall.api.bytes.ByteWriter;
  * What a period's limit is made of, beside its size and its grants.
  *
  * @param takenOver usage of the limit that this one replaced, which comes off the size
+ * @param refunded the room that refunds have given back
  */
-public record Adjustments(long takenOver) {
-  public static final Adjustments NONE = new Adjustments(0);
+public record Adjustments(long takenOver, long refunded) {
+  public static final Adjustments NONE = new Adjustments(0, 0);
+
+  public Adjustments takingOver(long amount) {
+    return new Adjustments(amount, refunded);
+  }
+
+  public Adjustments refunding(long room) {
+    return new Adjustments(takenOver, Math.min(refunded + room, Rules.MAX_AMOUNT));
+  }
 
   /**
    * What a period takes over in all: the old one's own usage, and what that had taken over, except
@@ -20,19 +29,15 @@ public record Adjustments(long takenOver) {
     return Math.clamp(oldUsage + Math.max(0, oldTakenOver - usage), takenOver, Rules.MAX_AMOUNT);
   }
 
-  public Adjustments takingOver(long amount) {
-    return new Adjustments(amount);
-  }
-
   long capFor(long size) {
-    return Math.max(0, size - takenOver);
+    return Math.min(Math.max(0, size - takenOver) + refunded, Rules.MAX_AMOUNT);
   }
 
   void write(ByteWriter out) {
-    out.varint(takenOver);
+    out.varint(takenOver).varint(refunded);
   }
 
   static Adjustments read(ByteReader in) {
-    return new Adjustments(in.varint());
+    return new Adjustments(in.varint(), in.varint());
   }
 }

@@ -30,6 +30,7 @@ public final class Allotment {
   private long held;
   private long openHolds;
   private long overage;
+  private Refunded refunded;
 
   /** Rises at home, and the other holders follow. Odd while the budget is gathered at home. */
   private long round;
@@ -52,6 +53,7 @@ public final class Allotment {
     held = counters.held();
     openHolds = counters.openHolds();
     overage = counters.overage();
+    refunded = counters.refunded();
   }
 
   static Allotment unspent(Period period, Pool pool, long free) {
@@ -96,7 +98,7 @@ public final class Allotment {
   }
 
   public BudgetCounters counters() {
-    return new BudgetCounters(free, used, held, openHolds, overage);
+    return new BudgetCounters(free, used, held, openHolds, overage, refunded);
   }
 
   public TransferTotals link(HolderName peer) {
@@ -258,6 +260,19 @@ public final class Allotment {
     rememberGrants(Map.of(key, amount));
     free += amount;
     setPool(pool.with(pool.cap() + amount, pool.owed()));
+    repay();
+  }
+
+  /** At the refunded key's holder. */
+  public void count(Refunded refund) {
+    refunded = refunded.plus(refund);
+  }
+
+  /** At home: raises the cap by what a refund gives back. */
+  void giveBack(long room) {
+    long raise = Math.clamp(Rules.MAX_AMOUNT - pool.cap(), 0, room);
+    free += raise;
+    setPool(pool.with(pool.cap() + raise, pool.owed()).with(pool.adjustments().refunding(room)));
     repay();
   }
 

@@ -11,8 +11,16 @@ import io.tallyhall.api.bytes.ByteWriter;
  *
  * @param overage work that was reported and did not fit; it stops at {@link Rules#MAX_AMOUNT}
  */
-public record BudgetCounters(long free, long used, long held, long openHolds, long overage) {
+public record BudgetCounters(
+    long free, long used, long held, long openHolds, long overage, Refunded refunded) {
   public static final BudgetCounters ZERO = new BudgetCounters(0, 0, 0, 0, 0);
+
+  /** Set in a stored overage if refunds follow, so that all other counters keep their bytes. */
+  private static final long REFUNDS_FOLLOW = 1L << 62;
+
+  public BudgetCounters(long free, long used, long held, long openHolds, long overage) {
+    this(free, used, held, openHolds, overage, Refunded.NONE);
+  }
 
   public BudgetCounters plus(BudgetCounters other) {
     return new BudgetCounters(
@@ -20,15 +28,27 @@ public record BudgetCounters(long free, long used, long held, long openHolds, lo
         used + other.used,
         held + other.held,
         openHolds + other.openHolds,
-        addOverage(overage, other.overage));
+        addOverage(overage, other.overage),
+        refunded.plus(other.refunded));
   }
 
   public void write(ByteWriter out) {
-    out.varint(free).varint(used).varint(held).varint(openHolds).varint(overage);
+    out.varint(free).varint(used).varint(held).varint(openHolds);
+    if (refunded.amount() == 0) {
+      out.varint(overage);
+    } else {
+      refunded.write(out.varint(overage | REFUNDS_FOLLOW));
+    }
   }
 
   public static BudgetCounters read(ByteReader in) {
-    return new BudgetCounters(in.varint(), in.varint(), in.varint(), in.varint(), in.varint());
+    long free = in.varint();
+    long used = in.varint();
+    long held = in.varint();
+    long openHolds = in.varint();
+    long overage = in.varint();
+    Refunded refunded = (overage & REFUNDS_FOLLOW) == 0 ? Refunded.NONE : Refunded.read(in);
+    return new BudgetCounters(free, used, held, openHolds, overage & ~REFUNDS_FOLLOW, refunded);
   }
 
   static BudgetCounters readVersion1(ByteReader in) {

@@ -5,7 +5,10 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.Refunded;
 import io.tallyhall.ledger.budget.Use;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
 import java.util.List;
@@ -16,8 +19,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timeMs the request's {@code decided_at}, which selects the periods
  * @param expiresAtMs when a new or growing hold will expire; 0 for anything else
+ * @param refund null for any other kind
  */
-public record Claim(Kind kind, long timeMs, long expiresAtMs, List<Line> lines) implements Needs {
+public record Claim(
+    Kind kind, long timeMs, long expiresAtMs, List<Line> lines, @Nullable Refund refund)
+    implements Needs {
+  public Claim(Kind kind, long timeMs, long expiresAtMs, List<Line> lines) {
+    this(kind, timeMs, expiresAtMs, lines, null);
+  }
+
   /** The order is part of the disk format. */
   public enum Kind {
     /** A charge or reservation: all limits pay, or none. */
@@ -27,7 +37,9 @@ public record Claim(Kind kind, long timeMs, long expiresAtMs, List<Line> lines) 
     /** The end of a hold: each limit gets back what is unused, or pays what it can of an excess. */
     SETTLEMENT,
     /** More for an open hold: all limits pay, or none. From cluster format 6. */
-    GROWTH;
+    GROWTH,
+    /** Its lines ask for nothing, and only name the periods that count the refund. */
+    REFUND;
 
     /** If so, the claim has the time at which that hold was admitted. */
     public boolean isOnHold() {
@@ -42,11 +54,29 @@ public record Claim(Kind kind, long timeMs, long expiresAtMs, List<Line> lines) 
     }
   }
 
+  /** Work of a key that was decided at {@code billedAtMs}. */
+  public record Refund(Cost cost, long billedAtMs) {
+    /** What it comes to in one period of a limit. Only the bill's own period gets room back. */
+    public Refunded in(Limit limit, Period period) {
+      long amount = cost.on(limit.meter());
+      return new Refunded(amount, period.contains(billedAtMs) ? amount : 0);
+    }
+
+    public void write(ByteWriter out) {
+      cost.write(out);
+      out.varint(billedAtMs);
+    }
+
+    public static Refund read(ByteReader in) {
+      return new Refund(Cost.read(in), in.varint());
+    }
+  }
+
   @Override
   public Use use() {
     return switch (kind) {
       case ADMISSION -> isReservation() ? Use.HOLD : Use.CHARGE;
-      case RECORD -> Use.RECORD;
+      case RECORD, REFUND -> Use.RECORD;
       case SETTLEMENT -> Use.END_HOLD;
       case GROWTH -> Use.GROW;
     };
@@ -97,11 +127,15 @@ public record Claim(Kind kind, long timeMs, long expiresAtMs, List<Line> lines) 
           line.period.write(to.varint(line.limit));
           to.varint(line.held).varint(line.asked);
         });
+    if (refund != null) {
+      refund.write(out);
+    }
   }
 
   public static Claim read(ByteReader in) {
+    Kind kind = in.oneOf(KINDS);
     return new Claim(
-        in.oneOf(KINDS),
+        kind,
         in.varint(),
         in.varint(),
         in.list(
@@ -110,7 +144,8 @@ public record Claim(Kind kind, long timeMs, long expiresAtMs, List<Line> lines) 
                     from.upTo(LimitSet.MAX_LIMITS_EVER),
                     Period.read(from),
                     from.varint(),
-                    from.varint())));
+                    from.varint())),
+        kind == Kind.REFUND ? Refund.read(in) : null);
   }
 
   private static final Kind[] KINDS = Kind.values();

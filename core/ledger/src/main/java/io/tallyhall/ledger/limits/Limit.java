@@ -5,6 +5,7 @@ import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,28 @@ public record Limit(
   /** Whether work that was decided at that instant was counted here; false if that is unknown. */
   public boolean wasLiveAt(long timeMs) {
     return (live || pauses.isOngoing()) && createdAtMs <= timeMs && !pauses.contains(timeMs);
+  }
+
+  /** Whether it is known to have been live at every instant of that time. */
+  public boolean wasLiveThroughout(long fromMs, long throughMs) {
+    return wasLiveAt(fromMs)
+        && pauses.spans().stream()
+            .noneMatch(pause -> fromMs < pause.startMs() && pause.startMs() <= throughMs);
+  }
+
+  /** When it was first deleted or put again after that version of it; or the greatest long. */
+  public long firstSwitchAfter(Limit older) {
+    if (version <= older.version || pauses.equals(older.pauses)) {
+      return Long.MAX_VALUE;
+    }
+    long knownMs = older.switchesMs().max().orElse(Long.MIN_VALUE);
+    return switchesMs().filter(timeMs -> timeMs > knownMs).min().orElse(knownMs);
+  }
+
+  private LongStream switchesMs() {
+    return pauses.spans().stream()
+        .flatMapToLong(pause -> LongStream.of(pause.startMs(), pause.endMs()))
+        .filter(timeMs -> timeMs != Answer.NEVER);
   }
 
   /** How far the instant is from its nearest known creation, deletion or return. */

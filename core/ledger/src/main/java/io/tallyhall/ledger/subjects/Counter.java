@@ -3,6 +3,7 @@ package io.tallyhall.ledger.subjects;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.budget.Refunded;
 import io.tallyhall.ledger.limits.LimitSet;
 
 /** What one subject or member has taken of one limit in the period that ends at {@code endMs}. */
@@ -13,6 +14,7 @@ final class Counter {
   private static final int HAS_HOLDS = 1;
   private static final int HAS_OVERAGE = 2;
   private static final int ENDS_OFF_THE_MINUTE = 4;
+  private static final int HAS_REFUNDS = 8;
   private static final int FLAG_BITS = 4;
 
   final int limit;
@@ -21,6 +23,7 @@ final class Counter {
   long held;
   long holds;
   long overage;
+  Refunded refunded = Refunded.NONE;
 
   Counter(int limit, long endMs) {
     this.limit = limit;
@@ -28,7 +31,7 @@ final class Counter {
   }
 
   boolean isEmpty() {
-    return (used | holds | overage) == 0;
+    return (used | holds | overage | refunded.amount()) == 0;
   }
 
   void write(ByteWriter out) {
@@ -37,6 +40,7 @@ final class Counter {
     int flags =
         (holds == 0 ? 0 : HAS_HOLDS)
             | (overage == 0 ? 0 : HAS_OVERAGE)
+            | (refunded.amount() == 0 ? 0 : HAS_REFUNDS)
             | (onTheMinute ? 0 : ENDS_OFF_THE_MINUTE);
     out.varint(limit << FLAG_BITS | flags).varint(onTheMinute ? end / MINUTE_MS : end).varint(used);
     if (holds != 0) {
@@ -44,6 +48,9 @@ final class Counter {
     }
     if (overage != 0) {
       out.varint(overage);
+    }
+    if (refunded.amount() != 0) {
+      refunded.write(out);
     }
   }
 
@@ -57,6 +64,7 @@ final class Counter {
       counter.held = in.varint();
     }
     counter.overage = (head & HAS_OVERAGE) == 0 ? 0 : in.varint();
+    counter.refunded = (head & HAS_REFUNDS) == 0 ? Refunded.NONE : Refunded.read(in);
     return counter;
   }
 }

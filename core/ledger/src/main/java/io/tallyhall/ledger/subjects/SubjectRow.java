@@ -15,6 +15,7 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.LimitKind;
+import io.tallyhall.ledger.budget.Refunded;
 import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
@@ -120,6 +121,11 @@ public final class SubjectRow {
     return find(limit.id(), periodEndMs) != null;
   }
 
+  /** With the room that refunds have given back. */
+  private long sizeWithRefunds(Limit limit, Counter counter) {
+    return Math.min(size(limit, counter.endMs) + counter.refunded.room(), Rules.MAX_AMOUNT);
+  }
+
   public long size(Limit limit, long periodEndMs) {
     Sizes own = overrideOf(limit);
     long size = own == null ? Sizes.UNSET : own.in(periodEndMs);
@@ -129,8 +135,9 @@ public final class SubjectRow {
   /** Negative by what holds must give back before anything fits. */
   public long room(Limit limit, long periodEndMs) {
     Counter counter = find(limit.id(), periodEndMs);
-    return size(limit, periodEndMs)
-        - (counter == null ? 0 : counter.used + counter.held + counter.overage);
+    return counter == null
+        ? size(limit, periodEndMs)
+        : sizeWithRefunds(limit, counter) - counter.used - counter.held - counter.overage;
   }
 
   public long held(Limit limit, long periodEndMs) {
@@ -159,6 +166,11 @@ public final class SubjectRow {
     counter.holds -= use == Use.END_HOLD ? 1 : 0;
   }
 
+  public void count(Limit limit, Period period, Refunded refund) {
+    Counter counter = open(limit.id(), period);
+    counter.refunded = counter.refunded.plus(refund);
+  }
+
   /** Turns overage into usage as far as there is room. Returns whether there was any. */
   public boolean repay(LimitSet limitSet, Undecided undecided) {
     boolean repaid = false;
@@ -170,7 +182,9 @@ public final class SubjectRow {
                 + undecided.of(position, counter.limit, counter.endMs).taking();
         long paid =
             Math.clamp(
-                size(limitSet.limit(counter.limit), counter.endMs) - taken, 0, counter.overage);
+                sizeWithRefunds(limitSet.limit(counter.limit), counter) - taken,
+                0,
+                counter.overage);
         counter.used += paid;
         counter.overage -= paid;
         repaid |= paid > 0;
@@ -182,7 +196,7 @@ public final class SubjectRow {
   public LimitUsage usage(Limit limit, Period period, long nowMs, Undecided undecided) {
     long endMs = period.endMs();
     Counter counter = requireNonNullElse(find(limit.id(), endMs), new Counter(limit.id(), endMs));
-    long size = size(limit, endMs);
+    long size = sizeWithRefunds(limit, counter);
     long cap = Math.max(size, counter.used + counter.held);
     boolean closed =
         endMs <= nowMs
@@ -194,13 +208,14 @@ public final class SubjectRow {
         cap,
         counter.used,
         counter.held,
-        size(limit, Answer.NEVER),
+        period.isEndless() ? size : size(limit, Answer.NEVER),
         period.startMs(),
         endMs,
         closed,
         false,
         counter.overage,
-        cap - size);
+        cap - size,
+        counter.refunded.amount());
   }
 
   public boolean overrides(Limit limit) {

@@ -10,7 +10,6 @@ import io.tallyhall.ledger.Details;
 import io.tallyhall.ledger.EndedHold;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.KeyState;
-import io.tallyhall.ledger.LostKeys;
 import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.limits.Cost;
@@ -93,7 +92,7 @@ final class EndedHoldAttempt extends KeyAttempt {
   private void add(Cost excess) {
     String uncapped =
         excess.isZero() ? null : limitSet().uncappedMeter(limitSet().amountsOf(excess));
-    if (mayHaveLostAdditions()) {
+    if (mayHaveLostRecordsSince(lastStoredMs())) {
       replyInTurn(ADDITIONS_LOST);
     } else if (uncapped != null) {
       replyInTurn(Replies.noLimit(uncapped));
@@ -107,14 +106,6 @@ final class EndedHoldAttempt extends KeyAttempt {
 
   private long lastStoredMs() {
     return Math.max(endedAtMs, ended.last() == null ? 0 : ended.last().decidedAtMs());
-  }
-
-  /** A restore may have brought a hold's record without them. */
-  private boolean mayHaveLostAdditions() {
-    long lastMs = lastStoredMs();
-    return lastMs < term.node().records().remembersSinceMs(term.node().millis())
-        || lastMs
-            <= LostKeys.throughMsAt(term.ledger().restoreState().lostKeys(), attempt.position());
   }
 
   private void bill(Cost excess, WorkspaceFacts known) {

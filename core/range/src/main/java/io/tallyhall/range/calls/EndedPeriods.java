@@ -8,7 +8,7 @@ import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
-import io.tallyhall.range.escrow.CensusWaiter.PeriodRef;
+import io.tallyhall.range.escrow.CensusListener.PeriodRef;
 import io.tallyhall.range.leader.PeriodOpener;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -57,7 +57,7 @@ final class FeedRows {
       Details details = requireNonNull(Details.ofRecord(in));
       LineItem item = requireNonNull(details.item());
       KeyRecord record = KeyRecord.read(found.endedAtMs(), in);
-      Cost billed = record.billed();
+      Cost cost = record instanceof KeyRecord.Refund refund ? refund.cost() : record.billed();
       String id = idOf(found.position(), record.decidedAtMs());
       if (id.equals(lastId)) {
         continue;
@@ -65,17 +65,17 @@ final class FeedRows {
       lastId = id;
       String key = new String(item.key(), UTF_8);
       Names its = namesOf(Details.across(details, found.position()), key);
-      if (billed != null
+      if (cost != null
           && its != null
-          && its.limitSet.hasMetersOf(billed)
+          && its.limitSet.hasMetersOf(cost)
           && (only == null || only.equals(its.workspace))) {
         rows.add(
             new FeedRow(
                 id,
-                FeedRow.Type.BILLED,
+                record instanceof KeyRecord.Refund ? FeedRow.Type.REFUNDED : FeedRow.Type.BILLED,
                 its.workspace,
                 key,
-                its.limitSet.amountsOf(billed),
+                its.limitSet.amountsOf(cost),
                 record.decidedAtMs(),
                 details.party().subject(),
                 details.party().member(),

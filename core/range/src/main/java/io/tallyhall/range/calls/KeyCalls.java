@@ -44,10 +44,10 @@ public final class KeyCalls implements CallRows {
   private static final byte[] NO_KEY = new byte[0];
 
   /** Settlements are never refused so: they free budget and memory. */
-  private static final String NO_ROOM = "busy: no room for more key records";
+  static final String NO_ROOM = "busy: no room for more key records";
 
   private static final String AWAITS_UPGRADE =
-      "busy: a report needs every node of the cluster to run release 0.6.0 or later";
+      "busy: a report or refund needs every node of the cluster to run release 0.6.0 or later";
 
   final LeaderTerm term;
   final Escrow escrow;
@@ -87,7 +87,7 @@ public final class KeyCalls implements CallRows {
 
   public void start(RangeAttempt attempt, Request.Decide request, boolean mayBeHeld) {
     Position position = attempt.position();
-    if (request.op() == Op.REPORT && !term.node().usesFormat6()) {
+    if ((request.op() == Op.REPORT || request.op() == Op.REFUND) && !term.node().usesFormat6()) {
       term.refusals().busy(attempt, AWAITS_UPGRADE);
       return;
     } else if (request.hasOptions() && !term.node().usesFormat6()) {

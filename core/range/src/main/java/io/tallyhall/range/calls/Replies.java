@@ -76,8 +76,18 @@ final class Replies {
       case CHARGE, RESERVE, RECORD -> decision(request, state, limitSet, !fresh);
       case COMMIT, RELEASE, EXTEND, REPORT -> settlement(request, state, limitSet, !fresh);
       case LOOKUP -> found(state, limitSet);
+      case REFUND -> nothingToRefund(state);
       case CHECK -> throw new AssertionError("a check has no key");
     };
+  }
+
+  static Answer nothingToRefund(KeyState state) {
+    Answer.HoldView hold = holdOf(state);
+    return new Answer.Conflict(
+        state instanceof Hold
+            ? "this key's hold is open; refund it once it has ended"
+            : "this key has billed nothing",
+        hold == null ? null : hold.state());
   }
 
   static Answer withDetails(Answer answer, @Nullable Details details) {
@@ -200,7 +210,7 @@ final class Replies {
           release
               ? NOTHING_TO_RELEASE
               : new Answer.Conflict("no hold was granted under this key", null);
-      case KeyRecord.LimitChange _, KeyRecord.Addition _, KeyRecord.Bound _ ->
+      case KeyRecord.Refund _, KeyRecord.LimitChange _, KeyRecord.Addition _, KeyRecord.Bound _ ->
           throw new AssertionError(state);
     };
   }
@@ -282,7 +292,7 @@ final class Replies {
       case KeyRecord.Recorded recorded -> recorded.asked();
       case KeyRecord.Denied denied -> denied.cost();
       case KeyRecord.Voided _ -> null;
-      case KeyRecord.LimitChange _, KeyRecord.Addition _, KeyRecord.Bound _ ->
+      case KeyRecord.Refund _, KeyRecord.LimitChange _, KeyRecord.Addition _, KeyRecord.Bound _ ->
           throw new AssertionError(state);
     };
   }
@@ -293,7 +303,7 @@ final class Replies {
           null;
       case Hold hold -> new Answer.HoldView(HoldState.OPEN, hold.expiresAtMs());
       case KeyRecord.HoldEnd end -> new Answer.HoldView(end.state(), end.expiresAtMs());
-      case KeyRecord.LimitChange _, KeyRecord.Addition _, KeyRecord.Bound _ ->
+      case KeyRecord.Refund _, KeyRecord.LimitChange _, KeyRecord.Addition _, KeyRecord.Bound _ ->
           throw new AssertionError(state);
     };
   }

@@ -73,7 +73,10 @@ final class UsageReader extends CensusWaiter {
       Census.Total total = requireNonNull(census.total(budget));
       Standing standing = total.standing();
       Limit limit = account.limitSet().limit(budget.limit());
-      if (!limit.isLiveIn(pool.period()) && standing.work() == 0 && total.sum().openHolds() == 0) {
+      long refunded = total.sum().refunded().amount();
+      if (!limit.isLiveIn(pool.period())
+          && standing.work() + refunded == 0
+          && total.sum().openHolds() == 0) {
         continue;
       }
       Period period = pool.period();
@@ -91,7 +94,8 @@ final class UsageReader extends CensusWaiter {
               closed,
               !limit.live(),
               standing.overage(),
-              pool.pool().falls() ? pool.pool().owed() : 0));
+              pool.pool().falls() ? pool.pool().owed() : 0,
+              refunded));
     }
     return new Answer.Usage(usage);
   }

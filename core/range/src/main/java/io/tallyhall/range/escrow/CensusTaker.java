@@ -51,8 +51,8 @@ final class CensusTaker {
   private final GatherPolicy gathering;
   private final Exactness exactness;
 
-  private final List<CensusWaiter> waiting = new ArrayList<>();
-  private final List<CensusWaiter> beingCounted = new ArrayList<>();
+  private final List<CensusListener> waiting = new ArrayList<>();
+  private final List<CensusListener> beingCounted = new ArrayList<>();
   private @Nullable CensusRound round;
 
   /** The first round that was given up since the last answer. A late one shows how long to wait. */
@@ -91,7 +91,7 @@ final class CensusTaker {
   }
 
   /** False if too many wait already, and the reader has been refused. */
-  boolean enqueue(CensusWaiter reader) {
+  boolean enqueue(CensusListener reader) {
     if (waiting.size() >= MAX_READERS) {
       reader.giveUp();
       return false;
@@ -225,11 +225,11 @@ final class CensusTaker {
 
   void giveUpOnLateReaders() {
     long lateBefore = node.nanos() - waits.nanos(Wait.CENSUS_READER);
-    removeWhere(reader -> reader.sinceNanos < lateBefore, CensusWaiter::giveUp);
+    removeWhere(reader -> reader.sinceNanos < lateBefore, CensusListener::giveUp);
   }
 
   void evictReaders() {
-    removeWhere(_ -> true, CensusWaiter::evict);
+    removeWhere(_ -> true, CensusListener::evict);
   }
 
   static Set<Budget> liveBudgets(Account account, long timeMs) {
@@ -325,9 +325,9 @@ final class CensusTaker {
         recall(account));
   }
 
-  private void removeWhere(Predicate<CensusWaiter> chosen, Consumer<CensusWaiter> action) {
-    for (List<CensusWaiter> readers : List.of(beingCounted, waiting)) {
-      List<CensusWaiter> leaving = new ArrayList<>();
+  private void removeWhere(Predicate<CensusListener> chosen, Consumer<CensusListener> action) {
+    for (List<CensusListener> readers : List.of(beingCounted, waiting)) {
+      List<CensusListener> leaving = new ArrayList<>();
       readers.removeIf(reader -> chosen.test(reader) && leaving.add(reader));
       leaving.forEach(action);
     }

@@ -91,6 +91,10 @@ final class ClaimRequests {
     advance(new Waiting(key, null, claimant));
   }
 
+  long censusNanos() {
+    return censusNanos;
+  }
+
   boolean mayAddClaims() {
     return proposed > 0;
   }

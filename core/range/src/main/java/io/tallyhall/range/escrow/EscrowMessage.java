@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What home and a holder tell each other. */
 sealed interface EscrowMessage
-    permits EscrowMessage.Notice, EscrowMessage.Report, ClaimBatch, VerdictBatch {
+    permits EscrowMessage.Notice, EscrowMessage.Report, ClaimBatch, VerdictBatch, CensusCall {
   int FORMAT = 2;
 
   /** The census number of a message that is neither a question nor its answer. */
@@ -29,7 +29,8 @@ sealed interface EscrowMessage
     REPORT,
     NOTICE,
     CLAIMS,
-    VERDICTS
+    VERDICTS,
+    CENSUS_CALL
   }
 
   String workspace();
@@ -51,6 +52,7 @@ sealed interface EscrowMessage
       case NOTICE -> Notice.read(in);
       case CLAIMS -> ClaimBatch.readBody(in);
       case VERDICTS -> VerdictBatch.readBody(in);
+      case CENSUS_CALL -> CensusCall.readBody(in);
     };
   }
 

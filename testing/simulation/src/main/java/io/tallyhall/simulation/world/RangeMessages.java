@@ -17,6 +17,7 @@ public final class RangeMessages {
     NOTICE,
     CLAIMS,
     VERDICTS,
+    CENSUS_CALL,
     /** Any message about plans. Its first byte tells it from escrow's. */
     PLANS
   }

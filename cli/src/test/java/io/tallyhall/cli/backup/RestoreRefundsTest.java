@@ -1,0 +1,75 @@
+package io.tallyhall.cli.backup;
+
+import static io.tallyhall.cli.backup.CheckedLoad.METER;
+import static io.tallyhall.cli.backup.CheckedLoad.put;
+import static io.tallyhall.cli.backup.CheckedLoad.tokens;
+import static io.tallyhall.cli.backup.RestoreRig.billing;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.ledger.backup.WorkLine;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RestoreRefundsTest {
+  private final RestoreRig rig = new RestoreRig(3);
+  private final MemoryAccess source = rig.source;
+
+  RestoreRefundsTest() throws IOException {
+    source.ask(put("acme", METER, PeriodKind.LIFETIME, 100));
+    source.admin(new AdminRequest.Split("acme", 3, null, 0));
+  }
+
+  @Test
+  void eachRefundCountsOnceWhetherTheBackupOrTheLogHasItOrItsKey() throws IOException {
+    source.ask(Request.Decide.charge("acme", "both", tokens(60)));
+    source.ask(Request.Decide.refund("acme", "both", tokens(10)));
+    source.ask(Request.Decide.charge("acme", "key", tokens(50)).by(Party.of("ann", null)));
+    long beforeMs = rig.nowMs();
+    rig.backUp(false);
+    long afterMs = rig.nowMs() + 1_000;
+    MemoryAccess copy = rig.newCluster(60_000);
+
+    rig.restore(
+        copy,
+        billing(
+            List.of(
+                line("both", 10, beforeMs, Op.REFUND),
+                line("key", 50, afterMs, Op.REFUND),
+                line("neither", 50, afterMs + 1, Op.CHARGE),
+                line("neither", 5, afterMs + 2, Op.REFUND))));
+
+    assertThat(copy.ask(Request.Decide.refund("acme", "key", Amounts.NONE)))
+        .isEqualTo(new Answer.Refunded(tokens(50), afterMs, true));
+    assertThat(copy.ask(Request.Decide.refund("acme", "neither", tokens(5))))
+        .isEqualTo(new Answer.Refunded(tokens(5), afterMs + 2, true));
+    assertThat(copy.ask(Request.Decide.refund("acme", "both", Amounts.NONE)).status())
+        .isEqualTo(Status.MISMATCH);
+    assertThat(((Answer.Usage) copy.ask(new Request.ReadUsage("acme", null))).limits().getFirst())
+        .extracting(LimitUsage::limit, LimitUsage::used, LimitUsage::refunded)
+        .containsExactly(165L, 160L, 65L);
+  }
+
+  @Test
+  void aRefundWithoutItsWorkIsRefused() throws IOException {
+    rig.backUp(false);
+    MemoryAccess copy = rig.newCluster(60_000);
+    var options = billing(List.of(line("k", 5, rig.nowMs() + 1_000, Op.REFUND)));
+
+    assertThatThrownBy(() -> rig.restore(copy, options)).hasMessageContaining("the refund exceeds");
+  }
+
+  private static WorkLine line(String key, long amount, long timeMs, Op op) {
+    return new WorkLine(key, "acme", key, tokens(amount), timeMs, op);
+  }
+}

@@ -1,0 +1,89 @@
+package io.tallyhall.ledger;
+
+import io.tallyhall.api.Party;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Refunded;
+import io.tallyhall.ledger.claims.Claim;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.subjects.SubjectRow;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A refund is a claim. Home gives room back to the workspace's own limits when it judges it, and
+ * the copy counts it at the key's holder, subject and member.
+ */
+public final class Refunds {
+  private Refunds() {}
+
+  /** The limits that surely counted all that a key billed between those instants of home's. */
+  public static List<Integer> limitsOf(LimitSet limitSet, Cost cost, long fromMs, long lastMs) {
+    List<Integer> ids = new ArrayList<>();
+    for (int i = 0; i < cost.size(); i++) {
+      int meter = cost.meter(i);
+      List<Limit> possible =
+          limitSet.remembered().stream()
+              .filter(limit -> limit.meter() == meter && limit.mayBeLiveFrom(fromMs) <= lastMs)
+              .toList();
+      for (Limit limit : possible) {
+        // Work always meets some limit.
+        if (possible.size() == 1 || limit.wasLiveThroughout(fromMs, lastMs)) {
+          ids.add(limit.id());
+        }
+      }
+    }
+    return ids;
+  }
+
+  public static boolean hasPeriods(Account account, List<Integer> limits, long timeMs) {
+    return limits.stream().allMatch(limit -> account.hasPeriod(limit, timeMs));
+  }
+
+  /** {@code SHORT} makes a claim of it. */
+  static Outcome tryAlone(Ledger ledger, Command.Refund refund) {
+    Account account = ledger.accounts().get(refund.position(), refund.rank());
+    return hasPeriods(account, refund.limits(), ledger.timeMs())
+        ? Outcome.Plain.SHORT
+        : Outcome.Plain.NO_PERIOD;
+  }
+
+  static PendingClaim claimOf(Account account, Command.Refund refund, long timeMs) {
+    List<Claim.Line> lines =
+        refund.limits().stream()
+            .map(limit -> new Claim.Line(limit, account.peek(limit, timeMs).period(), 0, 0))
+            .toList();
+    Claim.Refund work = refund.work();
+    return new PendingClaim(
+        refund.position(),
+        new Claim(Claim.Kind.REFUND, timeMs, 0, lines, work),
+        new KeyRecord.Refund(timeMs, work.billedAtMs(), work.cost(), refund.whole()),
+        refund.details());
+  }
+
+  static void giveRoomBack(Account home, Claim claim, Claim.Refund work) {
+    for (Claim.Line line : claim.lines()) {
+      Limit limit = home.limitSet().limit(line.limit());
+      long room = work.in(limit, line.period()).room();
+      if (room > 0 && limit.spec().isPooled()) {
+        home.giveBack(limit, room, claim.timeMs());
+      }
+    }
+  }
+
+  static void count(Ledger ledger, Account account, PendingClaim pending, Claim.Refund work) {
+    Party party = Details.partyOf(pending.details());
+    for (Claim.Line line : pending.claim().lines()) {
+      Limit limit = account.limitSet().limit(line.limit());
+      Refunded refunded = work.in(limit, line.period());
+      if (limit.spec().isPooled()) {
+        account.touch(limit.id(), pending.claim().timeMs()).count(refunded);
+      } else if (PartyBudgets.applies(limit.spec(), party)) {
+        SubjectRow row = ledger.subjects().of(account, party, limit.spec().per());
+        row.count(limit, line.period(), refunded);
+        ledger.subjects().store(row, account.limitSet(), ledger);
+      }
+    }
+  }
+}

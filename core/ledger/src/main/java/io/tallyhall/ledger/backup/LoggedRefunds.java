@@ -1,0 +1,163 @@
+package io.tallyhall.ledger.backup;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Position;
+import io.tallyhall.ledger.Details;
+import io.tallyhall.ledger.Hold;
+import io.tallyhall.ledger.KeyRecord;
+import io.tallyhall.ledger.Refunds;
+import io.tallyhall.ledger.RestoreItem;
+import io.tallyhall.ledger.backup.MergeReport.Fate;
+import io.tallyhall.ledger.budget.Refunded;
+import io.tallyhall.ledger.claims.Claim;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.Limit;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Makes one workspace's logged refunds again, each unless the backup has it or may have. */
+final class LoggedRefunds {
+  /** All that a key has billed, in the backup or the log. */
+  private record Bill(Amounts work, long decidedAtMs, Party party) {}
+
+  private record Made(WorkLine line, Cost cost, boolean whole) {}
+
+  private final WorkBiller biller;
+  private final MergedBudgets budgets;
+  private final WorkLog work;
+  private final Collection<WorkLine> lines;
+  private final Set<String> keys;
+  private final Map<String, Bill> loggedBills = new HashMap<>();
+  private final Map<Position, Made> made = new TreeMap<>();
+
+  LoggedRefunds(String workspace, WorkBiller biller) {
+    this.biller = biller;
+    budgets = biller.budgets();
+    work = biller.input().work();
+    lines = work.refundsOf(workspace);
+    keys = lines.stream().map(WorkLine::key).collect(Collectors.toSet());
+  }
+
+  /** For each line of work, in order of time. */
+  void noteBill(WorkLine line, @Nullable Hold hold) {
+    if (keys.contains(line.key())) {
+      loggedBills.merge(
+          line.key(),
+          new Bill(line.amounts(), line.timeMs(), Details.partyOf(work.detailsOf(line, hold))),
+          (first, more) ->
+              new Bill(
+                  first
+                      .work
+                      .atLeast(more.work)
+                      .map((meter, _) -> first.work.get(meter) + more.work.get(meter)),
+                  first.decidedAtMs,
+                  first.party));
+    }
+  }
+
+  /** Must come before any period's limit is worked out. */
+  void count(MergeReport report) {
+    for (WorkLine line : lines) {
+      report.attempt(line.place(), () -> report.count(count(line)));
+    }
+  }
+
+  private Fate count(WorkLine logged) {
+    if (work.hasRefund(logged)) {
+      return Fate.IN_BACKUP;
+    }
+    Bill bill = billOf(logged);
+    WorkLine line = bill == null ? logged : logged.by(bill.party);
+    Fate fate =
+        biller.fateIfAbsent(
+            line, biller.gaps().missingThroughMsAt(line.decidedAt(line.position())));
+    if (fate == Fate.IN_DOUBT) {
+      for (Limit limit : budgets.limitSet().remembered()) {
+        if (line.amounts().get(limit.spec().meter()) > 0) {
+          biller
+              .doubts()
+              .add(
+                  limit.id(),
+                  budgets.periodAround(limit.id(), line.timeMs()),
+                  "the key of " + line.place() + ", a refund that the backup may have counted");
+        }
+      }
+    } else if (fate == Fate.BILLED) {
+      Cost cost = budgets.limitSet().costOf(line.amounts().withoutZeros());
+      if (bill == null || cost == null || !line.amounts().beyond(bill.work).isZero()) {
+        throw new InvalidRequestException(
+            "the refund exceeds what its key has billed; add the line of that work");
+      }
+      count(line, bill, cost);
+    }
+    return fate;
+  }
+
+  private void count(WorkLine line, Bill bill, Cost cost) {
+    for (int id :
+        Refunds.limitsOf(budgets.limitSet(), cost, bill.decidedAtMs - 1, bill.decidedAtMs)) {
+      Limit limit = budgets.limitSet().limit(id);
+      MergedBudget budget = budgets.at(id, line.timeMs());
+      Refunded refunded = new Claim.Refund(cost, bill.decidedAtMs).in(limit, budget.period);
+      if (limit.spec().isPooled()) {
+        budget.refund(line.timeMs(), refunded);
+      } else {
+        biller.subjects().refund(bill.party, limit, budget.period, refunded);
+      }
+    }
+    made.put(line.position(), new Made(line, cost, bill.work.beyond(line.amounts()).isZero()));
+  }
+
+  private @Nullable Bill billOf(WorkLine line) {
+    Bill logged = loggedBills.get(line.key());
+    RestoreItem.OfRecord own = work.recordAt(line.position());
+    if (own == null) {
+      return logged;
+    }
+    List<KeyRecord.Addition> added = work.additionsAt(line.position());
+    Cost billed = added.isEmpty() ? own.record().billed() : added.getLast().totals();
+    if (billed == null || !budgets.limitSet().hasMetersOf(billed)) {
+      return logged;
+    }
+    Amounts amounts = budgets.limitSet().amountsOf(billed);
+    return new Bill(
+        logged == null ? amounts : amounts.atLeast(logged.work),
+        own.record().decidedAtMs(),
+        Details.partyOf(own.details()));
+  }
+
+  /** Adds each refund's record beside its key's, which is among the items or in the backup. */
+  void addRecordsTo(List<RestoreItem> items) {
+    if (made.isEmpty()) {
+      return;
+    }
+    Map<Position, RestoreItem.OfRecord> restored = new HashMap<>();
+    for (RestoreItem item : items) {
+      if (item instanceof RestoreItem.OfRecord record) {
+        restored.put(record.across(record.details()).position(), record);
+      }
+    }
+    made.forEach(
+        (key, refund) -> {
+          RestoreItem.OfRecord own =
+              restored.containsKey(key) ? restored.get(key) : work.recordAt(key);
+          if (own != null) {
+            long timeMs = refund.line.timeMs();
+            var record =
+                new KeyRecord.Refund(timeMs, own.record().decidedAtMs(), refund.cost, refund.whole);
+            items.add(
+                new RestoreItem.OfRecord(
+                        record.positionFor(key), Math.max(timeMs, own.endedAtMs()), record)
+                    .across(own.details()));
+          }
+        });
+  }
+}

@@ -1,0 +1,63 @@
+package io.tallyhall.ledger.budget;
+
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.limits.Period;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The times at which a holder had not yet heard of a limit that home had put or deleted. Records do
+ * not name their limits, so a refund needs these to tell which its key can have met.
+ *
+ * @param spans oldest first, each from just before home's change until just after its adoption
+ */
+record AdoptionLags(List<Period> spans) {
+  static final AdoptionLags NONE = new AdoptionLags(List.of());
+
+  /** Beyond this the oldest two are joined, which can only leave a limit out of a refund. */
+  private static final int MAX_SPANS = 16;
+
+  AdoptionLags adopting(LimitSet older, LimitSet newer, long nowMs) {
+    long firstMs = Long.MAX_VALUE;
+    for (Limit limit : newer.limits()) {
+      firstMs =
+          Math.min(
+              firstMs,
+              limit.id() < older.limits().size()
+                  ? limit.firstSwitchAfter(older.limit(limit.id()))
+                  : limit.createdAtMs());
+    }
+    if (firstMs == Long.MAX_VALUE) {
+      return this;
+    }
+    List<Period> next = new ArrayList<>(spans);
+    next.add(new Period(Math.min(firstMs, nowMs) - 1, nowMs + 1));
+    if (next.size() > MAX_SPANS) {
+      Period oldest = next.removeFirst();
+      next.set(
+          0,
+          new Period(
+              Math.min(oldest.startMs(), next.getFirst().startMs()), next.getFirst().endMs()));
+    }
+    return new AdoptionLags(List.copyOf(next));
+  }
+
+  /** Even with no lag, a change in the same millisecond may have come before or after. */
+  long obeyedSinceMs(long timeMs) {
+    return spans.stream()
+        .filter(span -> span.contains(timeMs))
+        .mapToLong(Period::startMs)
+        .reduce(timeMs - 1, Math::min);
+  }
+
+  void write(ByteWriter out) {
+    out.list(spans, Period::write);
+  }
+
+  static AdoptionLags read(ByteReader in) {
+    return new AdoptionLags(in.list(Period::read));
+  }
+}

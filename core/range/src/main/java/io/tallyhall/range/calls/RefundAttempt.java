@@ -1,0 +1,200 @@
+package io.tallyhall.range.calls;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Status;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.Details;
+import io.tallyhall.ledger.EndedHold;
+import io.tallyhall.ledger.KeyRecord;
+import io.tallyhall.ledger.KeyState;
+import io.tallyhall.ledger.Outcome;
+import io.tallyhall.ledger.PendingClaim;
+import io.tallyhall.ledger.Refunds;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.claims.Claim;
+import io.tallyhall.ledger.claims.DenialGrounds;
+import io.tallyhall.ledger.claims.Verdict;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.range.escrow.CensusWaiter;
+import io.tallyhall.range.leader.PeriodOpener;
+import io.tallyhall.range.leader.RangeAttempt;
+import io.tallyhall.range.leader.RangeRefusals;
+import io.tallyhall.storage.KeyRecords;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A refund of a key that has a record. It reads all that the key has billed, and then looks for an
+ * earlier refund. Its answer waits until every holder knows of the new room.
+ */
+final class RefundAttempt extends KeyAttempt {
+  private static final Answer MAY_BE_LOST =
+      new Answer.Refused(
+          Status.TOO_OLD,
+          "this key is older than keys are remembered, or than a restore that lost keys, so it may have been refunded");
+
+  private final KeyRecord original;
+  private final long storedMs;
+  private @Nullable Cost billed;
+  private long lastBilledMs;
+
+  /** Null unless it waits only for its place in the log: a later leader may have billed more. */
+  private @Nullable Answer refusal;
+
+  RefundAttempt(
+      KeyCalls calls,
+      RangeAttempt attempt,
+      KeyRecord original,
+      @Nullable Details details,
+      long storedMs) {
+    super(calls, attempt);
+    this.original = original;
+    this.details = details;
+    billed = original.billed();
+    lastBilledMs = original.decidedAtMs();
+    this.storedMs = storedMs;
+  }
+
+  void begin() {
+    if (EndedHold.takesReports(original)) {
+      new AdditionSearch(
+              term.node().records(),
+              attempt.position(),
+              (KeyRecord.HoldEnd) original,
+              this::searched)
+          .goOn();
+    } else {
+      findEarlierRefund();
+    }
+  }
+
+  private void searched(@Nullable EndedHold ended) {
+    if (ended == null) {
+      unavailable();
+      return;
+    }
+    billed = ended.billed();
+    lastBilledMs = Objects.requireNonNullElse(ended.addedAtMs(), lastBilledMs);
+    findEarlierRefund();
+  }
+
+  private void findEarlierRefund() {
+    term.node()
+        .records()
+        .find(KeyRecord.Refund.positionOf(attempt.position(), original.decidedAtMs()), this);
+  }
+
+  @Override
+  public void found(KeyRecords.Stored stored) {
+    if (stillOwned()) {
+      answer(
+          (KeyRecord.Refund) KeyRecord.read(stored.endedAtMs(), new ByteReader(stored.payload())),
+          true);
+    }
+  }
+
+  @Override
+  public void absent() {
+    withTheTime(this::decide);
+  }
+
+  private void decide() {
+    if (!stillOwned()) {
+      return;
+    }
+    Cost asked =
+        request.amounts().isEmpty() ? billed : limitSet().costOf(request.amounts().withoutZeros());
+    if (billed == null || billed.isZero()) {
+      refuseInTurn(Replies.nothingToRefund(original));
+    } else if (mayHaveLostRecordsSince(storedMs)) {
+      refuseInTurn(MAY_BE_LOST);
+    } else if (asked == null || !billed.covers(asked)) {
+      refuseInTurn(
+          new Answer.Refused(
+              Status.INVALID,
+              "amounts exceeds what this key has billed, " + limitSet().amountsOf(billed)));
+    } else if (!term.time().isKnown()) {
+      refuse(RangeRefusals.NO_TIME);
+    } else if (!term.hasRoomFor(attempt.position())) {
+      refuse(KeyCalls.NO_ROOM);
+    } else {
+      refund(requireNonNull(account()), asked.withoutZeros(), asked.covers(billed));
+    }
+  }
+
+  private void refund(Account account, Cost cost, boolean whole) {
+    List<Integer> limits =
+        Refunds.limitsOf(
+            account.limitSet(), cost, account.obeyedSinceMs(original.decidedAtMs()), lastBilledMs);
+    if (account.isHome()) {
+      for (int limit : limits) {
+        String unknownZone = term.periods().openCurrent(account, limit, PeriodOpener.AHEAD_MS);
+        if (unknownZone != null) {
+          refuse(unknownZone);
+          return;
+        }
+      }
+    } else if (!Refunds.hasPeriods(account, limits, term.time().nowMs())) {
+      // A census brings them, even those of a deleted limit.
+      attempt.stepAside();
+      calls
+          .escrow
+          .holder(account)
+          .afterCensus(limits, this::startOver, () -> refuse(CensusWaiter.SILENT_RANGE));
+      return;
+    }
+    var work = new Claim.Refund(cost, original.decidedAtMs());
+    var command =
+        new Command.Refund(attempt.position(), account.rank(), work, whole, limits, details);
+    if (account.isShared()) {
+      claim(account, command, term.time().nowMs());
+    } else {
+      propose(new Command.MayClaim(command, DenialGrounds.NONE));
+    }
+  }
+
+  private void refuseInTurn(Answer answer) {
+    refusal = answer;
+    propose(null);
+  }
+
+  @Override
+  public void applied(Outcome outcome) {
+    if (outcome instanceof Outcome.Judged(PendingClaim claim, Verdict verdict)) {
+      reached(requireNonNull(claim.stateAfter(verdict, limitSet())));
+    } else if (refusal == null) {
+      super.applied(outcome);
+    } else if (stillOwned()) {
+      reply(refusal);
+    }
+  }
+
+  @Override
+  void reached(KeyState state) {
+    answer((KeyRecord.Refund) state, false);
+  }
+
+  private void answer(KeyRecord.Refund made, boolean replayed) {
+    Account account = requireNonNull(account());
+    Amounts amounts = account.limitSet().amountsOf(made.cost());
+    Answer refunded = new Answer.Refunded(amounts, made.decidedAtMs(), replayed);
+    if (request.amounts().isEmpty()
+        ? !made.whole()
+        : !request.amounts().withoutZeros().equals(amounts)) {
+      reply(new Answer.Refused(Status.MISMATCH, "this key has had its one refund, of " + amounts));
+    } else if (account.isShared()) {
+      attempt.stepAside();
+      calls
+          .escrow
+          .holder(account)
+          .afterCensus(List.of(), () -> reply(refunded), this::giveUpInDoubt);
+    } else {
+      reply(refunded);
+    }
+  }
+}
