@@ -381,3 +381,4 @@ The list above had left these out:
 - `test_an_exit_in_an_outage_tries_and_logs_every_clients_bill` refuses connections in the client's own transport, since httpx is no longer on that path. Its demands are the same.
 - `RestoreLayoutTest.aRestoreThatIsRunAgainMovesNothingThatItHasLoaded` interrupts at the first page of keys, since keys no longer go in a large command. Its demands are the same.
 - `HandoverTest.aHandoverCostsACallNoMoreThanOneRedirect` allowed two hops more than the slowest usual call, which took 7. With evenly spaced entries that takes 5, and the handover's slowest still takes 9. The test now demands 5 and 9.
+- `BillingCommandsTest` expects the export's new last column, `refunded`, after the same `overage`.

@@ -1,0 +1,36 @@
+# The feed reads the record store
+
+## The problem
+
+A total could not be explained. Records had only a key's hash, so nobody could list what a customer had paid for, or split it by model or user. Apps kept a second log, which need not agree with the invoice.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| A second journal for each range, in order of time | It would write every bill twice, and need its own splits, moves, repair, expiry and backup. |
+| Read the Raft log | The log is cut after each image, so a reader that pauses would lose rows. |
+| Keep the key's text and labels in its record, and scan the store | Chosen. The store already survives all of those. A prototype's record grew from 27 to 89 bytes, so a workspace must ask for it. |
+
+The price is that rows come in no order. A cursor is a span of stored time and a position, which means the same before and after a split.
+
+## What makes it exactly once
+
+A span may be read only when nothing more can be stored in it. A claim's record is stored under the time of the claim, and not that of its verdict, so a leader waits for its pending claims.
+The prototype lost 12,933 rows without that rule.
+
+The prototype also sealed the tables in memory, and read only files. That made readers cause small files, and set a floor of seconds on the lag. `PageScan` reads the tables in place instead.
+
+## What the simulation found
+
+- `adopt` gives a cluster a new id, which made every cursor a `conflict`. A cursor now carries the id from the founding.
+- Two of 60 seeds gave a row twice from a restored cluster. We inferred that a repeated restore had stored the record again under a later time.
+  A first pass now covers the whole restore, and drops a repeated id. Both seeds then passed.
+
+On three real nodes, we killed `tallyhall feed` ten times, among splits and killed nodes. Its files had 11,204 rows with as many ids, which equalled the bills and added up to each invoice. A restored cluster gave the same rows.
+
+## Limits that remain
+
+- A pass wakes every range that it reads. A large fleet should use parts, and read less often.
+- On a restored cluster, a reader's first pass must end within an hour.
+- Usage by hour and day is kept in each holder's memory, so it tells only 256 combinations of labels apart.
