@@ -137,7 +137,7 @@ final class PeerDriver {
     private void gather(long now) {
       long due = rate == 0 && now >= 0 ? Integer.MAX_VALUE : due(now);
       for (int number = next.get();
-          number < due && batch.size() < peer.largestBatch();
+          number < due && batch.size() < Trial.LARGEST_BATCH;
           number = next.get()) {
         if (next.compareAndSet(number, number + 1)) {
           TrafficKind.Charge charge = load.charge(number);

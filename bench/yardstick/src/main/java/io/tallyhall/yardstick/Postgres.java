@@ -100,10 +100,7 @@ final class Postgres extends Peer {
     return true;
   }
 
-  @Override
-  int largestBatch() {
-    return 2_048;
-  }
+  
 
   @Override
   void stop(Process server) throws IOException, InterruptedException {

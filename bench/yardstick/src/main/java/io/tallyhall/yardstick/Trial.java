@@ -7,7 +7,7 @@ import java.util.Locale;
  * One run of one system, whose answers were verified.
  *
  * @param offeredPerS 0 for a closed loop
- * @param connections 0 where the workload file decides
+ * @param connections of Tallyhall, its clients
  * @param generatorLagP99Ms 0 for a peer
  */
 record Trial(
@@ -22,15 +22,16 @@ record Trial(
     double generatorLagP99Ms) {
   static final double HELD_P99_MS = 10;
 
-  private static final double KEPT_UP_SHARE = 0.97;
+  
+
+/** What each connection has under way in a closed loop. */
+static final int LARGEST_BATCH = 2_048;
 
   boolean held() {
     return offeredPerS > 0 && p99Ms <= HELD_P99_MS;
   }
 
-  boolean keptUp() {
-    return decisionsPerS >= KEPT_UP_SHARE * offeredPerS;
-  }
+  
 
   @Override
   public String toString() {
@@ -40,9 +41,7 @@ record Trial(
         system,
         load,
         offeredPerS == 0 ? "closed loop" : Report.count(offeredPerS) + "/s",
-        connections == 0
-            ? "lag " + Report.millis(generatorLagP99Ms) + " ms"
-            : connections + " connections",
+        connections + " connections",
         decisionsPerS,
         Report.millis(p99Ms),
         cpuUsPerDecision);

@@ -73,10 +73,7 @@ final class Valkey extends Peer {
     return false;
   }
 
-  @Override
-  int largestBatch() {
-    return 2_048;
-  }
+  
 
   @Override
   void stop(Process server) {

@@ -24,11 +24,11 @@ import picocli.CommandLine.Parameters;
     description =
         "Measures Valkey, PostgreSQL and Tallyhall in turn. To choose their cores, start it with taskset.")
 public final class Yardstick implements Callable<Integer> {
-  static final long FIRST_RATE = 400_000;
+  
   static final int PROBES = 9;
 
   private static final int PEER_WARMUP_S = 2;
-  private static final double PEER_HEADROOM = 1.5;
+  private static final double HEADROOM = 1.5;
 
   enum Contender {
     VALKEY,
@@ -53,11 +53,10 @@ public final class Yardstick implements Callable<Integer> {
   @Option(names = "--probes", description = "The most runs in each search for a rate.")
   private int probes = PROBES;
 
-  @Option(names = "--connections", split = ",", description = "Each peer gets the best of these.")
-  private List<Integer> connections = List.of(1, 4, 8, 24);
+  @Option(names = "--connections", split = ",", description = "Each system gets the best of these.")
+  private List<Integer> connections = List.of(1, 4, 8, 16, 32);
 
-  @Option(names = "--first-rate", description = "Where Tallyhall's search begins.")
-  private long firstRate = FIRST_RATE;
+  
 
   @Option(names = "--port", description = "The first of a peer's three ports.")
   private int port = 23_100;
@@ -82,18 +81,14 @@ public final class Yardstick implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    if (seconds < 1 || probes < 0 || firstRate < 1 || Collections.min(connections) < 1) {
+    if (seconds < 1 || probes < 0 ||  Collections.min(connections) < 1) {
       System.err.println(
-          "--seconds, --first-rate and --connections must be positive, and --probes not negative");
+          "--seconds and --connections must be positive, and --probes not negative");
       return CommandLine.ExitCode.USAGE;
     }
     for (TrafficKind load : loads) {
       for (Contender system : systems) {
-        if (system == Contender.TALLYHALL) {
-          measureTallyhall(load);
-        } else {
-          measurePeer(system, load);
-        }
+        measure(system, load);
       }
     }
     printSummary();
@@ -103,30 +98,11 @@ public final class Yardstick implements Callable<Integer> {
     return 0;
   }
 
-  /** The most that it keeps up with, then the rate that it holds. */
-  private void measureTallyhall(TrafficKind load) throws Exception {
-    RateSearch held = new RateSearch();
-    new RateSearch()
-        .highest(
-            firstRate,
-            probes,
-            rate -> {
-              Trial trial = runTallyhall(load, rate);
-              held.note(rate, trial.held());
-              return trial.keptUp();
-            });
-    held.highest(firstRate, probes, rate -> runTallyhall(load, rate).held());
-  }
-
-  private Trial runTallyhall(TrafficKind load, long rate) throws Exception {
-    return note(TallyhallDriver.run(load, rate, seconds, benchOptions));
-  }
-
   /** Its peak in a closed loop, then the rate that it holds. */
-  private void measurePeer(Contender system, TrafficKind load) throws Exception {
+  private void measure(Contender system, TrafficKind load) throws Exception {
     List<Trial> closedLoops = new ArrayList<>();
     for (int count : connections) {
-      closedLoops.add(runPeer(system, load, count, 0));
+      closedLoops.add(run(system, load, count, 0));
     }
     Trial peak = Collections.max(closedLoops, Comparator.comparingLong(Trial::decisionsPerS));
     new RateSearch()
@@ -134,19 +110,22 @@ public final class Yardstick implements Callable<Integer> {
             peak.decisionsPerS() / 3,
             probes,
             rate -> {
-              // Connections queue for each other's locks, so the fewest that suffice wait least.
+              // More connections mean more frames and more waits for locks, so the fewest that suffice wait least.
               int count =
                   closedLoops.stream()
-                      .filter(it -> it.decisionsPerS() >= PEER_HEADROOM * rate)
+                      .filter(it -> it.decisionsPerS() >= HEADROOM * rate)
                       .mapToInt(Trial::connections)
                       .min()
                       .orElse(peak.connections());
-              return runPeer(system, load, count, rate).held();
+              return run(system, load, count, rate).held();
             });
   }
 
-  private Trial runPeer(Contender system, TrafficKind load, int count, long rate) throws Exception {
-    boolean valkey = system == Contender.VALKEY;
+  private Trial run(Contender system, TrafficKind load, int count, long rate) throws Exception {
+    if (system == Contender.TALLYHALL) {
+return note(TallyhallDriver.run(load, count, rate, seconds, benchOptions));
+}
+boolean valkey = system == Contender.VALKEY;
     try (Peer peer = valkey ? new Valkey(port) : new Postgres(port)) {
       peer.start(valkey ? valkeySettings : postgresSettings);
       return note(

@@ -12,7 +12,7 @@ class RateSearchTest {
   void comesCloseBelowTheCapacityFromEitherSideByDefault(long capacity) throws Exception {
     assertThat(
             new RateSearch()
-                .highest(Yardstick.FIRST_RATE, Yardstick.PROBES, rate -> rate <= capacity))
+                .highest(400_000, Yardstick.PROBES, rate -> rate <= capacity))
         .isBetween(capacity * 92 / 100, capacity);
   }
 
