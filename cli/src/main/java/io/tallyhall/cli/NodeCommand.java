@@ -174,7 +174,6 @@ final class NodeCommand implements Callable<Integer> {
 
   @Option(
       names = "--lanes",
-      hidden = true,
       paramLabel = "N",
       description =
           "Decision threads, each with its own log and records (one for every 3 cores). A folder keeps those that it has.")
@@ -237,7 +236,7 @@ final class NodeCommand implements Callable<Integer> {
     Options.checkRange("--warm-up-seconds", warmUpSeconds, 0, 60);
     Options.checkRange(NODES_ON_MACHINE, nodesOnMachine, 1, 10_000);
     MachineShare share = MachineShare.ofThisProcess(nodesOnMachine);
-    int laneCount = Objects.requireNonNullElse(lanes, 1);
+    int laneCount = Objects.requireNonNullElse(lanes, share.lanes());
     Options.checkRange("--lanes", laneCount, 1, LaneAddress.MOST_LANES);
     int threads = Objects.requireNonNullElse(ioThreads, share.ioThreads());
     Options.checkRange("--io-threads", threads, 1, MachineShare.MOST_IO_THREADS);

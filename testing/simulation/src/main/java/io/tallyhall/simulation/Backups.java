@@ -98,7 +98,7 @@ final class Backups {
     if (chosen != null) {
       Restoration.run(
           world,
-          scenario,
+          scenario, cluster::lanesForAStart,
           history,
           chosen,
           shop != null && chosen.salvaged().isEmpty() && shop.wasPreparedBy(chosen.beganAt())

@@ -1,5 +1,6 @@
 package io.tallyhall.simulation;
 
+import java.util.function.IntSupplier;
 import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
 import static java.util.Objects.requireNonNull;
@@ -87,7 +88,7 @@ final class Restoration {
   private Restore.@Nullable Result result;
   private String failure = "";
 
-  private Restoration(World world, Scenario old, Origin origin, Input input) {
+  private Restoration(World world, Scenario old, IntSupplier lanes, Origin origin, Input input) {
     this.world = world;
     this.origin = origin;
     this.input = input;
@@ -112,6 +113,7 @@ final class Restoration {
             scenario.replicas(),
             scenario.latencyNanos(),
             new SmallSizes(world.newRandom(), scenario, watch));
+cluster.useLanes(lanes);
     List<String> names = origin.workspaces().stream().map(WorkspaceHistory::name).toList();
     nemesis = new Nemesis(world, cluster, scenario.faults(), names);
     nemesis.spareClocksUntil(watch::hasSeenUse);
@@ -130,7 +132,7 @@ final class Restoration {
    */
   static void run(
       World old,
-      Scenario scenario,
+      Scenario scenario, IntSupplier lanes,
       History history,
       SavedBackup backup,
       @Nullable RefundingShop shop) {
@@ -161,16 +163,16 @@ final class Restoration {
     run(
         old,
         log.lostAt() / MILLI,
-        scenario,
+        scenario, lanes,
         origin,
         new Input(backup.folder(), log, null, refunds));
   }
 
-  private static void run(World old, long afterMs, Scenario scenario, Origin origin, Input input) {
+  private static void run(World old, long afterMs, Scenario scenario, IntSupplier lanes, Origin origin, Input input) {
     old.branch(
         afterMs + old.newRandom().scaleBetween(2_000, 300_000),
         path -> path.startsWith("restore") || path.startsWith("backup"),
-        world -> new Restoration(world, scenario, origin, input).run());
+        world -> new Restoration(world, scenario, lanes, origin, input).run());
   }
 
   private void run() {
@@ -226,7 +228,7 @@ final class Restoration {
       run(
           world,
           world.epochMillis(),
-          scenario,
+          scenario, cluster::lanesForAStart,
           origin,
           new Input(folder, new CallersLog(0), told, null));
     }

@@ -60,7 +60,7 @@ public final class SimulateCommand implements Callable<Integer> {
       names = "--lanes",
       paramLabel = "SHARE",
       description = "The share of seeds whose nodes have several lanes. Default: ${DEFAULT-VALUE}.")
-  private double laneShare = 0;
+  private double laneShare = 0.25;
 
   @Option(names = "--fail-fast", description = "Start no more seeds after a failure.")
   private boolean failFast;

@@ -15,7 +15,7 @@ public final class LaneRoster {
   private LaneRoster() {}
 
   /**
-   * Blocks. A lane that has a folder always runs, since it may have replicas. A single cluster
+   * Blocks. A lane that the node has had always runs, since ranges may count on it. A single cluster
    * moves none, and so keeps the lanes that it was founded with.
    *
    * @throws IdentityLostException if a lane has data, and it or the first has no identity
@@ -25,7 +25,8 @@ public final class LaneRoster {
     for (int lane = 0, stored = folders.count(); lane < stored; lane++) {
       lanes.add(NodeFile.read(folders.of(lane), name));
     }
-    JoinResponse joined = admissionOf(lanes.getFirst());
+    Content first = lanes.getFirst();
+JoinResponse joined = admissionOf(first);
     for (int lane = 1; lane < lanes.size(); lane++) {
       checkCluster(admissionOf(lanes.get(lane)), lane, joined);
     }
@@ -39,7 +40,7 @@ public final class LaneRoster {
     }
     return joined != null && joined.kind() == ClusterKind.SINGLE
         ? countFounders(joined, lanes)
-        : Math.max(wanted, lanes.size());
+        : Math.max(Math.max(wanted, lanes.size()), first == null ? 1 : first.self().lanes());
   }
 
   /** Without these, a lane's folder counts as empty. */

@@ -1,0 +1,245 @@
+package io.tallyhall.simulation.world;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.util.Objects.requireNonNull;
+import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.node.Lanes;
+import io.tallyhall.api.Request;
+import io.tallyhall.cluster.membership.IdentityLostException;
+import java.util.ArrayList;
+import io.tallyhall.api.Op;
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.api.Amounts;
+import io.tallyhall.replication.ReplicationSettings;
+import io.tallyhall.api.Answer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import io.tallyhall.api.Status;
+import java.util.function.UnaryOperator;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.simulation.load.SimulatedCaller;
+import java.io.IOException;
+import io.tallyhall.storage.StorageSettings;
+import io.tallyhall.node.Node;
+import io.tallyhall.platform.fake.MemoryDisk;
+import io.tallyhall.cluster.membership.Adoption;
+import java.util.stream.Collectors;
+import io.tallyhall.node.Tuning;
+import io.tallyhall.cluster.membership.LaneRoster;
+import java.time.Instant;
+import java.util.Set;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.platform.fake.FlatLaneFolders;
+import io.tallyhall.cluster.admin.AdminRequest;
+import java.util.SplittableRandom;
+import io.tallyhall.simulation.history.History;
+import static org.assertj.core.api.Assertions.tuple;
+import io.tallyhall.cluster.admin.AdminReply.Health;
+import io.tallyhall.cluster.admin.AdminReply.NodeInfo;
+import static io.tallyhall.simulation.world.World.MILLI;
+import static io.tallyhall.simulation.world.World.SECOND;
+
+/** Nodes with several lanes, as operators and callers see them. */
+class LanesTest {
+  private static final int WORKSPACES = 40;
+
+  private final World world = new World(1, Instant.parse("2030-01-01T00:00:00Z").toEpochMilli(), 50_000_000, null);
+  private SimulatedCluster cluster;
+  private SimulatedCaller caller;
+  private int lanes = 2;
+
+  @Test
+  void foundersPairTheirLanesAndAreListedOnce() {
+    start(3);
+    assertThat(nodes()).extracting(NodeInfo::name, NodeInfo::peer, NodeInfo::replicas)
+        .containsExactly(tuple("n1", "n1:3", 12), tuple("n2", "n2:3", 12), tuple("n3", "n3:3", 12));
+    assertHealthy(3);
+    assertPairedAndInUse();
+    assertThat(world.paths()).doesNotContainKey("a replica changed lanes");
+  }
+
+  @Test
+  void foldersTakeUpMoreCoresAndOpenWithFewer() {
+    lanes = 1;
+    start(3);
+    lanes = 3;
+    cluster.machines().forEach(this::restart);
+    world.runFor(60 * SECOND);
+    assertThat(lanesOf(machine(0))).hasSize(3);
+    assertPairedAndInUse();
+
+    lanes = 1;
+    cluster.machines().forEach(this::restart);
+    assertThat(lanesOf(machine(0))).hasSize(3);
+    assertHealthy(3);
+    assertKeysAreKnown();
+  }
+
+  @Test
+  void aNodeIsDrainedAndRemovedAsOne() {
+    start(4);
+    admin(new AdminRequest.Drain("n4", false), AdminReply.Done.class);
+    assertThat(admin(new AdminRequest.Drain("n3", false), AdminReply.Failed.class).message()).startsWith("only 2 nodes");
+    for (int i = 0; i < 600 && !nodes().getLast().state().equals("drained"); i++) {
+      world.runFor(100 * MILLI);
+    }
+    assertThat(machine(3).replicas()).isEmpty();
+    admin(new AdminRequest.Remove("n4"), AdminReply.Done.class);
+    machine(3).retire();
+    assertHealthy(3);
+    assertKeysAreKnown();
+  }
+
+  @Test
+  void aSmallerNodeReplacesEveryLaneOfItsPredecessor() {
+    lanes = 3;
+    start(3);
+    machine(2).kill();
+    machine(2).replaceDisk(new MemoryDisk(new SplittableRandom(1)));
+    lanes = 2;
+    restart(machine(2));
+    assertThat(groupsOf(machine(2))).isEqualTo(groupsOf(machine(0)));
+    world.runFor(30 * SECOND);
+    assertHealthy(3);
+  }
+
+  @Test
+  void aDeadNodesReplicasAreNotRebuiltInTheOtherLanesOfTheRest() {
+    start(3);
+    machine(2).cutPower();
+    world.runFor(60 * SECOND);
+    assertThat(machine(0).replicas()).hasSize(13);
+    assertThat(status().nodesUp()).isEqualTo(2);
+    assertThat(status().underReplicated()).isEqualTo(12);
+  }
+
+  @Test
+  void aLostLaneIsRebuiltEvenIfTheNodeNoLongerWantsIt() {
+    start(3);
+    deleteLane(machine(2));
+    lanes = 1;
+    restart(machine(2));
+    assertThat(groupsOf(machine(2))).isEqualTo(groupsOf(machine(0)));
+    assertHealthy(3);
+  }
+
+  @Test
+  void aSingleClusterKeepsItsLanesAndRefusesToStartWithoutOne() {
+    start(1);
+    lanes = 3;
+    machine(0).cutPower();
+    restart(machine(0));
+    assertThat(lanesOf(machine(0))).extracting(lane -> lane.stats().leaders()).containsExactly(2, 2);
+    assertKeysAreKnown();
+
+    deleteLane(machine(0));
+    assertThatThrownBy(() -> LaneRoster.count(new FlatLaneFolders(machine(0).disk()), "n1", 2))
+        .hasMessageContaining("lane-1 is missing");
+  }
+
+  @Test
+  void lanesWithoutTheFirstOrOfAnotherClusterAreRefused() throws IOException {
+    start(3);
+    machine(0).kill();
+    var folders = new FlatLaneFolders(machine(0).disk());
+    Adoption.of(folders.of(0), "interrupted");
+    assertThatThrownBy(() -> LaneRoster.count(folders, "n1", 2)).hasMessageContaining("adopt");
+    Adoption.of(folders, "interrupted");
+    assertThat(LaneRoster.count(folders, "n1", 1)).isEqualTo(2);
+
+    for (String name : folders.of(0).list()) {
+      folders.of(0).delete(name);
+    }
+    assertThatThrownBy(() -> LaneRoster.count(folders, "n1", 2)).isInstanceOf(IdentityLostException.class);
+  }
+
+  @Test
+  void lanesShareTheNodesMemory() {
+    start(3);
+    Lanes node = requireNonNull(machine(0).process()).lanes();
+    node.shareMemory(1_000_000);
+    world.runFor(SECOND);
+    assertThat(node.lane(0).stats().state().budgetBytes())
+        .isEqualTo(1_000_000 - node.lane(1).stats().state().usedBytes()).isLessThan(1_000_000);
+  }
+
+  private void start(int nodes) {
+    cluster = new SimulatedCluster(world, nodes, 3, MILLI,
+        (_, listener) -> new Tuning(StorageSettings.TINY, ReplicationSettings.TINY, Tuning.DEFAULTS.placement(), UnaryOperator.identity(), listener));
+    cluster.useLanes(() -> lanes);
+    cluster.machines().forEach(Machine::start);
+    assertThat(world.runUntil(cluster::isReady, 20 * SECOND)).isTrue();
+    caller = new SimulatedCaller(world, cluster, new History());
+    for (int i = 0; i < WORKSPACES; i++) {
+      ask(new Request.PutLimit("w" + i, "t", LimitSpec.of("t", PeriodKind.YEAR), 10, null, 1));
+      assertThat(ask(new Request.Decide(Op.CHARGE, "w" + i, "k", Amounts.of("t", 1), 0, false, world.epochMillis()))).isEqualTo(Status.ALLOWED);
+    }
+    world.runFor(10 * SECOND);
+  }
+
+  private void restart(Machine machine) {
+    machine.kill();
+    machine.start();
+    assertThat(world.runUntil(machine::isReady, 60 * SECOND)).as(cluster::describe).isTrue();
+  }
+
+  private static void deleteLane(Machine machine) {
+    machine.kill();
+    machine.takeFiles(new MemoryDisk(new SplittableRandom(1)), machine.disk().list().stream().filter(name -> name.startsWith("lane-1/")).toList());
+  }
+
+  private void assertPairedAndInUse() {
+    assertThat(cluster.machines()).flatMap(LanesTest::lanesOf).allSatisfy(lane -> {
+      assertThat(lane.peers()).as(cluster::describe).isEqualTo(2);
+      assertThat(lane.stats().replicas()).isPositive();
+    });
+  }
+
+  private void assertHealthy(int nodes) {
+    world.runFor(5 * SECOND);
+    assertThat(status()).extracting(Health::state, Health::nodes, Health::nodesUp).containsExactly("healthy", nodes, nodes);
+    assertThat(nodes()).hasSize(nodes).allMatch(node -> node.state().equals("up"));
+  }
+
+  private void assertKeysAreKnown() {
+    for (int i = 0; i < WORKSPACES; i++) {
+      assertThat(ask(Request.Decide.lookup("w" + i, "k"))).isEqualTo(Status.FOUND);
+    }
+  }
+
+  private Machine machine(int index) {
+    return cluster.machines().get(index);
+  }
+
+  private static List<Node> lanesOf(Machine machine) {
+    return requireNonNull(machine.process()).nodes();
+  }
+
+  private static Set<Long> groupsOf(Machine machine) {
+    return machine.replicas().stream().map(ReplicaView::group).collect(Collectors.toSet());
+  }
+
+  private List<NodeInfo> nodes() {
+    return admin(new AdminRequest.ListNodes(), AdminReply.Nodes.class).nodes();
+  }
+
+  private Health status() {
+    return admin(new AdminRequest.ReadStatus(), Health.class);
+  }
+
+  private <T extends AdminReply> T admin(AdminRequest request, Class<T> expected) {
+    List<AdminReply> replies = new ArrayList<>();
+    machine(0).input(node -> node.admin(request, replies::add));
+    assertThat(world.runUntil(() -> !replies.isEmpty(), 20 * SECOND)).isTrue();
+    assertThat(replies.getFirst()).isInstanceOf(expected);
+    return expected.cast(replies.getFirst());
+  }
+
+  private Status ask(Request request) {
+    List<Answer> answers = new ArrayList<>();
+    caller.call(request, true, 5_000, answers::add);
+    assertThat(world.runUntil(() -> !answers.isEmpty(), 20 * SECOND)).isTrue();
+    return answers.getFirst().status();
+  }
+}
