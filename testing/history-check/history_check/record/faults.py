@@ -134,8 +134,8 @@ class Faults:
     def _file(self, folder: Path) -> Path:
         """Each kind is as likely, however many segments the log has."""
         kinds = defaultdict(list)
-        for file in sorted(folder.iterdir()):
-            if file.name != ".lock" and file.suffix != ".draft":
+        for file in sorted(folder.rglob("*")):
+            if file.is_file() and file.name != ".lock" and file.suffix != ".draft":
                 kinds[file.name.partition("-")[:2]].append(file)
         return self._random.choice(self._random.choice(list(kinds.values())))
 
@@ -157,7 +157,8 @@ class Faults:
 
     def old_file(self) -> str:
         file = self._file(self._copy())
-        restored = self._restart([self._copied], lambda: shutil.copy(file, self._copied.data))
+        place = self._copied.data / file.relative_to(self._copy())
+        restored = self._restart([self._copied], lambda: shutil.copy(file, place))
         return f"{restored} {file.name}"
 
     def damaged_disk(self) -> str:

@@ -45,7 +45,7 @@ public final class DiskFaults {
   public void damage(String prefix) throws IOException {
     node.kill();
     List<Path> files;
-    try (Stream<Path> all = Files.list(node.data)) {
+    try (Stream<Path> all = Files.walk(node.data)) {
       files = all.filter(it -> it.getFileName().toString().startsWith(prefix)).toList();
     }
     for (Path file : files) {
