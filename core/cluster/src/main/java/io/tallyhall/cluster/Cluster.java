@@ -50,7 +50,8 @@ public final class Cluster implements ReplicaListener {
   private static final Retry.Policy SETTINGS_POLL = Retry.Policy.every(20);
 
   private final ClusterSettings settings;
-  private final NodeFile file;
+  private final NodeMembership node;
+private final NodeFile file;
   private final BaseServices base;
   private final Identity identity;
   private final OnlyVoters onlyVoters;
@@ -72,6 +73,7 @@ public final class Cluster implements ReplicaListener {
   public Cluster(ClusterSettings settings, Environment environment, NodeMembership node)
       throws IOException {
     this.settings = settings;
+this.node = node;
     this.file = NodeFile.open(environment, settings.profile());
     node.siblings().opened(file);
     this.base = new BaseServices(environment, file.content().self(), file.content().settings());
@@ -91,7 +93,8 @@ public final class Cluster implements ReplicaListener {
             seeds);
     this.onlyVoters =
         new OnlyVoters(base.book, base.rpc, base.replicas, base.routes, file, identity::isMember);
-    base.transport.confirmOnlyVotersBy(onlyVoters::confirms);
+    base.transport.shareVerdicts(node.verdicts());
+base.transport.confirmOnlyVotersBy(onlyVoters::confirms);
     this.announcer =
         new RouteAnnouncer(
             base.timers,
@@ -177,7 +180,7 @@ public final class Cluster implements ReplicaListener {
 
   /** Founds, joins or resumes. The host must report to this listener. */
   public void start(ReplicaHost host, LocalRanges ranges) {
-    base.agreedClock.limitJumps(new JumpLimit(settings.maxClockJumpMs(), ranges::latestStampMs));
+    base.agreedClock.limitJumps(new JumpLimit(settings.maxClockJumpMs(), () -> node.shareStamp(ranges.latestStampMs())));
     base.transport.orderLivesBy(identity.begin(host, base.replicas));
     if (settings.moveIsVouchedFor()) {
       identity.vouchForMove();

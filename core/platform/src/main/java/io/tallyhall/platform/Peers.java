@@ -51,7 +51,12 @@ public interface Peers {
     return true;
   }
 
-  void send(long node, Topic topic, byte[] message);
+  /** Shared by this node's lanes. It is asked for once. */
+default LaneVerdicts verdicts() {
+return new LaneVerdicts();
+}
+
+void send(long node, Topic topic, byte[] message);
 
   /** Sends the first {@code length} bytes, which the caller may then use again. */
   default void send(long node, Topic topic, byte[] buffer, int length) {

@@ -1,5 +1,6 @@
 package io.tallyhall.cluster.net;
 
+import io.tallyhall.platform.LaneVerdicts;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.bytes.ByteWriter;
@@ -60,7 +61,8 @@ public final class PeerTransport implements Peers {
   private Member introduced;
   private byte[] greeting;
   private LongPredicate onlyVoters = _ -> true;
-  private long cluster;
+  private LaneVerdicts verdicts = new LaneVerdicts();
+private long cluster;
   private boolean replicates;
   private long dropped;
 
@@ -119,7 +121,16 @@ public final class PeerTransport implements Peers {
     listeners.put(topic, listener);
   }
 
-  public void confirmOnlyVotersBy(LongPredicate check) {
+  public void shareVerdicts(LaneVerdicts ofTheNode) {
+verdicts = ofTheNode;
+}
+
+@Override
+public LaneVerdicts verdicts() {
+return verdicts;
+}
+
+public void confirmOnlyVotersBy(LongPredicate check) {
     onlyVoters = check;
   }
 

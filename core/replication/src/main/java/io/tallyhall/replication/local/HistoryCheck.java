@@ -1,5 +1,6 @@
 package io.tallyhall.replication.local;
 
+import io.tallyhall.platform.LaneVerdicts;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.platform.Peers;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * <p>A node that starts with data takes nothing from a peer until they have compared every group
  * that both have, at the lower of their two commit indexes. Raft never commits two entries at one
  * index, so a sound, old or damaged disk always passes. A peer that differs in one group is a
- * <b>rival</b> in all, since the groups of a node share their key records.
+ * <b>rival</b> in all, since the groups of a node share their key records. So are the other lanes of its node, since they share its folder.
  */
 public final class HistoryCheck {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryCheck.class);
@@ -52,7 +53,15 @@ public final class HistoryCheck {
     /** Those in which this run of it is among a quorum that lacks a commit of this node. */
     final Set<Long> disowned = new TreeSet<>();
 
-    long heardTick;
+    /** The identities of its node. */
+List<Long> lanes = List.of();
+
+/** Every lane here has compared itself with those, as far as they share groups. */
+boolean comparedByAll;
+
+boolean rivalOfALane;
+
+long heardTick;
     long askedTick = NEVER;
 
     boolean isRival() {
@@ -66,7 +75,8 @@ public final class HistoryCheck {
 
   private final HostContext host;
   private final ReplicaRegistry replicas;
-  private final Map<Long, Peer> peers = new TreeMap<>();
+  private final LaneVerdicts verdicts;
+private final Map<Long, Peer> peers = new TreeMap<>();
   private final Set<Long> rivals = new TreeSet<>();
   private Set<Long> members = Set.of();
 
@@ -80,13 +90,15 @@ public final class HistoryCheck {
   HistoryCheck(HostContext host, ReplicaRegistry replicas) {
     this.host = host;
     this.replicas = replicas;
+this.verdicts = host.peers().verdicts();
   }
 
   /** Before anything is heard. */
   void noteStart() {
     comparesFirst = host.peers().allReadFormat6() && replicas.any(one -> one.state() != null);
     askMembers();
-    // The network may not have been up for those.
+    exchangeVerdicts();
+// The network may not have been up for those.
     peers.values().forEach(peer -> peer.askedTick = NEVER);
   }
 
@@ -110,8 +122,23 @@ public final class HistoryCheck {
   }
 
   private boolean accepts(Peer peer) {
-    return !peer.isRival() && (peer.answered > 0 || !comparesFirst);
-  }
+    if (!peer.comparedByAll && peer.answered > 0) {
+heedOtherLanes(peer);
+}
+return !peer.isRival() && !peer.rivalOfALane && (peer.comparedByAll || !comparesFirst);
+}
+
+/** In this order, since a lane tells of a rival as it ceases to await it. */
+private void heedOtherLanes(Peer peer) {
+peer.comparedByAll |= peer.answered > 0 && !verdicts.anyAwaits(peer.lanes);
+peer.rivalOfALane = verdicts.anyIsARivalOf(peer.lanes);
+}
+
+private void exchangeVerdicts() {
+List<Long> uncompared = members.stream().filter(node -> comparesFirst && peer(node).answered == 0).toList();
+verdicts.tell(host.self(), uncompared, rivals);
+peers.values().forEach(this::heedOtherLanes);
+}
 
   /** In order. Either such a peer's folder or this one has run in a copy of the cluster. */
   public List<Long> rivals() {
@@ -198,8 +225,9 @@ public final class HistoryCheck {
                 !nodes.contains(one.getKey())
                     && tick - one.getValue().heardTick > OUTSIDER_MEMORY_TICKS);
     if (rivals.retainAll(peers.keySet())) {
-      replicas.stepAll();
-    }
+replicas.stepAll();
+}
+exchangeVerdicts();
   }
 
   /** A replica that came after the last comparison may be waiting on the word of a rival. */
@@ -262,7 +290,7 @@ public final class HistoryCheck {
         earlier.add(new Claim(claim.group(), replica.raft().marks().getFirst()));
       }
     }
-    return new Answer(question.askerRun(), question.number(), run(), refuted, List.copyOf(earlier));
+    return new Answer(question.askerRun(), question.number(), run(), refuted, List.copyOf(earlier), verdicts.lanes());
   }
 
   private void weigh(Peer peer, Answer answer) {
@@ -271,6 +299,7 @@ public final class HistoryCheck {
     }
     peer.answered = answer.number();
     peer.run = answer.run();
+peer.lanes = answer.lanes();
     peer.conflicts = new TreeSet<>();
     answer.refuted().stream().filter(this::isCommitted).forEach(c -> peer.conflicts.add(c.group()));
     answer.earlier().stream().filter(this::isRefuted).forEach(c -> peer.conflicts.add(c.group()));
@@ -310,8 +339,9 @@ public final class HistoryCheck {
         LOG.warn(
             "This data folder and that of {} have different histories, so one of them has run in a copy of the cluster. The two nodes stay apart; keep both folders",
             host.peers().nameOf(node));
-      }
-    }
+}
+}
+exchangeVerdicts();
   }
 
   private void send(long node, HistoryMessage message) {
