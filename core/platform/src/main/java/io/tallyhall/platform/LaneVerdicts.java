@@ -16,7 +16,18 @@ public final class LaneVerdicts {
 
   private final Map<Long, Verdict> byLane = new ConcurrentSkipListMap<>();
 
-  /** Each lane calls this before any takes its first turn, and after every change. */
+  private volatile boolean hadData;
+
+public void noteDataAtStart() {
+hadData = true;
+}
+
+/** A node that starts empty has no history but the one that it is given. */
+public boolean comparesFirst() {
+return hadData;
+}
+
+/** Each lane calls this before any takes its first turn, and after every change. */
   public void tell(long lane, Collection<Long> uncompared, Collection<Long> rivals) {
     byLane.put(lane, new Verdict(Set.copyOf(uncompared), Set.copyOf(rivals)));
   }

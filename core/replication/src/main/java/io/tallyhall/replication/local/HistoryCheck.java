@@ -80,8 +80,7 @@ private final Map<Long, Peer> peers = new TreeMap<>();
   private final Set<Long> rivals = new TreeSet<>();
   private Set<Long> members = Set.of();
 
-  /** A node that starts empty has no history but the one that it is given. */
-  private boolean comparesFirst;
+  
 
   private long questions;
   private int ticksPerQuestion = TICKS_PER_QUESTION;
@@ -95,7 +94,9 @@ this.verdicts = host.peers().verdicts();
 
   /** Before anything is heard. */
   void noteStart() {
-    comparesFirst = host.peers().allReadFormat6() && replicas.any(one -> one.state() != null);
+    if (host.peers().allReadFormat6() && replicas.any(one -> one.state() != null)) {
+verdicts.noteDataAtStart();
+}
     askMembers();
     exchangeVerdicts();
 // The network may not have been up for those.
@@ -104,7 +105,7 @@ this.verdicts = host.peers().verdicts();
 
   /** Whether what that node has just sent may be heeded. */
   public boolean admits(long node) {
-    if (!comparesFirst && rivals.isEmpty()) {
+    if (!verdicts.comparesFirst() && rivals.isEmpty()) {
       return true;
     }
     Peer peer = peer(node);
@@ -118,14 +119,14 @@ this.verdicts = host.peers().verdicts();
   /** As {@link #admits}, for a node that need not have spoken. */
   boolean accepts(long node) {
     Peer peer = peers.get(node);
-    return peer == null ? !comparesFirst : accepts(peer);
+    return peer == null ? !verdicts.comparesFirst() : accepts(peer);
   }
 
   private boolean accepts(Peer peer) {
     if (!peer.comparedByAll && peer.answered > 0) {
 heedOtherLanes(peer);
 }
-return !peer.isRival() && !peer.rivalOfALane && (peer.comparedByAll || !comparesFirst);
+return !peer.isRival() && !peer.rivalOfALane && (peer.comparedByAll || !verdicts.comparesFirst());
 }
 
 /** In this order, since a lane tells of a rival as it ceases to await it. */
@@ -135,7 +136,7 @@ peer.rivalOfALane = verdicts.anyIsARivalOf(peer.lanes);
 }
 
 private void exchangeVerdicts() {
-List<Long> uncompared = members.stream().filter(node -> comparesFirst && peer(node).answered == 0).toList();
+List<Long> uncompared = members.stream().filter(node -> verdicts.comparesFirst() && peer(node).answered == 0).toList();
 verdicts.tell(host.self(), uncompared, rivals);
 peers.values().forEach(this::heedOtherLanes);
 }
