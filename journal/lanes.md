@@ -43,6 +43,7 @@ Our guess was that rules which hold for each lane hold for the node. Of 1,150 se
 | A node lost its disk while a replica changed lanes. `status` counted two dead voters of four, and advised no vouch | A dead node counts once. |
 
 Two more seeds were stuck beside a steady delay, as seeds without lanes were on that build. They were not traced.
+In one other, a node exited as displaced after some files of one lane were swapped. Nodes without lanes have done that too, and the cause is not known.
 
 ## Figures
 

@@ -1,19 +1,23 @@
 package io.tallyhall.cli;
 
-import org.junit.jupiter.api.Test;
-import java.nio.file.Files;
-import java.util.stream.Stream;
-import java.util.List;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class LanesTest {
   private static final int WORKSPACES = 30;
 
   @Test
-  void nodesWithLanesOutliveAKillAndALostIdentityAndAreBackedUpWhole(@TempDir Path dir) throws Exception {
+  void nodesWithLanesOutliveAKillAndALostIdentityAndAreBackedUpWhole(@TempDir Path dir)
+      throws Exception {
     try (ProcessCluster cluster = ProcessCluster.start(dir.resolve("c"), 3, "--", "--lanes=2")) {
-      List<String> workspaces = Stream.generate(() -> cluster.workspace(100)).limit(WORKSPACES).toList();
+      List<String> workspaces =
+          Stream.generate(() -> cluster.workspace(100)).limit(WORKSPACES).toList();
       workspaces.forEach(each -> cluster.http(0).charge(each, "k", 30).expect(200, "allowed"));
 
       cluster.kill(1);

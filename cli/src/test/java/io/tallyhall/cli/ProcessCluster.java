@@ -59,6 +59,9 @@ public final class ProcessCluster implements AutoCloseable {
       arguments.add("--");
     }
     arguments.add("--warm-up-seconds=0");
+    if (arguments.stream().noneMatch(word -> word.startsWith("--lanes"))) {
+      arguments.add("--lanes=1");
+    }
     cluster =
         CommandLine.populateCommand(new DevCommand(), arguments.toArray(String[]::new)).start();
   }

@@ -12,10 +12,13 @@ public record MachineShare(int cores, int nodes, long heapBytes) {
   /** Its decision thread, and its part of the I/O, the files and the collector. */
   private static final int CORES_PER_LANE = 3;
 
-  /** Each lane adds turns and syncs. On eight cores, single HTTP calls were slower with two; give `--lanes` there if large batches fill the decision thread. See journal/lanes.md. */
-private static final int LEAST_CORES_FOR_LANES = 9;
+  /**
+   * Each lane adds turns and syncs. On eight cores, single HTTP calls were slower with two; give
+   * `--lanes` there if large batches fill the decision thread. See journal/lanes.md.
+   */
+  private static final int LEAST_CORES_FOR_LANES = 9;
 
-private static final long HEAP_BYTES_PER_LANE = 512 << 20;
+  private static final long HEAP_BYTES_PER_LANE = 512 << 20;
 
   public static MachineShare ofThisProcess(int nodes) {
     Runtime runtime = Runtime.getRuntime();
@@ -24,9 +27,9 @@ private static final long HEAP_BYTES_PER_LANE = 512 << 20;
 
   public int lanes() {
     if (cores / nodes < LEAST_CORES_FOR_LANES) {
-return 1;
-}
-long wanted = Math.min(cores / nodes / CORES_PER_LANE, heapBytes / HEAP_BYTES_PER_LANE);
+      return 1;
+    }
+    long wanted = Math.min(cores / nodes / CORES_PER_LANE, heapBytes / HEAP_BYTES_PER_LANE);
     return Math.clamp(wanted, 1, LaneAddress.MOST_LANES);
   }
 

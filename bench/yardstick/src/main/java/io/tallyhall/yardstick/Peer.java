@@ -49,8 +49,6 @@ abstract class Peer implements AutoCloseable {
   /** Whether concurrent batches must share no key, and at most one limit. */
   abstract boolean needsRouting();
 
-  
-
   /** Ends a server in its quickest clean way. */
   abstract void stop(Process server) throws IOException, InterruptedException;
 

@@ -100,8 +100,6 @@ final class Postgres extends Peer {
     return true;
   }
 
-  
-
   @Override
   void stop(Process server) throws IOException, InterruptedException {
     new ProcessBuilder("sh", "-c", "kill -QUIT " + server.pid()).start().waitFor();

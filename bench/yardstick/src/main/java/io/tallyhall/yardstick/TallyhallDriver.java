@@ -13,44 +13,43 @@ import java.util.List;
 /** One audited run of {@code tallyhall bench} on a fresh three-node cluster. */
 final class TallyhallDriver {
   private static final double RATE_AT_SCALE_1 = 1e6;
-  
 
-/** Placement needs about this long to split a new load, and to spread it. */
-private static final int WARMUP_S = 10;
+  /** Placement needs about this long to split a new load, and to spread it. */
+  private static final int WARMUP_S = 10;
 
   private static final int REHEARSAL_S = 6;
-  
 
   private TallyhallDriver() {}
 
   /** A rate of 0 is a closed loop. */
-static Trial run(TrafficKind load, int connections, long rate, int seconds, List<String> options)
+  static Trial run(TrafficKind load, int connections, long rate, int seconds, List<String> options)
       throws IOException, InterruptedException {
     Path root = Path.of(System.getProperty("yardstick.root"));
     Path folder = Files.createTempDirectory("yardstick");
     Path report = folder.resolve("report.json");
     Path log = folder.resolve("bench.log");
     String client = "--set=groups." + load + ".client.";
-List<String> command =
+    List<String> command =
         new ArrayList<>(
             List.of(
                 root.resolve("tallyhall").toString(),
                 "bench",
                 root.resolve("workloads/peer-" + load + ".json").toString(),
-                "--scale=" + (rate == 0 ? 1 : rate / RATE_AT_SCALE_1), client + "callers=" + connections,
+                "--scale=" + (rate == 0 ? 1 : rate / RATE_AT_SCALE_1),
+                client + "callers=" + connections,
                 "--rehearse=" + REHEARSAL_S,
                 "--warmup=" + WARMUP_S,
                 "--duration=" + (WARMUP_S + seconds),
                 "--allow-undecided",
                 "--report=" + report));
     command.addAll(options);
-if (rate == 0) {
-command.add(client + "in_flight=" + connections * Trial.LARGEST_BATCH);
-}
-if (options.stream().noneMatch(it -> it.startsWith("--threads"))) {
-int cores = Runtime.getRuntime().availableProcessors();
-command.add("--threads=" + Math.clamp(cores / 2, 1, connections));
-}
+    if (rate == 0) {
+      command.add(client + "in_flight=" + connections * Trial.LARGEST_BATCH);
+    }
+    if (options.stream().noneMatch(it -> it.startsWith("--threads"))) {
+      int cores = Runtime.getRuntime().availableProcessors();
+      command.add("--threads=" + Math.clamp(cores / 2, 1, connections));
+    }
     ProcessBuilder bench =
         new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile());
     if (bench.start().waitFor() != 0) {
@@ -61,7 +60,9 @@ command.add("--threads=" + Math.clamp(cores / 2, 1, connections));
     JsonNode group = json.required("groups").required(load.toString());
     return new Trial(
         "tallyhall",
-        load, connections, rate,
+        load,
+        connections,
+        rate,
         json.required("decisions_per_s").asLong(),
         group.required("p50_ms").asDouble(),
         group.required("undecided").asLong() > 0

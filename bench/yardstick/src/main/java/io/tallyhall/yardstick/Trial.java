@@ -22,16 +22,12 @@ record Trial(
     double generatorLagP99Ms) {
   static final double HELD_P99_MS = 10;
 
-  
-
-/** What each connection has under way in a closed loop. */
-static final int LARGEST_BATCH = 2_048;
+  /** What each connection has under way in a closed loop. */
+  static final int LARGEST_BATCH = 2_048;
 
   boolean held() {
     return offeredPerS > 0 && p99Ms <= HELD_P99_MS;
   }
-
-  
 
   @Override
   public String toString() {

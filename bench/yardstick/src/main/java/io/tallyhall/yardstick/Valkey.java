@@ -73,8 +73,6 @@ final class Valkey extends Peer {
     return false;
   }
 
-  
-
   @Override
   void stop(Process server) {
     server.destroyForcibly();

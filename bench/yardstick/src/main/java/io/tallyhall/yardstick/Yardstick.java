@@ -24,7 +24,7 @@ import picocli.CommandLine.Parameters;
     description =
         "Measures Valkey, PostgreSQL and Tallyhall in turn. To choose their cores, start it with taskset.")
 public final class Yardstick implements Callable<Integer> {
-  
+
   static final int PROBES = 9;
 
   private static final int PEER_WARMUP_S = 2;
@@ -56,8 +56,6 @@ public final class Yardstick implements Callable<Integer> {
   @Option(names = "--connections", split = ",", description = "Each system gets the best of these.")
   private List<Integer> connections = List.of(1, 4, 8, 16, 32);
 
-  
-
   @Option(names = "--port", description = "The first of a peer's three ports.")
   private int port = 23_100;
 
@@ -81,9 +79,8 @@ public final class Yardstick implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    if (seconds < 1 || probes < 0 ||  Collections.min(connections) < 1) {
-      System.err.println(
-          "--seconds and --connections must be positive, and --probes not negative");
+    if (seconds < 1 || probes < 0 || Collections.min(connections) < 1) {
+      System.err.println("--seconds and --connections must be positive, and --probes not negative");
       return CommandLine.ExitCode.USAGE;
     }
     for (TrafficKind load : loads) {
@@ -110,7 +107,8 @@ public final class Yardstick implements Callable<Integer> {
             peak.decisionsPerS() / 3,
             probes,
             rate -> {
-              // More connections mean more frames and more waits for locks, so the fewest that suffice wait least.
+              // More connections mean more frames and more waits for locks, so the fewest that
+              // suffice wait least.
               int count =
                   closedLoops.stream()
                       .filter(it -> it.decisionsPerS() >= HEADROOM * rate)
@@ -123,9 +121,9 @@ public final class Yardstick implements Callable<Integer> {
 
   private Trial run(Contender system, TrafficKind load, int count, long rate) throws Exception {
     if (system == Contender.TALLYHALL) {
-return note(TallyhallDriver.run(load, count, rate, seconds, benchOptions));
-}
-boolean valkey = system == Contender.VALKEY;
+      return note(TallyhallDriver.run(load, count, rate, seconds, benchOptions));
+    }
+    boolean valkey = system == Contender.VALKEY;
     try (Peer peer = valkey ? new Valkey(port) : new Postgres(port)) {
       peer.start(valkey ? valkeySettings : postgresSettings);
       return note(

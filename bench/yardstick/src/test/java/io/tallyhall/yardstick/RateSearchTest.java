@@ -10,9 +10,7 @@ class RateSearchTest {
   @ParameterizedTest
   @ValueSource(longs = {100_000, 400_000, 1_300_000, 2_900_000, 3_000_000, 5_000_000})
   void comesCloseBelowTheCapacityFromEitherSideByDefault(long capacity) throws Exception {
-    assertThat(
-            new RateSearch()
-                .highest(400_000, Yardstick.PROBES, rate -> rate <= capacity))
+    assertThat(new RateSearch().highest(400_000, Yardstick.PROBES, rate -> rate <= capacity))
         .isBetween(capacity * 92 / 100, capacity);
   }
 

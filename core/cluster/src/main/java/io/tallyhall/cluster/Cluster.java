@@ -51,7 +51,7 @@ public final class Cluster implements ReplicaListener {
 
   private final ClusterSettings settings;
   private final NodeMembership node;
-private final NodeFile file;
+  private final NodeFile file;
   private final BaseServices base;
   private final Identity identity;
   private final OnlyVoters onlyVoters;
@@ -73,7 +73,7 @@ private final NodeFile file;
   public Cluster(ClusterSettings settings, Environment environment, NodeMembership node)
       throws IOException {
     this.settings = settings;
-this.node = node;
+    this.node = node;
     this.file = NodeFile.open(environment, settings.profile());
     node.siblings().opened(file);
     this.base = new BaseServices(environment, file.content().self(), file.content().settings());
@@ -94,7 +94,7 @@ this.node = node;
     this.onlyVoters =
         new OnlyVoters(base.book, base.rpc, base.replicas, base.routes, file, identity::isMember);
     base.transport.shareVerdicts(node.verdicts());
-base.transport.confirmOnlyVotersBy(onlyVoters::confirms);
+    base.transport.confirmOnlyVotersBy(onlyVoters::confirms);
     this.announcer =
         new RouteAnnouncer(
             base.timers,
@@ -180,7 +180,8 @@ base.transport.confirmOnlyVotersBy(onlyVoters::confirms);
 
   /** Founds, joins or resumes. The host must report to this listener. */
   public void start(ReplicaHost host, LocalRanges ranges) {
-    base.agreedClock.limitJumps(new JumpLimit(settings.maxClockJumpMs(), () -> node.shareStamp(ranges.latestStampMs())));
+    base.agreedClock.limitJumps(
+        new JumpLimit(settings.maxClockJumpMs(), () -> node.shareStamp(ranges.latestStampMs())));
     base.transport.orderLivesBy(identity.begin(host, base.replicas));
     if (settings.moveIsVouchedFor()) {
       identity.vouchForMove();

@@ -1,15 +1,15 @@
 package io.tallyhall.platform;
 
-import java.util.Set;
-import java.util.Collections;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
- * What each lane of a node has found by comparing its history with its peers'. A folder that differs
- * in one lane is of another history in all. Any lane's thread may use this.
+ * What each lane of a node has found by comparing its history with its peers'. A folder that
+ * differs in one lane is of another history in all. Any lane's thread may use this.
  */
 public final class LaneVerdicts {
   private record Verdict(Set<Long> uncompared, Set<Long> rivals) {}
@@ -18,16 +18,16 @@ public final class LaneVerdicts {
 
   private volatile boolean hadData;
 
-public void noteDataAtStart() {
-hadData = true;
-}
+  public void noteDataAtStart() {
+    hadData = true;
+  }
 
-/** A node that starts empty has no history but the one that it is given. */
-public boolean comparesFirst() {
-return hadData;
-}
+  /** A node that starts empty has no history but the one that it is given. */
+  public boolean comparesFirst() {
+    return hadData;
+  }
 
-/** Each lane calls this before any takes its first turn, and after every change. */
+  /** Each lane calls this before any takes its first turn, and after every change. */
   public void tell(long lane, Collection<Long> uncompared, Collection<Long> rivals) {
     byLane.put(lane, new Verdict(Set.copyOf(uncompared), Set.copyOf(rivals)));
   }
@@ -38,7 +38,8 @@ return hadData;
   }
 
   public boolean anyAwaits(List<Long> peers) {
-    return byLane.values().stream().anyMatch(each -> !Collections.disjoint(each.uncompared(), peers));
+    return byLane.values().stream()
+        .anyMatch(each -> !Collections.disjoint(each.uncompared(), peers));
   }
 
   public boolean anyIsARivalOf(List<Long> peers) {

@@ -52,11 +52,11 @@ public interface Peers {
   }
 
   /** Shared by this node's lanes. It is asked for once. */
-default LaneVerdicts verdicts() {
-return new LaneVerdicts();
-}
+  default LaneVerdicts verdicts() {
+    return new LaneVerdicts();
+  }
 
-void send(long node, Topic topic, byte[] message);
+  void send(long node, Topic topic, byte[] message);
 
   /** Sends the first {@code length} bytes, which the caller may then use again. */
   default void send(long node, Topic topic, byte[] buffer, int length) {

@@ -145,7 +145,7 @@ public final class HealthCheck {
     int unavailable = 0;
     List<AdminReply.Wait> waits = new ArrayList<>();
     List<AdminReply.Wait> recovering = new ArrayList<>();
-groups = groups.stream().map(this::withEachDeadNodeOnce).toList();
+    groups = groups.stream().map(this::withEachDeadNodeOnce).toList();
     Set<Long> stopped = withoutMajority(groups);
     for (RangeDescriptor group : groups) {
       int live = liveVoters(group);
@@ -201,16 +201,26 @@ groups = groups.stream().map(this::withEachDeadNodeOnce).toList();
   }
 
   /** Two lanes share their node's vote while one replaces the other, so the rest are a majority. */
-private RangeDescriptor withEachDeadNodeOnce(RangeDescriptor group) {
-if (group.voters().size() % 2 == 1) {
-return group;
-}
-Set<String> dead = new HashSet<>();
-List<Long> voters = group.voters().stream().filter(voter -> up.contains(voter) || dead.add(names.apply(voter))).toList();
-return new RangeDescriptor(group.group(), group.bounds(), group.generation(), group.term(), group.leader(), voters, group.learners());
-}
+  private RangeDescriptor withEachDeadNodeOnce(RangeDescriptor group) {
+    if (group.voters().size() % 2 == 1) {
+      return group;
+    }
+    Set<String> dead = new HashSet<>();
+    List<Long> voters =
+        group.voters().stream()
+            .filter(voter -> up.contains(voter) || dead.add(names.apply(voter)))
+            .toList();
+    return new RangeDescriptor(
+        group.group(),
+        group.bounds(),
+        group.generation(),
+        group.term(),
+        group.leader(),
+        voters,
+        group.learners());
+  }
 
-private List<String> expiredNames() {
+  private List<String> expiredNames() {
     return Stream.concat(expired.stream(), seenExpired.stream())
         .filter(this::isExpired)
         .map(names::apply)

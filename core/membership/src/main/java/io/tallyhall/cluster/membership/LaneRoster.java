@@ -15,8 +15,8 @@ public final class LaneRoster {
   private LaneRoster() {}
 
   /**
-   * Blocks. A lane that the node has had always runs, since ranges may count on it. A single cluster
-   * moves none, and so keeps the lanes that it was founded with.
+   * Blocks. A lane that the node has had always runs, since ranges may count on it. A single
+   * cluster moves none, and so keeps the lanes that it was founded with.
    *
    * @throws IdentityLostException if a lane has data, and it or the first has no identity
    */
@@ -26,7 +26,7 @@ public final class LaneRoster {
       lanes.add(NodeFile.read(folders.of(lane), name));
     }
     Content first = lanes.getFirst();
-JoinResponse joined = admissionOf(first);
+    JoinResponse joined = admissionOf(first);
     for (int lane = 1; lane < lanes.size(); lane++) {
       checkCluster(admissionOf(lanes.get(lane)), lane, joined);
     }

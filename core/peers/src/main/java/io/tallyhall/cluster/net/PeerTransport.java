@@ -1,11 +1,11 @@
 package io.tallyhall.cluster.net;
 
-import io.tallyhall.platform.LaneVerdicts;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.cluster.net.LifeOrder.Trust;
+import io.tallyhall.platform.LaneVerdicts;
 import io.tallyhall.platform.Network;
 import io.tallyhall.platform.Peers;
 import java.util.ArrayDeque;
@@ -62,7 +62,7 @@ public final class PeerTransport implements Peers {
   private byte[] greeting;
   private LongPredicate onlyVoters = _ -> true;
   private LaneVerdicts verdicts = new LaneVerdicts();
-private long cluster;
+  private long cluster;
   private boolean replicates;
   private long dropped;
 
@@ -122,15 +122,15 @@ private long cluster;
   }
 
   public void shareVerdicts(LaneVerdicts ofTheNode) {
-verdicts = ofTheNode;
-}
+    verdicts = ofTheNode;
+  }
 
-@Override
-public LaneVerdicts verdicts() {
-return verdicts;
-}
+  @Override
+  public LaneVerdicts verdicts() {
+    return verdicts;
+  }
 
-public void confirmOnlyVotersBy(LongPredicate check) {
+  public void confirmOnlyVotersBy(LongPredicate check) {
     onlyVoters = check;
   }
 

@@ -1,8 +1,8 @@
 package io.tallyhall.replication.local;
 
-import io.tallyhall.platform.LaneVerdicts;
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.platform.LaneVerdicts;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.raft.Raft;
 import io.tallyhall.replication.local.HistoryMessage.Answer;
@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
  * <p>A node that starts with data takes nothing from a peer until they have compared every group
  * that both have, at the lower of their two commit indexes. Raft never commits two entries at one
  * index, so a sound, old or damaged disk always passes. A peer that differs in one group is a
- * <b>rival</b> in all, since the groups of a node share their key records. So are the other lanes of its node, since they share its folder.
+ * <b>rival</b> in all, since the groups of a node share their key records. So are the other lanes
+ * of its node, since they share its folder.
  */
 public final class HistoryCheck {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryCheck.class);
@@ -54,14 +55,14 @@ public final class HistoryCheck {
     final Set<Long> disowned = new TreeSet<>();
 
     /** The identities of its node. */
-List<Long> lanes = List.of();
+    List<Long> lanes = List.of();
 
-/** Every lane here has compared itself with those, as far as they share groups. */
-boolean comparedByAll;
+    /** Every lane here has compared itself with those, as far as they share groups. */
+    boolean comparedByAll;
 
-boolean rivalOfALane;
+    boolean rivalOfALane;
 
-long heardTick;
+    long heardTick;
     long askedTick = NEVER;
 
     boolean isRival() {
@@ -76,11 +77,9 @@ long heardTick;
   private final HostContext host;
   private final ReplicaRegistry replicas;
   private final LaneVerdicts verdicts;
-private final Map<Long, Peer> peers = new TreeMap<>();
+  private final Map<Long, Peer> peers = new TreeMap<>();
   private final Set<Long> rivals = new TreeSet<>();
   private Set<Long> members = Set.of();
-
-  
 
   private long questions;
   private int ticksPerQuestion = TICKS_PER_QUESTION;
@@ -89,17 +88,17 @@ private final Map<Long, Peer> peers = new TreeMap<>();
   HistoryCheck(HostContext host, ReplicaRegistry replicas) {
     this.host = host;
     this.replicas = replicas;
-this.verdicts = host.peers().verdicts();
+    this.verdicts = host.peers().verdicts();
   }
 
   /** Before anything is heard. */
   void noteStart() {
     if (host.peers().allReadFormat6() && replicas.any(one -> one.state() != null)) {
-verdicts.noteDataAtStart();
-}
+      verdicts.noteDataAtStart();
+    }
     askMembers();
     exchangeVerdicts();
-// The network may not have been up for those.
+    // The network may not have been up for those.
     peers.values().forEach(peer -> peer.askedTick = NEVER);
   }
 
@@ -124,22 +123,27 @@ verdicts.noteDataAtStart();
 
   private boolean accepts(Peer peer) {
     if (!peer.comparedByAll && peer.answered > 0) {
-heedOtherLanes(peer);
-}
-return !peer.isRival() && !peer.rivalOfALane && (peer.comparedByAll || !verdicts.comparesFirst());
-}
+      heedOtherLanes(peer);
+    }
+    return !peer.isRival()
+        && !peer.rivalOfALane
+        && (peer.comparedByAll || !verdicts.comparesFirst());
+  }
 
-/** In this order, since a lane tells of a rival as it ceases to await it. */
-private void heedOtherLanes(Peer peer) {
-peer.comparedByAll |= peer.answered > 0 && !verdicts.anyAwaits(peer.lanes);
-peer.rivalOfALane = verdicts.anyIsARivalOf(peer.lanes);
-}
+  /** In this order, since a lane tells of a rival as it ceases to await it. */
+  private void heedOtherLanes(Peer peer) {
+    peer.comparedByAll |= peer.answered > 0 && !verdicts.anyAwaits(peer.lanes);
+    peer.rivalOfALane = verdicts.anyIsARivalOf(peer.lanes);
+  }
 
-private void exchangeVerdicts() {
-List<Long> uncompared = members.stream().filter(node -> verdicts.comparesFirst() && peer(node).answered == 0).toList();
-verdicts.tell(host.self(), uncompared, rivals);
-peers.values().forEach(this::heedOtherLanes);
-}
+  private void exchangeVerdicts() {
+    List<Long> uncompared =
+        members.stream()
+            .filter(node -> verdicts.comparesFirst() && peer(node).answered == 0)
+            .toList();
+    verdicts.tell(host.self(), uncompared, rivals);
+    peers.values().forEach(this::heedOtherLanes);
+  }
 
   /** In order. Either such a peer's folder or this one has run in a copy of the cluster. */
   public List<Long> rivals() {
@@ -226,9 +230,9 @@ peers.values().forEach(this::heedOtherLanes);
                 !nodes.contains(one.getKey())
                     && tick - one.getValue().heardTick > OUTSIDER_MEMORY_TICKS);
     if (rivals.retainAll(peers.keySet())) {
-replicas.stepAll();
-}
-exchangeVerdicts();
+      replicas.stepAll();
+    }
+    exchangeVerdicts();
   }
 
   /** A replica that came after the last comparison may be waiting on the word of a rival. */
@@ -291,7 +295,13 @@ exchangeVerdicts();
         earlier.add(new Claim(claim.group(), replica.raft().marks().getFirst()));
       }
     }
-    return new Answer(question.askerRun(), question.number(), run(), refuted, List.copyOf(earlier), verdicts.lanes());
+    return new Answer(
+        question.askerRun(),
+        question.number(),
+        run(),
+        refuted,
+        List.copyOf(earlier),
+        verdicts.lanes());
   }
 
   private void weigh(Peer peer, Answer answer) {
@@ -300,7 +310,7 @@ exchangeVerdicts();
     }
     peer.answered = answer.number();
     peer.run = answer.run();
-peer.lanes = answer.lanes();
+    peer.lanes = answer.lanes();
     peer.conflicts = new TreeSet<>();
     answer.refuted().stream().filter(this::isCommitted).forEach(c -> peer.conflicts.add(c.group()));
     answer.earlier().stream().filter(this::isRefuted).forEach(c -> peer.conflicts.add(c.group()));
@@ -340,9 +350,9 @@ peer.lanes = answer.lanes();
         LOG.warn(
             "This data folder and that of {} have different histories, so one of them has run in a copy of the cluster. The two nodes stay apart; keep both folders",
             host.peers().nameOf(node));
-}
-}
-exchangeVerdicts();
+      }
+    }
+    exchangeVerdicts();
   }
 
   private void send(long node, HistoryMessage message) {

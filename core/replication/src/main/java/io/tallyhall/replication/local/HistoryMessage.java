@@ -30,9 +30,15 @@ sealed interface HistoryMessage {
    * @param run the sender's
    * @param refuted the claims in whose place the sender has committed another entry
    * @param earlier its last commit in each group where that is too early to judge a claim by
- * @param lanes the identities of the sender's node
+   * @param lanes the identities of the sender's node
    */
-  record Answer(long askerRun, long number, long run, List<Claim> refuted, List<Claim> earlier, List<Long> lanes)
+  record Answer(
+      long askerRun,
+      long number,
+      long run,
+      List<Claim> refuted,
+      List<Claim> earlier,
+      List<Long> lanes)
       implements HistoryMessage {}
 
   default byte[] encode() {
@@ -47,7 +53,7 @@ sealed interface HistoryMessage {
       case Answer m -> {
         out.bool(true).fixed64(m.askerRun()).varint(m.number()).fixed64(m.run());
         out.list(m.refuted(), Claim::write).list(m.earlier(), Claim::write);
-out.list(m.lanes(), (lane, to) -> to.fixed64(lane));
+        out.list(m.lanes(), (lane, to) -> to.fixed64(lane));
       }
     }
     return out.toArray();
@@ -57,7 +63,12 @@ out.list(m.lanes(), (lane, to) -> to.fixed64(lane));
     var in = new ByteReader(bytes);
     return in.bool()
         ? new Answer(
-            in.fixed64(), in.varint(), in.fixed64(), in.list(Claim::read), in.list(Claim::read), in.list(ByteReader::fixed64))
+            in.fixed64(),
+            in.varint(),
+            in.fixed64(),
+            in.list(Claim::read),
+            in.list(Claim::read),
+            in.list(ByteReader::fixed64))
         : new Question(in.fixed64(), in.varint(), in.bool(), in.list(Claim::read));
   }
 }

@@ -1,50 +1,52 @@
 package io.tallyhall.simulation.world;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.util.Objects.requireNonNull;
-import io.tallyhall.replication.ReplicaView;
-import io.tallyhall.node.Lanes;
-import io.tallyhall.api.Request;
-import io.tallyhall.cluster.membership.IdentityLostException;
-import java.util.ArrayList;
-import io.tallyhall.api.Op;
-import io.tallyhall.cluster.admin.AdminReply;
-import io.tallyhall.api.Amounts;
-import io.tallyhall.replication.ReplicationSettings;
-import io.tallyhall.api.Answer;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import io.tallyhall.api.Status;
-import java.util.function.UnaryOperator;
-import io.tallyhall.api.LimitSpec;
-import io.tallyhall.simulation.load.SimulatedCaller;
-import java.io.IOException;
-import io.tallyhall.storage.StorageSettings;
-import io.tallyhall.node.Node;
-import io.tallyhall.platform.fake.MemoryDisk;
-import io.tallyhall.cluster.membership.Adoption;
-import java.util.stream.Collectors;
-import io.tallyhall.node.Tuning;
-import io.tallyhall.cluster.membership.LaneRoster;
-import java.time.Instant;
-import java.util.Set;
-import io.tallyhall.api.PeriodKind;
-import io.tallyhall.platform.fake.FlatLaneFolders;
-import io.tallyhall.cluster.admin.AdminRequest;
-import java.util.SplittableRandom;
-import io.tallyhall.simulation.history.History;
-import static org.assertj.core.api.Assertions.tuple;
-import io.tallyhall.cluster.admin.AdminReply.Health;
-import io.tallyhall.cluster.admin.AdminReply.NodeInfo;
 import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminReply.Health;
+import io.tallyhall.cluster.admin.AdminReply.NodeInfo;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.membership.Adoption;
+import io.tallyhall.cluster.membership.IdentityLostException;
+import io.tallyhall.cluster.membership.LaneRoster;
+import io.tallyhall.node.Lanes;
+import io.tallyhall.node.Node;
+import io.tallyhall.node.Tuning;
+import io.tallyhall.platform.fake.FlatLaneFolders;
+import io.tallyhall.platform.fake.MemoryDisk;
+import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.replication.ReplicationSettings;
+import io.tallyhall.simulation.history.History;
+import io.tallyhall.simulation.load.SimulatedCaller;
+import io.tallyhall.storage.StorageSettings;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 
 /** Nodes with several lanes, as operators and callers see them. */
 class LanesTest {
   private static final int WORKSPACES = 40;
 
-  private final World world = new World(1, Instant.parse("2030-01-01T00:00:00Z").toEpochMilli(), 50_000_000, null);
+  private final World world =
+      new World(1, Instant.parse("2030-01-01T00:00:00Z").toEpochMilli(), 50_000_000, null);
   private SimulatedCluster cluster;
   private SimulatedCaller caller;
   private int lanes = 2;
@@ -52,7 +54,8 @@ class LanesTest {
   @Test
   void foundersPairTheirLanesAndAreListedOnce() {
     start(3);
-    assertThat(nodes()).extracting(NodeInfo::name, NodeInfo::peer, NodeInfo::replicas)
+    assertThat(nodes())
+        .extracting(NodeInfo::name, NodeInfo::peer, NodeInfo::replicas)
         .containsExactly(tuple("n1", "n1:3", 12), tuple("n2", "n2:3", 12), tuple("n3", "n3:3", 12));
     assertHealthy(3);
     assertPairedAndInUse();
@@ -80,7 +83,8 @@ class LanesTest {
   void aNodeIsDrainedAndRemovedAsOne() {
     start(4);
     admin(new AdminRequest.Drain("n4", false), AdminReply.Done.class);
-    assertThat(admin(new AdminRequest.Drain("n3", false), AdminReply.Failed.class).message()).startsWith("only 2 nodes");
+    assertThat(admin(new AdminRequest.Drain("n3", false), AdminReply.Failed.class).message())
+        .startsWith("only 2 nodes");
     for (int i = 0; i < 600 && !nodes().getLast().state().equals("drained"); i++) {
       world.runFor(100 * MILLI);
     }
@@ -130,7 +134,9 @@ class LanesTest {
     lanes = 3;
     machine(0).cutPower();
     restart(machine(0));
-    assertThat(lanesOf(machine(0))).extracting(lane -> lane.stats().leaders()).containsExactly(2, 2);
+    assertThat(lanesOf(machine(0)))
+        .extracting(lane -> lane.stats().leaders())
+        .containsExactly(2, 2);
     assertKeysAreKnown();
 
     deleteLane(machine(0));
@@ -151,7 +157,8 @@ class LanesTest {
     for (String name : folders.of(0).list()) {
       folders.of(0).delete(name);
     }
-    assertThatThrownBy(() -> LaneRoster.count(folders, "n1", 2)).isInstanceOf(IdentityLostException.class);
+    assertThatThrownBy(() -> LaneRoster.count(folders, "n1", 2))
+        .isInstanceOf(IdentityLostException.class);
   }
 
   @Test
@@ -161,19 +168,35 @@ class LanesTest {
     node.shareMemory(1_000_000);
     world.runFor(SECOND);
     assertThat(node.lane(0).stats().state().budgetBytes())
-        .isEqualTo(1_000_000 - node.lane(1).stats().state().usedBytes()).isLessThan(1_000_000);
+        .isEqualTo(1_000_000 - node.lane(1).stats().state().usedBytes())
+        .isLessThan(1_000_000);
   }
 
   private void start(int nodes) {
-    cluster = new SimulatedCluster(world, nodes, 3, MILLI,
-        (_, listener) -> new Tuning(StorageSettings.TINY, ReplicationSettings.TINY, Tuning.DEFAULTS.placement(), UnaryOperator.identity(), listener));
+    cluster =
+        new SimulatedCluster(
+            world,
+            nodes,
+            3,
+            MILLI,
+            (_, listener) ->
+                new Tuning(
+                    StorageSettings.TINY,
+                    ReplicationSettings.TINY,
+                    Tuning.DEFAULTS.placement(),
+                    UnaryOperator.identity(),
+                    listener));
     cluster.useLanes(() -> lanes);
     cluster.machines().forEach(Machine::start);
     assertThat(world.runUntil(cluster::isReady, 20 * SECOND)).isTrue();
     caller = new SimulatedCaller(world, cluster, new History());
     for (int i = 0; i < WORKSPACES; i++) {
       ask(new Request.PutLimit("w" + i, "t", LimitSpec.of("t", PeriodKind.YEAR), 10, null, 1));
-      assertThat(ask(new Request.Decide(Op.CHARGE, "w" + i, "k", Amounts.of("t", 1), 0, false, world.epochMillis()))).isEqualTo(Status.ALLOWED);
+      assertThat(
+              ask(
+                  new Request.Decide(
+                      Op.CHARGE, "w" + i, "k", Amounts.of("t", 1), 0, false, world.epochMillis())))
+          .isEqualTo(Status.ALLOWED);
     }
     world.runFor(10 * SECOND);
   }
@@ -186,19 +209,26 @@ class LanesTest {
 
   private static void deleteLane(Machine machine) {
     machine.kill();
-    machine.takeFiles(new MemoryDisk(new SplittableRandom(1)), machine.disk().list().stream().filter(name -> name.startsWith("lane-1/")).toList());
+    machine.takeFiles(
+        new MemoryDisk(new SplittableRandom(1)),
+        machine.disk().list().stream().filter(name -> name.startsWith("lane-1/")).toList());
   }
 
   private void assertPairedAndInUse() {
-    assertThat(cluster.machines()).flatMap(LanesTest::lanesOf).allSatisfy(lane -> {
-      assertThat(lane.peers()).as(cluster::describe).isEqualTo(2);
-      assertThat(lane.stats().replicas()).isPositive();
-    });
+    assertThat(cluster.machines())
+        .flatMap(LanesTest::lanesOf)
+        .allSatisfy(
+            lane -> {
+              assertThat(lane.peers()).as(cluster::describe).isEqualTo(2);
+              assertThat(lane.stats().replicas()).isPositive();
+            });
   }
 
   private void assertHealthy(int nodes) {
     world.runFor(5 * SECOND);
-    assertThat(status()).extracting(Health::state, Health::nodes, Health::nodesUp).containsExactly("healthy", nodes, nodes);
+    assertThat(status())
+        .extracting(Health::state, Health::nodes, Health::nodesUp)
+        .containsExactly("healthy", nodes, nodes);
     assertThat(nodes()).hasSize(nodes).allMatch(node -> node.state().equals("up"));
   }
 
