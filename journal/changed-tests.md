@@ -383,4 +383,4 @@ The list above had left these out:
 - `HandoverTest.aHandoverCostsACallNoMoreThanOneRedirect` allowed two hops more than the slowest usual call, which took 7. With evenly spaced entries that takes 5, and the handover's slowest still takes 9. The test now demands 5 and 9.
 - `BillingCommandsTest` expects the export's new last column, `refunded`, after the same `overage`.
 - For [lanes](lanes.md), the simulation's checks and faults go by all of a process's identities, and a quarter of the seeds have lanes. `StatusCheck` calls a ready node timeless only if no lane has the time. With one lane the demands are the same. The disk faults of `bench` and the history check now also pick files in subfolders.
-- For [lanes](lanes.md), the simulation's checks and faults go by all of a process's identities, and a quarter of the seeds have lanes. `StatusCheck` calls a ready node timeless only if no lane has the time. With one lane the demands are the same. The disk faults of `bench` and the history check now also pick files in subfolders. CI gives nodes one lane on any machine, except in the history check and the tests of lanes.
+- For [lanes](lanes.md), the simulation's checks and faults go by all of a process's identities, and a quarter of the seeds have lanes. `StatusCheck` calls a ready node timeless only if no lane has the time. With one lane the demands are the same. The disk faults of `bench` and the history check now also pick files in subfolders. CI gives nodes one lane on any machine, except in the history check and the tests of lanes. `InitCommandTest` and `RunbookTest` also delete subfolders when they empty a folder.

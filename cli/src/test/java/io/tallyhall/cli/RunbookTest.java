@@ -159,8 +159,8 @@ class RunbookTest {
   }
 
   private static void emptyFolder(Path folder) throws IOException {
-    try (Stream<Path> files = Files.list(folder)) {
-      for (Path file : files.toList()) {
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.skip(1).toList().reversed()) {
         Files.delete(file);
       }
     }

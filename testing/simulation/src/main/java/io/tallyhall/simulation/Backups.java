@@ -98,7 +98,8 @@ final class Backups {
     if (chosen != null) {
       Restoration.run(
           world,
-          scenario, cluster::lanesForAStart,
+          scenario,
+          cluster::lanesForAStart,
           history,
           chosen,
           shop != null && chosen.salvaged().isEmpty() && shop.wasPreparedBy(chosen.beganAt())

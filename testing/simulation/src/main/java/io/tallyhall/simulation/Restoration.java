@@ -1,6 +1,5 @@
 package io.tallyhall.simulation;
 
-import java.util.function.IntSupplier;
 import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
 import static java.util.Objects.requireNonNull;
@@ -38,6 +37,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -113,7 +113,7 @@ final class Restoration {
             scenario.replicas(),
             scenario.latencyNanos(),
             new SmallSizes(world.newRandom(), scenario, watch));
-cluster.useLanes(lanes);
+    cluster.useLanes(lanes);
     List<String> names = origin.workspaces().stream().map(WorkspaceHistory::name).toList();
     nemesis = new Nemesis(world, cluster, scenario.faults(), names);
     nemesis.spareClocksUntil(watch::hasSeenUse);
@@ -132,7 +132,8 @@ cluster.useLanes(lanes);
    */
   static void run(
       World old,
-      Scenario scenario, IntSupplier lanes,
+      Scenario scenario,
+      IntSupplier lanes,
       History history,
       SavedBackup backup,
       @Nullable RefundingShop shop) {
@@ -163,12 +164,14 @@ cluster.useLanes(lanes);
     run(
         old,
         log.lostAt() / MILLI,
-        scenario, lanes,
+        scenario,
+        lanes,
         origin,
         new Input(backup.folder(), log, null, refunds));
   }
 
-  private static void run(World old, long afterMs, Scenario scenario, IntSupplier lanes, Origin origin, Input input) {
+  private static void run(
+      World old, long afterMs, Scenario scenario, IntSupplier lanes, Origin origin, Input input) {
     old.branch(
         afterMs + old.newRandom().scaleBetween(2_000, 300_000),
         path -> path.startsWith("restore") || path.startsWith("backup"),
@@ -228,7 +231,8 @@ cluster.useLanes(lanes);
       run(
           world,
           world.epochMillis(),
-          scenario, cluster::lanesForAStart,
+          scenario,
+          cluster::lanesForAStart,
           origin,
           new Input(folder, new CallersLog(0), told, null));
     }
