@@ -92,6 +92,7 @@ final class RecordFinder {
       answer(known, lookup);
       return;
     }
+    lookup.needsTheDisk();
     long turn = lookup.isOfAnOldKey() ? ~position.workspace() : position.workspace();
     if (shares.admits(turn, MAX_WAITING_READS)) {
       readLater(new Read(position, turn, candidates, known, catalog.damageCount(), lookup));
@@ -155,7 +156,6 @@ final class RecordFinder {
     reads++;
     shares.enter(read.turn(), 1);
     catalog.retain(read.candidates());
-    read.lookup().waitsForDisk();
     long now = clock.nanos();
     waiting.add(
         read,

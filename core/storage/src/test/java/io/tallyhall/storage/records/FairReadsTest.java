@@ -20,6 +20,7 @@ class FairReadsTest {
   private final TestStore node = new TestStore(1);
   private int found;
   private int refused;
+  private int needingTheDisk;
 
   FairReadsTest() throws IOException {}
 
@@ -48,7 +49,7 @@ class FairReadsTest {
     node.machine.workers().runAll();
 
     assertThat(found).isLessThan(200);
-    assertThat(found + refused).isEqualTo(FLOOD);
+    assertThat(found + refused).isEqualTo(FLOOD).isEqualTo(needingTheDisk);
   }
 
   private void flood() throws IOException {
@@ -72,6 +73,11 @@ class FairReadsTest {
           public void unavailable() {
             refused++;
           }
+
+          @Override
+          public void needsTheDisk() {
+ needingTheDisk++;
+}
 
           @Override
           public long deadlineNanos() {
