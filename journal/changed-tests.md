@@ -384,3 +384,6 @@ The list above had left these out:
 - `BillingCommandsTest` expects the export's new last column, `refunded`, after the same `overage`.
 - For [lanes](lanes.md), the simulation's checks and faults go by all of a process's identities, and a quarter of the seeds have lanes. `StatusCheck` calls a ready node timeless only if no lane has the time. With one lane the demands are the same. The disk faults of `bench` and the history check now also pick files in subfolders.
 - For [lanes](lanes.md), the simulation's checks and faults go by all of a process's identities, and a quarter of the seeds have lanes. `StatusCheck` calls a ready node timeless only if no lane has the time. With one lane the demands are the same. The disk faults of `bench` and the history check now also pick files in subfolders. CI gives nodes one lane on any machine, except in the history check and the tests of lanes. `InitCommandTest` and `RunbookTest` also delete subfolders when they empty a folder.
+- `WarmUpTest`: a restarted node must now put the rehearsal off, and with a small heap skip it. The test that a small heap is never shared with it is now of a new node.
+- `EarlyAttemptsTest` went with its class. `HandoverTest` shows that early calls are kept, and the limiters' tests bound their number. `BacklogTest` has the queue's rules, and `ComingLeadTest` the end of the wait.
+- `JoinsTest` fills a window with a look-up as well as a charge, since reads now have a turn of their own. Its table and demands are the same.

@@ -25,7 +25,7 @@ Each run took about 530 s of CPU in 97 s, so the earlier runs, on four shared co
 - `hot` allows 5 s for three leaders. A split waits for 3 s of load, and a handover needs a follower with less work.
 - On a quiet machine `roll`'s restarts took 33 to 35 s, and 37 s on 0.4.0. So they have not become slower.
 
-The drills are unchanged, and the README lists them.
+The drills are unchanged, and the README lists them. [Sudden load](../sudden-load.md) has the causes that were found later.
 
 ## Tests that flip with other changes
 

@@ -76,8 +76,8 @@ class FairReadsTest {
 
           @Override
           public void needsTheDisk() {
- needingTheDisk++;
-}
+            needingTheDisk++;
+          }
 
           @Override
           public long deadlineNanos() {

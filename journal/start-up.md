@@ -1,0 +1,50 @@
+# A restart under load
+
+## The problem
+
+`variants/restart-all.json` kills four nodes under 40,000 requests a second from 730 callers, with TLS. The first decision came 4.5 s after the restart, and the backlog
+lasted 9 s or more. The goals were 3 s and 5 s.
+
+## Where the time went
+
+A log of class loads and a profile of one node, alone on four cores of a shared machine, with 70 MB of log files:
+
+| Stage | Seconds | Why | Change |
+|---|--:|---|---|
+| JVM and command line | 0.45 | Every command's options were read | Only `node` is built: 0.35 |
+| Credentials | 1.0 | Two TLS providers, a signed jar, and a key store that encrypted the key four times over | They are read beside the replay, into a cheaper store |
+| Metrics, sockets, JSON | 0.6 | Class loading | JSON is loaded beside the rest |
+| Reading the log | 1.2 | **Not the replay.** The search for frames wrapped a new buffer around each unused byte | A plain loop skips to the next possible marker: 0.15 |
+| Applying, services, ports | 0.4 | | |
+
+The ports opened after 3.4 to 3.6 s and 10 s of CPU. They now open after 1.6 to 2.1 s and 5 s of CPU. The stages' figures are from one log of each build.
+
+The rehearsal took a core, and the optimizing compiler, while callers came back. A restarted node now plays it only after 15 calm seconds. Until then the compiler also keeps its priority.
+With a small heap it is skipped, since it could only run before serving.
+
+## Result
+
+On a quiet 32-core VM, old and new in turn. Every audit was clean, and nothing was undecided.
+
+| Seconds from the restart | `62d9cf90` | `28195b76` |
+|---|--:|--:|
+| The last node's ports open | 4.4; 4.6; 4.3 | 2.8; 3.2; 3.3 |
+| First decision | 4.7; 4.6; 4.3 | 3.6; 3.7; 3.7 |
+| Backlog gone | over 10; 10.0; 9.2 | 6.2; 6.4; 6.7 |
+
+**Both goals are missed.** The backlog now drains at 150,000 to 180,000 a second, where the old build stayed near 55,000 for three seconds.
+The ports open about a second later than on a node alone, probably for the longer replay. Then up to a second passes before the first decision. We did not take that second apart.
+The node's scrape of its own metrics ran in it, cold, on the thread that accepts peers. That now waits for the rehearsal too, and its gain was not measured.
+Nor did we measure what the later rehearsal costs a loaded node, whose compiled code it may throw away.
+
+## Trials that lost
+
+| Trial, on the node alone | Ports open, s | Verdict |
+|---|--:|---|
+| As kept | 1.6 to 2.1 | |
+| JDK 25's ahead-of-time cache | 1.6 to 1.8 | Under ZGC it keeps no lambdas, and it skips signed jars |
+| A dynamic class archive | 1.4 to 1.6, against 2.1 in the same minute | The best next step, and not built |
+| A third compiler thread | 2.1 to 2.2 | No gain |
+
+An archive fits only the JDK that made it, so a release cannot ship one. The JVM writes its own only at a clean exit, which a power cut lacks, or in a pause of the running node.
+A node would have to train one in a child process, and find a safe place for 40 MB of code.
