@@ -387,3 +387,4 @@ The list above had left these out:
 - `WarmUpTest`: a restarted node must now put the rehearsal off, and with a small heap skip it. The test that a small heap is never shared with it is now of a new node.
 - `EarlyAttemptsTest` went with its class. `HandoverTest` shows that early calls are kept, and the limiters' tests bound their number. `BacklogTest` has the queue's rules, and `ComingLeadTest` the end of the wait.
 - `JoinsTest` fills a window with a look-up as well as a charge, since reads now have a turn of their own. Its table and demands are the same.
+- A simulated node on a disk from before an `adopt` refuses backup's calls, as `BackupEndpoints` does. No demand changed.

@@ -45,13 +45,17 @@ The key was refused as `too_old` and its period was named as unsure, so no bill 
 The first addition says what was billed before it. That commit is now judged like any other line that the backup lacks. The seed passes on its build with only this change.
 Test: `ImageMergerTest.aLoggedKeyThatLostItsOwnRecordButNotItsAdditionGetsThatRecordBack`.
 
+## The simulated command lacked the server's guard
+
+Seeds 71501514, 71502030, 71502346, 71502355 and 72012695, and 78 at `2bd2d56c`. A salvage stopped at a node whose disk was from before an `adopt`, and so had the former cluster's id.
+We listed it as a fault of the product. But the real command names the cluster that it means, and a node of another refuses and counts as silent. The simulated command went past that guard, and now has it.
+
 ## Still open
 
 All are at `b93fecfb`. Seeds from 71500000 ran with `--faults=SPLIT,MOVE,JOIN,KILL,GRACEFUL_RESTART,POWER_CUT,COPIED_FOLDERS,NEW_ADDRESSES,OLD_DISK,REORDERING,STALLED_LINKS,FULL_DISK,CLOCK_JUMP,PARTITION`. The causes are read from traces, and no fix has confirmed them.
 
 | Seeds | What happened |
 |---|---|
-| 71501514, 71502030, 71502346, 71502355 | A salvage stops at an address that "leads to another cluster". In the one that was read, a node seems to run on a disk from before an `adopt`, which has the former cluster's id |
 | 71023460 | A trial's folder stood in for a node. The real one then started, and exited as displaced |
 | 71024457 | A silenced leader was replaced, but its successor did not serve in time. The third voter had had a full disk, and needed snapshots first |
 
@@ -65,5 +69,4 @@ Of 10,000 seeds from 72006000, on the code of `f7dc0ecc`, four failed. One more 
 |---|---|
 | 72010829 | A node exited as displaced by another process at its own address |
 | 72012422 | A full disk was not freed in time. Fixed. Since [ageing in running time](running-age.md), expiry had marked only live files. The inputs of a merge that a full disk kept from being saved were never emptied |
-| 72012695 | The salvage that stops at another cluster's address, as above |
 | 72013327 | `status` counted too few unavailable ranges, in an outage that it did report |

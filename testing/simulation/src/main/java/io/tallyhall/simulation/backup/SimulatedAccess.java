@@ -169,16 +169,21 @@ public final class SimulatedAccess implements ClusterAccess {
     }
     process.onExit(refuse);
     process.input(
-        _ ->
-            process
-                .lanes()
-                .backup(
-                    request,
-                    reply -> {
-                      world.trace(
-                          () -> machine.name() + " replies to " + request + " with " + reply);
-                      cluster.network().carry(() -> replies.add(reply));
-                    }));
+        node -> {
+          // The server refuses a command that means another cluster.
+          if (cluster.hasLeftBehind(node.clusterName().id())) {
+            refuse.run();
+            return;
+          }
+          process
+              .lanes()
+              .backup(
+                  request,
+                  reply -> {
+                    world.trace(() -> machine.name() + " replies to " + request + " with " + reply);
+                    cluster.network().carry(() -> replies.add(reply));
+                  });
+        });
   }
 
   private boolean isKilled() {

@@ -229,10 +229,10 @@ public final class Machine {
     disk = replacement;
   }
 
-  /** Only while no process runs. */
-  void adoptAs(String move) {
+  /** Only while no process runs. Returns the cluster's new id. */
+  long adoptAs(String move) {
     try {
-      Adoption.of(new FlatLaneFolders(disk), move);
+      return Adoption.of(new FlatLaneFolders(disk), move).cluster();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -39,6 +39,7 @@ public final class SimulatedCluster {
   private final Map<List<String>, Machine> detours = new HashMap<>();
   private IntSupplier lanesForAStart = () -> 1;
   private int adoptions;
+  private long adoptedId;
   private BiConsumer<FaultPoint, Machine> onFaultPoint = (_, _) -> {};
   Runnable beforeAProcessEnds = () -> {};
 
@@ -194,7 +195,12 @@ public final class SimulatedCluster {
   public void stopAndAdopt() {
     adoptions++;
     machinesInService().forEach(Machine::kill);
-    machinesInService().forEach(machine -> machine.adoptAs("move" + adoptions));
+    machinesInService().forEach(machine -> adoptedId = machine.adoptAs("move" + adoptions));
+  }
+
+  /** Whether a node with that cluster's id runs on a disk from before the last adoption. */
+  public boolean hasLeftBehind(long clusterId) {
+    return adoptions > 0 && clusterId != adoptedId;
   }
 
   public int adoptions() {
