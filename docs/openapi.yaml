@@ -447,6 +447,34 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/Granted" } } }
         4XX: { $ref: "#/components/responses/Refused" }
         5XX: { $ref: "#/components/responses/Undecided" }
+    get:
+      operationId: listGrants
+      tags: [limits]
+      summary: List what is left of a limit's grants
+      parameters:
+        - $ref: "#/components/parameters/workspace"
+        - $ref: "#/components/parameters/name"
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Balances" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/workspaces/{workspace}/limits/{name}/grants/{key}:
+    delete:
+      operationId: takeBack
+      tags: [limits]
+      summary: Take back what is unspent of a grant
+      parameters:
+        - $ref: "#/components/parameters/workspace"
+        - $ref: "#/components/parameters/name"
+        - { name: key, in: path, required: true, schema: { $ref: "#/components/schemas/Text" } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/TakenBack" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
   /v1/workspaces/{workspace}/grants:
     get:
       operationId: findGrants
@@ -1518,6 +1546,31 @@ components:
       properties:
         key: { $ref: "#/components/schemas/Text" }
         amount: { $ref: "#/components/schemas/Amount" }
+        expires_at: { type: string, description: "An instant, or `never`. Until then, what is unspent moves on into later periods." }
+    Balance:
+      type: object
+      additionalProperties: false
+      required: [key, amount, expires_at, left]
+      properties:
+        key: { type: string }
+        amount: { $ref: "#/components/schemas/Amount" }
+        expires_at: { type: string }
+        left: { $ref: "#/components/schemas/Amount" }
+    Balances:
+      type: object
+      additionalProperties: false
+      required: [status, grants]
+      properties:
+        status: { enum: [ok] }
+        grants: { type: array, items: { $ref: "#/components/schemas/Balance" } }
+    TakenBack:
+      type: object
+      additionalProperties: false
+      required: [status, amount]
+      properties:
+        status: { enum: [taken_back] }
+        amount: { $ref: "#/components/schemas/Amount" }
+        replayed: { type: boolean }
     Split:
       type: object
       additionalProperties: false

@@ -42,7 +42,7 @@ class Tour:
         assert query.keys() <= {resolve(each)["name"] for each in operation.get("parameters", [])}
         if body is not None:
             validate(body, operation["requestBody"])
-        url = path.format(workspace=self.workspace, name="daily", subject="s", member="m")
+        url = path.format(workspace=self.workspace, name="daily", subject="s", member="m", key="g")
         response = self.cluster.http.request(method, url, json=body, params=query)
         responses = operation["responses"]
         if response.status_code == 428:
@@ -84,6 +84,9 @@ def visit_limits(tour: Tour) -> None:
     tour.call("putLimit", "conflict", limit | {"if_version": 999})
     tour.call("grant", "granted", {"key": "g", "amount": 1})
     assert tour.call("findGrants", "ok", key="g")["grants"]
+    tour.call("grant", "granted", {"key": "credit", "amount": 1, "expires_at": "never"})
+    assert len(tour.call("listGrants", "ok")["grants"]) == 2
+    tour.call("takeBack", "taken_back")
     tour.call("listLimits", "ok")
     tour.call("readUsage", "ok")
     tour.call("readUsage", "invalid", at="yesterday")

@@ -26,3 +26,12 @@ def test_a_customers_life(client: Driver, workspace: str) -> None:
 
     assert (status("delete_workspace"), status("workspace")) == ("ok", "not_found")
     assert (status("delete_plan"), status("plan")) == ("ok", "not_found")
+
+
+def test_a_grant_is_listed_and_taken_back(client: Driver, workspace: str) -> None:
+    grant = {"name": "tokens", "key": "pay/ment ü"}
+    assert client("grant", workspace, **grant, amount=50, expires_at="never")["status"] == "granted"
+    assert client("grants", workspace, name="tokens")["status"] == "ok"
+    assert client("check", workspace, amounts={"tokens": 150})["status"] == "allowed"
+    assert client("take_back", workspace, **grant)["status"] == "taken_back"
+    assert client("check", workspace, amounts={"tokens": 101})["status"] == "denied"

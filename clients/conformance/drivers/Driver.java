@@ -79,6 +79,8 @@ final class Driver {
         yield json(client.putPlan(Plan.of(workspace, limit), false));
       }
       case "plan" -> json(client.plan(workspace));
+      case "grants" -> json(client.grants(workspace, name));
+      case "take_back" -> json(client.takeBack(workspace, name, fields.path("key").asText()));
       case "plans" -> json(client.plans());
       case "apply_plan" -> json(client.applyPlan(workspace));
       case "delete_plan" -> json(client.deletePlan(workspace));

@@ -42,6 +42,15 @@ export interface SubjectsPage {
   next_cursor: string | null;
 }
 
+/** What is left of a grant. */
+export interface Balance {
+  key: string;
+  amount: number;
+  left: number;
+  /** An instant, or `never`. */
+  expires_at: string;
+}
+
 export interface Plan {
   name: string;
   /** Left out of the answer to a deletion or an apply. */

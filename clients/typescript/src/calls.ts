@@ -1,6 +1,7 @@
 import type {
   Amounts,
   Answer,
+  Balance,
   Change,
   Check,
   Decision,
@@ -289,18 +290,43 @@ export class Calls {
     }));
   }
 
-  /** Adds to this period's limit, once for the key. */
+  /** The limit's grants that have something left. */
+  grants(workspace: string, name: string): Promise<Ok<{ grants: Balance[] }>> {
+    return this.#ask(() => ({
+      op: "grants",
+      method: "GET",
+      segments: segmentsOf(workspace, "limits", name, "grants"),
+    }));
+  }
+
+  /** Takes back what is unspent of the grant with that key. */
+  takeBack(
+    workspace: string,
+    name: string,
+    key: string,
+  ): Promise<Keyed<{ status: "taken_back"; amount: number }>> {
+    return this.#askWithKey(key, () => ({
+      op: "takeBack",
+      method: "DELETE",
+      segments: segmentsOf(workspace, "limits", name, "grants", key),
+    }));
+  }
+
+  /** Adds to this period's limit, once for the key. With `expiresAt` it outlasts that period. */
   grant(
     workspace: string,
     name: string,
     amount: number,
     key: string = crypto.randomUUID(),
+    expiresAt?: Date | "never",
   ): Promise<Grant> {
+    const expiry = () =>
+      expiresAt === "never" ? { expires_at: expiresAt } : fieldsOf({ expiresAt }, ["expiresAt"]);
     return this.#askWithKey(key, () => ({
       op: "grant",
       method: "POST",
       segments: segmentsOf(workspace, "limits", name, "grants"),
-      body: fieldsOf({ key, amount }, ["key", "amount"]),
+      body: fieldsOf({ key, amount }, ["key", "amount"], expiry()),
     }));
   }
 

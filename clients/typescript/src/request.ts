@@ -23,6 +23,8 @@ export type Op =
   | "limits"
   | "putLimit"
   | "deleteLimit"
+  | "grants"
+  | "takeBack"
   | "plan"
   | "plans"
   | "workspace"
@@ -83,6 +85,7 @@ const TYPES = {
   suspended: "boolean",
   purge: "boolean",
   from: "Date",
+  expiresAt: "Date",
   at: "Date",
   anchor: "Date",
   endedFrom: "Date",

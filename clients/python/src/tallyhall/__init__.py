@@ -3,6 +3,7 @@
 from tallyhall._answers import (
     Amounts,
     Answer,
+    Balance,
     Bill,
     FeedRow,
     HistoryRow,
@@ -29,6 +30,7 @@ __all__ = [
     "Answer",
     "AsyncClient",
     "AsyncReservation",
+    "Balance",
     "Bill",
     "Client",
     "FeedRow",

@@ -13,12 +13,13 @@ Status = Literal[
     "ok", "allowed", "denied", "voided", "committed", "released", "extended", "expired",
     "conflict", "mismatch", "moving", "busy", "unknown", "no_limit", "not_found", "too_old",
     "invalid", "unauthorized", "forbidden", "found", "granted", "reported", "refunded",
+    "taken_back",
 ]  # fmt: skip
 
 UNDECIDED = {"moving", "busy", "unknown"}
 _SUCCESSES = {
     "ok", "allowed", "committed", "released", "extended", "found", "granted", "reported",
-    "refunded",
+    "refunded", "taken_back",
 }  # fmt: skip
 _INSTANTS = {
     "decided_at", "expires_at", "resets_at", "period_start", "period_end", "anchor", "start",
@@ -69,6 +70,16 @@ class SubjectUsage:
 
     subject: str
     usage: list[Usage]
+
+
+@dataclass(frozen=True)
+class Balance:
+    """What is `left` of a grant. One that never expires has no `expires_at`."""
+
+    key: str
+    amount: int
+    left: int
+    expires_at: datetime | None
 
 
 @dataclass(frozen=True)
@@ -159,6 +170,7 @@ class Answer:
     subject: str | None = None
     member: str | None = None
     subjects: list[SubjectUsage] | None = None
+    grants: list[Balance] | None = None
     plans: list[Plan] | None = None
     settings: WorkspaceSettings | None = None
     suspended: bool = False
@@ -229,6 +241,7 @@ _LISTS = {
     "usage": Usage,
     "subjects": SubjectUsage,
     "limits": Limit,
+    "grants": Balance,
     "rows": FeedRow,
     "history": HistoryRow,
 }
@@ -265,7 +278,7 @@ def _read_fields(kind: type, body: dict[str, Any], values: dict[str, Any]) -> di
     known = _FIELDS[kind]
     for name in body:
         if name in known:
-            value = body[name]
+            value = None if name == "expires_at" and body[name] == "never" else body[name]
             if name in _LISTS:
                 value = [_LISTS[name](**_read_fields(_LISTS[name], item, {})) for item in value]
             values[name] = datetime.fromisoformat(value) if name in _INSTANTS and value else value

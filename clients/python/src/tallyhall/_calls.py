@@ -287,9 +287,27 @@ class Calls(ABC, Generic[Result]):
         method, body = ("DELETE", None) if limit is None else ("PUT", {"limit": limit})
         return self._run(Call("override_limit", method, path, body, query, key))
 
-    def grant(self, workspace: str, name: str, amount: int, *, key: str | None = None) -> Result:
-        """Adds to this period's limit, once for the key."""
-        body = {"key": _key_or_new(key), "amount": amount}
+    def grants(self, workspace: str, name: str) -> Result:
+        """The limit's `grants` that have something left."""
+        return self._run(Call("grants", "GET", (workspace, "limits", name, "grants")))
+
+    def take_back(self, workspace: str, name: str, key: str) -> Result:
+        """Takes back what is unspent of the grant with that key, and gives that `amount`."""
+        path = (workspace, "limits", name, "grants", key)
+        return self._run(Call("take_back", "DELETE", path, change_key=_key_or_new(None)))
+
+    def grant(
+        self,
+        workspace: str,
+        name: str,
+        amount: int,
+        *,
+        key: str | None = None,
+        expires_at: datetime | Literal["never"] | None = None,
+    ) -> Result:
+        """Adds to this period's limit, once for the key. With `expires_at` it outlasts that."""
+        expiry = expires_at if isinstance(expires_at, str) else _instant(expires_at)
+        body = {"key": _key_or_new(key), "amount": amount} | _without_none(expires_at=expiry)
         return self._run(Call("grant", "POST", (workspace, "limits", name, "grants"), body))
 
     def put_plan(

@@ -236,6 +236,19 @@ public sealed interface Answer {
     }
   }
 
+  /** {@code amount} is what the grant had left. */
+  record TakenBack(long amount, boolean replayed) implements Answer {
+    @Override
+    public Status status() {
+      return Status.TAKEN_BACK;
+    }
+  }
+
+  /** A grant that was given no expiry has the end of its period. */
+  record Balance(String key, long amount, long expiresAtMs, long left) {}
+
+  record Balances(List<Balance> grants) implements Ok {}
+
   /** The result of a read or of a limit change. */
   sealed interface Ok extends Answer {
     @Override

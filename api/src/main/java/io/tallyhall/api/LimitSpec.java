@@ -63,6 +63,10 @@ public record LimitSpec(
     return !isPooled();
   }
 
+  public boolean takesGrants() {
+    return isPooled();
+  }
+
   /** Calendar periods in UTC. */
   public static LimitSpec of(String meter, PeriodKind period) {
     return new LimitSpec(meter, period, "UTC", null);

@@ -690,9 +690,39 @@ public sealed interface Request {
     }
   }
 
-  /** Adds to the current period of a limit; answered by {@link Answer.Granted}. */
-  record Grant(String workspace, String name, String key, long amount) implements OnWorkspace {
+  /** Takes back what is unspent of a grant; answered by {@link Answer.TakenBack}. */
+  record TakeBack(String workspace, String name, String key) implements OnWorkspace {
+    public TakeBack {
+      Rules.checkWorkspace(workspace);
+      Rules.checkName("name", name);
+      Rules.checkText("key", key);
+    }
+  }
+
+  /** What is left of a limit's grants; answered by {@link Answer.Balances}. */
+  record ListGrants(String workspace, String name) implements OnWorkspace {
+    public ListGrants {
+      Rules.checkWorkspace(workspace);
+      Rules.checkName("name", name);
+    }
+  }
+
+  /**
+   * Adds to the current period of a limit; answered by {@link Answer.Granted}.
+   *
+   * @param expiresAtMs if given, what is unspent moves on into later periods until then, which may
+   *     be {@link Answer#NEVER}
+   */
+  record Grant(String workspace, String name, String key, long amount, @Nullable Long expiresAtMs)
+      implements OnWorkspace {
+    public Grant(String workspace, String name, String key, long amount) {
+      this(workspace, name, key, amount, null);
+    }
+
     public Grant {
+      if (expiresAtMs != null && expiresAtMs != Answer.NEVER) {
+        Rules.checkInstant("expires_at", expiresAtMs);
+      }
       Rules.checkWorkspace(workspace);
       Rules.checkName("name", name);
       Rules.checkText("key", key);

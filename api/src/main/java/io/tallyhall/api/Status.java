@@ -24,7 +24,8 @@ public enum Status {
   FOUND(200),
   GRANTED(200),
   REPORTED(200),
-  REFUNDED(200);
+  REFUNDED(200),
+  TAKEN_BACK(200);
 
   private final int httpCode;
 

@@ -6,6 +6,7 @@ final class Features {
   static final FeatureCodec[] CODECS = {
     new DecisionCodec(),
     new RoutingCodec(),
+    new CreditCodec(),
     new LimitCodec(),
     new ListingCodec(),
     new PlanCodec(),

@@ -62,7 +62,7 @@ final class LimitCodec implements FeatureCodec {
       out.u8(TAKE_TICKET).string(r.workspace());
     } else if (request instanceof Request.ListLimits r) {
       out.u8(LIST_LIMITS).string(r.workspace());
-    } else if (request instanceof Request.Grant r) {
+    } else if (request instanceof Request.Grant r && r.expiresAtMs() == null) {
       out.u8(GRANT).string(r.workspace()).string(r.name()).string(r.key()).varint(r.amount());
     } else if (request instanceof Request.FindGrants r) {
       out.u8(FIND_GRANTS).string(r.workspace()).string(r.key());

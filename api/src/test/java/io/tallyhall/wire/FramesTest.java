@@ -131,7 +131,10 @@ class FramesTest {
           PlanChange.put(PLAN, true, 8).withKey("k"),
           PlanChange.apply("pro", 8),
           new ReadPlans("pro"),
-          Request.Decide.refund("w", "k", AMOUNTS));
+          Request.Decide.refund("w", "k", AMOUNTS),
+          new Request.Grant("w", "monthly", "k", 4, Answer.NEVER),
+          new Request.ListGrants("w", "monthly"),
+          new Request.TakeBack("w", "monthly", "k"));
 
   private static final List<Answer> ANSWERS =
       List.of(
@@ -194,7 +197,9 @@ class FramesTest {
           new Answer.Workspaces(List.of("a"), List.of("b"), null),
           new Answer.Refunded(AMOUNTS, 1, true),
           new Answer.Usage(
-              List.of(new LimitUsage("a", "b", 1, 2, 3, 4, 5, 6, false, true, 7, 8, 9))));
+              List.of(new LimitUsage("a", "b", 1, 2, 3, 4, 5, 6, false, true, 7, 8, 9))),
+          new Answer.Balances(List.of(new Answer.Balance("k", 4, 5, 3))),
+          new Answer.TakenBack(3, true));
 
   /** Requests, and answers to the invalid ones, by id. */
   private static final class Received extends TreeMap<Long, Object>

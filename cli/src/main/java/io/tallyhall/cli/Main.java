@@ -8,6 +8,7 @@ import io.tallyhall.cli.remote.ClusterCommands;
 import io.tallyhall.cli.remote.CustomerCommand;
 import io.tallyhall.cli.remote.ExportCommand;
 import io.tallyhall.cli.remote.FeedCommand;
+import io.tallyhall.cli.remote.GrantsCommand;
 import io.tallyhall.cli.remote.HistoryCommand;
 import io.tallyhall.cli.remote.InitCommand;
 import io.tallyhall.cli.remote.KeyCommands;
@@ -45,6 +46,7 @@ import picocli.CommandLine.ScopeType;
       PlansCommand.class,
       CustomerCommand.class,
       WorkspaceCommands.Grant.class,
+      GrantsCommand.class,
       WorkspaceCommands.Usage.class,
       SubjectsCommand.class,
       KeyCommands.Lookup.class,

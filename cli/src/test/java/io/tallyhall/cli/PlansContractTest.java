@@ -61,6 +61,19 @@ class PlansContractTest {
   }
 
   @Test
+  void creditIsListedAndTakenBack() {
+    String grants = workspace + "/limits/tokens/grants";
+    http.send("POST", grants, "{'key':'a/b','amount':50,'expires_at':'never'}")
+        .expect(200, "granted");
+    http.send("POST", grants, "{'key':'c','amount':50,'expires_at':'soon'}").expect(400, "invalid");
+    http.send("POST", "/v1/charge", charge("a", "{'tokens':110}")).expect(200, "allowed");
+
+    http.get(grants).with("/grants/0/left", "40").with("/grants/0/expires_at", "'never'");
+    http.send("DELETE", grants + "/a%2Fb", "").expect(200, "taken_back").with("/amount", "40");
+    http.get(workspace + "/usage").with("/usage/0/limit", "110");
+  }
+
+  @Test
   void badInputIsRefusedWithItsField() {
     Map.of(
             "{'limits':{}}",

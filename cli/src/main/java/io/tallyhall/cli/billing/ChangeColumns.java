@@ -24,6 +24,7 @@ final class ChangeColumns implements CsvColumns {
                   "subject",
                   "member",
                   "if_version",
+                  "expires_at",
                   "plan",
                   "plan_version",
                   "limits",

@@ -3,6 +3,7 @@ package io.tallyhall.cli.billing;
 import static io.tallyhall.cli.billing.LogFile.given;
 import static java.util.Objects.requireNonNullElse;
 
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Request;
@@ -11,6 +12,7 @@ import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.ledger.backup.ChangeLine;
 import io.tallyhall.ledger.backup.LoggedChange;
 import io.tallyhall.ledger.backup.PlanLine;
+import io.tallyhall.ledger.backup.TakeBackLine;
 import io.tallyhall.ledger.backup.WorkspaceLine;
 import io.tallyhall.ledger.limits.Period;
 import java.nio.file.Path;
@@ -47,7 +49,14 @@ public record ChangeFile(String thousands, @Nullable ZoneId zone) {
       return new LoggedChange.Revocation(name, timeMs(log, fields, "time"));
     }
     String workspace = given(fields, "workspace");
-    if (op.equals("period")) {
+    if (op.equals("take_back")) {
+      long timeMs = timeMs(log, fields, "time");
+      return new TakeBackLine(
+          place,
+          new Request.TakeBack(workspace, name, given(fields, "key")),
+          sentAtMs(log, fields, timeMs),
+          timeMs);
+    } else if (op.equals("period")) {
       var period =
           new Period(timeMs(log, fields, "period_start"), timeMs(log, fields, "period_end"));
       return new LoggedChange.KnownPeriod(workspace, name, period);
@@ -64,7 +73,8 @@ public record ChangeFile(String thousands, @Nullable ZoneId zone) {
                   workspace,
                   name,
                   given(fields, "key"),
-                  WrittenAmount.parse("amount", given(fields, "amount"), thousands));
+                  WrittenAmount.parse("amount", given(fields, "amount"), thousands),
+                  expiry(log, fields));
           default ->
               throw LimitRow.bad(
                   "op", given(fields, "op"), "must be put, delete or grant, or period or revoke");
@@ -108,6 +118,15 @@ public record ChangeFile(String thousands, @Nullable ZoneId zone) {
         version,
         planVersion,
         PlanFields.usage(fields, log));
+  }
+
+  private static @Nullable Long expiry(LogFile log, Map<String, String> fields) {
+    if (!has(fields, "expires_at")) {
+      return null;
+    }
+    return given(fields, "expires_at").equals("never")
+        ? Answer.NEVER
+        : timeMs(log, fields, "expires_at");
   }
 
   private static long sentAtMs(LogFile log, Map<String, String> fields, long timeMs) {

@@ -55,9 +55,18 @@ public final class WorkspaceCommands {
         description = "Such as an invoice number, so that a second run adds nothing (a new key).")
     String key = UUID.randomUUID().toString();
 
+    @Option(
+        names = "--expires-at",
+        paramLabel = "TIME",
+        description = "Or never. Until then, what is unspent moves on into later periods.")
+    @Nullable String expiresAt;
+
     @Override
     JsonNode ask(Api api) throws IOException {
-      JsonNode body = Api.body().put("key", key).put("amount", amount);
+      ObjectNode body = Api.body().put("key", key).put("amount", amount);
+      if (expiresAt != null) {
+        body.put("expires_at", expiresAt);
+      }
       try {
         JsonNode answer = api.send("POST", Api.limitPath(workspace, name) + "/grants", body, true);
         grantedBefore = answer.has("replayed") && !api.hasResentInDoubt();

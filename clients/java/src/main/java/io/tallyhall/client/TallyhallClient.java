@@ -278,6 +278,28 @@ public final class TallyhallClient implements AutoCloseable {
     return send(PlanChange.delete(name, newChangeId()));
   }
 
+  /** A grant whose unspent part moves on into later periods. With null it never expires. */
+  public Answer grantCredit(
+      String workspace, String name, String key, long amount, @Nullable Instant expiresAt) {
+    return send(
+        new Request.Grant(
+            workspace,
+            name,
+            key,
+            amount,
+            expiresAt == null ? Answer.NEVER : expiresAt.toEpochMilli()));
+  }
+
+  /** The {@link Answer.Balances} of a limit's grants. */
+  public Answer grants(String workspace, String name) {
+    return send(new Request.ListGrants(workspace, name));
+  }
+
+  /** Takes back what is unspent of the grant with that key. */
+  public Answer takeBack(String workspace, String name, String key) {
+    return send(new Request.TakeBack(workspace, name, key));
+  }
+
   /** A {@link PlanList}. */
   public Answer plans() {
     return send(new ReadPlans(null));

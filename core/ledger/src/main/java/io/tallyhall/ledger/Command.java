@@ -248,8 +248,8 @@ public sealed interface Command {
   /** Changes a workspace's limits, or opens a period of one. */
   sealed interface OnLimits extends OnAccount {}
 
-  /** Changes a whole workspace, or the plans. */
-  sealed interface OfPlans extends OnAccount permits WorkspaceCommand, PlanCommand {
+  /** Changes a whole workspace, its credit, or the plans. */
+  sealed interface OfPlans extends OnAccount permits WorkspaceCommand, CreditCommand, PlanCommand {
     void write(ByteWriter out);
   }
 

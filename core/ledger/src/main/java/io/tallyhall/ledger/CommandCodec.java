@@ -32,13 +32,14 @@ public final class CommandCodec {
   /** The rest of a command that is about no key. */
   static Command read(Tag tag, Position at, ByteReader in) {
     return switch (tag) {
-      case PUT, VERSION_1_PUT, DELETE, VERSION_1_DELETE, GRANT, OPEN, ADOPT, SETTLE ->
+      case PUT, VERSION_1_PUT, DELETE, VERSION_1_DELETE, GRANT, GRANT_CREDIT, OPEN, ADOPT, SETTLE ->
           LimitCommandCodec.read(tag, at, in);
       case ROUND, JUDGE, COPY, OWE, GIVE, RECEIVE -> EscrowCommandCodec.read(tag, at, in);
       case BIND, UNPIN, TIDY, OVERRIDE -> SubjectCommandCodec.read(tag, at, in);
       case CHANGE_WORKSPACE -> WorkspaceCommand.read(at, in);
       case CHANGE_PLAN -> new PlanCommand.Asked(PlanChange.read(in));
       case PLAN_APPLIED -> new PlanCommand.Applied(in.string(), in.varint(), in.varint());
+      case SETTLE_CREDIT -> CreditCommand.read(at, in);
       case RESTORE -> Command.Restore.read(in);
       case UPGRADE -> new Command.Upgrade();
       default -> throw new MalformedException("a claim lies within a claim");

@@ -57,6 +57,7 @@ final class Effects {
       }
       if (use == Use.END_HOLD) {
         allotment.repay();
+        noteFreedCredit(account);
       }
     }
   }
@@ -74,6 +75,9 @@ final class Effects {
           .kind(line.limit())
           .count(allotment, claim.use(), line.held(), line.asked(), verdict.overage(i));
       allotment.payClaim(Math.max(-paid, 0));
+      if (paid < 0) {
+        noteFreedCredit(account);
+      }
     }
   }
 
@@ -116,6 +120,13 @@ final class Effects {
     LineItem item = Details.itemOf(details);
     if (item != null && work != null) {
       ledger.histories().count(key, item, work, decidedAtMs, ledger.timeMs());
+    }
+  }
+
+  /** What a hold gives back to an ended period may have to move on. */
+  private void noteFreedCredit(Account account) {
+    if (account.hasCredit()) {
+      ledger.accounts().noteDue(account);
     }
   }
 

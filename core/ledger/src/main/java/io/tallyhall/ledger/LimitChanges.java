@@ -6,12 +6,16 @@ import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.Credit;
+import io.tallyhall.ledger.budget.Credits;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.budget.Pool;
 import io.tallyhall.ledger.budget.ResizeRule;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Applies PUTs, DELETEs and grants at a workspace's home. A refused one changes nothing. */
@@ -103,6 +107,10 @@ final class LimitChanges {
   }
 
   private @Nullable Answer grant(Request.Grant grant) {
+    Credit known = account.credits().get(grant.name(), grant.key());
+    if (known != null) {
+      return PastChange.repeatGrant(grant, known.amount(), known.grantedInMs());
+    }
     for (Limit namesake : account.limitSet().namesakes(grant.name())) {
       for (Allotment allotment : account.periods(namesake.id()).unpacked()) {
         Long granted = allotment.pool().grants().get(grant.key());
@@ -126,7 +134,21 @@ final class LimitChanges {
     } else if (pool.grants().size() == Pool.MAX_GRANTS) {
       return invalid("key: a limit may have " + Pool.MAX_GRANTS + " grants in one period");
     }
-    edit().grant(live.changed(live.size(), true), grant.key(), grant.amount(), nowMs);
+    if (grant.expiresAtMs() == null) {
+      edit().grant(live.changed(live.size(), true), grant.key(), grant.amount(), nowMs);
+    } else if (grant.expiresAtMs() <= nowMs) {
+      return invalid("expires_at must lie in the future");
+    } else if (pool.credits().entries().stream().filter(credit -> credit.share() > 0).count()
+        >= Credits.MAX_ENTRIES) {
+      return invalid(
+          "key: a limit may have " + Credits.MAX_ENTRIES + " grants with expires_at at once");
+    } else {
+      Budget current = account.budgetAt(live.id(), nowMs);
+      Credit credit =
+          Credit.of(grant.key(), grant.amount(), grant.expiresAtMs(), current.periodStartMs());
+      edit().define(live.changed(live.size(), true));
+      account.adjust(current, pool.with(pool.credits().plus(List.of(credit))));
+    }
     return new Answer.Granted(
         grant.amount(), account.budgetAt(live.id(), nowMs).periodStartMs(), false);
   }

@@ -43,9 +43,15 @@ final class LimitCommandCodec {
                   tag == Tag.DELETE ? in.string() : ""),
               null,
               tag == Tag.VERSION_1_DELETE);
-      case GRANT ->
+      case GRANT, GRANT_CREDIT ->
           new Command.Change(
-              at, new Request.Grant(in.string(), in.string(), in.string(), in.varint()));
+              at,
+              new Request.Grant(
+                  in.string(),
+                  in.string(),
+                  in.string(),
+                  in.varint(),
+                  tag == Tag.GRANT ? null : in.varint()));
       case ADOPT -> new Command.Adopt(at, in.string(), LimitSet.read(in));
       case SETTLE -> new Command.Settle(at, in.string(), in.varint());
       default -> throw new AssertionError(tag);
@@ -70,11 +76,15 @@ final class LimitCommandCodec {
           out.string(delete.key());
         }
       }
-      case Request.Grant grant ->
-          start(Tag.GRANT, change, out)
-              .string(grant.name())
-              .string(grant.key())
-              .varint(grant.amount());
+      case Request.Grant grant -> {
+        start(grant.expiresAtMs() == null ? Tag.GRANT : Tag.GRANT_CREDIT, change, out)
+            .string(grant.name())
+            .string(grant.key())
+            .varint(grant.amount());
+        if (grant.expiresAtMs() != null) {
+          out.varint(grant.expiresAtMs());
+        }
+      }
       default -> throw new AssertionError(change);
     }
   }

@@ -42,6 +42,8 @@ enum Tag {
   CHANGE_WORKSPACE(46),
   CHANGE_PLAN(47),
   PLAN_APPLIED(48),
+  GRANT_CREDIT(52),
+  SETTLE_CREDIT(53),
   /** A prefix to a command on a new key. */
   DETAILS(34),
   BIND(35),

@@ -95,6 +95,9 @@ final class WorkspaceChanges {
       transition.deletes().forEach(name -> editor().delete(name));
       transition.puts().forEach(put -> put(put, transition.continuedBy(put)));
       edit().define(transition.settings());
+      if (transition.settings().life().isDeleted()) {
+        account.endCredit(nowMs);
+      }
     }
     return transition.settings().view();
   }

@@ -104,6 +104,10 @@ final class AnswerJson {
         instant("period_start", granted.periodStartMs());
         replayed(granted.replayed());
       }
+      case Answer.TakenBack back -> {
+        json.writeNumberField("amount", back.amount());
+        replayed(back.replayed());
+      }
       case Answer.Ok ok -> result(ok);
     }
   }
@@ -132,6 +136,7 @@ final class AnswerJson {
       case WorkspaceView view -> new PlanJson(json).write(view);
       case PlanView view -> new PlanJson(json).write(view);
       case PlanList list -> objects("plans", list.plans(), new PlanJson(json)::write);
+      case Answer.Balances left -> objects("grants", left.grants(), this::balance);
       case Answer.Holds page -> {
         objects("holds", page.holds(), this::openHold);
         cursor(page.next());
@@ -200,6 +205,17 @@ final class AnswerJson {
     } else {
       json.writeStringField("limit", name);
     }
+  }
+
+  private void balance(Answer.Balance grant) throws IOException {
+    json.writeStringField("key", grant.key());
+    json.writeNumberField("amount", grant.amount());
+    json.writeStringField(
+        "expires_at",
+        grant.expiresAtMs() == Answer.NEVER
+            ? "never"
+            : Instant.ofEpochMilli(grant.expiresAtMs()).toString());
+    json.writeNumberField("left", grant.left());
   }
 
   private void grant(Answer.Grant grant) throws IOException {

@@ -14,6 +14,7 @@ import io.tallyhall.server.runtime.RunningNode;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -64,6 +65,12 @@ final class WorkspaceEndpoints {
         Routes.Guard.TOKEN,
         call -> CallerTickets.change(call, deleteLimit(call)));
     routes.add("POST " + LIMIT + "/grants", Routes.Guard.TOKEN, WorkspaceEndpoints::grant);
+    relay.accept(
+        "GET " + LIMIT + "/grants",
+        call -> new Request.ListGrants(workspace(call), limitName(call)));
+    relay.accept(
+        "DELETE " + LIMIT + "/grants/{key}",
+        call -> new Request.TakeBack(workspace(call), limitName(call), call.variable("key")));
     relay.accept("GET " + WORKSPACE + "/grants?key", WorkspaceEndpoints::findGrants);
     relay.accept("GET " + WORKSPACE + "/limits", call -> new Request.ListLimits(workspace(call)));
     relay.accept("GET " + WORKSPACE + USAGE, call -> usage(call, workspace(call)));
@@ -122,14 +129,21 @@ final class WorkspaceEndpoints {
     EchoedFields echo = EchoedFields.ofReadable(() -> workspace(call), () -> call.key(body));
     Request grant;
     try {
-      body.only("key", "amount");
+      body.only("key", "amount", "expires_at");
       grant =
-          new Request.Grant(workspace(call), limitName(call), call.key(body), body.whole("amount"));
+          new Request.Grant(
+              workspace(call), limitName(call), call.key(body), body.whole("amount"), expiry(body));
     } catch (InvalidRequestException e) {
       call.reply(echo.reply(EchoedFields.refusal(e)));
       return;
     }
     call.ask(grant, answer -> call.reply(echo.reply(answer)));
+  }
+
+  private static @Nullable Long expiry(JsonFields body) {
+    return Objects.equals(body.optionalText("expires_at"), "never")
+        ? Long.valueOf(Answer.NEVER)
+        : body.optionalInstant("expires_at");
   }
 
   private static Request findGrants(HttpCall call) {

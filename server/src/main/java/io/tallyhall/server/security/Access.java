@@ -67,6 +67,8 @@ public sealed interface Access {
         case ReadWorkspace read -> refuse(READ_OR_BILLING, read.workspace());
         case PlanChange _ -> refuse(BILLING, null);
         case ReadPlans _ -> refuse(READ_OR_BILLING, null);
+        case Request.TakeBack back -> refuse(BILLING, back.workspace());
+        case Request.ListGrants list -> refuse(READ_OR_BILLING, list.workspace());
         case Request.TakeTicket take -> refuse(BILLING, take.workspace());
         case Request.Grant grant -> refuse(BILLING, grant.workspace());
         case Request.FindGrants find -> refuse(READ_OR_BILLING, find.workspace());

@@ -25,7 +25,9 @@ public final class ChangeLog {
   private ChangeLog() {}
 
   public static boolean covers(Request request) {
-    return request instanceof Request.LimitChange || request instanceof Request.Grant;
+    return request instanceof Request.LimitChange
+        || request instanceof Request.Grant
+        || request instanceof Request.TakeBack;
   }
 
   /** Unless the answer says that nothing changed. */
@@ -47,6 +49,9 @@ public final class ChangeLog {
       case Request.Grant grant ->
           "granted %d on the limit %s of \"%s\", under the key \"%s\""
               .formatted(grant.amount(), grant.name(), grant.workspace(), grant.key());
+      case Request.TakeBack back ->
+          "taken back the grant \"%s\" on the limit %s of \"%s\""
+              .formatted(back.key(), back.name(), back.workspace());
       case SetOverride it ->
           "set the limit %s of \"%s\" for %s to %s"
               .formatted(

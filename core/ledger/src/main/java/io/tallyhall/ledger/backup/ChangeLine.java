@@ -1,5 +1,7 @@
 package io.tallyhall.ledger.backup;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.ByteWriter;
@@ -60,7 +62,10 @@ public record ChangeLine(
     switch (request) {
       case Request.PutLimit put -> put.spec().write(out.u8(0).varint(put.size()).varint(startMs));
       case Request.Grant grant ->
-          out.u8(1).string(grant.key()).varint(grant.amount()).varint(startMs);
+          out.u8(1)
+              .string(grant.key())
+              .varint(grant.amount())
+              .varint(startMs + requireNonNullElse(grant.expiresAtMs(), 0L));
       default -> out.u8(2);
     }
   }

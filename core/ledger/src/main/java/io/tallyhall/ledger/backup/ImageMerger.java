@@ -76,6 +76,7 @@ public final class ImageMerger {
         case ChangeLine line -> changesOf(line.request().workspace()).add(line);
         case LoggedChange.KnownPeriod known -> changesOf(known.workspace()).add(known);
         case LoggedChange.OfOverride line -> changesOf(line.request().workspace()).add(line);
+        case TakeBackLine line -> changesOf(line.request().workspace()).add(line);
         case WorkspaceLine line -> changesOf(line.request().workspace()).add(line);
         case LoggedChange.Revocation _, PlanLine _ -> {}
       }

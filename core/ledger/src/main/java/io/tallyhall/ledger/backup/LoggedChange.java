@@ -19,7 +19,8 @@ public sealed interface LoggedChange
   void write(ByteWriter out);
 
   /** A change that no restored cluster's time may be behind. */
-  sealed interface Timed extends LoggedChange permits ChangeLine, PlanLine, WorkspaceLine {
+  sealed interface Timed extends LoggedChange
+      permits ChangeLine, PlanLine, TakeBackLine, WorkspaceLine {
     String place();
 
     long timeMs();

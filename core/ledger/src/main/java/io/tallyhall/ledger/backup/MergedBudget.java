@@ -31,7 +31,11 @@ final class MergedBudget {
   private record Work(
       long timeMs, long amount, long covered, long fitted, boolean isCharge, boolean mayHaveHeld) {
     boolean endedBefore(TimedChange change) {
-      return timeMs + (mayHaveHeld ? LONGEST_HOLD_MS : 0) < change.fromMs();
+      return endedBefore(change.fromMs());
+    }
+
+    boolean endedBefore(long instantMs) {
+      return timeMs + (mayHaveHeld ? LONGEST_HOLD_MS : 0) < instantMs;
     }
   }
 
@@ -203,7 +207,15 @@ final class MergedBudget {
   }
 
   long workBegunBy(TimedChange cut) {
-    return total(sum(used, overage), work -> work.timeMs <= cut.throughMs() ? work.amount : 0);
+    return workBegunBy(cut.throughMs());
+  }
+
+  long workBegunBy(long timeMs) {
+    return total(sum(used, overage), work -> work.timeMs <= timeMs ? work.amount : 0);
+  }
+
+  long workEndedBefore(long timeMs) {
+    return total(sum(used, overage), work -> work.endedBefore(timeMs) ? work.amount : 0);
   }
 
   /** The overage that stays once the holds are released; 0 unless the log has added to it. */

@@ -2,6 +2,7 @@ package io.tallyhall.ledger.backup;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
@@ -23,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -61,6 +63,7 @@ final class MergedBudgets {
   private final List<Account> homes = new ArrayList<>();
 
   private final Takeovers takeovers = new Takeovers();
+  private final Map<MergedBudget, Pool> credited = new HashMap<>();
   private LimitSet imaged = LimitSet.EMPTY;
   private LimitHistory history;
   private long homeTimeMs = Long.MIN_VALUE;
@@ -80,6 +83,35 @@ final class MergedBudgets {
 
   LimitHistory history() {
     return history;
+  }
+
+  List<TimedChange> grantsMadeAgainIn(MergedBudget budget) {
+    return replaysOf(budget.limit).stream()
+        .filter(each -> budget.equals(each.granted) && each.change.line().isGrant())
+        .map(Replayed::change)
+        .toList();
+  }
+
+  boolean isResizedAfter(MergedBudget budget, long timeMs) {
+    return replaysOf(budget.limit).stream()
+        .anyMatch(
+            each ->
+                each.granted == null
+                    && each.change.throughMs() >= timeMs
+                    && budget.period.contains(each.change.atMs()));
+  }
+
+  Pool poolWithoutNewCredit(MergedBudget budget) {
+    return replayOn(budget).pool(0, 0);
+  }
+
+  /** Once all work and holds are noted, and before any period's limit is worked out. */
+  void replayCredit(MergeInput input, List<LoggedChange> log, Doubts doubts, MergeReport report) {
+    if (!log.isEmpty() || all().stream().anyMatch(MergedBudget::hasAddedWork)) {
+      for (String name : limitSet().remembered().stream().map(Limit::name).distinct().toList()) {
+        credited.putAll(new CreditReplay(name, this, input, doubts).run(log, report));
+      }
+    }
   }
 
   Takeovers takeovers() {
@@ -129,6 +161,14 @@ final class MergedBudgets {
           each.pool()
               .grants()
               .forEach((key, amount) -> grants.put(key, KnownGrant.in(each.period(), amount)));
+          each.pool()
+              .credits()
+              .entries()
+              .forEach(
+                  it ->
+                      grants.put(
+                          it.key(),
+                          new KnownGrant(it.amount(), it.grantedInMs(), Answer.NEVER / 2)));
         }
       }
     }
@@ -347,6 +387,7 @@ final class MergedBudgets {
       }
     }
     limit.refundThrough(Long.MAX_VALUE, budget);
+    Optional.ofNullable(credited.get(budget)).ifPresent(limit::takeCreditOf);
     limit.settle(budget);
     return limit;
   }

@@ -186,6 +186,24 @@ final class PeriodLimit {
     return used != null && isOfPeriod ? used : 0;
   }
 
+  /** After the last change. It counts as if the period had had that credit throughout. */
+  void takeCreditOf(Pool pool) {
+    long before = capFor(size);
+    grants.keySet().retainAll(pool.grants().keySet());
+    adjustments = pool.adjustments();
+    long shift = capFor(size) - before;
+    aim += shift;
+    least += shift;
+    most += shift;
+    uncut += shift;
+    since.replaceAll((_, bounds) -> new Bounds(bounds.least + shift, bounds.most + shift));
+    if (shift != 0 && cut != null) {
+      contradiction = "how far a cut had fallen when the period's credit changed";
+      cut = null;
+      most = Math.max(most, least);
+    }
+  }
+
   /** For a PUT before the period began. */
   void beginWith(TimedChange change) {
     size = sizeOf(change);
@@ -199,7 +217,9 @@ final class PeriodLimit {
 
   void grant(TimedChange change) {
     Request.Grant grant = (Request.Grant) change.line().request();
-    if (grants.size() == Pool.MAX_GRANTS) {
+    if (grant.expiresAtMs() != null) {
+      return;
+    } else if (grants.size() == Pool.MAX_GRANTS) {
       throw new InvalidRequestException(
           "a limit may have " + Pool.MAX_GRANTS + " grants in one period");
     }

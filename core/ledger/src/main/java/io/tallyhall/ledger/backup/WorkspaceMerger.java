@@ -41,6 +41,7 @@ final class WorkspaceMerger {
 
   private final String name;
   private final MergeInput input;
+  private final List<LoggedChange> log;
   private final MergeReport report;
   private final MergedBudgets budgets;
   final MergedSubjects subjects;
@@ -61,6 +62,7 @@ final class WorkspaceMerger {
       boolean cutsFall) {
     this.name = name;
     this.input = input;
+    log = changes;
     this.report = report;
     history = new MergedHistory(name);
     budgets = new MergedBudgets(name, input.calendar(), cutsFall);
@@ -312,6 +314,7 @@ final class WorkspaceMerger {
       }
     }
     budgets.takeovers().settle(budgets, doubts);
+    budgets.replayCredit(input, log, doubts, report);
     for (ImagedHold each : oldestFirst) {
       if (countIfItFits(each.hold)) {
         keyItems.add(new RestoreItem.OfHold(name, each.hold));

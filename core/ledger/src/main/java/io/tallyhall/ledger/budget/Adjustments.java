@@ -10,15 +10,15 @@ import io.tallyhall.api.bytes.ByteWriter;
  * @param takenOver usage of the limit that this one replaced, which comes off the size
  * @param refunded the room that refunds have given back
  */
-public record Adjustments(long takenOver, long refunded) {
-  public static final Adjustments NONE = new Adjustments(0, 0);
+public record Adjustments(long takenOver, long refunded, Credits credits) {
+  public static final Adjustments NONE = new Adjustments(0, 0, Credits.NONE);
 
   public Adjustments takingOver(long amount) {
-    return new Adjustments(amount, refunded);
+    return new Adjustments(amount, refunded, credits);
   }
 
   public Adjustments refunding(long room) {
-    return new Adjustments(takenOver, Math.min(refunded + room, Rules.MAX_AMOUNT));
+    return new Adjustments(takenOver, Math.min(refunded + room, Rules.MAX_AMOUNT), credits);
   }
 
   /**
@@ -30,14 +30,16 @@ public record Adjustments(long takenOver, long refunded) {
   }
 
   long capFor(long size) {
-    return Math.min(Math.max(0, size - takenOver) + refunded, Rules.MAX_AMOUNT);
+    return Math.min(
+        Math.max(0, size - takenOver) + refunded + credits.spent() + credits.shares(),
+        Rules.MAX_AMOUNT);
   }
 
   void write(ByteWriter out) {
-    out.varint(takenOver).varint(refunded);
+    credits.write(out.varint(takenOver).varint(refunded));
   }
 
   static Adjustments read(ByteReader in) {
-    return new Adjustments(in.varint(), in.varint());
+    return new Adjustments(in.varint(), in.varint(), Credits.read(in));
   }
 }

@@ -235,13 +235,13 @@ public final class Allotment {
   }
 
   /** At home. The cap follows as it does a new size. */
-  void adjust(Adjustments adjustments, long limitSetVersion) {
-    setPool(pool.with(adjustments));
+  void adjust(Pool changed, long limitSetVersion) {
+    setPool(pool.withGrants(changed.grants()).with(changed.adjustments()));
     resize(pool.size(), ResizeRule.CUT_FALLS, limitSetVersion);
   }
 
   /** At home, with nothing free elsewhere: all that is used or held. */
-  long taken() {
+  public long taken() {
     return pool.cap() - free;
   }
 

@@ -183,6 +183,9 @@ public final class Periods {
     for (Period old : periods.subList(0, Math.max(0, periods.size() - READABLE - 1))) {
       boolean settled = isSettled(old, nowMs);
       Allotment loose = byStart.get(old.startMs());
+      if (loose != null && !loose.pool().credits().isEmpty()) {
+        continue;
+      }
       if (soleHolder ? isDone(loose == null ? entries.next().unpack() : loose, settled) : settled) {
         forgotten.add(old);
       }
@@ -211,7 +214,8 @@ public final class Periods {
     long grants = 0;
     for (Allotment allotment : unpacked()) {
       links += allotment.links().size();
-      grants += allotment.pool().grants().size();
+      grants +=
+          allotment.pool().grants().size() + (long) allotment.pool().credits().entries().size();
     }
     return Footprint.ofLimit(
         historyBytes, byStart.size(), packed.size(), packed.heapBytes(), links, grants);
@@ -256,7 +260,10 @@ public final class Periods {
 
   private static boolean canPack(Allotment allotment, long nowMs) {
     Pool pool = allotment.pool();
-    return allotment.period().endMs() <= nowMs && pool.grants().isEmpty() && !pool.isBeingCut();
+    return allotment.period().endMs() <= nowMs
+        && pool.grants().isEmpty()
+        && pool.credits().isEmpty()
+        && !pool.isBeingCut();
   }
 
   private Allotment get(Period stored) {

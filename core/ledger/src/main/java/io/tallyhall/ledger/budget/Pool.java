@@ -87,6 +87,14 @@ public record Pool(
     return new Pool(size, cap, owed, cutVersion, falls, others, adjustments);
   }
 
+  public Credits credits() {
+    return adjustments.credits();
+  }
+
+  public Pool with(Credits others) {
+    return with(new Adjustments(adjustments.takenOver(), adjustments.refunded(), others));
+  }
+
   public Pool with(Adjustments others) {
     return new Pool(size, cap, owed, cutVersion, falls, grants, others);
   }

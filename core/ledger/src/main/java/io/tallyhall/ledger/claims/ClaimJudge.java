@@ -35,7 +35,10 @@ public final class ClaimJudge {
       }
       long need = needs.need(account, i);
       allFree &= need <= own.free();
-      long room = evidence.room(account, needs.limit(i), own);
+      long room =
+          account.hasCredit() && account.credits().isAwaited(needs.limit(i), own.period())
+              ? Long.MAX_VALUE
+              : evidence.room(account, needs.limit(i), own);
       LimitKind kind = account.kind(needs.limit(i));
       long shortfall = kind.shortfall(needs.use(), need, own.free(), room);
       if (shortfall == LimitKind.DENIED) {

@@ -8,6 +8,8 @@ import io.tallyhall.api.Request;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.Credit;
+import io.tallyhall.ledger.budget.CreditPools;
 import io.tallyhall.ledger.claims.DenialGrounds;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
@@ -128,6 +130,17 @@ public final class HomeCalls {
             });
   }
 
+  public void listGrants(RangeAttempt attempt, Request.ListGrants request) {
+    var reader = new GrantsReader(term, attempt, request.name());
+    ReadStep.submit(
+        term,
+        attempt,
+        () -> {
+          Account account = account(attempt, request);
+          return account == null ? noSuchWorkspace() : answerFromCensus(account, reader);
+        });
+  }
+
   public void findGrants(RangeAttempt attempt, Request.FindGrants request) {
     ReadStep.submit(
         term,
@@ -162,7 +175,14 @@ public final class HomeCalls {
         }
       }
     }
-    return new Answer.Grants(grants);
+    for (CreditPools.Place place : account.credits().all()) {
+      Credit credit = place.credits().get(key);
+      if (credit != null) {
+        grants.add(
+            new Answer.Grant(place.limit().name(), key, credit.amount(), credit.grantedInMs()));
+      }
+    }
+    return new Answer.Grants(grants.stream().distinct().toList());
   }
 
   private @Nullable Answer answerFromCensus(Account account, CensusWaiter reader) {

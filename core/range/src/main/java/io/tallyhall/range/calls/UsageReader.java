@@ -70,6 +70,10 @@ final class UsageReader extends CensusWaiter {
         // Half-way through a cut, the cap is neither the old limit nor the new one.
         return null;
       }
+      if (pool.period().contains(timeMs)
+          && account.credits().isAwaited(budget.limit(), pool.period())) {
+        return null;
+      }
       Census.Total total = requireNonNull(census.total(budget));
       Standing standing = total.standing();
       Limit limit = account.limitSet().limit(budget.limit());

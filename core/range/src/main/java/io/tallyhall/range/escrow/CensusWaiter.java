@@ -50,7 +50,12 @@ public abstract class CensusWaiter extends CensusListener {
       term.node().redispatch(attempt);
       return null;
     }
-    return answer(account, Census.local(account, budgets(account, timeMs), timeMs), timeMs);
+    Answer answer =
+        answer(account, Census.local(account, budgets(account, timeMs), timeMs), timeMs);
+    if (answer == null) {
+      term.node().redispatch(attempt);
+    }
+    return answer;
   }
 
   /**

@@ -5,6 +5,7 @@ import io.tallyhall.ledger.Accounts;
 import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.WorkspaceCommand;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.CreditPools;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.LogStep;
 import java.util.HashSet;
@@ -17,6 +18,7 @@ final class DueChanges {
 
   private final LeaderTerm term;
   private final WorkspaceProposer proposer;
+  private final CreditProposer credits;
   private final Accounts accounts;
 
   /** By the accounts' slots. */
@@ -27,7 +29,8 @@ final class DueChanges {
 
   private long retryAtNanos;
 
-  DueChanges(LeaderTerm term, WorkspaceProposer proposer) {
+  DueChanges(LeaderTerm term, WorkspaceProposer proposer, CreditProposer credits) {
+    this.credits = credits;
     this.term = term;
     this.proposer = proposer;
     accounts = term.ledger().accounts();
@@ -69,7 +72,21 @@ final class DueChanges {
     Position slot = account.slot();
     if (!putOff.contains(slot) && inFlight.add(slot)) {
       LogStep step = outcome -> ended(slot, outcome instanceof Outcome.Changed);
-      if (proposer.submit(account.first(), account.name(), WorkspaceCommand.Cause.DUE, null, step)
+      CreditPools.Place dueCredit =
+          account.credits().all().stream()
+              .filter(place -> account.credits().dueAtMs(place) <= term.time().nowMs())
+              .findFirst()
+              .orElse(null);
+      if (dueCredit != null) {
+        credits.submit(
+            account.first(),
+            account.name(),
+            dueCredit.limit().name(),
+            "",
+            step,
+            _ -> ended(slot, false));
+      } else if (proposer.submit(
+              account.first(), account.name(), WorkspaceCommand.Cause.DUE, null, step)
           != null) {
         ended(slot, false);
       }

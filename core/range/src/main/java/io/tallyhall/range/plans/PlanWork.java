@@ -16,6 +16,7 @@ public final class PlanWork {
   private final WorkspaceProposer proposer;
   private final DefaultPlan defaultPlan;
   private final PlanApplier applier;
+  private final CreditProposer credits;
   private final DueChanges due;
   private @Nullable Plan lastApplied;
   private boolean stepping;
@@ -26,7 +27,8 @@ public final class PlanWork {
     proposer = new WorkspaceProposer(term, escrow);
     defaultPlan = new DefaultPlan(term, fetcher, proposer);
     applier = new PlanApplier(term);
-    due = new DueChanges(term, proposer);
+    credits = new CreditProposer(term, escrow);
+    due = new DueChanges(term, proposer, credits);
   }
 
   public static boolean takes(byte[] message) {
@@ -41,6 +43,10 @@ public final class PlanWork {
     return proposer;
   }
 
+  public CreditProposer credits() {
+    return credits;
+  }
+
   public DefaultPlan defaultPlan() {
     return defaultPlan;
   }
@@ -50,6 +56,11 @@ public final class PlanWork {
     if (due.isAnyDue()) {
       due.logBefore(calls, count);
     }
+  }
+
+  /** A claim may be waiting for credit to move. */
+  public void logDue() {
+    due.sweep();
   }
 
   public void receive(Position to, byte[] message) {

@@ -9,6 +9,7 @@ import io.tallyhall.simulation.world.World;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Workspaces that get plans, change them, and are suspended and deleted, all while being charged.
@@ -21,6 +22,7 @@ public final class Customers {
   private final Inquiry callers;
   private final PriceList plans;
   private final List<Customer> customers;
+  private final CreditCustomer prepaid;
   private int unstarted;
 
   public Customers(World world, SimulatedCluster cluster) {
@@ -28,6 +30,7 @@ public final class Customers {
     random = world.newRandom();
     callers = new Inquiry(world, cluster);
     plans = new PriceList(world, random, callers);
+    prepaid = new CreditCustomer("prepaid" + random.between(0, 999), world, random, callers);
     customers =
         IntStream.range(0, COUNT)
             .mapToObj(
@@ -47,11 +50,19 @@ public final class Customers {
     await.accept("putting plans");
     random.some(customers, 0.5).forEach(Customer::charge);
     await.accept("giving the default plan");
-    return random.some(customers, 0.7).stream().map(customer -> customer.name).toList();
+    prepaid.putLimit(random.between(1_500, 4_000));
+    await.accept("granting credit");
+    return random.some(
+        Stream.concat(customers.stream().map(customer -> customer.name), Stream.of(prepaid.name))
+            .toList(),
+        0.7);
   }
 
   public void start(long durationNanos) {
     spread(random.between(0, 4), durationNanos, plans::editAndPerhapsApply);
+    spread(random.between(10, 80), durationNanos, prepaid::charge);
+    spread(random.between(1, 8), durationNanos, prepaid::grant);
+    spread(random.between(1, 6), durationNanos, prepaid::takeBackOrHold);
     for (Customer customer : customers) {
       spread(random.between(10, 60), durationNanos, customer::charge);
       spread(random.between(2, 10), durationNanos, customer::read);
@@ -74,11 +85,12 @@ public final class Customers {
     await.accept("the customers' last change");
     customers.forEach(Customer::check);
     customers.forEach(Customer::readUsage);
+    prepaid.check();
     await.accept("reading the customers' usage");
   }
 
   public boolean isIdle() {
-    return unstarted == 0 && callers.isIdle() && plans.isIdle();
+    return unstarted == 0 && callers.isIdle() && plans.isIdle() && prepaid.hasNoHolds();
   }
 
   public String describe() {

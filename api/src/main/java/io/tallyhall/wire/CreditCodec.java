@@ -1,0 +1,83 @@
+package io.tallyhall.wire;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** Grants that outlast their period, and taking any grant back. */
+final class CreditCodec implements FeatureCodec {
+  // The tags of requests.
+  private static final int GRANT_CREDIT = 43;
+  private static final int LIST_GRANTS = 44;
+  private static final int TAKE_BACK = 45;
+
+  // The tags of answers.
+  private static final int BALANCES = 32;
+  private static final int TAKEN_BACK = 33;
+
+  @Override
+  public boolean write(Request request, ByteWriter out) {
+    if (request instanceof Request.Grant r && r.expiresAtMs() != null) {
+      out.u8(GRANT_CREDIT)
+          .string(r.workspace())
+          .string(r.name())
+          .string(r.key())
+          .varint(r.amount())
+          .varint(r.expiresAtMs());
+    } else if (request instanceof Request.ListGrants r) {
+      out.u8(LIST_GRANTS).string(r.workspace()).string(r.name());
+    } else if (request instanceof Request.TakeBack r) {
+      out.u8(TAKE_BACK).string(r.workspace()).string(r.name()).string(r.key());
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  @Override
+  public @Nullable Request readRequest(int tag, ByteReader in) {
+    return switch (tag) {
+      case GRANT_CREDIT ->
+          new Request.Grant(
+              Fields.readText(in), in.string(), Fields.readText(in), in.varint(), in.varint());
+      case LIST_GRANTS -> new Request.ListGrants(Fields.readText(in), in.string());
+      case TAKE_BACK -> new Request.TakeBack(Fields.readText(in), in.string(), Fields.readText(in));
+      default -> null;
+    };
+  }
+
+  @Override
+  public boolean write(Answer answer, int version, ByteWriter out) {
+    if (answer instanceof Answer.Balances a) {
+      out.u8(BALANCES)
+          .list(
+              a.grants(),
+              (it, to) ->
+                  to.string(it.key())
+                      .varint(it.amount())
+                      .varint(it.expiresAtMs())
+                      .varint(it.left()));
+    } else if (answer instanceof Answer.TakenBack a) {
+      out.u8(TAKEN_BACK).varint(a.amount()).bool(a.replayed());
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  @Override
+  public @Nullable Answer readAnswer(int tag, ByteReader in) {
+    return switch (tag) {
+      case BALANCES ->
+          new Answer.Balances(
+              in.list(
+                  from ->
+                      new Answer.Balance(
+                          from.string(), from.varint(), from.varint(), from.varint())));
+      case TAKEN_BACK -> new Answer.TakenBack(in.varint(), in.bool());
+      default -> null;
+    };
+  }
+}

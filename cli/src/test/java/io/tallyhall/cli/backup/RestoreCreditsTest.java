@@ -1,0 +1,59 @@
+package io.tallyhall.cli.backup;
+
+import static io.tallyhall.cli.backup.RestoreRig.billing;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Request;
+import io.tallyhall.ledger.backup.LoggedChange;
+import io.tallyhall.ledger.backup.TakeBackLine;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Credit through a backup and the logs since. */
+class RestoreCreditsTest extends LoggedCluster {
+  private static final String NAME = put(PeriodKind.MINUTE, 0).name();
+  private static final Request LIST = new Request.ListGrants("acme", NAME);
+
+  RestoreCreditsTest() throws IOException {}
+
+  @Test
+  void creditIsGrantedMovedExpiredAndTakenBackAgain() throws IOException {
+    change(
+        new Request.PutLimit(
+            "acme",
+            NAME,
+            new LimitSpec(NAME, PeriodKind.MINUTE, "UTC", rig.nowMs()),
+            100,
+            null,
+            0));
+    change(new Request.Grant("acme", NAME, "kept", 1_000, Answer.NEVER));
+    change(new Request.Grant("acme", NAME, "charged back", 400, rig.nowMs() + 3_600_000));
+    spend(Op.CHARGE, 130);
+    rig.backUp(false);
+    assertThat(restore(Restore.Options.ONLY_THE_BACKUP).ask(LIST)).isEqualTo(source.ask(LIST));
+
+    changeCalmly(new Request.Grant("acme", NAME, "brief", 200, rig.nowMs() + 70_000));
+    source.pause(60_000);
+    spend(Op.CHARGE, 150);
+    source.pause(15_000);
+    spend(Op.CHARGE, 60);
+    source.pause(1_500);
+    var takeBack = new Request.TakeBack("acme", NAME, "charged back");
+    assertThat(source.ask(takeBack)).isEqualTo(new Answer.TakenBack(340, false));
+    List<LoggedChange> log = new ArrayList<>(changes);
+    log.add(new TakeBackLine("take back", takeBack, rig.nowMs(), rig.nowMs()));
+    source.pause(1_500);
+    spend(Op.CHARGE, 5);
+
+    MemoryAccess copy = restore(billing(work).withChanges(log));
+    instants.forEach(atMs -> assertThat(bills(copy, atMs)).isEqualTo(bills(source, atMs)));
+    assertThat(copy.ask(LIST)).isEqualTo(source.ask(LIST));
+    assertThat(copy.ask(takeBack)).isEqualTo(new Answer.TakenBack(340, true));
+  }
+}

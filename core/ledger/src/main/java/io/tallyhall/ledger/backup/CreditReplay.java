@@ -1,0 +1,214 @@
+package io.tallyhall.ledger.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.ledger.budget.Credit;
+import io.tallyhall.ledger.budget.Credits;
+import io.tallyhall.ledger.budget.Pool;
+import io.tallyhall.ledger.budget.Spending;
+import io.tallyhall.ledger.limits.Limit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * Follows the credit of one limit's name from the backup on: it is granted, moves on, expires and
+ * is taken back. Each period is left with the credit that it had at the end.
+ */
+final class CreditReplay {
+  /** How long after its instant an expiry may have bound every holder. */
+  private static final long EXPIRY_SLACK_MS = 1_000;
+
+  private record Event(long timeMs, Runnable action) {}
+
+  private final String name;
+  private final MergedBudgets budgets;
+  private final MergeInput input;
+  private final Doubts doubts;
+  private final Map<MergedBudget, Pool> pools = new LinkedHashMap<>();
+  private final List<Event> events = new ArrayList<>();
+
+  CreditReplay(String name, MergedBudgets budgets, MergeInput input, Doubts doubts) {
+    this.name = name;
+    this.budgets = budgets;
+    this.input = input;
+    this.doubts = doubts;
+  }
+
+  /** Once all work and holds are noted. Gives the grants and credit of each period that has any. */
+  Map<MergedBudget, Pool> run(List<LoggedChange> log, MergeReport report) {
+    List<MergedBudget> periods =
+        budgets.all().stream().filter(budget -> limitOf(budget).name().equals(name)).toList();
+    for (MergedBudget budget : periods) {
+      budgets.imagedAdjustmentsOf(budget).credits().entries().forEach(this::expireInTime);
+      budgets.grantsMadeAgainIn(budget).forEach(grant -> grant(budget, grant));
+    }
+    for (LoggedChange each : log) {
+      if (each instanceof TakeBackLine line
+          && line.request().name().equals(name)
+          && line.timeMs() + MissingChanges.WRONG_CLOCK_MS >= budgets.homeTimeMs()) {
+        events.add(
+            new Event(
+                line.timeMs(), () -> report.attempt(line.place(), () -> takeBack(line, report))));
+      } else if (each instanceof WorkspaceLine line
+          && line.request().action() instanceof WorkspaceChange.Delete
+          && line.version() > budgets.imagedLimits().settings().version()
+          && !events.isEmpty()) {
+        events.add(new Event(line.timeMs(), () -> endAll(line)));
+      }
+    }
+    if (events.isEmpty()) {
+      return Map.of();
+    }
+    for (MergedBudget budget : periods) {
+      pools.put(budget, budgets.poolWithoutNewCredit(budget));
+      if (budget.hasAddedWork()) {
+        long beganMs =
+            Math.max(budgets.homeTimeMs(), limitOf(budget).mayBeLiveFrom(budget.period.startMs()));
+        events.addFirst(new Event(beganMs, () -> moveInto(budget, beganMs)));
+      }
+    }
+    events.stream()
+        .filter(event -> event.timeMs <= input.timeMs())
+        .sorted(Comparator.comparingLong(Event::timeMs))
+        .forEach(event -> event.action.run());
+    return pools;
+  }
+
+  private void grant(MergedBudget budget, TimedChange change) {
+    var grant = (Request.Grant) change.line().request();
+    if (grant.expiresAtMs() != null) {
+      Credit credit =
+          Credit.of(grant.key(), grant.amount(), grant.expiresAtMs(), budget.period.startMs());
+      events.add(new Event(change.atMs(), () -> add(budget, List.of(credit))));
+      expireInTime(credit);
+    }
+  }
+
+  private void expireInTime(Credit credit) {
+    events.add(new Event(credit.expiresAtMs(), () -> expire(credit.expiresAtMs())));
+  }
+
+  private void expire(long timeMs) {
+    for (MergedBudget budget : List.copyOf(pools.keySet())) {
+      if (poolOf(budget).credits().soonestExpiryMs() <= timeMs) {
+        end(
+            budget,
+            timeMs,
+            timeMs + (budgets.isSplit() ? EXPIRY_SLACK_MS : 0),
+            spending -> spending.afterExpiries(timeMs),
+            "when credit expired");
+      }
+    }
+  }
+
+  private void endAll(WorkspaceLine deletion) {
+    for (MergedBudget budget : List.copyOf(pools.keySet())) {
+      end(
+          budget,
+          deletion.sentAtMs() - input.clockErrorMs(),
+          deletion.timeMs() + input.clockErrorMs(),
+          spending -> spending.afterExpiries(Answer.NEVER),
+          "at " + deletion.place());
+    }
+  }
+
+  private void takeBack(TakeBackLine line, MergeReport report) {
+    String key = line.request().key();
+    List<MergedBudget> having =
+        pools.keySet().stream()
+            .filter(
+                budget ->
+                    poolOf(budget).grants().containsKey(key)
+                        || poolOf(budget).credits().get(key) != null)
+            .toList();
+    if (having.isEmpty()) {
+      throw new InvalidRequestException("the limit had no grant under this key; add its line");
+    } else if (having.stream()
+        .map(budget -> poolOf(budget).credits().get(key))
+        .anyMatch(it -> it != null && it.takenBack() != Credit.NOT_TAKEN_BACK)) {
+      return;
+    }
+    long fromMs = line.sentAtMs() - input.clockErrorMs();
+    long throughMs = line.timeMs() + input.clockErrorMs();
+    long unspent =
+        having.stream()
+            .mapToLong(budget -> spending(budget, budget.workBegunBy(throughMs)).leftOf(key))
+            .sum();
+    having.forEach(
+        budget ->
+            end(
+                budget,
+                fromMs,
+                throughMs,
+                spending -> spending.afterTakingBack(key, unspent),
+                "at " + line.place()));
+    report.changes++;
+  }
+
+  /**
+   * It takes the most that may have been used, so that no overage is billed that may not be true.
+   */
+  private void end(
+      MergedBudget budget,
+      long fromMs,
+      long throughMs,
+      Function<Spending, Pool> ending,
+      String when) {
+    Pool after = ending.apply(spending(budget, budget.workBegunBy(throughMs)));
+    if (!after.equals(ending.apply(spending(budget, budget.workEndedBefore(fromMs))))
+        || (!after.equals(poolOf(budget)) && budgets.isResizedAfter(budget, fromMs))) {
+      doubts.add(budget.limit, budget.period, "how much had been used " + when);
+    }
+    pools.put(budget, after);
+  }
+
+  private void moveInto(MergedBudget current, long timeMs) {
+    for (MergedBudget old : List.copyOf(pools.keySet())) {
+      Credits credits = poolOf(old).credits();
+      boolean isOver =
+          old.limit == current.limit
+              ? old.period.endMs() <= timeMs
+              : !limitOf(old).wasLiveAt(timeMs);
+      if (isOver
+          && credits.shares() > 0
+          && limitOf(old).meter() == limitOf(current).meter()
+          && limitOf(current).wasLiveAt(timeMs)
+          && current.period.contains(timeMs)
+          && limitOf(current).spec().takesGrants()) {
+        long needed = spending(old, old.takenAt(timeMs)).beyond();
+        if (needed > 0 && old.workEndedBefore(timeMs) < old.work() && old.fitted() < old.work()) {
+          doubts.add(
+              old.limit,
+              old.period,
+              "the shortfall of each commit, since work beyond a hold may have come after the credit had moved on");
+        }
+        pools.put(old, poolOf(old).with(credits.keeping(needed, false, -1)));
+        add(current, credits.leftAfter(needed));
+      }
+    }
+  }
+
+  private void add(MergedBudget budget, List<Credit> credits) {
+    pools.put(budget, poolOf(budget).with(poolOf(budget).credits().plus(credits)));
+  }
+
+  private Spending spending(MergedBudget budget, long used) {
+    return new Spending(poolOf(budget), budget.period, used);
+  }
+
+  private Pool poolOf(MergedBudget budget) {
+    return requireNonNull(pools.get(budget));
+  }
+
+  private Limit limitOf(MergedBudget budget) {
+    return budgets.limitSet().limit(budget.limit);
+  }
+}

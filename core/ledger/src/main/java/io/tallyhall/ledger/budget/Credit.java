@@ -1,0 +1,46 @@
+package io.tallyhall.ledger.budget;
+
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+
+/**
+ * A grant that outlasts its period, as one period has it.
+ *
+ * @param share how much of it is in this period's limit
+ * @param takenBack what its deletion answered, or {@link #NOT_TAKEN_BACK}
+ */
+public record Credit(
+    String key, long amount, long expiresAtMs, long grantedInMs, long share, long takenBack) {
+  public static final long NOT_TAKEN_BACK = -1;
+
+  /** {@code grantedInMs} is the start of the period that gets it. */
+  public static Credit of(String key, long amount, long expiresAtMs, long grantedInMs) {
+    return new Credit(key, amount, expiresAtMs, grantedInMs, amount, NOT_TAKEN_BACK);
+  }
+
+  Credit withShare(long newShare) {
+    return new Credit(key, amount, expiresAtMs, grantedInMs, newShare, takenBack);
+  }
+
+  Credit expiringBy(long timeMs) {
+    return new Credit(key, amount, Math.min(expiresAtMs, timeMs), grantedInMs, share, takenBack);
+  }
+
+  Credit asTakenBack(long unspent) {
+    return new Credit(key, amount, expiresAtMs, grantedInMs, 0, unspent);
+  }
+
+  void write(ByteWriter out) {
+    out.string(key)
+        .varint(amount)
+        .varint(expiresAtMs)
+        .varint(grantedInMs)
+        .varint(share)
+        .varint(takenBack + 1);
+  }
+
+  static Credit read(ByteReader in) {
+    return new Credit(
+        in.string(), in.varint(), in.varint(), in.varint(), in.varint(), in.varint() - 1);
+  }
+}

@@ -1,0 +1,112 @@
+package io.tallyhall.ledger.budget;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.Period;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The periods of one workspace that have credit or know its keys, as home has them. Credit belongs
+ * in the current period of the live limit with its name and meter.
+ */
+public record CreditPools(Account account) {
+  /** One period of one limit. */
+  public record Place(Limit limit, Allotment allotment) {
+    public Budget budget() {
+      return new Budget(limit.id(), allotment.period().startMs());
+    }
+
+    public Credits credits() {
+      return allotment.pool().credits();
+    }
+  }
+
+  /** Those of one name, and its periods that have grants of their own. */
+  public List<Place> withGrants(String name) {
+    return find(
+        limit -> limit.name().equals(name),
+        pool -> !pool.credits().isEmpty() || !pool.grants().isEmpty());
+  }
+
+  public List<Place> all() {
+    return find(_ -> true, pool -> !pool.credits().isEmpty());
+  }
+
+  public @Nullable Credit get(String name, String key) {
+    return all().stream()
+        .filter(place -> place.limit.name().equals(name))
+        .map(place -> place.credits().get(key))
+        .filter(Objects::nonNull)
+        .findAny()
+        .orElse(null);
+  }
+
+  /** Null while the name has no limit on that meter. */
+  public @Nullable Limit heirOf(Place place) {
+    Limit live = account.limitSet().live(place.limit.name());
+    return live != null && live.meter() == place.limit.meter() && live.spec().takesGrants()
+        ? live
+        : null;
+  }
+
+  /** When some of it expires or must move on. */
+  public long dueAtMs(Place place) {
+    Limit heir = heirOf(place);
+    // Charges change what is free unnoticed, so only a period that has handed on may go by that.
+    boolean moves =
+        place.credits().handedOnInRound() < 0 ? place.credits().shares() > 0 : mayHaveSpare(place);
+    long movesAtMs =
+        heir == null || !moves
+            ? Answer.NEVER
+            : heir.id() == place.limit.id() ? place.allotment.period().endMs() : 0;
+    return Math.min(movesAtMs, place.credits().soonestExpiryMs());
+  }
+
+  /**
+   * Whether an older period may have credit to spare for this one, which must then deny nothing.
+   */
+  public boolean isAwaited(int limit, Period period) {
+    return account.hasCredit() && sources(limit, period).anyMatch(this::mayHaveSpare);
+  }
+
+  /** The most that older periods can still hand on to this one. */
+  public long mostToCome(int limit, Period period) {
+    return account.hasCredit()
+        ? sources(limit, period).mapToLong(place -> place.credits().shares()).sum()
+        : 0;
+  }
+
+  /** A hold's end tells home only for as long as the budget stays gathered. */
+  private boolean mayHaveSpare(Place place) {
+    Allotment pool = place.allotment;
+    boolean hearsOfHolds =
+        !account.isShared()
+            || (pool.isGathered() && place.credits().handedOnInRound() == pool.round());
+    return place.credits().shares() > 0 && (pool.free() > 0 || !hearsOfHolds);
+  }
+
+  private Stream<Place> sources(int limit, Period period) {
+    return all().stream()
+        .filter(place -> account.limitSet().limit(limit).equals(heirOf(place)))
+        .filter(
+            place ->
+                place.limit.id() != limit || place.allotment.period().startMs() < period.startMs());
+  }
+
+  private List<Place> find(Predicate<Limit> among, Predicate<Pool> wanted) {
+    List<Place> places = new ArrayList<>(0);
+    for (Limit limit : account.limitSet().remembered()) {
+      for (Allotment allotment : account.periods(limit.id()).unpacked()) {
+        if (wanted.test(allotment.pool()) && among.test(limit)) {
+          places.add(new Place(limit, allotment));
+        }
+      }
+    }
+    return places;
+  }
+}

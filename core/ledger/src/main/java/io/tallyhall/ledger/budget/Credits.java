@@ -1,0 +1,135 @@
+package io.tallyhall.ledger.budget;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Rules;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The credit in one period's limit. Nothing notes what spends it: the usage <i>beyond</i> the rest
+ * of the limit has, in the order of the entries.
+ *
+ * @param entries by expiry, and then by age. One with no share only keeps its key known.
+ * @param spent what stays in the limit of credit that has ended or moved on
+ * @param handedOnInRound the pool's round when it last handed on what it did not need; -1 if it
+ *     never has
+ */
+public record Credits(List<Credit> entries, long spent, long handedOnInRound) {
+  public static final Credits NONE = new Credits(List.of(), 0, -1);
+
+  /** That have something left. As many keys of others stay known. */
+  public static final int MAX_ENTRIES = 1_000;
+
+  public boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
+  public long shares() {
+    long sum = 0;
+    for (int i = 0; i < entries.size(); i++) {
+      sum = Math.min(sum + entries.get(i).share(), Rules.MAX_AMOUNT);
+    }
+    return sum;
+  }
+
+  public @Nullable Credit get(String key) {
+    return entries.stream().filter(credit -> credit.key().equals(key)).findAny().orElse(null);
+  }
+
+  public long soonestExpiryMs() {
+    return entries.stream()
+        .filter(credit -> credit.share() > 0)
+        .mapToLong(Credit::expiresAtMs)
+        .min()
+        .orElse(Answer.NEVER);
+  }
+
+  /** Each entry, with the share that is left once that much is spent. */
+  public List<Credit> leftAfter(long beyond) {
+    List<Credit> left = new ArrayList<>();
+    long unpaid = Math.max(0, beyond);
+    for (Credit credit : entries) {
+      long paid = Math.min(unpaid, credit.share());
+      unpaid -= paid;
+      left.add(credit.withShare(credit.share() - paid));
+    }
+    return left;
+  }
+
+  public Credits plus(List<Credit> more) {
+    Map<String, Credit> byKey = new LinkedHashMap<>();
+    Stream.concat(entries.stream(), more.stream())
+        .forEach(
+            credit ->
+                byKey.merge(
+                    credit.key(),
+                    credit,
+                    (own, other) -> own.withShare(own.share() + other.share())));
+    List<Credit> sum = new ArrayList<>(byKey.values());
+    List<Credit> exhausted =
+        sum.stream()
+            .filter(credit -> credit.share() == 0)
+            .sorted(Comparator.comparingLong(Credit::grantedInMs))
+            .toList();
+    sum.removeAll(exhausted.subList(0, Math.max(0, exhausted.size() - MAX_ENTRIES)));
+    sum.sort(Comparator.comparingLong(Credit::expiresAtMs));
+    return new Credits(List.copyOf(sum), spent, -1);
+  }
+
+  /**
+   * What an old period keeps when it hands on {@link #leftAfter} the same amount.
+   *
+   * @param forGood whether it has no hold that could still give some back
+   */
+  public Credits keeping(long beyond, boolean forGood, long round) {
+    List<Credit> left = leftAfter(beyond);
+    Credits kept =
+        new Credits(
+            IntStream.range(0, left.size())
+                .mapToObj(
+                    i -> entries.get(i).withShare(entries.get(i).share() - left.get(i).share()))
+                .filter(credit -> credit.share() > 0)
+                .toList(),
+            spent,
+            round);
+    return forGood || kept.isEmpty() ? new Credits(List.of(), spent + kept.shares(), -1) : kept;
+  }
+
+  /** The chosen entries lose what they have left. */
+  public Credits ending(Predicate<Credit> ends, long beyond) {
+    List<Credit> left = leftAfter(beyond);
+    long nowSpent = spent;
+    for (int i = 0; i < left.size(); i++) {
+      nowSpent += ends.test(entries.get(i)) ? entries.get(i).share() - left.get(i).share() : 0;
+    }
+    return new Credits(entries, nowSpent, handedOnInRound)
+        .changing(credit -> ends.test(credit) ? credit.withShare(0) : credit);
+  }
+
+  public Credits notingTakenBack(String key, long unspent) {
+    return changing(credit -> credit.key().equals(key) ? credit.asTakenBack(unspent) : credit);
+  }
+
+  Credits changing(UnaryOperator<Credit> change) {
+    return new Credits(entries.stream().map(change).toList(), spent, handedOnInRound);
+  }
+
+  void write(ByteWriter out) {
+    out.list(entries, Credit::write).varint(spent).varint(handedOnInRound + 1);
+  }
+
+  static Credits read(ByteReader in) {
+    Credits read = new Credits(in.list(Credit::read), in.varint(), in.varint() - 1);
+    return read.equals(NONE) ? NONE : read;
+  }
+}

@@ -1,0 +1,59 @@
+package io.tallyhall.ledger.budget;
+
+import io.tallyhall.ledger.limits.Period;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * What a period's usage has spent. That is first its size, then its own grants by key, and then its
+ * credit by expiry.
+ */
+public record Spending(Pool pool, Period period, long used) {
+  /** How much of the usage only credit can cover. */
+  public long beyond() {
+    return used
+        - pool.with(pool.credits().changing(credit -> credit.withShare(0))).capFor(pool.size());
+  }
+
+  /** Every grant and credit, with what it has left as its share. */
+  public List<Credit> left() {
+    List<Credit> own =
+        new TreeMap<>(pool.grants())
+            .entrySet().stream().map(grant -> asCredit(grant.getKey(), grant.getValue())).toList();
+    Credits all =
+        new Credits(Stream.concat(own.stream(), pool.credits().entries().stream()).toList(), 0, -1);
+    return all.leftAfter(new Spending(pool.withGrants(Map.of()), period, used).beyond());
+  }
+
+  public long leftOf(String key) {
+    return left().stream()
+        .filter(credit -> credit.key().equals(key))
+        .mapToLong(Credit::share)
+        .sum();
+  }
+
+  public Pool afterExpiries(long nowMs) {
+    return pool.with(pool.credits().ending(credit -> credit.expiresAtMs() <= nowMs, beyond()));
+  }
+
+  /**
+   * A grant of this period alone becomes a credit with nothing left, so that its key stays known.
+   */
+  public Pool afterTakingBack(String key, long unspentInAllPeriods) {
+    Map<String, Long> grants = new TreeMap<>(pool.grants());
+    Long own = grants.remove(key);
+    Credits credits = pool.credits().ending(credit -> credit.key().equals(key), beyond());
+    if (own != null) {
+      credits =
+          new Credits(credits.entries(), credits.spent() + own - leftOf(key), -1)
+              .plus(List.of(asCredit(key, own).withShare(0)));
+    }
+    return pool.withGrants(grants).with(credits.notingTakenBack(key, unspentInAllPeriods));
+  }
+
+  private Credit asCredit(String key, long amount) {
+    return Credit.of(key, amount, period.endMs(), period.startMs());
+  }
+}

@@ -1,0 +1,73 @@
+package io.tallyhall.range.calls;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Status;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Credit;
+import io.tallyhall.ledger.budget.CreditPools.Place;
+import io.tallyhall.ledger.budget.Spending;
+import io.tallyhall.range.escrow.Census;
+import io.tallyhall.range.escrow.CensusWaiter;
+import io.tallyhall.range.leader.LeaderTerm;
+import io.tallyhall.range.leader.RangeAttempt;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Answers what is left of each of a limit's grants, from a census. */
+final class GrantsReader extends CensusWaiter {
+  private final String name;
+
+  GrantsReader(LeaderTerm term, RangeAttempt attempt, String name) {
+    super(term, attempt);
+    this.name = name;
+  }
+
+  @Override
+  protected List<PeriodRef> periodRefs(Account account, long timeMs) {
+    return places(account, timeMs)
+        .map(place -> new PeriodRef(place.limit().id(), place.budget().periodStartMs()))
+        .toList();
+  }
+
+  @Override
+  protected Answer answer(Account account, Census census, long timeMs) {
+    if (account.limitSet().live(name) == null) {
+      return new Answer.Refused(Status.NOT_FOUND, "the workspace has no limit named " + name);
+    }
+    Map<String, Answer.Balance> byKey = new LinkedHashMap<>();
+    for (Place place : places(account, timeMs).toList()) {
+      long used = requireNonNull(census.total(place.budget())).standing().used();
+      for (Credit left :
+          new Spending(place.allotment().pool(), place.allotment().period(), used).left()) {
+        if (left.expiresAtMs() > timeMs
+            && left.share() > 0
+            && (place.limit().live() || place.credits().get(left.key()) != null)) {
+          Answer.Balance earlier = byKey.get(left.key());
+          byKey.put(
+              left.key(),
+              new Answer.Balance(
+                  left.key(),
+                  left.amount(),
+                  left.expiresAtMs(),
+                  left.share() + (earlier == null ? 0 : earlier.left())));
+        }
+      }
+    }
+    return new Answer.Balances(
+        byKey.values().stream()
+            .sorted(Comparator.comparingLong(Answer.Balance::expiresAtMs))
+            .toList());
+  }
+
+  private Stream<Place> places(Account account, long timeMs) {
+    return account.credits().withGrants(name).stream()
+        .filter(place -> account.credits().heirOf(place) != null)
+        .filter(
+            place -> place.credits().shares() > 0 || place.allotment().period().contains(timeMs));
+  }
+}
