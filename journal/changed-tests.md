@@ -388,3 +388,4 @@ The list above had left these out:
 - `EarlyAttemptsTest` went with its class. `HandoverTest` shows that early calls are kept, and the limiters' tests bound their number. `BacklogTest` has the queue's rules, and `ComingLeadTest` the end of the wait.
 - `JoinsTest` fills a window with a look-up as well as a charge, since reads now have a turn of their own. Its table and demands are the same.
 - A simulated node on a disk from before an `adopt` refuses backup's calls, as `BackupEndpoints` does. No demand changed.
+- The simulation's `Customer` at first took a state for binding once a read had shown it. Only an acknowledged change binds every range, so it now goes by those.
