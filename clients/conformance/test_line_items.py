@@ -59,5 +59,5 @@ def test_a_key_is_refunded_once(client: Driver, workspace: str) -> None:
         assert (answer["status"], answer["amounts"]) == ("refunded", {"tokens": 4})
     assert client("refund", workspace, key="k", amounts={"tokens": 5})["status"] == "mismatch"
     assert client("refund", workspace, key="no", amounts={"tokens": 5})["status"] == "not_found"
-    (usage,) = client("usage", workspace)["usage"]
+    (usage,) = (row for row in client("usage", workspace)["usage"] if row["name"] == "tokens")
     assert (usage["used"], usage["refunded"]) == (10, 4)
