@@ -45,3 +45,22 @@ Nodes still count the open three-hour window again in every run. Sums for each f
 One machine with 10 Gbit/s needs an hour to back up 4 TB, and three to send it to three replicas. Workspaces are independent, so `--part` divides them by hash, and each part is an ordinary backup.
 I first thought of helpers that only send keys. The one leading command would still have read every file, twice with `--work`.
 The price is that a part cannot know whether another's logs are incomplete, so all must be checked first.
+
+## Results
+
+`bench/size/run backup --cores 4` ran on an otherwise idle 32-core VM, old and new in turn. To save time the old build had 40 million keys and the new one 150 million.
+That matters little for the restore. It flatters the new backup, since a run of either takes about 4 s whatever it copies: beyond those, the old one copied about 270 MB/s and the new one 190 to 390.
+
+| Three runs | Before | After |
+|---|---|---|
+| Restore into three nodes, million keys/s | 0.89, 0.92, 0.82 | 5.02, 5.80, 5.55 |
+| Into six | Not run | 5.72, 5.80, 4.99 |
+| CPU of three nodes for a restored key, µs | 5.5, 5.0, 5.6 | 1.4, 1.2, 1.0 |
+| Whole backup, MB/s | 115, 116, 120 | 251, 157, 265 |
+| The command's CPU with nothing new, s | 14, 14, 13 | 10, 12, 10 |
+| The disk alone afterwards, MB/s | 2,383, 2,237, 1,677 | 659, 897, 2,197 |
+
+The changes were not timed apart. A profile of the first version found a quarter of a node's samples in a scan of each binary page for JSON fields, which is gone.
+
+**Two targets are missed.** The backup is under 300 MB/s. And one command restores no faster into six nodes than into three; neither their cores nor its own were full, and the cause was not found.
+The shared disk and the steps before the keys flow, which are the check and the moves, are the suspects. Whether parts on separate machines scale is untested.
