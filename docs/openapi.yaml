@@ -1267,7 +1267,7 @@ components:
     End: { type: [string, "null"], format: date-time, description: Null for a lifetime limit. }
     Cursor: { type: [string, "null"], description: Null on the last page. }
     Ttl: { type: integer, minimum: 1, maximum: 86400000 }
-    Period: { enum: [minute, hour, day, week, month, year, lifetime] }
+    Period: { enum: [second, minute, hour, day, week, month, year, lifetime, concurrent] }
     HoldState: { enum: [open, committed, released, expired] }
     Scopes: { type: array, minItems: 1, items: { enum: [decide, read, billing, admin] } }
     UsageList:
@@ -1431,6 +1431,8 @@ components:
         time_zone: { type: string }
         anchor: { $ref: "#/components/schemas/Instant" }
         per: { $ref: "#/components/schemas/Per" }
+        every: { type: integer, minimum: 1, maximum: 1000, description: How many units one period has. }
+        sliding: { type: boolean, description: "Counts the last period's work, for up to a week." }
         if_version: { $ref: "#/components/schemas/Amount" }
         replace: { type: boolean, description: "Lets the other fields change too, in one step." }
     PlanLimit:
@@ -1444,6 +1446,8 @@ components:
         time_zone: { type: string }
         anchor: { $ref: "#/components/schemas/Instant" }
         per: { $ref: "#/components/schemas/Per" }
+        every: { type: integer, minimum: 1, maximum: 1000, description: How many units one period has. }
+        sliding: { type: boolean, description: "Counts the last period's work, for up to a week." }
     PutPlan:
       type: object
       additionalProperties: false
@@ -1837,6 +1841,8 @@ components:
         time_zone: { type: string }
         anchor: { $ref: "#/components/schemas/Instant" }
         per: { $ref: "#/components/schemas/Per" }
+        every: { type: integer, minimum: 1, maximum: 1000, description: How many units one period has. }
+        sliding: { type: boolean, description: "Counts the last period's work, for up to a week." }
         version: { $ref: "#/components/schemas/Amount" }
     LimitAnswer:
       type: object
@@ -1851,6 +1857,8 @@ components:
         time_zone: { type: string }
         anchor: { $ref: "#/components/schemas/Instant" }
         per: { $ref: "#/components/schemas/Per" }
+        every: { type: integer, minimum: 1, maximum: 1000, description: How many units one period has. }
+        sliding: { type: boolean, description: "Counts the last period's work, for up to a week." }
         version: { $ref: "#/components/schemas/Amount" }
     Limits:
       type: object
@@ -1889,12 +1897,13 @@ components:
     Usage:
       type: object
       additionalProperties: false
-      required: [name, meter, limit, used, held, remaining, overage, refunded, period_start, period_end, final]
+      required: [name, meter, limit, held, remaining, overage, refunded, period_start, period_end, final]
       properties:
         name: { $ref: "#/components/schemas/Name" }
         meter: { $ref: "#/components/schemas/Name" }
         limit: { $ref: "#/components/schemas/Amount" }
         used: { $ref: "#/components/schemas/Amount" }
+        in_window: { $ref: "#/components/schemas/Amount", description: "For a sliding limit, in place of `used`." }
         held: { $ref: "#/components/schemas/Amount" }
         remaining:
           $ref: "#/components/schemas/Amount"

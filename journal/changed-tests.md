@@ -389,3 +389,5 @@ The list above had left these out:
 - `JoinsTest` fills a window with a look-up as well as a charge, since reads now have a turn of their own. Its table and demands are the same.
 - A simulated node on a disk from before an `adopt` refuses backup's calls, as `BackupEndpoints` does. No demand changed.
 - The simulation's `Customer` at first took a state for binding once a read had shown it. Only an acknowledged change binds every range, so it now goes by those.
+- For [subjects](subjects.md), `every-feature.json` has one more group, and the test rigs follow an onward answer. No demand changed.
+- The audit lets a read leave out a limit that no longer keeps the period, also where the limit that does keep it has no row because it did not exist then. It does not judge a subject's size in a past period once its limit has been deleted, since that ends overrides.

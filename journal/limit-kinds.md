@@ -37,7 +37,7 @@ Only the run with 10,000 workspaces and the new test of joining showed it.
 
 ## Does one class make a kind?
 
-`experiments/concurrent-limit.patch` adds a limit on what is held at once. It has a class of 11 lines and three small edits to name it. It matched a plain model
+A trial patch, which [has since been built in](rates.md), adds a limit on what is held at once. It has a class of 11 lines and three small edits to name it. It matched a plain model
 on 40 seeds, through cuts, splits and new leaders, beside a monthly limit on the same meter. It lacks only the refusal of a charge on that meter, which is the leader's.
 
 I did not try the others, and they need more than their class. A soft limit needs a way to count holds without taking budget, and the census must not make a debt

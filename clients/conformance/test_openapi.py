@@ -2,12 +2,13 @@
 
 import json
 import re
+from functools import partial
 from typing import Any
 
 import jsonschema
 import pytest
 import yaml
-from cluster import ROOT, Cluster
+from cluster import ROOT, Cluster, eventually
 
 SPEC = yaml.safe_load((ROOT / "docs" / "openapi.yaml").read_text())
 OPERATIONS = {
@@ -64,6 +65,7 @@ def test_every_operation_answers_as_described(cluster: Cluster, workspace: str) 
     visit_limits(tour)
     visit_decisions(tour)
     visit_subjects(tour)
+    visit_rates(tour)
     visit_line_items(tour)
     visit_plans(tour)
     visit_admin(tour)
@@ -126,6 +128,19 @@ def visit_decisions(tour: Tour) -> None:
     for line in lines:
         validate(line, OPERATIONS["batch"][2]["responses"]["200"], kind)
     assert {line.pop("index"): line for line in lines} == dict(enumerate(answers))
+
+
+def visit_rates(tour: Tour) -> None:
+    tour.call("putLimit", "invalid", {"limit": 5, "period": "second"})
+    tour.call("putLimit", "ok", {"limit": 5, "period": "hour", "every": 5, "sliding": True})
+    tour.decide("charge", "allowed", key="fills", amounts={"daily": 5})
+    assert tour.call("readUsage", "ok")["usage"][0]["in_window"] == 5
+    check = {"workspace": tour.workspace, "amounts": {"daily": 1}}
+    ask = partial(tour.cluster.http.post, "/v1/check", json=check)
+    eventually(lambda: 4 * 3600 < int(ask().headers.get("Retry-After", 0)) < 5.5 * 3600)
+    tour.call("putLimit", "ok", {"limit": 5, "period": "concurrent", "replace": True})
+    tour.decide("charge", "invalid", key="no hold", amounts={"daily": 1})
+    tour.call("deleteLimit", "ok")
 
 
 def visit_subjects(tour: Tour) -> None:

@@ -4,14 +4,17 @@
 export type Amounts = Readonly<Record<string, number>>;
 export type Labels = Readonly<Record<string, string>>;
 export type Per = "workspace" | "subject" | "member";
-export type Period = "minute" | "hour" | "day" | "week" | "month" | "year" | "lifetime";
+export type Period =
+  "second" | "minute" | "hour" | "day" | "week" | "month" | "year" | "lifetime" | "concurrent";
 export type HoldState = "open" | "committed" | "released" | "expired";
 
 export interface Usage {
   name: string;
   meter: string;
   limit: number;
+  /** A sliding limit has `in_window` in its place. */
   used: number;
+  in_window?: number;
   held: number;
   remaining: number;
   /** Work that was reported and did not fit, so `used + overage` is all the work. */
@@ -33,6 +36,8 @@ export interface Limit {
   time_zone: string;
   anchor?: string;
   per?: Per;
+  every?: number;
+  sliding?: true;
   version: number;
 }
 

@@ -58,7 +58,16 @@ type Ok<Result> = Answer<{ status: "ok" } & Result>;
 type Changed<Result> = Keyed<{ status: "ok" } & Result>;
 
 const COMMON: Argument[] = ["includeUsage", "firstSentAt"];
-const LIMIT: Argument[] = ["limit", "period", "meter", "per", "timeZone", "anchor"];
+const LIMIT: Argument[] = [
+  "limit",
+  "period",
+  "meter",
+  "per",
+  "every",
+  "sliding",
+  "timeZone",
+  "anchor",
+];
 const WORKSPACE: Argument[] = ["plan", "anchor", "timeZone", "itemise", "suspended", "from"];
 const PARTY: Argument[] = ["subject", "member"];
 const OPTIONS: Record<Decide, Argument[]> = {

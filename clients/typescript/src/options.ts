@@ -95,6 +95,10 @@ export interface LimitOptions {
   meter?: string;
   /** Who has a counter of their own; the workspace unless given. */
   per?: Per;
+  /** How many units one period has; 1 unless given. */
+  every?: number;
+  /** Counts the last period's work, and never starts again. */
+  sliding?: boolean;
   timeZone?: string;
   anchor?: Date;
   ifVersion?: number;

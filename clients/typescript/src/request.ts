@@ -61,6 +61,8 @@ const TYPES = {
   subject: "string",
   member: "string",
   per: "string",
+  every: "number",
+  sliding: "boolean",
   period: "string",
   meter: "string",
   timeZone: "string",

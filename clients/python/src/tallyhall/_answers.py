@@ -8,7 +8,9 @@ from typing import Any, Literal
 Amounts = Mapping[str, int]
 Labels = Mapping[str, str]
 Per = Literal["workspace", "subject", "member"]
-Period = Literal["minute", "hour", "day", "week", "month", "year", "lifetime"]
+Period = Literal[
+    "second", "minute", "hour", "day", "week", "month", "year", "lifetime", "concurrent"
+]
 Status = Literal[
     "ok", "allowed", "denied", "voided", "committed", "released", "extended", "expired",
     "conflict", "mismatch", "moving", "busy", "unknown", "no_limit", "not_found", "too_old",
@@ -32,6 +34,7 @@ class Usage:
     """One limit's figures for one period. A lifetime limit has no `period_end`.
 
     `overage` is work that was reported and did not fit, so `used + overage` is all the work.
+    A sliding limit has `in_window`, and its `used` is 0.
     An invoice is that, less `refunded`.
     """
 
@@ -47,6 +50,7 @@ class Usage:
     next_limit: int | None = None
     overage: int = 0
     deleted: bool = False
+    in_window: int | None = None
     refunded: int = 0
 
 
@@ -62,6 +66,8 @@ class Limit:
     version: int
     anchor: datetime | None = None
     per: Per = "workspace"
+    every: int = 1
+    sliding: bool = False
 
 
 @dataclass(frozen=True)
@@ -276,6 +282,8 @@ def _read_plan(body: dict[str, Any]) -> Plan:
 def _read_fields(kind: type, body: dict[str, Any], values: dict[str, Any]) -> dict[str, Any]:
     """Leaves out fields that a newer server added, and parses instants and lists."""
     known = _FIELDS[kind]
+    if kind is Usage and "in_window" in body:
+        values["used"] = 0
     for name in body:
         if name in known:
             value = None if name == "expires_at" and body[name] == "never" else body[name]

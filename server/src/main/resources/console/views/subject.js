@@ -60,7 +60,7 @@ async function listOf(workspace, cursor = "") {
       element("a", { href: address("subject", { workspace, subject }) }, subject),
     Limit: (row) => row.name,
     Size: (row) => row.limit,
-    Used: (row) => row.used,
+    Used: (row) => row.in_window ?? row.used,
     Held: (row) => row.held,
     Remaining: (row) => row.remaining,
   });

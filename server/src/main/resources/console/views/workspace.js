@@ -136,9 +136,10 @@ function unread(more, read) {
 export function usageTable(usage) {
   return table(usage, {
     Limit: (limit) => limit.name,
-    Taken: (limit) => element("meter", { max: limit.limit, value: limit.used + limit.held }),
+    Taken: (limit) =>
+      element("meter", { max: limit.limit, value: (limit.in_window ?? limit.used) + limit.held }),
     Size: (limit) => limit.limit,
-    Used: (limit) => limit.used,
+    Used: (limit) => limit.in_window ?? limit.used,
     Held: (limit) => limit.held,
     Remaining: (limit) => limit.remaining,
     Overage: (limit) => limit.overage,

@@ -7,11 +7,29 @@ import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
 
-/** What a limit caps and how its periods fall: all that only a replacing PUT can change. */
+/**
+ * What a limit caps and how its periods fall: all that only a replacing PUT can change.
+ *
+ * @param every how many units one period or window has
+ * @param sliding whether it counts the work of the last period, and never starts again
+ */
 public record LimitSpec(
-    String meter, PeriodKind period, String timeZone, @Nullable Long anchorMs, Per per) {
+    String meter,
+    PeriodKind period,
+    String timeZone,
+    @Nullable Long anchorMs,
+    Per per,
+    int every,
+    boolean sliding) {
   /** Added to a written period, so that a spec of release 0.5.0 keeps its bytes. */
   private static final int OPTIONS_FOLLOW = 64;
+
+  // The flags above a written level.
+  private static final int SLIDING = 4;
+  private static final int EVERY_FOLLOWS = 8;
+
+  private static final int MOST_UNITS = 1_000;
+  private static final long WEEK_MS = 7 * 86_400_000L;
 
   /** The longest gap between leap years, as from 2096 to 2104. */
   private static final int MONTHS_BETWEEN_LEAP_DAYS = 96;
@@ -20,6 +38,17 @@ public record LimitSpec(
     Rules.checkName("meter", meter);
     Rules.checkInstant("anchor", anchorMs);
     timeZone = ZoneNames.normalize(timeZone);
+    checkEvery(every);
+    Rules.check(every == 1 || !period.isEndless(), "every needs a period that ends");
+    Rules.check(sliding || period != PeriodKind.SECOND, "a period of seconds must be sliding");
+    Rules.check(
+        !sliding || (unitMs(period) > 0 && every * unitMs(period) <= WEEK_MS),
+        "sliding needs a period of up to a week");
+  }
+
+  public LimitSpec(
+      String meter, PeriodKind period, String timeZone, @Nullable Long anchorMs, Per per) {
+    this(meter, period, timeZone, anchorMs, per, 1, period == PeriodKind.SECOND);
   }
 
   public LimitSpec(String meter, PeriodKind period, String timeZone, @Nullable Long anchorMs) {
@@ -27,30 +56,76 @@ public record LimitSpec(
   }
 
   public LimitSpec withPer(Per level) {
-    return new LimitSpec(meter, period, timeZone, anchorMs, level);
+    return new LimitSpec(meter, period, timeZone, anchorMs, level, every, sliding);
   }
 
   public LimitSpec withCalendar(String zone, @Nullable Long newAnchorMs) {
-    return new LimitSpec(meter, period, zone, newAnchorMs, per);
+    return new LimitSpec(meter, period, zone, newAnchorMs, per, every, sliding);
+  }
+
+  /** With periods of that many units. */
+  public LimitSpec withEvery(long units) {
+    return new LimitSpec(meter, period, timeZone, anchorMs, per, checkEvery(units), sliding);
+  }
+
+  public LimitSpec withSliding(boolean slides) {
+    return new LimitSpec(meter, period, timeZone, anchorMs, per, every, slides);
+  }
+
+  private static int checkEvery(long units) {
+    Rules.check(units >= 1 && units <= MOST_UNITS, "every must be from 1 to " + MOST_UNITS);
+    return (int) units;
+  }
+
+  /** Whether it has a single period. */
+  public boolean isEndless() {
+    return sliding || period.isEndless();
+  }
+
+  public boolean isConcurrent() {
+    return period == PeriodKind.CONCURRENT;
+  }
+
+  /** Whether work stays counted as {@code used} or {@code overage} to the end of its period. */
+  public boolean keepsWork() {
+    return !sliding && !isConcurrent();
+  }
+
+  /** 0 unless it is sliding. */
+  public long windowMs() {
+    return sliding ? every * unitMs(period) : 0;
+  }
+
+  /** 0 if it has no fixed length. */
+  private static long unitMs(PeriodKind unit) {
+    return switch (unit) {
+      case SECOND -> 1_000;
+      case MINUTE -> 60_000;
+      case HOUR -> 3_600_000;
+      case DAY -> 86_400_000;
+      case WEEK -> WEEK_MS;
+      case MONTH, YEAR, LIFETIME, CONCURRENT -> 0;
+    };
   }
 
   /** The nearest that a client of release 0.5.0 can read. */
   public LimitSpec withoutOptions() {
-    return new LimitSpec(meter, period, timeZone, anchorMs);
+    return new LimitSpec(meter, isEndless() ? PeriodKind.LIFETIME : period, timeZone, anchorMs);
   }
 
   /** No period is longer, whatever the zone's clocks do; 0 if there is only one. */
   public long longestPeriodMs() {
     long hourMs = 3_600_000;
-    return switch (period) {
-      case MINUTE -> 2 * 60_000;
-      case HOUR -> 2 * hourMs;
-      case DAY -> 27 * hourMs;
-      case WEEK -> 8 * 24 * hourMs;
-      case MONTH -> 32 * 24 * hourMs;
-      case YEAR -> 367 * 24 * hourMs;
-      case LIFETIME -> 0;
-    };
+    return every
+        * switch (period) {
+          case MINUTE -> 2 * 60_000;
+          case HOUR -> 2 * hourMs;
+          case DAY -> 27 * hourMs;
+          case WEEK -> 8 * 24 * hourMs;
+          case MONTH -> 32 * 24 * hourMs;
+          case YEAR -> 367 * 24 * hourMs;
+          case SECOND, LIFETIME, CONCURRENT -> 0;
+        };
   }
 
   /** Whether the whole workspace shares one counter. */
@@ -60,11 +135,11 @@ public record LimitSpec(
 
   /** Whether it takes cluster format 6 and protocol version 3. */
   public boolean hasOptions() {
-    return !isPooled();
+    return !isPooled() || every > 1 || !keepsWork();
   }
 
   public boolean takesGrants() {
-    return isPooled();
+    return isPooled() && keepsWork();
   }
 
   /** Calendar periods in UTC. */
@@ -98,7 +173,10 @@ public record LimitSpec(
       out.fixed64(anchorMs);
     }
     if (hasOptions()) {
-      out.varint(per.ordinal());
+      out.varint(per.ordinal() | (sliding ? SLIDING : 0) | (every > 1 ? EVERY_FOLLOWS : 0));
+    }
+    if (every > 1) {
+      out.varint(every);
     }
   }
 
@@ -110,6 +188,16 @@ public record LimitSpec(
     }
     PeriodKind period = PeriodKind.values()[code % OPTIONS_FOLLOW];
     var plain = new LimitSpec(meter, period, in.string(), in.bool() ? in.fixed64() : null);
-    return code < OPTIONS_FOLLOW ? plain : plain.withPer(in.oneOf(Per.values()));
+    if (code < OPTIONS_FOLLOW) {
+      return plain;
+    }
+    int options = in.upTo(2 * EVERY_FOLLOWS - 1);
+    if (options % SLIDING >= Per.values().length) {
+      throw new MalformedException("no level has the code " + options % SLIDING);
+    }
+    return plain
+        .withPer(Per.values()[options % SLIDING])
+        .withSliding((options & SLIDING) != 0)
+        .withEvery((options & EVERY_FOLLOWS) == 0 ? 1 : in.varint());
   }
 }

@@ -1,5 +1,7 @@
 package io.tallyhall.api;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * One limit's counters for one period.
  *
@@ -11,6 +13,7 @@ package io.tallyhall.api;
  * @param overage work reported in this period that does not fit this limit; room that is freed
  *     turns it into {@code used}
  * @param falling how much of {@code limit} a cut will take as holds give it back; not in JSON
+ * @param window the work that a sliding limit counts now; null for any other
  * @param refunded by the refunds made in this period, whenever their work was billed
  */
 public record LimitUsage(
@@ -26,7 +29,39 @@ public record LimitUsage(
     boolean deleted,
     long overage,
     long falling,
-    long refunded) {
+    long refunded,
+    @Nullable Window window) {
+  public LimitUsage(
+      String name,
+      String meter,
+      long limit,
+      long used,
+      long held,
+      long nextLimit,
+      long periodStartMs,
+      long periodEndMs,
+      boolean closed,
+      boolean deleted,
+      long overage,
+      long falling,
+      long refunded) {
+    this(
+        name,
+        meter,
+        limit,
+        used,
+        held,
+        nextLimit,
+        periodStartMs,
+        periodEndMs,
+        closed,
+        deleted,
+        overage,
+        falling,
+        refunded,
+        null);
+  }
+
   public LimitUsage(
       String name,
       String meter,
@@ -83,12 +118,34 @@ public record LimitUsage(
     this(name, meter, limit, used, held, nextLimit, periodStartMs, periodEndMs, closed, false);
   }
 
+  public LimitUsage with(@Nullable Window work) {
+    return new LimitUsage(
+        name,
+        meter,
+        limit,
+        used,
+        held,
+        nextLimit,
+        periodStartMs,
+        periodEndMs,
+        closed,
+        deleted,
+        overage,
+        falling,
+        refunded,
+        work);
+  }
+
+  public long inWindow() {
+    return window == null ? 0 : window.totalAt(0);
+  }
+
   public long remaining() {
     return Math.max(0, room());
   }
 
   /** Negative by what holds must give back before anything fits: a cut and overage come first. */
   public long room() {
-    return limit - falling - used - held - overage;
+    return limit - falling - used - held - overage - inWindow();
   }
 }

@@ -8,10 +8,14 @@ public enum PeriodKind {
   WEEK,
   MONTH,
   YEAR,
-  LIFETIME;
+  LIFETIME,
+  /** Only for a sliding limit. */
+  SECOND,
+  /** Caps what is held at once. */
+  CONCURRENT;
 
   /** Whether such a limit has a single period. */
   public boolean isEndless() {
-    return this == LIFETIME;
+    return this == LIFETIME || this == CONCURRENT;
   }
 }

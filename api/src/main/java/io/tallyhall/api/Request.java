@@ -4,6 +4,7 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -639,7 +640,9 @@ public sealed interface Request {
               ifVersion,
               size,
               spec.meter(),
-              spec.hasOptions() ? spec.period() + " " + spec.per() : spec.period(),
+              spec.hasOptions()
+                  ? List.of(spec.period(), spec.per(), spec.every(), spec.sliding())
+                  : spec.period(),
               spec.timeZone(),
               spec.anchorMs());
       return new PutLimit(workspace, name, spec, size, ifVersion, id, replace, newKey);

@@ -5,6 +5,7 @@ import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.UsageWindow;
+import io.tallyhall.api.Window;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ final class LimitCodec implements FeatureCodec {
   private static final int LIMITS = 12;
   private static final int GRANTS = 17;
   private static final int TICKET = 21;
+  private static final int USAGE_WITH_WINDOWS = 28;
   private static final int USAGE_UNDER_A_CUT = 25;
   private static final int USAGE_WITH_REFUNDS = 53;
 
@@ -116,6 +118,17 @@ final class LimitCodec implements FeatureCodec {
       out.u8(GRANTED).varint(a.amount()).varint(a.periodStartMs()).bool(a.replayed());
     } else if (answer instanceof Answer.Usage a
         && version > Hello.OLDEST_VERSION
+        && a.limits().stream().anyMatch(row -> row.window() != null)) {
+      out.u8(USAGE_WITH_WINDOWS)
+          .list(
+              a.limits(),
+              (row, to) ->
+                  writeUsage(row.with(null), to)
+                      .varint(row.falling())
+                      .varint(row.refunded())
+                      .optional(row.window(), Window::write));
+    } else if (answer instanceof Answer.Usage a
+        && version > Hello.OLDEST_VERSION
         && a.limits().stream().anyMatch(row -> row.refunded() > 0)) {
       out.u8(USAGE_WITH_REFUNDS)
           .list(
@@ -148,6 +161,9 @@ final class LimitCodec implements FeatureCodec {
       case GRANTED -> new Answer.Granted(in.varint(), in.varint(), in.bool());
       case USAGE, USAGE_UNDER_A_CUT, USAGE_WITH_REFUNDS ->
           new Answer.Usage(in.list(row -> readUsage(row, tag)));
+      case USAGE_WITH_WINDOWS ->
+          new Answer.Usage(
+              in.list(row -> readUsage(row, USAGE_WITH_REFUNDS).with(row.optional(Window::read))));
       case LIMIT -> readLimit(in);
       case LIMITS -> new Answer.Limits(in.list(LimitCodec::readLimit));
       case TICKET -> new Answer.Ticket(in.fixed64());
@@ -187,9 +203,13 @@ final class LimitCodec implements FeatureCodec {
     return new Answer.Grant(in.string(), in.string(), in.varint(), in.varint());
   }
 
+  /** A client of release 0.5.0 reads the work in a window as used. */
   private static ByteWriter writeUsage(LimitUsage usage, ByteWriter out) {
     out.string(usage.name()).string(usage.meter());
-    out.varint(usage.limit()).varint(usage.used()).varint(usage.held()).varint(usage.nextLimit());
+    out.varint(usage.limit())
+        .varint(usage.used() + usage.inWindow())
+        .varint(usage.held())
+        .varint(usage.nextLimit());
     out.varint(usage.periodStartMs()).varint(usage.periodEndMs()).bool(usage.closed());
     out.bool(usage.deleted());
     return out.varint(usage.overage());

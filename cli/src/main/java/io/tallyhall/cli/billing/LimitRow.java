@@ -35,7 +35,10 @@ public record LimitRow(
 
   /** The fields that define a limit. */
   public static final List<String> DEFINITION =
-      Stream.concat(REQUIRED.stream(), Stream.of("meter", "time_zone", "anchor", "per")).toList();
+      Stream.concat(
+              REQUIRED.stream(),
+              Stream.of("meter", "time_zone", "anchor", "per", "every", "sliding"))
+          .toList();
 
   public static final List<String> FIELDS =
       Stream.concat(DEFINITION.stream(), Stream.of("replace")).toList();
@@ -68,8 +71,13 @@ public record LimitRow(
         name,
         WrittenAmount.parse("limit", field.apply("limit"), thousands),
         spec(meter, kind, field.apply("time_zone"), field.apply("anchor"))
-            .withPer(per(field.apply("per"))),
-        replace(field.apply("replace")));
+            .withPer(per(field.apply("per")))
+            .withEvery(
+                field.apply("every").isEmpty()
+                    ? 1
+                    : WrittenAmount.parse("every", field.apply("every"), thousands))
+            .withSliding(flag("sliding", field.apply("sliding"))),
+        flag("replace", field.apply("replace")));
   }
 
   /** As a row of a JSON file. */
@@ -86,6 +94,12 @@ public record LimitRow(
     }
     if (!spec.isPooled()) {
       fields.put("per", spec.per().toString());
+    }
+    if (spec.every() > 1) {
+      fields.put("every", spec.every());
+    }
+    if (spec.sliding()) {
+      fields.put("sliding", true);
     }
     if (replace) {
       fields.put("replace", true);
@@ -106,12 +120,17 @@ public record LimitRow(
   public static PeriodKind parsePeriod(String text) {
     return period(text)
         .orElseThrow(
-            () -> bad("period", text, "must be minute, hour, day, week, month, year or lifetime"));
+            () ->
+                bad(
+                    "period",
+                    text,
+                    "must be second, minute, hour, day, week, month, year, lifetime or concurrent"));
   }
 
   static Optional<PeriodKind> period(String text) {
     return Optional.ofNullable(
         switch (text.toLowerCase(Locale.ROOT).replaceFirst("^per ", "")) {
+          case "second" -> PeriodKind.SECOND;
           case "minute" -> PeriodKind.MINUTE;
           case "hour", "hourly" -> PeriodKind.HOUR;
           case "day", "daily" -> PeriodKind.DAY;
@@ -119,6 +138,7 @@ public record LimitRow(
           case "month", "monthly" -> PeriodKind.MONTH;
           case "year", "yearly", "annual", "annually" -> PeriodKind.YEAR;
           case "lifetime" -> PeriodKind.LIFETIME;
+          case "concurrent" -> PeriodKind.CONCURRENT;
           default -> null;
         });
   }
@@ -132,11 +152,11 @@ public record LimitRow(
     };
   }
 
-  private static boolean replace(String text) {
+  private static boolean flag(String field, String text) {
     return switch (text.toLowerCase(Locale.ROOT)) {
       case "true", "yes", "1" -> true;
       case "false", "no", "0", "" -> false;
-      default -> throw bad("replace", text, "must be true or false");
+      default -> throw bad(field, text, "must be true or false");
     };
   }
 

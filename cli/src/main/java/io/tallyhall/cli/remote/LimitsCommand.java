@@ -10,6 +10,7 @@ import io.tallyhall.cli.billing.WrittenAmount;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -37,7 +38,18 @@ public final class LimitsCommand {
 
   private static void print(PrintWriter out, Iterable<JsonNode> limits) {
     TextTable.print(
-        out, limits, "name", "limit", "period", "per", "meter", "time_zone", "anchor", "version");
+        out,
+        limits,
+        "name",
+        "limit",
+        "period",
+        "every",
+        "sliding",
+        "per",
+        "meter",
+        "time_zone",
+        "anchor",
+        "version");
   }
 
   private static JsonNode put(Api api, LimitRow row, @Nullable Long ifVersion) throws IOException {
@@ -59,7 +71,7 @@ public final class LimitsCommand {
   /** Mostly a plan's zone or anchor was left out, and replacing it would give its period twice. */
   private static Api.Refusal explainConflict(JsonNode limit, JsonNode wanted) {
     String differences =
-        Stream.of("meter", "period", "per", "time_zone", "anchor")
+        Stream.of("meter", "period", "every", "sliding", "per", "time_zone", "anchor")
             .filter(field -> !spelt(limit, field).equals(spelt(wanted, field)))
             .map(
                 field ->
@@ -93,8 +105,19 @@ public final class LimitsCommand {
         names = "--period",
         required = true,
         paramLabel = "PERIOD",
-        description = "minute, hour, day, week, month, year or lifetime.")
+        description = "second, minute, hour, day, week, month, year, lifetime or concurrent.")
     String period = "";
+
+    @Option(
+        names = "--every",
+        paramLabel = "N",
+        description = "How many of those make one period (1).")
+    String every = "";
+
+    @Option(
+        names = "--sliding",
+        description = "Count the last period's work, and never start again.")
+    boolean sliding;
 
     @Option(
         names = "--per",
@@ -127,25 +150,27 @@ public final class LimitsCommand {
     JsonNode ask(Api api) throws IOException {
       WrittenAmount.checkThousands(thousands);
       Map<String, String> fields =
-          Map.of(
-              "workspace",
-              workspace,
-              "name",
-              name,
-              "limit",
-              limit,
-              "period",
-              period,
-              "meter",
-              meter,
-              "time_zone",
-              timeZone,
-              "anchor",
-              anchor,
-              "per",
-              per,
-              "replace",
-              Boolean.toString(replace));
+          new HashMap<>(
+              Map.of(
+                  "workspace",
+                  workspace,
+                  "name",
+                  name,
+                  "limit",
+                  limit,
+                  "period",
+                  period,
+                  "meter",
+                  meter,
+                  "time_zone",
+                  timeZone,
+                  "anchor",
+                  anchor,
+                  "per",
+                  per,
+                  "replace",
+                  Boolean.toString(replace)));
+      fields.putAll(Map.of("every", every, "sliding", Boolean.toString(sliding)));
       return put(api, LimitRow.parse("", fields, thousands), ifVersion);
     }
 

@@ -31,6 +31,7 @@ public final class WorkspaceCommands {
         "meter",
         "limit",
         "used",
+        "in_window",
         "held",
         "remaining",
         "overage",

@@ -52,13 +52,22 @@ final class Effects {
       LimitKind kind = account.kind(limit);
       kind.count(
           allotment, use, limitSet.amountOn(limit, held), limitSet.amountOn(limit, asked), overage);
-      if (overage > 0 && ledger.isUpgraded()) {
+      countInWindow(account, limit, use, limitSet.amountOn(limit, asked), timeMs);
+      if (kind.billed(overage) > 0 && ledger.isUpgraded()) {
         Debts.add(account, limit, timeMs, overage);
       }
       if (use == Use.END_HOLD) {
         allotment.repay();
         noteFreedCredit(account);
       }
+    }
+  }
+
+  /** Home does so for every request that it grants, whoever holds the key. */
+  void countInWindow(Account home, int limit, Use use, long asked, long timeMs) {
+    long windowMs = home.kind(limit).windowMs();
+    if (windowMs > 0 && !use.holds()) {
+      home.touch(limit, timeMs).addToWindow(asked, Math.max(timeMs, ledger.timeMs()), windowMs);
     }
   }
 
@@ -69,7 +78,7 @@ final class Effects {
       Claim.Line line = claim.lines().get(i);
       account.open(line.limit(), line.period(), claim.timeMs(), ledger.timeMs());
       Allotment allotment = account.touch(line.limit(), claim.timeMs());
-      long paid = claim.need(account, i) - verdict.overage(i);
+      long paid = claim.paid(account, i, verdict);
       allotment.payClaim(-Math.max(paid, 0));
       account
           .kind(line.limit())

@@ -68,7 +68,7 @@ final class LimitChanges {
       return conflict;
     } else if (replaced != null && !put.replace()) {
       return new Answer.Conflict(
-          "a PUT changes only the size; to change the meter, period, per, time_zone or anchor, add \"replace\": true",
+          "a PUT changes only the size; to change the meter, period, every, sliding, per, time_zone or anchor, add \"replace\": true",
           null);
     } else if (live != null && replaced == null && live.size() == put.size() && !resumesCut(live)) {
       return live.view();
@@ -122,7 +122,9 @@ final class LimitChanges {
     Limit live = account.limitSet().live(grant.name());
     if (live == null) {
       return noSuchLimit(grant.name());
-    } else if (live.spec().hasOptions()) {
+    } else if (!live.spec().keepsWork()) {
+      return invalid("name: a sliding or concurrent limit takes no grants");
+    } else if (!live.spec().isPooled()) {
       return invalid(
           "name: a limit that is per subject or member takes no grants; override its size instead");
     } else if (!account.hasPeriod(live.id(), nowMs)) {

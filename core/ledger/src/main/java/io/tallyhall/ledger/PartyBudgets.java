@@ -99,7 +99,7 @@ public final class PartyBudgets {
     }
     LimitKind kind = LimitKind.ofOneCounter(limit.spec());
     long need = kind.need(use, held, asked);
-    long room = row.room(limit, period.endMs());
+    long room = row.room(limit, period.endMs(), ledger.timeMs());
     Undecided.Sums pending =
         ledger.claims().ofParties().of(row.position(), limit.id(), period.endMs());
     long free = Math.max(0, room - pending.taking());
@@ -143,7 +143,8 @@ public final class PartyBudgets {
                 needs.use(),
                 needs.held(account, line),
                 asked,
-                fitted == null ? asked : fitted.on(limit.meter()));
+                fitted == null ? asked : fitted.on(limit.meter()),
+                ledger.timeMs());
       }
     }
     if (ofSubject != null) {

@@ -29,7 +29,8 @@ public final class Refunds {
               .toList();
       for (Limit limit : possible) {
         // Work always meets some limit.
-        if (possible.size() == 1 || limit.wasLiveThroughout(fromMs, lastMs)) {
+        if (limit.spec().keepsWork()
+            && (possible.size() == 1 || limit.wasLiveThroughout(fromMs, lastMs))) {
           ids.add(limit.id());
         }
       }

@@ -163,7 +163,11 @@ final class AnswerJson {
     json.writeStringField("name", usage.name());
     json.writeStringField("meter", usage.meter());
     json.writeNumberField("limit", usage.limit());
-    json.writeNumberField("used", usage.used());
+    if (usage.window() == null) {
+      json.writeNumberField("used", usage.used());
+    } else {
+      json.writeNumberField("in_window", usage.inWindow());
+    }
     json.writeNumberField("held", usage.held());
     json.writeNumberField("remaining", usage.remaining());
     json.writeNumberField("overage", usage.overage());

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /** What defines a limit, as the JSON of a PUT or of a plan has it. */
 final class LimitFields {
   private static final List<String> NAMES =
-      List.of("limit", "period", "meter", "time_zone", "anchor", "per");
+      List.of("limit", "period", "meter", "time_zone", "anchor", "per", "every", "sliding");
 
   private LimitFields() {}
 
@@ -35,6 +35,12 @@ final class LimitFields {
     if (!spec.isPooled()) {
       json.writeStringField("per", spec.per().toString());
     }
+    if (spec.every() > 1) {
+      json.writeNumberField("every", spec.every());
+    }
+    if (spec.sliding()) {
+      json.writeBooleanField("sliding", true);
+    }
   }
 
   private static LimitSpec spec(JsonFields body, String name) {
@@ -43,10 +49,12 @@ final class LimitFields {
         body.has("anchor") ? TextForms.parseTime("anchor", body.text("anchor")) : null;
     String defaultZone = anchor == null ? "UTC" : LimitSpec.zoneOf(period, anchor);
     return new LimitSpec(
-        body.has("meter") ? body.text("meter") : name,
-        period,
-        body.has("time_zone") ? body.text("time_zone") : defaultZone,
-        anchor == null ? null : anchor.toInstant().toEpochMilli(),
-        body.has("per") ? body.choice("per", TextForms.LEVELS) : Per.WORKSPACE);
+            body.has("meter") ? body.text("meter") : name,
+            period,
+            body.has("time_zone") ? body.text("time_zone") : defaultZone,
+            anchor == null ? null : anchor.toInstant().toEpochMilli(),
+            body.has("per") ? body.choice("per", TextForms.LEVELS) : Per.WORKSPACE)
+        .withEvery(body.has("every") ? body.whole("every") : 1)
+        .withSliding(body.flag("sliding"));
   }
 }

@@ -3,6 +3,7 @@ package io.tallyhall.server.http;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Window;
 import java.util.Comparator;
 import java.util.List;
 
@@ -17,7 +18,10 @@ record RoomForecast(List<LimitUsage> usage, Amounts amounts) {
 
   /** Whether the time depends on when holds expire. */
   boolean needsHolds() {
-    return usage.stream().anyMatch(limit -> missing(limit) > 0 && missing(limit) <= limit.held());
+    return usage.stream()
+        .anyMatch(
+            limit ->
+                limit.window() == null && missing(limit) > 0 && missing(limit) <= limit.held());
   }
 
   /** Or {@link Answer#NEVER}. {@code holds} may be only some of the open ones. */
@@ -34,6 +38,13 @@ record RoomForecast(List<LimitUsage> usage, Amounts amounts) {
   private long fitsFromMs(LimitUsage limit, List<Answer.OpenHold> holds, long nowMs) {
     if (missing(limit) <= 0) {
       return nowMs;
+    }
+    Window window = limit.window();
+    if (window != null) {
+      // Holds mostly become work, so where they alone are in the way, only asking again can tell.
+      return amounts.get(limit.meter()) > limit.nextLimit()
+          ? Answer.NEVER
+          : Math.max(nowMs + 1, window.fallsToAtMs(Math.max(0, limit.inWindow() - missing(limit))));
     }
     return missing(limit) > limit.held()
         ? limit.periodEndMs()

@@ -40,9 +40,9 @@ public record AuditedPeriod(long startMs, long endMs) {
           case WEEK -> ChronoUnit.WEEKS;
           case MONTH -> ChronoUnit.MONTHS;
           case YEAR -> ChronoUnit.YEARS;
-          case LIFETIME -> ChronoUnit.FOREVER;
+          case SECOND, LIFETIME, CONCURRENT -> ChronoUnit.FOREVER;
         };
-    if (unit == ChronoUnit.FOREVER) {
+    if (spec.isEndless()) {
       return LIFETIME;
     }
     ZoneId zone = ZoneId.of(spec.timeZone());
@@ -51,11 +51,13 @@ public record AuditedPeriod(long startMs, long endMs) {
         anchorMs == null
             ? A_MONDAY_NEW_YEAR.atZone(zone)
             : Instant.ofEpochMilli(anchorMs).atZone(zone);
-    long count = unit.between(origin, Instant.ofEpochMilli(epochMs).atZone(zone)) - 2;
-    while (boundary(origin, unit, count + 1) <= epochMs) {
-      count++;
+    int every = spec.every();
+    long count =
+        (unit.between(origin, Instant.ofEpochMilli(epochMs).atZone(zone)) / every - 2) * every;
+    while (boundary(origin, unit, count + every) <= epochMs) {
+      count += every;
     }
-    return new AuditedPeriod(boundary(origin, unit, count), boundary(origin, unit, count + 1));
+    return new AuditedPeriod(boundary(origin, unit, count), boundary(origin, unit, count + every));
   }
 
   boolean isLifetime() {

@@ -219,7 +219,7 @@ public final class AuditedWorkspace {
       Amounts amounts, long billedAtMs, long refundedAtMs, long sentAt, long acknowledgedAt) {
     for (AuditedLimit limit : limits) {
       long startMs = limit.periodAt(refundedAtMs).startMs();
-      if (limit.periodAt(billedAtMs).startMs() == startMs) {
+      if (limit.spec().keepsWork() && limit.periodAt(billedAtMs).startMs() == startMs) {
         grant(
             limit.name(),
             new Answer.Granted(amounts.get(limit.spec().meter()), startMs, false),

@@ -188,14 +188,21 @@ public final class BudgetEffects {
       } else {
         note(Kind.USED_OR_OVERAGE, workspace, limit, sure, work - used, atMs, from, to);
       }
-      if (!sure && isLastOfReplacement(workspace, limit, asked, seen)) {
+      if (!sure && limit.spec().keepsWork() && isLastOfReplacement(workspace, limit, asked, seen)) {
         workUnderNames.add(new WorkUnderName(workspace, limit.name(), work, atMs, to));
       }
     }
     if (work > used && applying.size() > 1) {
       shortfalls.add(
           new Shortfall(
-              workspace, List.copyOf(applying), work - used, atMs, asked, seen, from, to));
+              workspace,
+              applying.stream().filter(it -> !it.spec().isConcurrent()).toList(),
+              work - used,
+              atMs,
+              asked,
+              seen,
+              from,
+              to));
     }
   }
 
@@ -250,8 +257,28 @@ public final class BudgetEffects {
       long decidedAtMs,
       long from,
       long to) {
-    if (amount > 0 && limit.isFollowed()) {
+    if (amount <= 0 || !limit.isFollowed()) {
+      return;
+    }
+    if (limit.spec().keepsWork() || !kind.isWork()) {
       facts.append(kind, workspace.id, limit.index(), sure, amount, decidedAtMs, from, to);
+    } else if (limit.spec().sliding()) {
+      // Work that did not fit may pass the limit, so it counts in upper bounds only.
+      boolean fitted = sure && (kind == Kind.CHARGED || kind == Kind.COMMITTED);
+      long window = limit.spec().windowMs() * AuditSettings.MILLI;
+      long slack = settings.expirySlackNanos();
+      facts.append(kind, workspace.id, limit.index(), fitted, amount, decidedAtMs, from, to);
+      facts.append(
+          Kind.LAPSED,
+          workspace.id,
+          limit.index(),
+          fitted,
+          amount,
+          decidedAtMs,
+          from + Math.max(0, window - slack),
+          Math.min(NEVER, to + window + window / 10 + slack));
+    } else if (kind == Kind.COMMITTED) {
+      facts.append(Kind.FREED, workspace.id, limit.index(), sure, amount, decidedAtMs, from, to);
     }
   }
 

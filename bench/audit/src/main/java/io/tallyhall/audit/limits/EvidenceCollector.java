@@ -81,7 +81,9 @@ public final class EvidenceCollector {
     List<LimitUsage> rows = read.rows(name);
     rows.forEach(row -> collectors[workspace.id][read.limitOf(row).index()].add(read, row));
     Long atMs = read.request().atMs();
-    if (atMs == null || !read.request().includeDeleted()) {
+    if (atMs == null
+        || !read.request().includeDeleted()
+        || !workspace.named(name).getFirst().spec().keepsWork()) {
       return;
     }
     List<AuditedLimit> namesakes = workspace.named(name);
@@ -114,8 +116,9 @@ public final class EvidenceCollector {
         limits.stream()
             .filter(
                 it ->
-                    BudgetEffects.surelyApplied(
-                        it, limits, shortfall.askedAt(), shortfall.decisionSeenAt()))
+                    it.spec().keepsWork()
+                        && BudgetEffects.surelyApplied(
+                            it, limits, shortfall.askedAt(), shortfall.decisionSeenAt()))
             .toList();
     evidence
         .get(workspace.id)
@@ -161,7 +164,8 @@ public final class EvidenceCollector {
       ofLimit.changes.addAll(limit.changes().all);
       ofLimit.grants.addAll(limit.grants());
       room = ofLimit.changes.stream().mapToLong(change -> change.amount).min().orElse(0);
-      timed = workspace.shared || settings.tickNanos() == 1;
+      ofLimit.sliding = limit.spec().sliding();
+      timed = !limit.spec().keepsWork() || workspace.shared || settings.tickNanos() == 1;
     }
 
     void preview(Kind kind, long amount) {
@@ -200,7 +204,7 @@ public final class EvidenceCollector {
               settings.tickNoEarlierThan(read.read().end()),
               row.limit(),
               existed && !row.deleted() && !mayHaveLostItsOverride(read),
-              row.used(),
+              row.used() + row.inWindow(),
               row.held(),
               row.overage(),
               row.closed()));

@@ -30,7 +30,13 @@ public final class FactLog {
     /** A check said that the amount fits. */
     FITTED,
     /** May or may not have been admitted, used or freed. */
-    IN_DOUBT
+    IN_DOUBT,
+    /** Work that has left a sliding window. */
+    LAPSED;
+
+    boolean isWork() {
+      return this == CHARGED || this == COMMITTED || this == OVERAGE || this == USED_OR_OVERAGE;
+    }
   }
 
   /**

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 /** All that was learned about one limit. */
 public final class LimitEvidence {
   public String name = "";
+  public boolean sliding;
   public final List<SentChange> changes = new ArrayList<>();
   public final List<SentChange> grants = new ArrayList<>();
 

@@ -35,13 +35,17 @@ final class PeriodBounds {
     return most(Kind.RESERVED, to)
         + most(Kind.CHARGED, to)
         + mostOverage(to)
-        - ended(Kind.FREED, from);
+        - ended(Kind.FREED, from)
+        - ended(Kind.LAPSED, from);
   }
 
   /** The least that was used or held at every moment between the ticks, repayments aside. */
   long leastTaken(long from, long to) {
     long taken =
-        least(Kind.RESERVED, from) + least(Kind.CHARGED, from) - sure(Kind.FREED).atMost(to);
+        least(Kind.RESERVED, from)
+            + least(Kind.CHARGED, from)
+            - sure(Kind.FREED).atMost(to)
+            - sure(Kind.LAPSED).atMost(to);
     // That subtracts holds which it never added. They are known one by one only at full resolution.
     LongArrayList holds = evidence.freedHolds;
     for (int i = 0; i < holds.size(); i += 3) {
@@ -92,7 +96,10 @@ final class PeriodBounds {
 
   /** What callers knew to be taken before the tick. */
   long knownTaken(long tick) {
-    return least(Kind.RESERVED, tick) + least(Kind.CHARGED, tick) - least(Kind.FREED, tick);
+    return least(Kind.RESERVED, tick)
+        + least(Kind.CHARGED, tick)
+        - least(Kind.FREED, tick)
+        - least(Kind.LAPSED, tick);
   }
 
   /** The ticks in which {@link #mostTaken} can rise, in order. */

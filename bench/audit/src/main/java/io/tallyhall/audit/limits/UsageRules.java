@@ -27,10 +27,16 @@ final class UsageRules {
   void check() {
     for (Reading read : period.evidence.readings) {
       reporter.tally().readsJudged++;
-      explain(read);
+      if (period.limit.sliding) {
+        explainWindow(read);
+      } else {
+        explain(read);
+      }
     }
-    neverFalls("used", Reading::used);
-    neverFalls("used + overage", read -> read.used() + read.overage());
+    if (!period.limit.sliding) {
+      neverFalls("used", Reading::used);
+      neverFalls("used + overage", read -> read.used() + read.overage());
+    }
     limitFallsOnlyByCuts();
   }
 
@@ -58,6 +64,17 @@ final class UsageRules {
                 || atLeast(read, Promise.P7, "used + overage", work, period.leastWork(known)))
             && (saturated || atLeast(read, Promise.P7, "used + held + overage", all, leastAll))
             && atMost(read, Promise.P8, "overage, given the room,", read.overage(), beyond);
+  }
+
+  private void explainWindow(Reading read) {
+    long from = read.from();
+    long to = read.to();
+    long taken = read.used() + read.held();
+    boolean _ =
+        atLeast(read, Promise.P7, "in_window + held", taken, period.leastTaken(from, to))
+            && atMost(read, Promise.P8, "in_window + held", taken, period.mostTaken(from, to))
+            && atMost(read, Promise.P8, "held", read.held(), period.mostHeld(from, to))
+            && (!read.sizeApplies() || hasASizeThatWasPut(read));
   }
 
   private boolean hasASizeThatWasPut(Reading read) {

@@ -45,7 +45,11 @@ public record WorkspaceRead(AuditedWorkspace workspace, Exchange read, boolean l
       switch (read.answer()) {
         case Answer.Usage usage -> {
           // A limit that no longer keeps the period is left out, but only beside one that does.
-          boolean leftOut = rows(name).isEmpty() && !usage.limits().isEmpty();
+          boolean leftOut =
+              rows(name).isEmpty()
+                  && (!usage.limits().isEmpty()
+                      || workspace.limitNames().stream()
+                          .anyMatch(other -> mayAskWhileAbsent(other, settings)));
           long live = rows(name).stream().filter(row -> !row.deleted()).count();
           boolean excused =
               (leftOut && mayAskOutsideKeptPeriods(name, settings))

@@ -26,6 +26,7 @@ import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import io.tallyhall.api.Window;
 import io.tallyhall.bench.json.StrictJson;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -79,6 +80,7 @@ final class HttpJson {
       long held,
       long overage,
       @Nullable Long nextLimit,
+      @Nullable Long inWindow,
       String periodStart,
       @Nullable String periodEnd,
       @JsonProperty("final") boolean closed) {}
@@ -228,17 +230,21 @@ final class HttpJson {
             .map(
                 it ->
                     new LimitUsage(
-                        it.name(),
-                        it.meter(),
-                        it.limit(),
-                        it.used(),
-                        it.held(),
-                        requireNonNullElse(it.nextLimit(), it.limit()),
-                        millis(it.periodStart()),
-                        millis(it.periodEnd()),
-                        it.closed(),
-                        false,
-                        it.overage()))
+                            it.name(),
+                            it.meter(),
+                            it.limit(),
+                            it.used(),
+                            it.held(),
+                            requireNonNullElse(it.nextLimit(), it.limit()),
+                            millis(it.periodStart()),
+                            millis(it.periodEnd()),
+                            it.closed(),
+                            false,
+                            it.overage())
+                        .with(
+                            it.inWindow() == null
+                                ? null
+                                : new Window(Answer.NEVER, it.inWindow(), Window.EMPTY)))
             .toList());
   }
 

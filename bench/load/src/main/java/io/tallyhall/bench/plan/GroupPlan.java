@@ -57,8 +57,9 @@ public final class GroupPlan {
       String meter =
           (limit.unit() == Group.Unit.REQUEST ? "requests" : "tokens") + (i == 0 ? "" : i);
       specs.add(
-          new LimitSpec(meter, limit.period(), "UTC", plan.anchorMs(group, i), limit.level()));
-      if (limit.period() != PeriodKind.MINUTE && specs.getLast().isPooled()) {
+          new LimitSpec(meter, limit.period(), "UTC", plan.anchorMs(group, i), limit.level())
+              .withSliding(limit.sliding()));
+      if (limit.period() != PeriodKind.MINUTE && !specs.getLast().hasOptions()) {
         historyMeters.put(meter, 1L);
       }
     }

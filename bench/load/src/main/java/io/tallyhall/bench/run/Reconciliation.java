@@ -86,6 +86,9 @@ final class Reconciliation {
     for (int limit = 0; limit < group.group.limits().size(); limit++) {
       LimitSpec spec = group.specs.get(limit);
       long anchorMs = requireNonNull(spec.anchorMs());
+      if (spec.isEndless()) {
+        continue;
+      }
       if (spec.period() == PeriodKind.MINUTE) {
         long minutes = Math.floorDiv(plan.epochMs(nowS) - anchorMs, 60_000);
         LongStream.range(0, PERIODS_READABLE)

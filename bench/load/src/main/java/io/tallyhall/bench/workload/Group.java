@@ -1,6 +1,7 @@
 package io.tallyhall.bench.workload;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Rules;
@@ -45,6 +46,9 @@ public record Group(
     Checks.within("history", (double) history, 0, 1e11);
     Checks.that(holds != null || mix.reserve() == 0, "holds is required with reserve");
     for (Limit limit : limits) {
+      Checks.that(
+          limit.period() != PeriodKind.CONCURRENT || mix.charge() == 0,
+          "a concurrent limit allows no charge");
       Checks.that(limit.level() == Per.WORKSPACE || subjects != null, "per needs subjects");
       Checks.that(
           limit.level() != Per.MEMBER || (subjects != null && subjects.members() > 0),
@@ -81,19 +85,30 @@ public record Group(
       @Nullable Double cover,
       double used,
       @Nullable Integer shards,
-      @Nullable Per per) {
+      @Nullable Per per,
+      boolean sliding) {
     public Limit {
       Checks.that(
-          List.of(PeriodKind.MINUTE, PeriodKind.HOUR, PeriodKind.DAY, PeriodKind.MONTH)
+          List.of(
+                  PeriodKind.SECOND,
+                  PeriodKind.CONCURRENT,
+                  PeriodKind.MINUTE,
+                  PeriodKind.HOUR,
+                  PeriodKind.DAY,
+                  PeriodKind.MONTH)
               .contains(period),
-          "period must be minute, hour, day or month");
+          "period must be second, minute, hour, day, month or concurrent");
       Checks.that((size == null) != (cover == null), "a limit has either size or cover");
       Rules.checkAmount("size", size == null ? 0 : size);
       Checks.within("cover", cover == null ? 0 : cover, 0, 1e12);
       Checks.within("used", used, 0, 1);
       Checks.that(cover == null || used < 1, "used must be below 1 with cover");
       Checks.within("shards", shards == null ? 1 : shards, 1, 1_024);
-      Checks.that(per == null || (cover == null && used == 0), "per goes with size alone");
+      Checks.that(
+          (per == null && !sliding && period != PeriodKind.CONCURRENT)
+              || (cover == null && used == 0),
+          "per, sliding and concurrent go with size alone");
+      var _ = LimitSpec.of("any", period).withSliding(sliding);
     }
 
     public Per level() {
@@ -127,7 +142,9 @@ public record Group(
     List<Limit> ample =
         limits.stream()
             .map(
-                it -> new Limit(PeriodKind.MONTH, it.unit, Rules.MAX_AMOUNT, null, 0, null, it.per))
+                it ->
+                    new Limit(
+                        PeriodKind.MONTH, it.unit, Rules.MAX_AMOUNT, null, 0, null, it.per, false))
             .toList();
     return new Group(
         name,

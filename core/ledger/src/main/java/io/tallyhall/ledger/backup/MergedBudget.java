@@ -2,6 +2,7 @@ package io.tallyhall.ledger.backup;
 
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Rules;
+import io.tallyhall.api.Window;
 import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.BudgetCounters;
@@ -73,6 +74,7 @@ final class MergedBudget {
   private long overage;
   private long held;
   private long holds;
+  private Window window = Window.EMPTY;
 
   /** What home has repaid of the overage of holders that are still to be added. */
   private long repaid;
@@ -89,6 +91,7 @@ final class MergedBudget {
 
   /** Overage that home has repaid has been read as used, so it must stay so. */
   void add(Allotment holder) {
+    window = holder.pool().window().older() == null ? window : holder.pool().window();
     imagedRefunds = imagedRefunds.plus(holder.counters().refunded());
     repaid += holder.repaid();
     overage = sum(overage, holder.counters().overage());
@@ -100,6 +103,9 @@ final class MergedBudget {
 
   /** {@code imagedHold} is what the line's hold has in the images, or 0. */
   void bill(WorkLine line, long amount, long imagedHold, boolean wasHeld) {
+    if (kind.windowMs() > 0) {
+      window = window.plus(amount, line.timeMs(), kind.windowMs());
+    }
     added.add(workOf(line, amount, Math.min(amount, imagedHold), wasHeld));
   }
 
@@ -135,7 +141,7 @@ final class MergedBudget {
   }
 
   Pool pool(PeriodLimit allowed) {
-    return allowed.pool(used, held);
+    return allowed.pool(used, held).with(window);
   }
 
   void hold(long amount) {
@@ -226,7 +232,7 @@ final class MergedBudget {
   /** How much of the next added line fitted, as far as the lines' order tells. */
   long answer(long amount, long cap) {
     long free = Math.max(0, cap - used - held - overage - answered);
-    long need = kind.need(Use.RECORD, 0, amount);
+    long need = kind.paid(Use.RECORD, 0, amount, 0);
     answered = sum(answered, need);
     return amount - kind.shortfall(Use.RECORD, need, free, free);
   }

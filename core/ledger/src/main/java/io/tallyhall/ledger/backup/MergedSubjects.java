@@ -125,7 +125,14 @@ final class MergedSubjects {
       Limit limit = budgets.limitSet().limit(hold.limits()[i]);
       if (PartyBudgets.applies(limit.spec(), party)) {
         rowOf(party, limit)
-            .count(limit, hold.periods().get(i), Use.HOLD, 0, hold.cost().on(limit.meter()), 0);
+            .count(
+                limit,
+                hold.periods().get(i),
+                Use.HOLD,
+                0,
+                hold.cost().on(limit.meter()),
+                0,
+                hold.decidedAtMs());
       }
     }
   }
@@ -144,11 +151,11 @@ final class MergedSubjects {
         Math.max(
             sizeAt(line.timeMs() - 2 * clockErrorMs, row, limit, endMs),
             sizeAt(line.timeMs() + 2 * clockErrorMs, row, limit, endMs));
-    long room = size - row.size(limit, endMs) + row.room(limit, endMs);
+    long room = size - row.size(limit, endMs) + row.room(limit, endMs, line.timeMs());
     long known =
         budget.fitted(line, amount, Math.min(amount, held), held > 0 || line.mayHaveHeld());
     long fitted = line.shortfall().isEmpty() ? Math.clamp(room, known, amount) : known;
-    row.count(limit, budget.period, Use.RECORD, 0, amount, fitted);
+    row.count(limit, budget.period, Use.RECORD, 0, amount, fitted, line.timeMs());
     return fitted;
   }
 
@@ -179,8 +186,8 @@ final class MergedSubjects {
     SubjectRow row = rowOf(counted.party, limit);
     LimitUsage known = row.usage(limit, counted.budget.period, timeMs, Undecided.NOTHING);
     long missing = work - known.used() - known.overage();
-    if (counted.budget.unsure && missing > 0) {
-      row.count(limit, counted.budget.period, Use.RECORD, 0, missing, 0);
+    if (counted.budget.unsure && missing > 0 && limit.spec().keepsWork()) {
+      row.count(limit, counted.budget.period, Use.RECORD, 0, missing, 0, timeMs);
     }
   }
 

@@ -72,6 +72,16 @@ public final class Allotment {
     return free;
   }
 
+  /** What is free beside the work that a window counts at that instant. */
+  public long freeAt(long timeMs) {
+    return Math.max(0, free - pool.window().totalAt(timeMs));
+  }
+
+  /** At home. */
+  public void addToWindow(long work, long timeMs, long windowMs) {
+    setPool(pool.with(pool.window().plus(work, timeMs, windowMs)));
+  }
+
   public long round() {
     return round;
   }
@@ -229,7 +239,14 @@ public final class Allotment {
     boolean fallsOn = rule == ResizeRule.CUT_FALLS;
     setPool(
         new Pool(
-            size, cap, cap - target, limitSetVersion, fallsOn, pool.grants(), pool.adjustments()));
+            size,
+            cap,
+            cap - target,
+            limitSetVersion,
+            fallsOn,
+            pool.grants(),
+            pool.adjustments(),
+            pool.window()));
     repay();
     payCut();
   }
@@ -252,7 +269,14 @@ public final class Allotment {
       long owed = pool.falls() ? pool.owed() : 0;
       setPool(
           new Pool(
-              pool.size(), pool.cap(), owed, 0, pool.falls(), pool.grants(), pool.adjustments()));
+              pool.size(),
+              pool.cap(),
+              owed,
+              0,
+              pool.falls(),
+              pool.grants(),
+              pool.adjustments(),
+              pool.window()));
     }
   }
 

@@ -21,9 +21,20 @@ public interface LimitKind {
 
   /** For the counter of the workspace, of a subject or of a member. */
   static LimitKind ofOneCounter(LimitSpec spec) {
-    return switch (spec.period()) {
-      case MINUTE, HOUR, DAY, WEEK, MONTH, YEAR, LIFETIME -> HardLimit.KIND;
-    };
+    if (spec.sliding()) {
+      return new SlidingLimit(spec.windowMs());
+    }
+    return spec.isConcurrent() ? ConcurrentLimit.KIND : HardLimit.KIND;
+  }
+
+  /** For how long work counts beside the budget; 0 if the limit has no window. */
+  default long windowMs() {
+    return 0;
+  }
+
+  /** What a granted request takes from what is free; negative for what it gives back. */
+  default long paid(Use use, long held, long asked, long overage) {
+    return need(use, held, asked) - overage;
   }
 
   /** How much of that work counts on such a limit. */

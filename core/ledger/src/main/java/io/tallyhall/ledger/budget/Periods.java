@@ -199,6 +199,9 @@ public final class Periods {
   }
 
   void keep(Allotment allotment) {
+    if (kind.windowMs() > 0) {
+      allotment.enterRound(1);
+    }
     byStart.put(allotment.period().startMs(), allotment);
   }
 

@@ -1,6 +1,7 @@
 package io.tallyhall.ledger.budget;
 
 import io.tallyhall.api.Rules;
+import io.tallyhall.api.Window;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import java.util.Map;
@@ -17,6 +18,7 @@ import java.util.TreeMap;
  * @param falls whether the cut also takes what holds give back later. One that was made before
  *     cluster format 6 stops instead.
  * @param grants amounts by key; never changed in place
+ * @param window empty unless the limit is sliding
  */
 public record Pool(
     long size,
@@ -25,7 +27,8 @@ public record Pool(
     long cutVersion,
     boolean falls,
     Map<String, Long> grants,
-    Adjustments adjustments) {
+    Adjustments adjustments,
+    Window window) {
   public static final int MAX_GRANTS = 10_000;
 
   /** What a holder other than home has. */
@@ -37,6 +40,8 @@ public record Pool(
   /** Likewise, if adjustments follow. */
   private static final long ADJUSTED = 1L << 61;
 
+  private static final long WINDOW_FOLLOWS = 1L << 59;
+
   public Pool {
     falls &= owed > 0;
     grants = grants.isEmpty() ? Map.of() : grants;
@@ -44,7 +49,18 @@ public record Pool(
 
   public Pool(
       long size, long cap, long owed, long cutVersion, boolean falls, Map<String, Long> grants) {
-    this(size, cap, owed, cutVersion, falls, grants, Adjustments.NONE);
+    this(size, cap, owed, cutVersion, falls, grants, Adjustments.NONE, Window.EMPTY);
+  }
+
+  public Pool(
+      long size,
+      long cap,
+      long owed,
+      long cutVersion,
+      boolean falls,
+      Map<String, Long> grants,
+      Adjustments adjustments) {
+    this(size, cap, owed, cutVersion, falls, grants, adjustments, Window.EMPTY);
   }
 
   public static Pool of(long size) {
@@ -84,7 +100,7 @@ public record Pool(
   }
 
   public Pool withGrants(Map<String, Long> others) {
-    return new Pool(size, cap, owed, cutVersion, falls, others, adjustments);
+    return new Pool(size, cap, owed, cutVersion, falls, others, adjustments, window);
   }
 
   public Credits credits() {
@@ -96,20 +112,31 @@ public record Pool(
   }
 
   public Pool with(Adjustments others) {
-    return new Pool(size, cap, owed, cutVersion, falls, grants, others);
+    return new Pool(size, cap, owed, cutVersion, falls, grants, others, window);
+  }
+
+  public Pool with(Window work) {
+    return new Pool(size, cap, owed, cutVersion, falls, grants, adjustments, work);
   }
 
   Pool with(long newCap, long newOwed) {
-    return new Pool(size, newCap, newOwed, cutVersion, falls, grants, adjustments);
+    return new Pool(size, newCap, newOwed, cutVersion, falls, grants, adjustments, window);
   }
 
   public void write(ByteWriter out) {
     boolean adjusted = !adjustments.equals(Adjustments.NONE);
     out.varint(size).varint(cap).varint(owed);
-    out.varint(cutVersion | (falls ? FALLS : 0) | (adjusted ? ADJUSTED : 0));
+    out.varint(
+        cutVersion
+            | (falls ? FALLS : 0)
+            | (adjusted ? ADJUSTED : 0)
+            | (window.older() == null ? 0 : WINDOW_FOLLOWS));
     out.list(grants.entrySet(), (grant, to) -> to.string(grant.getKey()).varint(grant.getValue()));
     if (adjusted) {
       adjustments.write(out);
+    }
+    if (window.older() != null) {
+      window.write(out);
     }
   }
 
@@ -124,6 +151,13 @@ public record Pool(
     }
     Adjustments adjustments = (cut & ADJUSTED) == 0 ? Adjustments.NONE : Adjustments.read(in);
     return new Pool(
-        size, cap, owed, cut & ~(FALLS | ADJUSTED), (cut & FALLS) != 0, grants, adjustments);
+        size,
+        cap,
+        owed,
+        cut & ~(FALLS | ADJUSTED | WINDOW_FOLLOWS),
+        (cut & FALLS) != 0,
+        grants,
+        adjustments,
+        (cut & WINDOW_FOLLOWS) == 0 ? Window.EMPTY : Window.read(in));
   }
 }

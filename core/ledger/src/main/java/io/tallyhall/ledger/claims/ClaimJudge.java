@@ -4,6 +4,7 @@ import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Evidence;
 import io.tallyhall.ledger.budget.LimitKind;
+import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.limits.Blame;
 import io.tallyhall.ledger.limits.Period;
 import java.util.Arrays;
@@ -16,10 +17,14 @@ import java.util.List;
 public final class ClaimJudge {
   private static final Verdict DENIED_BY_THE_FIRST = new Verdict(Verdict.Kind.DENIED, 0, List.of());
 
+  /** With the length of a slot, work denies for at most 1.1 windows. */
+  private static final int LATE_PERCENT = 7;
+
   private ClaimJudge() {}
 
   /** Changes nothing. */
-  public static Verdict decide(Account account, Needs needs, Evidence evidence, Blame blame) {
+  public static Verdict decide(
+      Account account, Needs needs, Evidence evidence, Blame blame, long nowMs) {
 
     Long[] overages = null;
     boolean unknown = false;
@@ -34,13 +39,23 @@ public final class ClaimJudge {
         return denying < 0 ? Verdict.AGAIN : deniedBy(denying);
       }
       long need = needs.need(account, i);
-      allFree &= need <= own.free();
+
       long room =
           account.hasCredit() && account.credits().isAwaited(needs.limit(i), own.period())
               ? Long.MAX_VALUE
               : evidence.room(account, needs.limit(i), own);
+      long free = own.free();
+
       LimitKind kind = account.kind(needs.limit(i));
-      long shortfall = kind.shortfall(needs.use(), need, own.free(), room);
+      if (kind.windowMs() > 0) {
+        free = freeBesideWindow(own, needs, kind.windowMs(), nowMs);
+        room =
+            account.isHome()
+                ? roomBesideWindow(own, room, needs, kind.windowMs(), nowMs)
+                : Long.MAX_VALUE;
+      }
+      allFree &= need <= free;
+      long shortfall = kind.shortfall(needs.use(), need, free, room);
       if (shortfall == LimitKind.DENIED) {
         if (denyingPeriod == null || blame.prefers(own.period(), denyingPeriod)) {
           denying = i;
@@ -67,6 +82,27 @@ public final class ClaimJudge {
     return overages == null
         ? Verdict.GRANTED
         : new Verdict(Verdict.Kind.GRANTED, 0, List.of(overages));
+  }
+
+  /**
+   * A new key is decided as of its claim's time, so all the work that counted then is in its way.
+   */
+  private static long judgedAtMs(Needs needs, long nowMs) {
+    return needs.use() == Use.CHARGE || needs.use() == Use.HOLD
+        ? needs.timeMs()
+        : Math.max(needs.timeMs(), nowMs);
+  }
+
+  private static long freeBesideWindow(Allotment own, Needs needs, long windowMs, long nowMs) {
+    long atMs = judgedAtMs(needs, nowMs);
+    return own.pool().window().remembers(atMs, windowMs) ? own.freeAt(atMs) : 0;
+  }
+
+  /** Work that left long before a slow claim arrived cannot deny it. It must claim again. */
+  private static long roomBesideWindow(
+      Allotment pool, long room, Needs needs, long windowMs, long nowMs) {
+    long atMs = Math.max(judgedAtMs(needs, nowMs), nowMs - windowMs * LATE_PERCENT / 100);
+    return Math.max(0, room - pool.pool().window().totalAt(atMs));
   }
 
   private static Verdict deniedBy(int line) {

@@ -45,10 +45,10 @@ public record Limit(
     return version * LimitSet.MAX_LIMITS_EVER + id;
   }
 
-  /** The one period of a lifetime limit; null for every other kind. */
+  /** The one period of a lifetime, sliding or concurrent limit; null for every other kind. */
   public @Nullable Period lifetime() {
     Long anchorMs = spec.anchorMs();
-    return spec.period().isEndless()
+    return spec.isEndless()
         ? new Period(anchorMs == null ? createdAtMs : anchorMs, Answer.NEVER)
         : null;
   }

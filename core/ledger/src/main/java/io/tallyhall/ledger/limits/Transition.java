@@ -115,7 +115,7 @@ public record Transition(
     LimitSpec next = put.spec();
     boolean moved =
         !old.timeZone().equals(next.timeZone()) || !Objects.equals(old.anchorMs(), next.anchorMs());
-    return moved && old.meter().equals(next.meter()) && !old.hasOptions() && !next.hasOptions()
+    return moved && old.meter().equals(next.meter()) && old.takesGrants() && next.takesGrants()
         ? live
         : null;
   }

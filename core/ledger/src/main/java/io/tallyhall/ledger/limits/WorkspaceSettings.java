@@ -107,7 +107,7 @@ public record WorkspaceSettings(
   /** A plan's limit with this workspace's anchor and zone, if it has periods that they can move. */
   LimitSpec localize(LimitSpec spec) {
     WorkspaceEdit.Anchor anchor = own.anchor();
-    if (spec.period().isEndless() || (anchor == null && own.timeZone() == null)) {
+    if (spec.isEndless() || (anchor == null && own.timeZone() == null)) {
       return spec;
     }
     String zone = anchor != null && spec.timeZone().equals("UTC") ? anchor.zone() : spec.timeZone();

@@ -1,6 +1,7 @@
 package io.tallyhall.ledger.subjects;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Window;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.budget.Refunded;
@@ -15,7 +16,8 @@ final class Counter {
   private static final int HAS_OVERAGE = 2;
   private static final int ENDS_OFF_THE_MINUTE = 4;
   private static final int HAS_REFUNDS = 8;
-  private static final int FLAG_BITS = 4;
+  private static final int HAS_WINDOW = 16;
+  private static final int FLAG_BITS = 5;
 
   final int limit;
   final long endMs;
@@ -23,6 +25,7 @@ final class Counter {
   long held;
   long holds;
   long overage;
+  Window window = Window.EMPTY;
   Refunded refunded = Refunded.NONE;
 
   Counter(int limit, long endMs) {
@@ -31,7 +34,7 @@ final class Counter {
   }
 
   boolean isEmpty() {
-    return (used | holds | overage | refunded.amount()) == 0;
+    return (used | holds | overage | refunded.amount()) == 0 && window.older() == null;
   }
 
   void write(ByteWriter out) {
@@ -41,6 +44,7 @@ final class Counter {
         (holds == 0 ? 0 : HAS_HOLDS)
             | (overage == 0 ? 0 : HAS_OVERAGE)
             | (refunded.amount() == 0 ? 0 : HAS_REFUNDS)
+            | (window.older() == null ? 0 : HAS_WINDOW)
             | (onTheMinute ? 0 : ENDS_OFF_THE_MINUTE);
     out.varint(limit << FLAG_BITS | flags).varint(onTheMinute ? end / MINUTE_MS : end).varint(used);
     if (holds != 0) {
@@ -48,6 +52,9 @@ final class Counter {
     }
     if (overage != 0) {
       out.varint(overage);
+    }
+    if (window.older() != null) {
+      window.write(out);
     }
     if (refunded.amount() != 0) {
       refunded.write(out);
@@ -65,6 +72,7 @@ final class Counter {
     }
     counter.overage = (head & HAS_OVERAGE) == 0 ? 0 : in.varint();
     counter.refunded = (head & HAS_REFUNDS) == 0 ? Refunded.NONE : Refunded.read(in);
+    counter.window = (head & HAS_WINDOW) == 0 ? Window.EMPTY : Window.read(in);
     return counter;
   }
 }

@@ -133,11 +133,15 @@ public final class SubjectRow {
   }
 
   /** Negative by what holds must give back before anything fits. */
-  public long room(Limit limit, long periodEndMs) {
+  public long room(Limit limit, long periodEndMs, long nowMs) {
     Counter counter = find(limit.id(), periodEndMs);
     return counter == null
         ? size(limit, periodEndMs)
-        : sizeWithRefunds(limit, counter) - counter.used - counter.held - counter.overage;
+        : sizeWithRefunds(limit, counter)
+            - counter.used
+            - counter.held
+            - counter.overage
+            - counter.window.totalAt(nowMs);
   }
 
   public long held(Limit limit, long periodEndMs) {
@@ -149,7 +153,8 @@ public final class SubjectRow {
    * @param held by the hold that ends, or else 0
    * @param fitted how much of the work is known to fit; {@link #repay} finds out about the rest
    */
-  public void count(Limit limit, Period period, Use use, long held, long asked, long fitted) {
+  public void count(
+      Limit limit, Period period, Use use, long held, long asked, long fitted, long nowMs) {
     if (use.isOnHold() && !countsHolds(limit, period.endMs())) {
       return;
     }
@@ -160,6 +165,9 @@ public final class SubjectRow {
       return;
     }
     LimitKind kind = LimitKind.ofOneCounter(limit.spec());
+    if (kind.windowMs() > 0) {
+      counter.window = counter.window.plus(asked, nowMs, kind.windowMs());
+    }
     counter.used += kind.billed(fitted);
     counter.overage = Math.min(counter.overage + kind.billed(asked - fitted), Rules.MAX_AMOUNT);
     counter.held = Math.max(0, counter.held - held);
@@ -215,7 +223,8 @@ public final class SubjectRow {
         false,
         counter.overage,
         cap - size,
-        counter.refunded.amount());
+        counter.refunded.amount(),
+        limit.spec().sliding() ? counter.window.at(nowMs) : null);
   }
 
   public boolean overrides(Limit limit) {
@@ -249,8 +258,11 @@ public final class SubjectRow {
 
   /** A row that is too full also loses those of deleted limits, and then the oldest. */
   public void dropStale(LimitSet limitSet, long nowMs) {
+    int windows = 0;
     for (int i = counters.size() - 1; i >= 0; i--) {
       Counter counter = counters.get(i);
+      counter.window = counter.window.at(nowMs);
+      windows += counter.window.older() == null ? 0 : 1;
       if (counter.isEmpty()
           || (counter.holds == 0
               && counter.endMs <= nowMs
@@ -265,6 +277,11 @@ public final class SubjectRow {
               Comparator.comparing((Counter it) -> limitSet.limit(it.limit).live())
                   .thenComparingLong(it -> it.endMs)));
     }
+    for (int i = 0; windows > 0 && i < counters.size(); i++) {
+      // Two slots take less than the longest counter.
+      counters.get(i).window =
+          counters.get(i).window.within(1 + 2 * (MOST_COUNTERS - counters.size()) / windows);
+    }
   }
 
   /** When it should next be tidied. The end of a hold does that anyway. */
@@ -272,12 +289,12 @@ public final class SubjectRow {
     long reviewMs = (nowMs / REVIEW_MS + 2) * REVIEW_MS;
     long dueMs = overrides.isEmpty() ? 0 : reviewMs;
     for (Counter counter : counters) {
-      dueMs =
-          Math.max(
-              dueMs,
-              counter.holds > 0
-                  ? reviewMs
-                  : readableUntilMs(limitSet.limit(counter.limit), counter.endMs));
+      Limit limit = limitSet.limit(counter.limit);
+      long staleMs =
+          limit.spec().sliding()
+              ? counter.window.leavesAtMs()
+              : readableUntilMs(limit, counter.endMs);
+      dueMs = Math.max(dueMs, counter.holds > 0 ? reviewMs : staleMs);
     }
     return dueMs;
   }

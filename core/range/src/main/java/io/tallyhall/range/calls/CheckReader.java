@@ -96,7 +96,7 @@ final class CheckReader extends CensusWaiter {
     Answer denial = denial(account, timeMs, evidence);
     Ask ask = ask(account, timeMs);
     for (int i = 0; denial == null && i < ask.lineCount(); i++) {
-      if (account.peek(ask.limit(i), timeMs).free() < ask.need(account, i)) {
+      if (account.peek(ask.limit(i), timeMs).freeAt(timeMs) < ask.need(account, i)) {
         home.makeExact(account.budgetAt(ask.limit(i), timeMs));
       }
     }
@@ -105,7 +105,7 @@ final class CheckReader extends CensusWaiter {
 
   private @Nullable Answer denial(Account account, long timeMs, Evidence evidence) {
     Ask ask = ask(account, timeMs);
-    Verdict verdict = ClaimJudge.decide(account, ask, evidence, Blame.LAST_TO_RESET);
+    Verdict verdict = ClaimJudge.decide(account, ask, evidence, Blame.LAST_TO_RESET, timeMs);
     if (verdict.kind() != Verdict.Kind.DENIED) {
       return null;
     }

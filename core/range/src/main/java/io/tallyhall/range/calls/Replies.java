@@ -141,9 +141,15 @@ final class Replies {
     if (meter != null) {
       return noLimit(meter);
     }
-    Limit limit =
-        limitSet.needingMoreThan(
-            request.party(), requireNonNull(limitSet.costOf(request.amounts())));
+    Cost cost = requireNonNull(limitSet.costOf(request.amounts()));
+    Limit concurrent = request.op() == Op.CHARGE ? limitSet.needingAHold(cost) : null;
+    if (concurrent != null) {
+      return new Answer.Refused(
+          Status.INVALID,
+          "amounts: the limit %s is concurrent, so %s must be reserved and not charged"
+              .formatted(concurrent.name(), concurrent.spec().meter()));
+    }
+    Limit limit = limitSet.needingMoreThan(request.party(), cost);
     return limit == null
         ? null
         : new Answer.Refused(

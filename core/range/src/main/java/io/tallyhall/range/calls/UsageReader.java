@@ -85,13 +85,15 @@ final class UsageReader extends CensusWaiter {
       }
       Period period = pool.period();
       boolean closed = census.earliestMs() >= period.endMs() && total.sum().openHolds() == 0;
+      // Home knows such holds as of the same instant as the work that they became.
+      boolean sliding = limit.spec().sliding();
       usage.add(
           new LimitUsage(
               limit.name(),
               limit.spec().meter(),
               standing.limit(),
               standing.used(),
-              standing.held(),
+              sliding ? pool.pool().cap() - pool.free() : standing.held(),
               nextLimit(account, limit, pool, standing.limit()),
               period.startMs(),
               period.endMs(),
@@ -99,7 +101,8 @@ final class UsageReader extends CensusWaiter {
               !limit.live(),
               standing.overage(),
               pool.pool().falls() ? pool.pool().owed() : 0,
-              refunded));
+              refunded,
+              sliding ? pool.pool().window().at(term.ledger().timeMs()) : null));
     }
     return new Answer.Usage(usage);
   }

@@ -1,6 +1,7 @@
 package io.tallyhall.range.periods;
 
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.PeriodKind;
 import io.tallyhall.ledger.limits.Period;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -25,27 +26,40 @@ final class Calendar {
     Long anchorMs = spec.anchorMs();
     ZonedDateTime origin =
         anchorMs == null ? ORIGIN.atZone(zone) : Instant.ofEpochMilli(anchorMs).atZone(zone);
-    return switch (spec.period()) {
-      case MINUTE -> onTheClock(origin, 60_000, timeMs);
-      case HOUR -> onTheClock(origin, 3_600_000, timeMs);
-      case DAY -> onTheCalendar(origin, anchorMs != null, ChronoUnit.DAYS, timeMs);
-      case WEEK -> onTheCalendar(origin, anchorMs != null, ChronoUnit.WEEKS, timeMs);
-      case MONTH -> onTheCalendar(origin, anchorMs != null, ChronoUnit.MONTHS, timeMs);
-      case YEAR -> onTheCalendar(origin, anchorMs != null, ChronoUnit.YEARS, timeMs);
-      case LIFETIME -> Period.ALL_TIME;
+    int every = spec.every();
+    boolean anchored = anchorMs != null;
+    return switch (spec.sliding() ? PeriodKind.LIFETIME : spec.period()) {
+      case MINUTE -> inUnitsOf(60_000, every, origin, timeMs);
+      case HOUR -> inUnitsOf(3_600_000, every, origin, timeMs);
+      case DAY -> onTheCalendar(origin, anchored, every, ChronoUnit.DAYS, timeMs);
+      case WEEK -> onTheCalendar(origin, anchored, every, ChronoUnit.WEEKS, timeMs);
+      case MONTH -> onTheCalendar(origin, anchored, every, ChronoUnit.MONTHS, timeMs);
+      case YEAR -> onTheCalendar(origin, anchored, every, ChronoUnit.YEARS, timeMs);
+      case SECOND, LIFETIME, CONCURRENT -> Period.ALL_TIME;
     };
   }
 
+  /** Several units go by elapsed time, or a repeated hour could get a whole period's budget. */
+  private static Period inUnitsOf(long unitMs, int every, ZonedDateTime origin, long timeMs) {
+    if (every == 1) {
+      return onTheClock(origin, unitMs, timeMs);
+    }
+    long startMs =
+        timeMs - Math.floorMod(timeMs - origin.toInstant().toEpochMilli(), every * unitMs);
+    return new Period(startMs, startMs + every * unitMs);
+  }
+
   private static Period onTheCalendar(
-      ZonedDateTime origin, boolean anchored, ChronoUnit unit, long timeMs) {
+      ZonedDateTime origin, boolean anchored, int every, ChronoUnit unit, long timeMs) {
     // Counted from the origin each time, so that the 31st comes back after a short month.
     LongUnaryOperator boundary =
         periods -> {
-          ZonedDateTime start = origin.plus(periods, unit);
+          ZonedDateTime start = origin.plus(periods * every, unit);
           // Where midnight comes twice, the day begins at the first.
           return (anchored ? start : start.withEarlierOffsetAtOverlap()).toInstant().toEpochMilli();
         };
-    long count = unit.between(origin, Instant.ofEpochMilli(timeMs).atZone(origin.getZone()));
+    long count =
+        unit.between(origin, Instant.ofEpochMilli(timeMs).atZone(origin.getZone())) / every;
     while (boundary.applyAsLong(count) > timeMs) {
       count--;
     }

@@ -143,13 +143,26 @@ final class RestoredUsage {
             || (world.epochMillis() - period.startMs()) / lengthMs >= PERIODS_KEPT)) {
       return;
     }
-    long work = row == null ? 0 : row.used() + row.overage();
+    long work = row == null ? 0 : row.used() + row.overage() + row.inWindow();
     long held = row == null ? 0 : row.held();
     boolean salvaged = backup.isSalvaged(old.bounds());
     long least = sum(limit, period, true, RestoredKey::leastWork);
     if (salvaged && unsure.stream().anyMatch(named -> names(named, limit, atMs))) {
       world.reached("restored usage was named as unsure");
       least = backup.mustHave(old, limit) ? sum(limit, period, true, RestoredKey::loggedWork) : 0;
+    }
+    if (!limit.spec().keepsWork()) {
+      long sinceMs = world.epochMillis() - limit.spec().windowMs() + CallersLog.CLOCK_ERROR_MS;
+      least =
+          row == null
+              ? 0
+              : Math.min(
+                  least,
+                  sum(
+                      limit,
+                      new AuditedPeriod(sinceMs, Answer.NEVER),
+                      true,
+                      RestoredKey::leastWork));
     }
     long most =
         sum(limit, period, false, salvaged ? RestoredKey::workEitherWay : RestoredKey::mostWork);

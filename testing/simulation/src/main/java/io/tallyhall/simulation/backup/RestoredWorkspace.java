@@ -131,10 +131,14 @@ public final class RestoredWorkspace {
   private void spend(Answer.Usage now, long readAtMs) {
     Map<String, Long> rest = new TreeMap<>();
     now.limits().forEach(row -> rest.merge(row.meter(), row.remaining(), Math::min));
+    boolean takesCharges =
+        old.limits().keySet().stream().noneMatch(limit -> limit.spec().isConcurrent());
+    Request.Decide all =
+        takesCharges
+            ? Request.Decide.charge(old.name(), "the rest", Amounts.of(rest))
+            : Request.Decide.reserve(old.name(), "the rest", Amounts.of(rest), 1);
     inquiry.ask(
-        Request.Decide.charge(old.name(), "the rest", Amounts.of(rest))
-            .by(spender())
-            .firstSentAt(world.epochMillis() + STAMP_ERROR_MS),
+        all.by(spender()).firstSentAt(world.epochMillis() + STAMP_ERROR_MS),
         answer -> {
           boolean periodEnded =
               answer instanceof Answer.Denied denied

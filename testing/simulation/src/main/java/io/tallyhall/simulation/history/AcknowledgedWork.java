@@ -11,9 +11,11 @@ import io.tallyhall.audit.limits.SentChanges;
 import io.tallyhall.simulation.history.WorkspaceHistory.Limit;
 import io.tallyhall.simulation.world.Violation;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.LongFunction;
 
 /**
@@ -25,7 +27,52 @@ public final class AcknowledgedWork {
 
   public static void check(History history) {
     for (WorkspaceHistory workspace : history.workspaces()) {
-      workspace.limits().keySet().forEach(limit -> check(workspace, limit, history.periods()));
+      workspace.limits().keySet().stream()
+          .filter(limit -> limit.spec().keepsWork())
+          .forEach(limit -> check(workspace, limit, history.periods()));
+    }
+    checkWindows(history);
+  }
+
+  /** By the answers' own instants, and so to the millisecond. */
+  static void checkWindows(History history) {
+    for (WorkspaceHistory workspace : history.workspaces()) {
+      workspace.limits().keySet().stream()
+          .filter(limit -> limit.spec().sliding())
+          .forEach(limit -> checkWindow(workspace, limit));
+    }
+  }
+
+  private static void checkWindow(WorkspaceHistory workspace, Limit limit) {
+    SentChanges changes = workspace.changesOf(limit);
+    long allowed = workspace.largestEver(limit);
+    Map<Party, Map<Long, Long>> stepsByParty = new LinkedHashMap<>();
+    for (KeyOutcome key : workspace.keys()) {
+      Long timeMs = key.decidedAtMs;
+      if (timeMs != null
+          && key.admission != null
+          && changes.mustExist(key.askedAt, key.decisionSeenAt)
+          && key.admission.op() != Op.RECORD) {
+        String meter = limit.spec().meter();
+        long admitted = Math.min(charged(key).get(meter), key.admission.amounts().get(meter));
+        Map<Long, Long> steps =
+            stepsByParty.computeIfAbsent(
+                key.admission.party().upTo(limit.spec().per()), _ -> new TreeMap<>());
+        steps.merge(timeMs, admitted, Long::sum);
+        steps.merge(timeMs + limit.spec().windowMs() + 1, -admitted, Long::sum);
+      }
+    }
+    for (Map<Long, Long> steps : stepsByParty.values()) {
+      long sum = 0;
+      for (Map.Entry<Long, Long> step : steps.entrySet()) {
+        sum += step.getValue();
+        if (sum > allowed) {
+          throw new Violation(
+              "limit",
+              "%s of %s allows %d at most, but admitted %d in the window up to %d"
+                  .formatted(limit, workspace.name(), allowed, sum, step.getKey()));
+        }
+      }
     }
   }
 

@@ -125,6 +125,7 @@ public final class History {
       Finding first = found.getFirst();
       throw new Violation(first.promise().name(), first.workspace() + ": " + first.detail());
     }
+    AcknowledgedWork.checkWindows(this);
     workspaces()
         .forEach(
             each -> lineItems.check(each, requireNonNull(attemptsByWorkspace.get(each.name()))));

@@ -333,7 +333,14 @@ public final class RandomWorkload {
   private Request.Decide admission(
       Workspace workspace, Party party, Op op, Amounts amounts, long ttlMs) {
     String key = SubjectKey.of(random.chance(0.5) ? party : Party.NONE, "k" + ++keysMade);
-    return new Request.Decide(op, workspace.name, key, amounts, ttlMs, false, world.epochMillis())
+    return new Request.Decide(
+            op,
+            workspace.name,
+            key,
+            op == Op.CHARGE ? workspace.chargeable(amounts) : amounts,
+            ttlMs,
+            false,
+            world.epochMillis())
         .by(party)
         .labelled(itemising.someLabels());
   }

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** One workspace's limits, and the calls that change and read them. */
 final class Workspace {
   private static final List<String> METERS = List.of("tokens", "requests");
+  private static final String STREAMS = "streams";
   private static final long FINAL_AFTER_MS = 2_000;
 
   /** A limit as its one administrator knows it. */
@@ -114,6 +115,35 @@ final class Workspace {
       limit.other = period == PeriodKind.LIFETIME ? null : shifted(limit.spec);
       limits.add(limit);
     }
+    if (random.chance(0.3)) {
+      addRates(subjects == 0 ? List.of(Per.WORKSPACE) : List.of(Per.values()));
+    }
+  }
+
+  private void addRates(List<Per> levels) {
+    long anchorMs = world.epochMillis() + random.between(1_000, 12_000);
+    Map<String, LimitSpec> specs = new TreeMap<>();
+    specs.put(
+        "rate",
+        LimitSpec.of(random.pick(METERS), PeriodKind.SECOND)
+            .withEvery(random.pickInt(1, 3, 10, 1_000)));
+    specs.put("at-once", LimitSpec.of(STREAMS, PeriodKind.CONCURRENT));
+    specs.put(
+        "several",
+        new LimitSpec(random.pick(METERS), PeriodKind.MINUTE, "UTC", anchorMs).withEvery(2));
+    specs.forEach(
+        (limitName, spec) -> {
+          if (random.chance(0.6)) {
+            limits.add(new Limit(limitName, spec.withPer(random.pick(levels))));
+          }
+        });
+  }
+
+  /** Without what only a hold may ask for. */
+  Amounts chargeable(Amounts amounts) {
+    Map<String, Long> rest = amounts.toMap();
+    rest.remove(STREAMS);
+    return rest.isEmpty() ? Amounts.of(limits.getFirst().spec.meter(), 0) : Amounts.of(rest);
   }
 
   /** Puts every limit that does not exist. Only while no change is under way. */
@@ -305,7 +335,7 @@ final class Workspace {
 
   /** Sizes lie around what is taken, so that limits are often cut, exhausted or nearly so. */
   private Request.PutLimit putOf(Limit limit, @Nullable Long ifVersion) {
-    long room = random.scaleBetween(1, 2_000) * typicalAmount;
+    long room = random.scaleBetween(1, limit.spec.keepsWork() ? 2_000 : 100) * typicalAmount;
     long size =
         random.chance(0.25)
             ? random.between(0, limit.lastTaken + typicalAmount)

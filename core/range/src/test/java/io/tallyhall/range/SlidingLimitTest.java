@@ -1,0 +1,129 @@
+package io.tallyhall.range;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Per;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.ReadSubject;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Rules;
+import io.tallyhall.api.Status;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Sliding windows, for a workspace in one range or several, and for each subject. */
+class SlidingLimitTest {
+  private static final LimitSpec SECOND = LimitSpec.of("tokens", PeriodKind.SECOND);
+  private static final Party ANN = Party.of("ann");
+
+  private Rig rig = new Rig();
+  private int keys;
+
+  private void start(Per per, int ways, long size) {
+    rig = Rig.withLimit(Rules.MAX_AMOUNT, ways);
+    rig.ask(new Request.PutLimit(Rig.SHOP, "rate", SECOND.withPer(per), size, null, 0));
+    rig.ask(new Request.DeleteLimit(Rig.SHOP, "tokens", null, 0));
+  }
+
+  private Answer charge(long amount) {
+    return rig.ask(Request.Decide.charge(Rig.SHOP, "charge" + ++keys, Rig.tokens(amount)).by(ANN));
+  }
+
+  private LimitUsage usage(Per per) {
+    Request read =
+        per == Per.WORKSPACE
+            ? new Request.ReadUsage(Rig.SHOP, null)
+            : new ReadSubject(Rig.SHOP, ANN, null);
+    return ((Answer.Usage) rig.ask(read)).limits().getFirst();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"WORKSPACE, 1", "WORKSPACE, 32", "SUBJECT, 4"})
+  void noSpanAdmitsMoreThanTheLimitAndLittleIsWasted(Per per, int ways) {
+    start(per, ways, 20);
+    List<Long> admittedMs = new ArrayList<>();
+    while (admittedMs.size() <= 100) {
+      if (charge(1) instanceof Answer.Allowed allowed) {
+        admittedMs.add(allowed.decidedAtMs());
+      } else {
+        rig.pass(20);
+      }
+    }
+    for (int i = 20; i < admittedMs.size(); i++) {
+      assertThat(admittedMs.get(i) - admittedMs.get(i - 20)).isBetween(1_001L, 1_100L);
+    }
+    rig.assertSound();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"WORKSPACE, 1", "WORKSPACE, 4", "SUBJECT, 4"})
+  void aHoldCountsWhileOpenAndItsWorkForAWindowAfterwards(Per per, int ways) {
+    start(per, ways, 10);
+    for (long work : List.of(4L, 10L, 25L)) {
+      String key = rig.keyIn(ways - 1);
+      rig.ask(Request.Decide.reserve(Rig.SHOP, key, Rig.tokens(10), 60_000).by(ANN));
+      rig.pass(3_000);
+      assertThat(charge(1).status()).isEqualTo(Status.DENIED);
+      var committed =
+          (Answer.Committed) rig.ask(Request.Decide.commit(Rig.SHOP, key, Rig.tokens(work)));
+      assertThat(committed.shortfall().get("tokens")).isEqualTo(Math.max(0, work - 10));
+      rig.ranges.forEach(range -> range.changeLeader(true));
+      LimitUsage row = usage(per);
+      assertThat(List.of(row.inWindow(), row.used(), row.held(), row.overage()))
+          .containsExactly(work, 0L, 0L, 0L);
+      assertThat(charge(7).status()).isEqualTo(Status.DENIED);
+      rig.pass(1_100);
+      assertThat(usage(per).remaining()).isEqualTo(10);
+    }
+    rig.assertSound();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"WORKSPACE, 4", "SUBJECT, 4"})
+  void itsWorkMayAddUpToAnyAmount(Per per, int ways) {
+    start(per, ways, Rules.MAX_AMOUNT);
+    for (int i = 0; i < 5; i++) {
+      assertThat(charge(Rules.MAX_AMOUNT).status()).isEqualTo(Status.ALLOWED);
+      rig.ask(Request.Decide.record(Rig.SHOP, "r" + i, Rig.tokens(Rules.MAX_AMOUNT)).by(ANN));
+      assertThat(charge(1).status()).isEqualTo(Status.DENIED);
+      rig.pass(1_100);
+    }
+    rig.assertSound();
+  }
+
+  @Test
+  void neitherNewKindTakesGrantsAndAConcurrentOneTakesNoCharge() {
+    start(Per.WORKSPACE, 4, 10);
+    assertThat(charge(1).status()).isEqualTo(Status.ALLOWED);
+    rig.ask(
+        new Request.PutLimit(
+            Rig.SHOP, "streams", LimitSpec.of("tokens", PeriodKind.CONCURRENT), 5, null, 0));
+    for (String name : List.of("rate", "streams")) {
+      assertThat(rig.ask(new Request.Grant(Rig.SHOP, name, "g", 1)).status())
+          .isEqualTo(Status.INVALID);
+    }
+    keys = 0;
+    assertThat(charge(1).status()).isEqualTo(Status.ALLOWED);
+    for (int range = 0; range < 4; range++) {
+      assertThat(rig.charge(rig.keyIn(range), 1).status()).isEqualTo(Status.INVALID);
+    }
+  }
+
+  @Test
+  void aRefundGivesNothingBack() {
+    start(Per.WORKSPACE, 4, 10);
+    String key = rig.keyIn(3);
+    rig.charge(key, 10);
+    assertThat(rig.ask(Request.Decide.refund(Rig.SHOP, key, Rig.tokens(10))).status())
+        .isEqualTo(Status.REFUNDED);
+    assertThat(usage(Per.WORKSPACE).limit()).isEqualTo(10);
+    rig.assertSound();
+  }
+}

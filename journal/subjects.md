@@ -1,0 +1,43 @@
+# Limits for each user
+
+## The problem
+
+A budget for each user meant one workspace for each user. The customer's own limit then took a second call, and the two could disagree after a crash.
+A request must fit both in one step, for millions of users, and its key must stay unique in the workspace.
+
+## Where a subject's counters lie
+
+| Option | Why not, or at what cost |
+|---|---|
+| An escrow budget for each subject | A small budget is always scarce, so nearly every request would be a claim, with state in every range. |
+| All counters at the workspace's home | A split would no longer spread the load. |
+| The subject is part of the key's position | A resend under another subject would be charged twice, and `lookup` would need the subject. |
+| **Keys are decided beside their subject's row, and bound where they lie** | Chosen. A key of the form `~for/SUBJECT/ID` needs no binding. |
+
+The subject takes 48 of a key's 128 bits. With 32, thousands of pairs among 5 million subjects could never be split apart. With 64, a busy subject's keys would collide too soon.
+
+A row has no budget of its own: its room is its size less what it has taken. So a change of the limit visits no row.
+
+## Measured
+
+Three runs on a 32-core EPYC with nothing else on it. The variants ran side by side on equal shares of the cores, which changed places between runs, each with three nodes.
+The history was 100,000 keys and holds lived 8 s. No audit found anything. At these rates fixed costs are a large part of the CPU, so the ratios would be higher at saturation.
+
+| `hot-split` | CPU for a decision, µs | p99 of the worst second, ms |
+|---|---|---|
+| At scale 0.6, before subjects entered the ledger | 93.4, 88.6, 84.1 | 18.8, 10.8, 24.2 |
+| The same, with that commit | 90.4, 90.5, 83.4 | 18.7, 15.9, 9.6 |
+| At scale 0.3 | 137.9, 127.1, 123.5 | 36.4, 14.5, 18.9 |
+| With subjects drawn from 5 million, and their own keys | 147.7, 143.1, 140.1 | 46.6, 16.5, 28.3 |
+| With any keys | 159.5, 153.6, 153.2 | 73.7, 47.6, 38.9 |
+
+One node took 20 million subjects of one workspace, with two limits each, and 2,000 sampled subjects read right. Its live heap went from 39 MB to 708 MB at 5 million, and 1,936 MB at 20 million.
+That is 82 bytes for each further subject, or 95 with the buffers of recent keys. It had a heap of 22 GiB. With 10 GiB it refused new subjects at 10.5 million, since one workspace gets only a share.
+
+## What the simulation found
+
+| Wrong guess | What happened | Now |
+|---|---|---|
+| A range may place a period by its own zone rules, if it has decided nothing in it. | After a split or a restore it had the row and not the period. It looked for a counter that ended at another instant, and read 0 as `final`. The audit was first relaxed for empty rows, which treated only the symptom. | Outside UTC, it waits for the period that home has stored. The audit is strict again. |
+| A check that the subject's range cannot judge may be left to home. | Home knew a new limit first, and allowed what the subject had no room for. | The subject's range answers `no_limit` itself. |
+| A restore may replay all overrides before the work. | A later cut turned allowed work into overage. | Each line meets the size of its own time. |
