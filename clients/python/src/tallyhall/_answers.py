@@ -286,7 +286,7 @@ def _read_fields(kind: type, body: dict[str, Any], values: dict[str, Any]) -> di
         values["used"] = 0
     for name in body:
         if name in known:
-            value = None if name == "expires_at" and body[name] == "never" else body[name]
+            value: Any = None if name == "expires_at" and body[name] == "never" else body[name]
             if name in _LISTS:
                 value = [_LISTS[name](**_read_fields(_LISTS[name], item, {})) for item in value]
             values[name] = datetime.fromisoformat(value) if name in _INSTANTS and value else value
