@@ -29,6 +29,20 @@ The prototype also sealed the tables in memory, and read only files. That made r
 
 On three real nodes, we killed `tallyhall feed` ten times, among splits and killed nodes. Its files had 11,204 rows with as many ids, which equalled the bills and added up to each invoice. A restored cluster gave the same rows.
 
+## What it costs
+
+These runs were on three cores of a crowded, shared machine, so they only show the rough size. Each was `hot-split --scale 0.1` on three nodes, about 9,800 decisions a second, in turn with and without 8 labels and a reader.
+
+| | First pair | Second pair |
+|---|---|---|
+| CPU a decision, plain | 160 µs | 170 µs |
+| Itemised, with the reader | 182 µs | 188 µs |
+| Rows, none lost or repeated | 576,389 | 576,484 |
+| Lag, mean and greatest | 0.85 s, 2.0 s | 0.77 s, 2.0 s |
+| Rows a second, when one reader read them again | 410,000 | 511,000 |
+
+We have not measured by itself what the feature costs a workspace that does not itemise.
+
 ## Limits that remain
 
 - A pass wakes every range that it reads. A large fleet should use parts, and read less often.

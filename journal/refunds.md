@@ -28,7 +28,11 @@ The same message fetches the current period of a deleted limit, which no holder 
 
 **Records do not name their limits.** A holder hears of a new limit some time after home made it, and charges in between do not count on it. Going by home's time would refund work that the limit never billed.
 Storing the limit set's version in each record would be exact, but adds at least a byte to a charge's record of about four. Instead each holder keeps the 16 latest spans in which it lagged (`AdoptionLags`).
-A limit is refunded only if it stood through all of that time, or if the meter had no other.
+They tell exactly which limits it obeyed, except within the millisecond of a change.
+
+Our first rule refunded only the limits that stood through the whole lag, and through all of a key's late reports. We took that for the safe side, and it was not.
+When a limit was replaced, neither the old one nor the new one qualified, so the call answered `refunded` and the invoice stayed. A tester on real nodes found 417 used and 406 refunded.
+The simulation had missed it, because its workspace always had one limit that never changed. Now a refund counts once for each name that stood.
 
 **A backup's images are from different instants.** Home may have the room while no holder has the refund, or the reverse. Holders therefore count the room too, and a restore takes their sum with the logged refunds.
 Room that only home knows of is dropped, since its key can be refunded again. If it was already spent, the limit stays at what is used.

@@ -10,6 +10,7 @@ import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.subjects.SubjectRow;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A refund is a claim. Home gives room back to the workspace's own limits when it judges it, and
@@ -18,24 +19,40 @@ import java.util.List;
 public final class Refunds {
   private Refunds() {}
 
-  /** The limits that surely counted all that a key billed between those instants of home's. */
-  public static List<Integer> limitsOf(LimitSet limitSet, Cost cost, long fromMs, long lastMs) {
+  /**
+   * The limits that a key met. Its holder obeyed those of home's instant {@code beforeMs} when the
+   * key's millisecond began, and those of {@code afterMs} when it ended.
+   */
+  public static List<Integer> limitsOf(LimitSet limitSet, Cost cost, long beforeMs, long afterMs) {
     List<Integer> ids = new ArrayList<>();
     for (int i = 0; i < cost.size(); i++) {
       int meter = cost.meter(i);
-      List<Limit> possible =
-          limitSet.remembered().stream()
-              .filter(limit -> limit.meter() == meter && limit.mayBeLiveFrom(fromMs) <= lastMs)
-              .toList();
-      for (Limit limit : possible) {
-        // Work always meets some limit.
-        if (limit.spec().keepsWork()
-            && (possible.size() == 1 || limit.wasLiveThroughout(fromMs, lastMs))) {
-          ids.add(limit.id());
-        }
-      }
+      List<Limit> onMeter =
+          limitSet.remembered().stream().filter(limit -> limit.meter() == meter).toList();
+      metAmong(onMeter, beforeMs, afterMs).stream()
+          .filter(limit -> limit.spec().keepsWork())
+          .forEach(limit -> ids.add(limit.id()));
     }
     return ids;
+  }
+
+  /** If they differ, each name that stood on both sides counts once. Work always met some limit. */
+  private static List<Limit> metAmong(List<Limit> limits, long beforeMs, long afterMs) {
+    List<Limit> before = standingAt(limits, beforeMs);
+    List<Limit> after = standingAt(limits, afterMs);
+    List<String> names = before.stream().map(Limit::name).toList();
+    List<Limit> lasting = after.stream().filter(limit -> names.contains(limit.name())).toList();
+    // A limit that was often deleted has forgotten when.
+    List<Limit> possible =
+        limits.stream().filter(limit -> limit.mayBeLiveFrom(beforeMs) <= afterMs).limit(1).toList();
+    return Stream.of(lasting, after, before)
+        .filter(met -> !met.isEmpty())
+        .findFirst()
+        .orElse(possible);
+  }
+
+  private static List<Limit> standingAt(List<Limit> limits, long timeMs) {
+    return limits.stream().filter(limit -> limit.wasLiveAt(timeMs)).toList();
   }
 
   public static boolean hasPeriods(Account account, List<Integer> limits, long timeMs) {

@@ -194,6 +194,18 @@ class PlansTest {
   }
 
   @Test
+  void aNewAnchorDoesNotTakeOverRefundedWork() {
+    Rig rig = onFree(1);
+    put(rig, EDIT.onPlan("pro"));
+    rig.charge("k", 400);
+    rig.ask(Request.Decide.refund(SHOP, "k", tokens(300)));
+
+    put(rig, anchoredOn(10));
+
+    assertThat(rig.usage().remaining()).isEqualTo(900);
+  }
+
+  @Test
   void aClaimThatANewAnchorOvertakesCountsOnTheNewLimit() {
     Rig rig = onFree(2);
     put(rig, EDIT.onPlan("pro"));

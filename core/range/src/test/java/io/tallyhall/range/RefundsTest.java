@@ -14,9 +14,11 @@ import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.ReadSubject;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import io.tallyhall.api.WorkspaceChange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RefundsTest {
@@ -164,11 +166,55 @@ class RefundsTest {
   }
 
   @Test
+  void workThatWasReportedAcrossAReplacementIsRefundedOnTheHoldsLimit() {
+    start(100, 1);
+    rig.reserve("stream", 10, 1_000);
+    rig.ask(Request.Decide.finalReport(SHOP, "stream", tokens(6)));
+    rig.pass(1_000);
+    rig.ask(new Request.PutLimit(SHOP, "tokens", DAILY, 100, null, 77).replacing());
+    rig.pass(1_000);
+    rig.ask(Request.Decide.finalReport(SHOP, "stream", tokens(9)));
+
+    refund("stream", Amounts.NONE);
+
+    assertThat(rows()).extracting(LimitUsage::refunded).containsExactly(9L, 0L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "1, false", "3, true", "3, false"})
+  void keysThatRaceAChangeAllLeaveTheInvoice(int ways, boolean replaces) {
+    start(1_000, ways);
+    rig.ask(new Request.PutLimit(SHOP, "daily", DAILY, 1_000, null, 76));
+    rig.pass(1_000);
+    List<String> keys = List.of(rig.keyIn(ways - 1), rig.keyIn(ways - 1));
+    rig.charge(keys.getFirst(), 1);
+    if (replaces) {
+      rig.ask(new Request.PutLimit(SHOP, "tokens", DAILY, 1_000, null, 77).replacing());
+    } else {
+      rig.ask(WorkspaceChange.delete(SHOP, false, 77));
+      rig.pass(1_000);
+      rig.send(new Request.PutLimit(SHOP, "daily", DAILY, 1_000, null, 78));
+      rig.put("tokens", 1_000);
+    }
+    rig.charge(keys.getLast(), 2);
+    rig.pass(1_000);
+
+    keys.forEach(key -> refund(key, Amounts.NONE));
+
+    assertThat(rows().stream().mapToLong(LimitUsage::used).sum()).isEqualTo(6);
+    assertThat(rows().stream().mapToLong(LimitUsage::refunded).sum()).isEqualTo(6);
+  }
+
+  @Test
   void itWaitsForTheUpgrade() {
     rig = Rig.withLimit(100, 1, 5);
     rig.charge("k", 1);
     assertThat(rig.await(rig.send(Request.Decide.refund(SHOP, "k", Amounts.NONE))).status())
         .isEqualTo(Status.BUSY);
+  }
+
+  private List<LimitUsage> rows() {
+    return ((Answer.Usage) rig.ask(new Request.ReadUsage(SHOP, null, true))).limits();
   }
 
   private void start(long size, int ways) {

@@ -118,6 +118,15 @@ final class MergedBudget {
     roomGivenBack.merge(timeMs, refunded.room(), MergedBudget::sum);
   }
 
+  /** Without the room that refunds had given back by then. */
+  long lessRefundsBy(TimedChange change, long taken) {
+    return Math.max(
+        0,
+        taken
+            - roomGivenBack.headMap(change.atMs(), true).values().stream()
+                .reduce(imagedRoom(), MergedBudget::sum));
+  }
+
   long imagedRoom() {
     return imagedRefunds.room();
   }

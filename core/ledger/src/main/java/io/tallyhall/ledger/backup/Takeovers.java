@@ -53,10 +53,16 @@ final class Takeovers {
           long toBefore = takenOver.getOrDefault(to, budgets.imagedAdjustmentsOf(to).takenOver());
           long least =
               Adjustments.takenOver(
-                  from.leastFittedAt(change), fromBefore, to.mostTakenAt(change), toBefore);
+                  from.lessRefundsBy(change, from.leastFittedAt(change)),
+                  fromBefore,
+                  to.lessRefundsBy(change, to.mostTakenAt(change)),
+                  toBefore);
           long most =
               Adjustments.takenOver(
-                  from.mostTakenAt(change), fromBefore, to.leastFittedAt(change), toBefore);
+                  from.lessRefundsBy(change, from.mostTakenAt(change)),
+                  fromBefore,
+                  to.lessRefundsBy(change, to.leastFittedAt(change)),
+                  toBefore);
           Long read = line.periodLimit();
           if (read != null && (read > to.mostTakenAt(change) || read == 0)) {
             least = Math.clamp(put.size() - read, least, most);

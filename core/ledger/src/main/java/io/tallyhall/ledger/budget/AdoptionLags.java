@@ -12,12 +12,12 @@ import java.util.List;
  * The times at which a holder had not yet heard of a limit that home had put or deleted. Records do
  * not name their limits, so a refund needs these to tell which its key can have met.
  *
- * @param spans oldest first, each from just before home's change until just after its adoption
+ * @param spans oldest first, each from just before home's change until its adoption
  */
 record AdoptionLags(List<Period> spans) {
   static final AdoptionLags NONE = new AdoptionLags(List.of());
 
-  /** Beyond this the oldest two are joined, which can only leave a limit out of a refund. */
+  /** Beyond this the oldest is dropped, and its keys are judged by home's time. */
   private static final int MAX_SPANS = 16;
 
   AdoptionLags adopting(LimitSet older, LimitSet newer, long nowMs) {
@@ -34,23 +34,19 @@ record AdoptionLags(List<Period> spans) {
       return this;
     }
     List<Period> next = new ArrayList<>(spans);
-    next.add(new Period(Math.min(firstMs, nowMs) - 1, nowMs + 1));
+    next.add(new Period(Math.min(firstMs, nowMs) - 1, nowMs));
     if (next.size() > MAX_SPANS) {
-      Period oldest = next.removeFirst();
-      next.set(
-          0,
-          new Period(
-              Math.min(oldest.startMs(), next.getFirst().startMs()), next.getFirst().endMs()));
+      next.removeFirst();
     }
     return new AdoptionLags(List.copyOf(next));
   }
 
-  /** Even with no lag, a change in the same millisecond may have come before or after. */
-  long obeyedSinceMs(long timeMs) {
+  /** Home's instant whose limits the holder obeyed at the end of that millisecond. */
+  long obeyedAt(long timeMs) {
     return spans.stream()
         .filter(span -> span.contains(timeMs))
         .mapToLong(Period::startMs)
-        .reduce(timeMs - 1, Math::min);
+        .reduce(timeMs, Math::min);
   }
 
   void write(ByteWriter out) {

@@ -262,6 +262,10 @@ public final class Allotment {
     return pool.cap() - free;
   }
 
+  long takenLessRefunds() {
+    return Math.max(0, taken() - pool.adjustments().refunded());
+  }
+
   /** At home, once every holder has returned what it had at that version. */
   void endCut(long limitSetVersion) {
     if (pool.isBeingCut() && pool.cutVersion() <= limitSetVersion) {

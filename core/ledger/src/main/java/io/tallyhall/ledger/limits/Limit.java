@@ -74,13 +74,6 @@ public record Limit(
     return (live || pauses.isOngoing()) && createdAtMs <= timeMs && !pauses.contains(timeMs);
   }
 
-  /** Whether it is known to have been live at every instant of that time. */
-  public boolean wasLiveThroughout(long fromMs, long throughMs) {
-    return wasLiveAt(fromMs)
-        && pauses.spans().stream()
-            .noneMatch(pause -> fromMs < pause.startMs() && pause.startMs() <= throughMs);
-  }
-
   /** When it was first deleted or put again after that version of it; or the greatest long. */
   public long firstSwitchAfter(Limit older) {
     if (version <= older.version || pauses.equals(older.pauses)) {

@@ -25,7 +25,6 @@ import io.tallyhall.range.leader.RangeAttempt;
 import io.tallyhall.range.leader.RangeRefusals;
 import io.tallyhall.storage.KeyRecords;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +40,6 @@ final class RefundAttempt extends KeyAttempt {
   private final KeyRecord original;
   private final long storedMs;
   private @Nullable Cost billed;
-  private long lastBilledMs;
 
   /** Null unless it waits only for its place in the log: a later leader may have billed more. */
   private @Nullable Answer refusal;
@@ -56,7 +54,7 @@ final class RefundAttempt extends KeyAttempt {
     this.original = original;
     this.details = details;
     billed = original.billed();
-    lastBilledMs = original.decidedAtMs();
+
     this.storedMs = storedMs;
   }
 
@@ -79,7 +77,7 @@ final class RefundAttempt extends KeyAttempt {
       return;
     }
     billed = ended.billed();
-    lastBilledMs = Objects.requireNonNullElse(ended.addedAtMs(), lastBilledMs);
+
     findEarlierRefund();
   }
 
@@ -128,9 +126,13 @@ final class RefundAttempt extends KeyAttempt {
   }
 
   private void refund(Account account, Cost cost, boolean whole) {
+    long billedAtMs = original.decidedAtMs();
     List<Integer> limits =
         Refunds.limitsOf(
-            account.limitSet(), cost, account.obeyedSinceMs(original.decidedAtMs()), lastBilledMs);
+            account.limitSet(),
+            cost,
+            account.obeyedAt(billedAtMs - 1),
+            account.obeyedAt(billedAtMs));
     if (account.isHome()) {
       for (int limit : limits) {
         String unknownZone = term.periods().openCurrent(account, limit, PeriodOpener.AHEAD_MS);
@@ -148,7 +150,7 @@ final class RefundAttempt extends KeyAttempt {
           .afterCensus(limits, this::startOver, () -> refuse(CensusWaiter.SILENT_RANGE));
       return;
     }
-    var work = new Claim.Refund(cost, original.decidedAtMs());
+    var work = new Claim.Refund(cost, billedAtMs);
     var command =
         new Command.Refund(attempt.position(), account.rank(), work, whole, limits, details);
     if (account.isShared()) {
