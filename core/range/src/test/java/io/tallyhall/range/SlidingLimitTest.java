@@ -126,4 +126,18 @@ class SlidingLimitTest {
     assertThat(usage(Per.WORKSPACE).limit()).isEqualTo(10);
     rig.assertSound();
   }
+
+  @Test
+  void aSlowClaimIsNotAdmittedWithinAWindowOfWorkThatHasLeftSince() {
+    start(Per.WORKSPACE, 4, 10);
+    var first = (Answer.Allowed) rig.charge(rig.keyIn(3), 10);
+    rig.pass(990);
+    rig.delivers = _ -> false;
+    List<Answer> slow = rig.send(Request.Decide.charge(Rig.SHOP, rig.keyIn(3), Rig.tokens(10)));
+    rig.settle();
+    rig.pass(120);
+    rig.delivers = _ -> true;
+    assertThat(((Answer.Allowed) rig.await(slow)).decidedAtMs())
+        .isGreaterThan(first.decidedAtMs() + 1_000);
+  }
 }
