@@ -80,3 +80,51 @@ The scrub first made recovery slower. On a disk with rot in every file it found 
 - `HotLeaderTest` failed in one of its three seeds. Over 40 seeds it failed in 7 before the change and 6 after. We first blamed the test, after a control that had left the stall in by mistake.
   In truth a leader is overloaded for some seconds after a stall, and then gave its hot range to a follower that seemed 15% quicker. That much now counts as drift.
   The other five seeds still move it. In the three that were traced, the follower's price was a quarter lower.
+
+## Results
+
+### On a quiet machine
+
+`experiments/closed-files.sh` ran `b83fcb1a` and `fba4fa6d` in turn, three times each, on 32 cores. The two cases ran side by side, and all nine nodes shared one disk, whose own rate was not measured.
+Other changes lie between those commits too. No call was answered wrongly.
+
+| | Before | After | Wanted |
+|---|---|---|---|
+| Rebuilding a node of 120 million keys at 30,000 a second, from its start until it is ready, MB/s | 77, 79, 80 | 156, 134, 160 | 250 |
+| The median second's p99 meanwhile, over that before | 2.2, 2.1, 2.3 | 1.8, 2.4, 2.6 | 2 |
+| The worst second's p99, which includes the node's death, ms | 92, 111, 104 | 122, 115, 146 | |
+| The rebuilt node's index, bytes a key | 2.6 | 1.7 | |
+| A split of 170 million keys until each of six nodes leads a slice, s | 5.9, 6.0, 6.0 | 5.5, 5.7, 5.0 | 20 |
+| Its worst second's p99, ms | 43, 57, 53 | 65, 99, 92 | |
+
+**The rebuild misses both targets**, and its bottleneck was not found. On the crowded machine a taker's workers spent 3 ns on a byte and a sender's 1.6.
+The suspects are the rests that `BackgroundPace` gives a sender, the sync after every 512 KB, and the seconds in which a new JVM starts and joins.
+
+The split did not take the study's 43 s even before the change, so the study's four cores were probably its limit. Faster copies make the split's worst second worse.
+
+### On a crowded machine
+
+The quiet machine had too little disk for 35 days. These runs were on four cores at a load average of 50 to 100, and only of the new code. The counts hold, but the times are rough.
+
+| | The study of 0.5.0 | Now | Wanted |
+|---|---|---|---|
+| 630 million keys over 35 days: memory a key, bytes | 2.22 | 1.56 | 1.6 |
+| New keys that read the disk | 18% | 0.83% | 0.8% |
+| CPU a call at 30,000 a second, µs | 58.5 | 23.9, 22.3, 26.2 | |
+| The same with next to no keys, in turn with those | 16.8 | 17.2, 18.2, 18.2 | |
+| Their ratio | 3.5 | 1.39, 1.23, 1.44 | 1.3 |
+| The worst second's p99 while a window of 324 million keys expires, ms | 90, against 5 | 28 and 30, against 16 and 14 just before | 20 |
+
+So neither the ratio nor the expiry is shown to meet its target. Rewriting the 280 files of 35 days, as a node does once after its upgrade, took 169 s.
+
+### What it costs
+
+- A small store reads the disk for 0.4% of new keys, since its closed files have 11.6 bits a key where they had 24.
+- A node has hundreds or thousands of files open, and its manifest lists them all at each save.
+- At 35 days each record is written twice more, and may stay four days longer.
+
+### Planted bugs
+
+The simulation caught `closed-file-is-not-probed` at seed 8, `copy-leaves-out-a-filter` at 10 and `part-stands-for-its-file` at 85.
+It did not catch `freed-records-pass-for-present` in 221 seeds, nor a damaged file that counts as held. Tests catch those two, `mend-from-a-peer-that-lags`,
+a file that counts as held while it is trimmed, and a copy that is freed as it comes.
