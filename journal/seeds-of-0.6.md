@@ -50,13 +50,21 @@ Test: `ImageMergerTest.aLoggedKeyThatLostItsOwnRecordButNotItsAdditionGetsThatRe
 Seeds 71501514, 71502030, 71502346, 71502355 and 72012695, and 78 at `2bd2d56c`. A salvage stopped at a node whose disk was from before an `adopt`, and so had the former cluster's id.
 We listed it as a fault of the product. But the real command names the cluster that it means, and a node of another refuses and counts as silent. The simulated command went past that guard, and now has it.
 
+## A stand-in outranked its original
+
+Seeds 71023460 and 72010829, and 46 at `b96a4907`. A trial's folder ran at a node's address. The real node came back, and soon exited as displaced.
+
+This is read from the last two traces. A wrong clock had earlier put the node's life far ahead, so later lives ranked by their count of starts, and the trial had more. A peer that shared no range with the trial's folder could not know it for one, and kept its life.
+The real node met that peer only once its replicas counted. It cannot tell such a life from a clone's, which may have made promises, so it must ask again, and today that takes a restart.
+
+The exit is safe, and its message is true. The simulation now allows it once after a stand-in. Ranking lives by an era and the time would cure these seeds, but would let a trial with a slow clock do the same. Asking again without a restart would cure all, and is not built.
+
 ## Still open
 
 All are at `b93fecfb`. Seeds from 71500000 ran with `--faults=SPLIT,MOVE,JOIN,KILL,GRACEFUL_RESTART,POWER_CUT,COPIED_FOLDERS,NEW_ADDRESSES,OLD_DISK,REORDERING,STALLED_LINKS,FULL_DISK,CLOCK_JUMP,PARTITION`. The causes are read from traces, and no fix has confirmed them.
 
 | Seeds | What happened |
 |---|---|
-| 71023460 | A trial's folder stood in for a node. The real one then started, and exited as displaced |
 | 71024457 | A silenced leader was replaced, but its successor did not serve in time. The third voter had had a full disk, and needed snapshots first |
 
 Seed 71502981, in which a holder allowed a charge beside a debt during a cut, is [fixed](falling-cuts.md#a-cut-that-only-home-had-heard-of).
@@ -67,6 +75,12 @@ Of 10,000 seeds from 72006000, on the code of `f7dc0ecc`, four failed. One more 
 
 | Seed | What happened |
 |---|---|
-| 72010829 | A node exited as displaced by another process at its own address |
 | 72012422 | A full disk was not freed in time. Fixed. Since [ageing in running time](running-age.md), expiry had marked only live files. The inputs of a merge that a full disk kept from being saved were never emptied |
 | 72013327 | `status` counted too few unavailable ranges, in an outage that it did report |
+
+Two more have been seen since, and are not traced to their cause.
+
+| Seed | What happened |
+|---|---|
+| 82 at `279032eb` | At its second start, a trial's folder counted as taking part. Just before, a peer that shared no range with it had believed its word that the peer's own folder was an old copy |
+| 222 at `b74b6475` | A restarted node was ready with 43 of a range's 50 entries. It had missed a move of that range |

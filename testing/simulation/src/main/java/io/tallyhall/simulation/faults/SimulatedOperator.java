@@ -124,7 +124,8 @@ final class SimulatedOperator {
 
   private void handOver(Machine leader, AdminReply.RangeInfo range) {
     List<String> successors = new ArrayList<>(range.replicas());
-    successors.remove(leader.name());
+    // A replica that is changing lanes has its node listed twice.
+    successors.removeIf(leader.name()::equals);
     if (!successors.isEmpty()) {
       ask(new AdminRequest.Move(range.id(), leader.name(), random.pick(successors), 0, true));
     }

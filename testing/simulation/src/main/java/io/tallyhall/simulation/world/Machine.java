@@ -49,6 +49,7 @@ public final class Machine {
   private ZoneTable zones;
   private @Nullable SimulatedProcess process;
   private boolean replaceable;
+  private boolean hadAStandIn;
   private boolean powered = true;
   private boolean retired;
   private boolean hasHadRot;
@@ -427,6 +428,12 @@ public final class Machine {
       restartAfter(cause);
       return;
     }
+    if (hadAStandIn && cause instanceof DisplacedException && cause.toString().contains("at this address")) {
+      hadAStandIn = false;
+      world.reached("outranked by a folder that had stood in for it");
+      restartAfter(cause);
+      return;
+    }
     boolean planted = cause instanceof MemoryDisk.Crash || isPlantedDiskError(cause.getCause());
     if (!planted) {
       throw new Violation("crash", name() + " stopped with " + cause, cause);
@@ -444,6 +451,11 @@ public final class Machine {
   /** Whether a copy of its folder may rightly take its place, which stops this run. */
   public void setReplaceable(boolean byACopy) {
     replaceable = byACopy;
+  }
+
+  /** Another process has run at its address. If that life ranks later, this node must exit once. */
+  void noteStandIn() {
+    hadAStandIn = true;
   }
 
   private void restartAfter(Throwable cause) {

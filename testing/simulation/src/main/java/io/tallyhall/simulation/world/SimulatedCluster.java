@@ -149,6 +149,7 @@ public final class SimulatedCluster {
 
   public void endStandIn(Machine stranger, Machine original) {
     stranger.dismiss();
+    original.noteStandIn();
     listen(original);
   }
 
