@@ -428,7 +428,9 @@ public final class Machine {
       restartAfter(cause);
       return;
     }
-    if (hadAStandIn && cause instanceof DisplacedException && cause.toString().contains("at this address")) {
+    if (hadAStandIn
+        && cause instanceof DisplacedException
+        && cause.toString().contains("at this address")) {
       hadAStandIn = false;
       world.reached("outranked by a folder that had stood in for it");
       restartAfter(cause);
