@@ -78,9 +78,11 @@ Of 10,000 seeds from 72006000, on the code of `f7dc0ecc`, four failed. One more 
 | 72012422 | A full disk was not freed in time. Fixed. Since [ageing in running time](running-age.md), expiry had marked only live files. The inputs of a merge that a full disk kept from being saved were never emptied |
 | 72013327 | `status` counted too few unavailable ranges, in an outage that it did report |
 
-Two more have been seen since, and are not traced to their cause.
+These have been seen since, and are not traced to their causes.
 
 | Seed | What happened |
 |---|---|
 | 82 at `279032eb` | At its second start, a trial's folder counted as taking part. Just before, a peer that shared no range with it had believed its word that the peer's own folder was an old copy |
 | 222 at `b74b6475` | A restarted node was ready with 43 of a range's 50 entries. It had missed a move of that range |
+| 72024582 at `7c3bbfcf` | After `restore --work --accept-guesses`, a member had `used` 5 of a limit of 4, where one more should have been overage. The limit had been deleted and put again |
+| 72024423 at `7c3bbfcf` | A node exited as displaced. Whether a folder had stood in for it was not looked at. One such exit came after some files of one lane were swapped |
