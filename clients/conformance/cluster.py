@@ -70,16 +70,19 @@ class Cluster:
         return {each["name"]: each for each in answer["usage"]}
 
     def put(self, workspace: str, name: str, limit: int, period: str, meter: str) -> None:
+        body = {"period": period, "meter": meter, "limit": limit}
+        answer = self.ask("PUT", f"/v1/workspaces/{workspace}/limits/{name}", body)
+        assert answer["status"] == "ok", answer
+
+    def ask(self, method: str, path: str, body: object = None) -> Any:
         """Resends as a caller must: a node may answer too late, or the range may be stalled."""
-        path, body = f"/v1/workspaces/{workspace}/limits/{name}", {"period": period, "meter": meter}
         deadline = time.monotonic() + 60
         while True:
-            answer = self.http.put(path, json=body | {"limit": limit})
+            answer = self.http.request(method, path, json=body)
             if answer.status_code not in (503, 504) or time.monotonic() > deadline:
-                break
-            print(f"a PUT is resent after {answer.text}")
+                return answer.json()
+            print(f"a {method} is resent after {answer.text}")
             time.sleep(0.1)
-        assert answer.is_success, answer.text
 
     def leader_of(self, workspace: str) -> Any:
         ranges = self.http.get("/v1/admin/ranges", params={"workspace": workspace}).json()["ranges"]

@@ -64,9 +64,9 @@ def test_a_restore_keeps_counters_overrides_and_keys(tmp_path: Path) -> None:
     charge = {"workspace": "w", "subject": "ann", "amounts": {"tokens": 2}}
     try:
         each = {"limit": 3, "period": "lifetime", "per": "subject"}
-        cluster.http.put("/v1/workspaces/w/limits/tokens", json=each).raise_for_status()
-        cluster.http.put(f"{ann}/limits/tokens", json={"limit": 9}).raise_for_status()
-        cluster.post("/v1/charge", key="saved", **charge)
+        assert cluster.ask("PUT", "/v1/workspaces/w/limits/tokens", each)["status"] == "ok"
+        assert cluster.ask("PUT", f"{ann}/limits/tokens", {"limit": 9})["status"] == "ok"
+        cluster.ask("POST", "/v1/charge", charge | {"key": "saved"})
         cluster.post("/v1/admin/split", workspace="w", ways=4)
         cluster.command("backup", tmp_path / "backup")
         line = charge | {"key": "logged", "op": "charge", "time": datetime.now(UTC).isoformat()}
@@ -75,10 +75,10 @@ def test_a_restore_keeps_counters_overrides_and_keys(tmp_path: Path) -> None:
         cluster.start_empty()
         cluster.command("restore", tmp_path / "backup", "--work", tmp_path / "work.jsonl")
         for key in ("saved", "logged"):
-            assert cluster.post("/v1/charge", key=key, **charge)["replayed"]
-            other = cluster.post("/v1/charge", key=key, **charge | {"subject": "bob"})
+            assert cluster.ask("POST", "/v1/charge", charge | {"key": key})["replayed"]
+            other = cluster.ask("POST", "/v1/charge", charge | {"key": key, "subject": "bob"})
             assert other["status"] == "mismatch"
-        [row] = cluster.http.get(f"{ann}/usage").json()["usage"]
+        [row] = cluster.ask("GET", f"{ann}/usage")["usage"]
         assert (row["limit"], row["used"]) == (9, 4)
     finally:
         cluster.stop()

@@ -39,7 +39,7 @@ class BenchTest {
             "--html=" + page);
     assertThat(report.get("events")).hasSize(17);
     assertThat(report.get("groups"))
-        .hasSize(3)
+        .hasSize(4)
         .allSatisfy(
             group -> {
               assertThat(group.get("denied").asLong()).isPositive();

@@ -50,7 +50,7 @@ class HandoverTest {
   }
 
   @Test
-  void aHandoverCostsACallNoMoreThanOneRedirect() throws IOException {
+  void aCallTakesAtMostNineHopsThroughAHandover() throws IOException {
     MemoryCluster cluster = MemoryCluster.found(List.of("a", "b", "c"), 1);
     cluster.lead("a");
     long range = rangeOfTheWorkspace(cluster).id();

@@ -49,7 +49,7 @@ public final class Machine {
   private ZoneTable zones;
   private @Nullable SimulatedProcess process;
   private boolean replaceable;
-  private boolean hadAStandIn;
+  private long mayBeOutrankedUntil;
   private boolean powered = true;
   private boolean retired;
   private boolean hasHadRot;
@@ -428,10 +428,10 @@ public final class Machine {
       restartAfter(cause);
       return;
     }
-    if (hadAStandIn
+    if (world.nanos() < mayBeOutrankedUntil
         && cause instanceof DisplacedException
         && cause.toString().contains("at this address")) {
-      hadAStandIn = false;
+      mayBeOutrankedUntil = 0;
       world.reached("outranked by a folder that had stood in for it");
       restartAfter(cause);
       return;
@@ -457,7 +457,7 @@ public final class Machine {
 
   /** Another process has run at its address. If that life ranks later, this node must exit once. */
   void noteStandIn() {
-    hadAStandIn = true;
+    mayBeOutrankedUntil = world.nanos() + 60_000 * MILLI;
   }
 
   private void restartAfter(Throwable cause) {
