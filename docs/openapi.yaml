@@ -1993,7 +1993,7 @@ components:
         status: { enum: [ok] }
         rows: { type: array, items: { $ref: "#/components/schemas/FeedRow" } }
         next_cursor: { type: string }
-        complete_through: { $ref: "#/components/schemas/Instant", description: Every row that was made before this has been given. }
+        complete_through: { $ref: "#/components/schemas/Instant", description: Every row that was made before this has been given. A row can be made after its `decided_at`. }
         has_more: { type: boolean, description: "If false, wait a moment before asking again." }
     HistoryRow:
       type: object

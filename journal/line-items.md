@@ -19,6 +19,12 @@ The price is that rows come in no order. A cursor is a span of stored time and a
 A span may be read only when nothing more can be stored in it. A claim's record is stored under the time of the claim, and not that of its verdict, so a leader waits for its pending claims.
 The prototype lost 12,933 rows without that rule.
 
+A verdict that is copied more than 10 s late is stored under the time of the copy, so that its key is remembered for the whole retention. Its row can therefore come after `complete_through` has passed its `decided_at`.
+A fault run that killed every node saw one such refund, 13 s behind. The row still comes once, and its period is not `final` until the copy, which `LineItemsTest` checks.
+
+We first took this for harmless, as a row that was made late. But a holder answers its caller before the copy commits, so the charge may have been acknowledged. That breaks the promise of `complete_through`, and is still open.
+Storing the record under the claim's time would bring back [an older bug](bugs/late-verdict-forgotten-at-once.md). We think that a fix needs each range to remember its late copies, and the cursor to carry `complete_through` apart from its span.
+
 The prototype also sealed the tables in memory, and read only files. That made readers cause small files, and set a floor of seconds on the lag. `PageScan` reads the tables in place instead.
 
 ## What the simulation found

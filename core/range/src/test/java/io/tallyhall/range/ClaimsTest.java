@@ -406,7 +406,7 @@ class ClaimsTest {
     return message.message()[1] == 2;
   }
 
-  private static boolean isVerdicts(Rig.SentMessage message) {
+  static boolean isVerdicts(Rig.SentMessage message) {
     return message.message()[1] == 3;
   }
 

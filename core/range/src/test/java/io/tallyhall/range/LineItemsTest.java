@@ -14,7 +14,10 @@ import io.tallyhall.api.FeedSelection;
 import io.tallyhall.api.HistoryPage;
 import io.tallyhall.api.HistorySum;
 import io.tallyhall.api.Labels;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Party;
+import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.ReadFeed;
 import io.tallyhall.api.ReadHistory;
@@ -29,7 +32,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LineItemsTest {
   private static final Labels LARGE = Labels.of("model", "large");
@@ -112,6 +117,73 @@ class LineItemsTest {
     assertThat(follow())
         .extracting(FeedRow::key, FeedRow::decidedAtMs)
         .containsExactly(tuple(key, claimedAtMs));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"BILLED, false", "BILLED, true", "REFUNDED, false", "REFUNDED, true"})
+  void aRowThatAnOutageDelaysIsMadeBeforeItsPeriodIsFinal(FeedRow.Type type, boolean newLeaders) {
+    itemise(1_000, 2);
+    LimitSpec minute = LimitSpec.of("tokens", PeriodKind.MINUTE);
+    rig.ask(new Request.PutLimit(SHOP, "minute", minute, 1_000, null, 77));
+    rig.pass(1_000);
+    String key = rig.keyIn(1);
+    Request delayed = Request.Decide.charge(SHOP, key, tokens(600));
+    if (type == FeedRow.Type.REFUNDED) {
+      rig.ask(delayed);
+      delayed = Request.Decide.refund(SHOP, key, Amounts.NONE);
+    }
+    follow();
+    long claimedAtMs = rig.millis();
+    rig.delivers = message -> !ClaimsTest.isVerdicts(message);
+    rig.send(delayed);
+    rig.pass(130_000);
+    if (newLeaders) {
+      rig.ranges.forEach(range -> range.changeLeader(true));
+    }
+    assertThat(follow()).isEmpty();
+    assertThat(isFinal(claimedAtMs)).isFalse();
+
+    rig.delivers = _ -> true;
+    for (int reads = 0; !isFinal(claimedAtMs); reads++) {
+      assertThat(reads).isLessThan(1_000);
+      rig.pass(10);
+    }
+    long sawFinalAtMs = rig.millis();
+    List<FeedRow> rows = new ArrayList<>();
+    while (completeThroughMs <= sawFinalAtMs) {
+      rows.addAll(next(FeedSelection.ALL).rows());
+      rig.pass(1);
+    }
+
+    assertThat(rows)
+        .extracting(FeedRow::type, FeedRow::key, FeedRow::decidedAtMs)
+        .containsExactly(tuple(type, key, claimedAtMs));
+    assertThat(follow()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a late copy is stored under its own time",
+      withExceptions = AssertionError.class)
+  void completeThroughWaitsForAnAnsweredChargeWhoseCopyWasLost() {
+    itemise(1_000, 2);
+    follow();
+    String key = rig.keyIn(1);
+    List<Answer> answers = rig.send(Request.Decide.charge(SHOP, key, tokens(600)));
+    while (answers.isEmpty() && rig.step()) {}
+    long decidedAtMs = ((Answer.Allowed) answers.getFirst()).decidedAtMs();
+    rig.ranges.get(1).changeLeader(false);
+    rig.delivers = _ -> false;
+    rig.pass(13_000);
+    rig.delivers = _ -> true;
+
+    List<FeedRow> rows = new ArrayList<>();
+    while (completeThroughMs <= decidedAtMs) {
+      rows.addAll(next(FeedSelection.ALL).rows());
+      rig.pass(1);
+    }
+
+    assertThat(rows).extracting(FeedRow::key).containsExactly(key);
   }
 
   @Test
@@ -207,6 +279,11 @@ class LineItemsTest {
     assertThat(follow()).extracting(FeedRow::labels).containsExactly(LARGE);
     assertThat(history(ReadHistory.Step.DAY, "model"))
         .containsExactly(row(0, Labels.of("model", "other"), 3));
+  }
+
+  private boolean isFinal(long atMs) {
+    return rig.await(rig.send(new Request.ReadUsage(SHOP, atMs))) instanceof Answer.Usage usage
+        && usage.limits().stream().anyMatch(LimitUsage::closed);
   }
 
   private void itemise(long size, int ways) {
