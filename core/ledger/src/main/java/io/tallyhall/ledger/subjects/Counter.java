@@ -71,8 +71,8 @@ final class Counter {
       counter.held = in.varint();
     }
     counter.overage = (head & HAS_OVERAGE) == 0 ? 0 : in.varint();
-    counter.refunded = (head & HAS_REFUNDS) == 0 ? Refunded.NONE : Refunded.read(in);
     counter.window = (head & HAS_WINDOW) == 0 ? Window.EMPTY : Window.read(in);
+    counter.refunded = (head & HAS_REFUNDS) == 0 ? Refunded.NONE : Refunded.read(in);
     return counter;
   }
 }
