@@ -34,7 +34,7 @@ On a quiet 32-core VM, old and new in turn. Every audit was clean, and nothing w
 
 **Both goals are missed.** The backlog now drains at 150,000 to 180,000 a second, where the old build stayed near 55,000 for three seconds.
 The ports open about a second later than on a node alone, probably for the longer replay. Then up to a second passes before the first decision. We did not take that second apart.
-The node's scrape of its own metrics ran in it, cold, on the thread that accepts peers. That now waits for the rehearsal too, and its gain was not measured.
+The node's scrape of its own metrics ran in it, cold, on the thread that accepts peers. That now waits for the rehearsal too, which gained nothing: one run of `5e9eeb4e` took 3.9 s and 6.7 s.
 Nor did we measure what the later rehearsal costs a loaded node, whose compiled code it may throw away.
 
 ## Trials that lost

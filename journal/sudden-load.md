@@ -38,8 +38,15 @@ On a quiet 32-core VM, **one run each**. The new build was a trial with the firs
 | `split` | Never even | Passed: even after 23 s, with 4 s to spare |
 | `sudden-workspace` on 8 nodes, cut to 30 s with shorter holds: normal again; worst second | 5 s; 403 ms | 4 s; 1,081 ms |
 
-The final rules have run at full size only in `RoomyFleetTest`, where a split is even after about 10 s. `grow` and `roll` have not run at full size.
-At a fifth of their load or less, on four cores, both passed before these changes and after the quicker restart. With them, at a load average of over 100, both reached an even load only after their load had ended.
-So the drills stay among the known issues.
+The final rules then ran once on such a VM, with all else that 0.6.0 has. `grow` and `roll` shared it with each other. Every audit was clean, and nothing was undecided.
+
+| Drill | `62d9cf90` | `5e9eeb4e` | The worst second before and after, ms |
+|---|---|---|--:|
+| `hot` | Missed the spread | Passed: spread in 2 s, and even 9 s later | 13; 53 |
+| `split` | Never even, in the run above | Passed: even after 12 s | 229; 422 |
+| `grow` | Never even | Passed: even after 40 s | 245, before any of its faults; 3,375 |
+| `roll` | Its restarts outlasted the load | **Never even** | 120; 1,081 |
+
+Neither the failure of `roll` nor the longer worst seconds were traced. The sudden workspace has not run with the final rules.
 
 The 21 s on separate servers was not reproduced. In the model of 24 machines, 480,000 calls a second had 11 to 18 leaders within 2 s, but a slow leader or one of the first followers kept a backlog for up to 16 s, since a backlog is no part of a node's fullness.
