@@ -4,12 +4,12 @@ This was the performance page until 0.3.0. [Today's page](../docs/performance.md
 
 Waits run from intended start to final decision, so they include retries and the generator's own lag. A cell with
 several figures gives one for each run. No audit found a violation or a wrong denial, and nothing was left undecided unless a
-row says so. [Bench](../docs/bench.md) explains the commands, and [Sizing](../docs/sizing.md) covers disk and memory.
+row says so. [Bench](../bench/README.md) explains the commands, and [Sizing](../docs/sizing.md) covers disk and memory.
 
 | Hardware | What it is |
 |---|---|
 | One machine | A 32-core AMD EPYC VM with one disk, shared by the nodes and the generator, under `taskset -c 0-30`. Its speed varies by up to a third with its host's load. |
-| Separate machines | VMs with 4 GiB a core in three zones, with TLS and round trips of 1 to 3 ms. Their packets pass through tunnels, which cost about as much CPU as the node. They run as in [Many machines](../docs/bench.md#many-machines). |
+| Separate machines | VMs with 4 GiB a core in three zones, with TLS and round trips of 1 to 3 ms. Their packets pass through tunnels, which cost about as much CPU as the node. They run as in [Many machines](../bench/README.md#many-machines). |
 
 `bench FILE` stands for `./tallyhall bench workloads/FILE`. † marks figures from a driver script that the given command has replaced.
 The figures for 12 servers are from 0.2.0. Most others were taken on 0.1.0, and have not been repeated.
@@ -40,7 +40,7 @@ In `bench retry-storm.json --rehearse 10` the range stalls for 3 s, and its call
 | Hardware and options | Drained after the stall, s | Further attempts for each refused request | Neighbours' worst second, ms |
 |---|--:|--:|--:|
 | One machine, `--nodes 8 --duration 32` | 3.6, 2.5, 4.4 | 6.2, 5.4, 6.1 | 12.7, 9.6, 13.8 |
-| One machine, six nodes of [one core each](../docs/bench.md#recipes), at two thirds of their capacity † | 23.6 | | 92 |
+| One machine, six nodes of [one core each](../bench/README.md#recipes), at two thirds of their capacity † | 23.6 | | 92 |
 | 12 servers of 4 cores, which were overloaded before the stall too | **14**, until p99 was back to its usual | | 528 |
 
 ### The last of a budget
@@ -70,7 +70,7 @@ A rise to 1,000,000 a second within 12 s outran the limit's spreading, and had a
 `bench variants/overload.json --nodes 3 --threads 12 --allow-undecided` offers 1,700,000 a second to one range on one machine.
 It decided 71 to 93% of its peak of 270,000, and the neighbours' p99 stayed within 15 ms.
 
-[`bench variants/scaling.json`](../docs/bench.md#recipes) † splits one limit over nodes that share the cores of one machine, three to a core:
+[`bench variants/scaling.json`](../bench/README.md#recipes) † splits one limit over nodes that share the cores of one machine, three to a core:
 
 | Nodes | 3 | 6 | 12 | 24 |
 |---|--:|--:|--:|--:|
@@ -90,7 +90,7 @@ Three nodes on one machine, with all 32 cores: `bench FILE --scale F --rehearse 
 
 ## Against Valkey and PostgreSQL
 
-One round on one machine. [Yardstick](../docs/bench.md#yardstick) says how each system is set up and measured.
+One round on one machine. [Yardstick](../bench/README.md#yardstick) says how each system is set up and measured.
 
 ```sh
 ./tallyhall yardstick --loads hot --seconds 4 --connections 2,8 --probes 3 --first-rate 300000
@@ -106,7 +106,7 @@ With `--loads fleet`, not in turn with Tallyhall, Valkey peaked at 300,000; 165,
 
 ## Each kind of call †
 
-Three nodes on one machine: `bench variants/one-limit.json --rehearse 6`, with the options of the [recipe](../docs/bench.md#recipes) of that name.
+Three nodes on one machine: `bench variants/one-limit.json --rehearse 6`, with the options of the [recipe](../bench/README.md#recipes) of that name.
 
 | Recipe | Calls a second | p99, ms | CPU a call on all nodes, µs |
 |---|--:|--:|--:|

@@ -4,12 +4,12 @@ These stood in the manual for that release.
 
 All figures are from the code of 0.3.0, with default settings. Waits run from intended start to final decision, so they include retries and the generator's own lag.
 A cell with several figures gives one for each run. Every audit was clean, and nothing was left undecided unless a row says so.
-[Bench](../docs/bench.md) explains the commands, and [Sizing](../docs/sizing.md) covers disk and memory.
+[Bench](../bench/README.md) explains the commands, and [Sizing](../docs/sizing.md) covers disk and memory.
 
 | Hardware | What it is |
 |---|---|
 | One machine | A 32-core AMD EPYC VM with one disk, shared by the nodes and the generator. Its speed varies with its host's load. |
-| Separate machines | AMD EPYC VMs in three zones, with TLS, round trips of 2 ms or more, and eight generators of 8 cores. Their speeds differ up to twofold, and their packets pass through tunnels that cost as much CPU as the node. They run as in [Many machines](../docs/bench.md#many-machines). |
+| Separate machines | AMD EPYC VMs in three zones, with TLS, round trips of 2 ms or more, and eight generators of 8 cores. Their speeds differ up to twofold, and their packets pass through tunnels that cost as much CPU as the node. They run as in [Many machines](../bench/README.md#many-machines). |
 
 `bench FILE` stands for `./tallyhall bench workloads/FILE`.
 
@@ -51,7 +51,7 @@ One run each, on three nodes of one machine.
 | `bench peer-hot.json --scale 0.6 --rehearse 6 --duration 18` | Charges on one limit | 600,000 | 7.0 | 9.5 |
 | `bench peer-fleet.json --scale 0.5 --rehearse 6 --duration 18` | Charges on 40,000 limits | 500,000 | 6.7 | 10.8 |
 | `bench one-range.json --scale 0.5 --rehearse 5` | Charges, holds and resends on one unsplit range | 250,000 | 12.2 | 12.3 |
-| `bench variants/one-limit.json --rehearse 6`, with the [recipe](../docs/bench.md#recipes) for single HTTP calls | 256 at once | 91,000 | 4.9 | 78 |
+| `bench variants/one-limit.json --rehearse 6`, with the [recipe](../bench/README.md#recipes) for single HTTP calls | 256 at once | 91,000 | 4.9 | 78 |
 | ...for HTTP batches | 12,000 at once | 1,053,000 | 18.4 | 10.4 |
 | ...for one caller alone | p50 0.9 ms | 1,064 | 1.8 | 1,554 |
 
@@ -67,5 +67,5 @@ One run each, on three nodes of one machine.
 
 ## Not measured on this release
 
-Clusters of more than 12 servers, the [drills](../docs/bench.md#drills)' times, and the [comparison with Valkey and PostgreSQL](../docs/bench.md#yardstick).
+Clusters of more than 12 servers, the [drills](../bench/README.md#drills)' times, and the [comparison with Valkey and PostgreSQL](../bench/README.md#yardstick).
 The [journal](figures-before-0.3.md) has earlier releases' figures for them.

@@ -187,7 +187,7 @@ and 1,500 for Quillbyte. The 20 machines were 16 servers and 4 generators, on `f
   the seeds. 850 founders formed in 47 s, and the other 1,694 nodes had joined at 134 s. Applicants now
   spread themselves out, which has run on 600 nodes and only been [simulated](figures-before-0.3.md#large-clusters-simulated) at this size.
 - **The directory** had one core, and from the moment that the generators connected it was full, with
-  3,188 sockets. It did not answer again. [Relays](../docs/cluster.md#relays) now answer look-ups for it, which
+  3,188 sockets. It did not answer again. [Relays](../core/cluster.md#relays) now answer look-ups for it, which
   has also run on 600 nodes and only been simulated at this size.
 - **Decisions went on without it**, at about 185,000 a second through a power cut of 50 servers in one
   zone, a partition of another zone for about 30 s, and the killing of the directory's leader. Of

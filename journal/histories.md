@@ -77,5 +77,5 @@ An append has 9 more bytes once its range has a signature. A restart sends each 
 
 ## What is left
 
-The [manual](../docs/replication.md#a-folder-from-a-trial) lists the cases that no rule can tell from an honest disk. One is worse than in 0.5.0: a trial that ran on 0.5.0 left stamps and no signatures, so it is now mostly missed.
+The [manual](../core/replication.md#a-folder-from-a-trial) lists the cases that no rule can tell from an honest disk. One is worse than in 0.5.0: a trial that ran on 0.5.0 left stamps and no signatures, so it is now mostly missed.
 Keeping the stamps for it would have kept their false verdicts. A folder that 0.5.0 has refused stays refused, since that evidence cannot be weighed again.

@@ -5,7 +5,7 @@
 Random faults sample the orders of events, and the dangerous ones are rare: two holes in the restart
 rule each showed in one of thousands of seeds. And a check that has never failed may be unable to. So
 the two protocols that are our own are searched exhaustively, and every check is made to fail.
-The current figures are in `docs/models.md`.
+The current figures are in `testing/models/README.md`.
 
 ## Making the search fit
 

@@ -21,7 +21,7 @@ Each run took about 530 s of CPU in 97 s, so the earlier runs, on four shared co
 `grow`, `split`, `hot` and `roll` miss their steps on one machine, as they do on 0.4.0. This is from reading them beside the placement code.
 
 - `even` wants each node's requests, led and applied, within 25% of the mean. Placement evens out work at each node's *price*, which on a shared machine follows its neighbours.
-  Once prices are measured it leaves a gap of 30% in leaders' work alone, and of 74% in stored load (`Tolerance`). So a cluster can be at rest, as [the manual](../../docs/placement.md#balancing) says, and fail the drill.
+  Once prices are measured it leaves a gap of 30% in leaders' work alone, and of 74% in stored load (`Tolerance`). So a cluster can be at rest, as [the manual](../../core/placement.md#balancing) says, and fail the drill.
 - `hot` allows 5 s for three leaders. A split waits for 3 s of load, and a handover needs a follower with less work.
 - On a quiet machine `roll`'s restarts took 33 to 35 s, and 37 s on 0.4.0. So they have not become slower.
 

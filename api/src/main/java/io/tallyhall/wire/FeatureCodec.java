@@ -6,7 +6,7 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
-/** The requests and answers of one feature. docs/protocol.md lists the tags that are reserved. */
+/** The requests and answers of one feature. api/protocol.md lists the tags that are reserved. */
 interface FeatureCodec {
   /** False, with nothing written, if it is another feature's. */
   boolean write(Request request, ByteWriter out);

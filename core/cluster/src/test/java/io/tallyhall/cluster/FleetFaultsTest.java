@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * A third of the nodes found a cluster and the rest join. Under clients' load, a sixth of one zone
  * loses power, another zone is cut off for longer than a node takes to count as dead, and the
- * directory's leader is killed. With {@code -Dnodes} it gives the figures in docs/cluster.md.
+ * directory's leader is killed. With {@code -Dnodes} it gives the figures in core/cluster.md.
  */
 class FleetFaultsTest {
   private static final int NODES = Integer.getInteger("nodes", 135);

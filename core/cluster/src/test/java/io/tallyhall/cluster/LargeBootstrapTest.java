@@ -7,7 +7,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Every node starts at once, and a seed that made two handshakes with each would fall behind their
- * timeout. With {@code -Dnodes=2544 -DhandshakeMillis=20} it gives the figures in docs/cluster.md.
+ * timeout. With {@code -Dnodes=2544 -DhandshakeMillis=20} it gives the figures in core/cluster.md.
  */
 class LargeBootstrapTest {
   private static final int NODES = Integer.getInteger("nodes", 210);

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Forms a large cluster, loads it, and kills a twentieth of one zone with the directory's leader.
- * With {@code -Dnodes=3000} it gives the figures in docs/cluster.md.
+ * With {@code -Dnodes=3000} it gives the figures in core/cluster.md.
  */
 class ScaleTest {
   private static final int NODES = Integer.getInteger("nodes", 80);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link KeyRecord} as the store keeps it: any prefixes, its kind, and its fields. The store has
- * the time at which it ended, so other times are written relative to that. docs/formats.md lists
+ * the time at which it ended, so other times are written relative to that. core/formats.md lists
  * the kinds that are reserved.
  */
 final class RecordCodec {

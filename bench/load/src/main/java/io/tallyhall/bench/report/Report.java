@@ -10,7 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The report of a run; docs/bench.md explains each field. */
+/** The report of a run; bench/README.md explains each field. */
 public record Report(
     String workload,
     List<String> changes,
