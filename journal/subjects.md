@@ -12,7 +12,10 @@ A request must fit both in one step, for millions of users, and its key must sta
 | An escrow budget for each subject | A small budget is always scarce, so nearly every request would be a claim, with state in every range. |
 | All counters at the workspace's home | A split would no longer spread the load. |
 | The subject is part of the key's position | A resend under another subject would be charged twice, and `lookup` would need the subject. |
-| **Keys are decided beside their subject's row, and bound where they lie** | Chosen. A key of the form `~for/SUBJECT/ID` needs no binding. |
+| **Keys are decided beside their subject's row, and bound where they lie** | Chosen. A key of the form `~for-k7q2xw9z/SUBJECT/ID` needs no binding. |
+
+The prefix was first `~for/`. A caller of 0.5.0 could have thought of that too, and a test of the upgrade showed such a key charged twice, since its position changed.
+A control character would rule out every old key, but it cannot travel in a header and would spoil logs. Looking in both positions would cost every such key a second range. So the prefix has eight arbitrary characters.
 
 The subject takes 48 of a key's 128 bits. With 32, thousands of pairs among 5 million subjects could never be split apart. With 64, a busy subject's keys would collide too soon.
 

@@ -24,7 +24,7 @@ def test_each_subject_and_member_has_its_own_counter(client: Driver, workspace: 
     limit_each(client, workspace)
     three = {"amounts": {"tokens": 3, "requests": 3}, "member": "phone"}
     first = client("charge", workspace, subject=ANN, include_usage=True, **three)
-    assert first["key"].startswith(f"~for/{ANN}/")
+    assert first["key"].startswith(f"~for-k7q2xw9z/{ANN}/")
     assert [row["used"] for row in first["usage"]] == [3, 3]
     assert client("charge", workspace, subject="bob", key="k", **three)["allowed"]
     assert client("charge", workspace, subject=ANN, key="k", **three)["status"] == "mismatch"

@@ -171,7 +171,7 @@ export function pathOfParty(party: Party): string[] {
 
 /** A key that lies with the subject's counters, which saves its requests a step. */
 export function subjectKey(subject: string, unique: string): string {
-  const key = `~for/${subject}/${unique}`;
+  const key = `~for-k7q2xw9z/${subject}/${unique}`;
   return new TextEncoder().encode(key).length <= MAX_KEY_BYTES ? key : unique;
 }
 

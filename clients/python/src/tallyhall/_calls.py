@@ -425,7 +425,7 @@ def _key_or_new(key: str | None, subject: str | None = None) -> str:
 
 def subject_key(subject: str, unique: str) -> str:
     """A key that lies with the subject's counters, which saves its requests a step."""
-    key = f"~for/{subject}/{unique}"
+    key = f"~for-k7q2xw9z/{subject}/{unique}"
     return key if len(key.encode(errors="replace")) <= _MAX_KEY_BYTES else unique
 
 

@@ -5,11 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 
 /**
- * A key of the form {@code ~for/SUBJECT/ID}. It lies with that subject's counters, so a request of
- * that subject needs no binding under it. In all else it is a key like any other.
+ * A key of the form {@code ~for-k7q2xw9z/SUBJECT/ID}. It lies with that subject's counters, so a
+ * request of that subject needs no binding under it. In all else it is a key like any other.
  */
 public final class SubjectKey {
-  private static final String PREFIX = "~for/";
+  /** Its letters are arbitrary, so that no key that was stored before subjects existed has it. */
+  private static final String PREFIX = "~for-k7q2xw9z/";
+
   private static final byte[] PREFIX_BYTES = PREFIX.getBytes(UTF_8);
 
   private SubjectKey() {}
