@@ -322,7 +322,7 @@ final class Catalog implements StoreCheck {
     }
   }
 
-  private void lose(List<Bounds> stretches) {
+  void lose(List<Bounds> stretches) {
     stretches.forEach(each -> losses.add(new LostRecords(each, LostRecords.UNDATED)));
     damageCount++;
     whenSaved(() -> {});
