@@ -22,8 +22,18 @@ The prototype lost 12,933 rows without that rule.
 A verdict that is copied more than 10 s late is stored under the time of the copy, so that its key is remembered for the whole retention. Its row can therefore come after `complete_through` has passed its `decided_at`.
 A fault run that killed every node saw one such refund, 13 s behind. The row still comes once, and its period is not `final` until the copy, which `LineItemsTest` checks.
 
-We first took this for harmless, as a row that was made late. But a holder answers its caller before the copy commits, so the charge may have been acknowledged. That breaks the promise of `complete_through`, and is still open.
-Storing the record under the claim's time would bring back [an older bug](bugs/late-verdict-forgotten-at-once.md). We think that a fix needs each range to remember its late copies, and the cursor to carry `complete_through` apart from its span.
+We first took this for harmless, as a row that was made late. But a holder answers its caller before the copy commits, so the charge may have been acknowledged. That broke the promise of `complete_through`.
+A commit that was a claim had the same gap after any lost copy, however short the outage, since it was always stored under the time of its copy.
+
+| Option | Verdict |
+|---|---|
+| Always store the record under the claim's time | It brings back [an older bug](bugs/late-verdict-forgotten-at-once.md). |
+| Answer an itemised claim only after its copy | It adds a commit to every scarce decision, and `complete_through` could still pass a charge's `decided_at`. |
+| Store a second record, for the feed alone | It would go into a window that may be closed or expired. |
+| Let `complete_through` wait | Chosen. |
+
+A range remembers one number, which is the latest time under which it has stored a late row, and its children inherit it. A pass that ends no later than that gives its rows, but leaves `complete_through` where it was.
+An itemised commit now keeps the time of its claim, and follows the same rule as a charge. A reader that starts behind such an outage sees `complete_through` move only once it has read past the outage.
 
 The prototype also sealed the tables in memory, and read only files. That made readers cause small files, and set a floor of seconds on the lag. `PageScan` reads the tables in place instead.
 

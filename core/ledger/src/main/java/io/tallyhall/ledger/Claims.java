@@ -33,6 +33,16 @@ public final class Claims implements LedgerPart<Claims> {
 
   private final Set<Position> claimedKeys = new HashSet<>();
   private final PartyClaims ofParties = new PartyClaims();
+  private long lateRowAtMs;
+
+  /** The latest time under which a row of the feed was stored that was made before, or 0. */
+  public long lateRowAtMs() {
+    return lateRowAtMs;
+  }
+
+  void noteLateRow(long storedAtMs) {
+    lateRowAtMs = Math.max(lateRowAtMs, storedAtMs);
+  }
 
   public PartyClaims ofParties() {
     return ofParties;
@@ -63,9 +73,7 @@ public final class Claims implements LedgerPart<Claims> {
   long oldestTimeMs() {
     return pending.values().stream()
         .flatMap(queue -> queue.from(0).stream())
-        .map(PendingClaim::claim)
-        .filter(claim -> !claim.kind().isOnHold())
-        .mapToLong(Claim::timeMs)
+        .mapToLong(PendingClaim::madeAtMs)
         .min()
         .orElse(Long.MAX_VALUE);
   }
@@ -102,6 +110,7 @@ public final class Claims implements LedgerPart<Claims> {
           "a split was logged while " + claimedKeys.size() + " claims were pending");
     }
     Claims upper = new Claims();
+    upper.lateRowAtMs = lateRowAtMs;
     upper.verdicts.putAll(verdicts.tailMap(first));
     verdicts.tailMap(first).clear();
     return upper;
@@ -134,6 +143,10 @@ public final class Claims implements LedgerPart<Claims> {
                         frozen.write(out, Verdict::write);
                       });
                 }));
+    long lateMs = lateRowAtMs;
+    if (lateMs != 0) {
+      items.add(image -> image.begin(Item.LATE_ROW).varint(lateMs));
+    }
     return image -> items.forEach(item -> item.accept(image));
   }
 
@@ -146,6 +159,10 @@ public final class Claims implements LedgerPart<Claims> {
   @Override
   public void join(Item item, LedgerImage.Reader image) {
     ByteReader in = image.get();
+    if (item == Item.LATE_ROW) {
+      noteLateRow(in.varint());
+      return;
+    }
     Position slot = Position.read(in);
     if (item == Item.VERDICTS) {
       verdicts

@@ -34,13 +34,14 @@ public final class LedgerImage {
     SUBJECT,
     PINNED_BINDING,
     HISTORY,
-    PLAN;
+    PLAN,
+    LATE_ROW;
 
     private LedgerPart<?> partOf(Ledger ledger) {
       return switch (this) {
         case ACCOUNT -> ledger.accounts();
         case HOLD, WAITING_COMMIT -> ledger.holds();
-        case PENDING_CLAIMS, VERDICTS -> ledger.claims();
+        case PENDING_CLAIMS, VERDICTS, LATE_ROW -> ledger.claims();
         case PLAN -> ledger.plans();
         case HISTORY -> ledger.histories();
         case SUBJECT -> ledger.subjects();

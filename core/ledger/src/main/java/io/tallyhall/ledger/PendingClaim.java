@@ -16,9 +16,16 @@ import org.jspecify.annotations.Nullable;
  * A command that waits for home's verdict. Nothing else may touch its key meanwhile.
  *
  * @param wanted the key's state if all of the claim is granted
+ * @param madeAtMs the time under which its record is stored, or {@link #AT_ITS_COPY}
  */
 public record PendingClaim(
-    Position position, Claim claim, KeyState wanted, @Nullable Details details) implements Outcome {
+    Position position, Claim claim, KeyState wanted, @Nullable Details details, long madeAtMs) implements Outcome {
+  static final long AT_ITS_COPY = Long.MAX_VALUE;
+
+  /** A claim on a hold has the hold's time, and not its own. */
+  PendingClaim(Position position, Claim claim, KeyState wanted, @Nullable Details details) {
+    this(position, claim, wanted, details, claim.kind().isOnHold() ? AT_ITS_COPY : claim.timeMs());
+  }
   static PendingClaim of(Account account, Command.OnNewKey command, long timeMs) {
     Cost cost = command.cost();
     Ask ask = Ask.of(account, command.use(), cost, timeMs);
@@ -69,7 +76,15 @@ public record PendingClaim(
             : hold.unused(due ? HoldState.EXPIRED : HoldState.RELEASED);
     Cost asked = wanted instanceof KeyRecord.Committed committed ? committed.asked() : null;
     return new PendingClaim(
-        hold.position(), hold.askToEnd(asked).toClaim(account, 0), wanted, hold.details());
+        hold.position(), hold.askToEnd(asked).toClaim(account, 0), wanted, hold.details(),
+        isRow(wanted, hold.details()) ? timeMs : AT_ITS_COPY);
+  }
+
+  /** Whether the feed gives a row for that state. */
+  static boolean isRow(KeyState state, @Nullable Details details) {
+    return Details.itemOf(details) != null
+        && state instanceof KeyRecord record
+        && (record instanceof KeyRecord.Refund || record.billed() != null);
   }
 
   /** The key's state once that verdict is copied, or null if it stays as it was. */
@@ -94,7 +109,7 @@ public record PendingClaim(
   PendingClaim limitedBy(Verdict ofParty, LimitSet limitSet) {
     return ofParty.overages().isEmpty()
         ? this
-        : new PendingClaim(position, claim, withShortfall(ofParty, limitSet), details);
+        : new PendingClaim(position, claim, withShortfall(ofParty, limitSet), details, madeAtMs);
   }
 
   private KeyState withShortfall(Verdict verdict, LimitSet limitSet) {
@@ -109,6 +124,9 @@ public record PendingClaim(
       case Hold hold -> hold.write(out);
       case KeyRecord record -> record.write(claim.timeMs(), details, out);
     }
+    if (isRow(wanted, details)) {
+      out.varint(madeAtMs);
+    }
   }
 
   static PendingClaim read(ByteReader in) {
@@ -119,6 +137,9 @@ public record PendingClaim(
       return new PendingClaim(position, claim, hold, hold.details());
     }
     Details details = Details.ofRecord(in);
-    return new PendingClaim(position, claim, KeyRecord.read(claim.timeMs(), in), details);
+    KeyRecord wanted = KeyRecord.read(claim.timeMs(), in);
+    return isRow(wanted, details)
+        ? new PendingClaim(position, claim, wanted, details, in.varint())
+        : new PendingClaim(position, claim, wanted, details);
   }
 }

@@ -34,7 +34,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LineItemsTest {
   private static final Labels LARGE = Labels.of("model", "large");
@@ -161,29 +160,37 @@ class LineItemsTest {
     assertThat(follow()).isEmpty();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a late copy is stored under its own time",
-      withExceptions = AssertionError.class)
-  void completeThroughWaitsForAnAnsweredChargeWhoseCopyWasLost() {
+  @ParameterizedTest
+  @CsvSource({"charge, 2000", "charge, 13000", "commit, 2000", "commit, 13000"})
+  void completeThroughWaitsForAnAnsweredBillWhoseCopyWasLost(String call, long outageMs) {
     itemise(1_000, 2);
-    follow();
     String key = rig.keyIn(1);
-    List<Answer> answers = rig.send(Request.Decide.charge(SHOP, key, tokens(600)));
+    Request bill = Request.Decide.charge(SHOP, key, tokens(600));
+    if (call.equals("commit")) {
+      rig.reserve(key, 1, 60_000);
+      bill = Request.Decide.commit(SHOP, key, tokens(600));
+    }
+    follow();
+    List<Answer> answers = rig.send(bill);
     while (answers.isEmpty() && rig.step()) {}
-    long decidedAtMs = ((Answer.Allowed) answers.getFirst()).decidedAtMs();
+    assertThat(answers.getFirst().status()).isIn(Status.ALLOWED, Status.COMMITTED);
+    long answeredAtMs = rig.millis();
     rig.ranges.get(1).changeLeader(false);
     rig.delivers = _ -> false;
-    rig.pass(13_000);
+    rig.pass(outageMs);
+    List<FeedRow> rows = new ArrayList<>(next(FeedSelection.ALL).rows());
     rig.delivers = _ -> true;
+    rig.pass(1_500);
+    rig.split(8);
+    rig.settle();
 
-    List<FeedRow> rows = new ArrayList<>();
-    while (completeThroughMs <= decidedAtMs) {
+    for (int pages = 0; completeThroughMs <= answeredAtMs; pages++) {
+      assertThat(pages).isLessThan(100);
       rows.addAll(next(FeedSelection.ALL).rows());
-      rig.pass(1);
     }
 
     assertThat(rows).extracting(FeedRow::key).containsExactly(key);
+    assertThat(follow()).isEmpty();
   }
 
   @Test

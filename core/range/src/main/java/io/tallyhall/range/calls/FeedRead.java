@@ -66,7 +66,7 @@ public final class FeedRead {
       term.node().redispatch(attempt);
       return null;
     } else if (cursor == null) {
-      cursor = new FeedCursor(origin(), ledger.timeMs(), 0, 0, attempt.position());
+      cursor = new FeedCursor(origin(), ledger.timeMs(), 0, 0, attempt.position(), 0, false);
     } else if (cursor.origin() != origin()) {
       return OTHER_ORIGIN;
     }
@@ -141,7 +141,7 @@ public final class FeedRead {
       term.node().redispatch(attempt);
       return;
     }
-    FeedCursor next = cursor.after(page.last(), request.selection().bounds());
+    FeedCursor next = cursor.meetingALateRow(ledger.claims().lateRowAtMs()).after(page.last(), request.selection().bounds());
     boolean hasMore = !next.isBetweenPasses() || next.fromMs() < nowMs() - CAUGHT_UP_MS;
     FeedRows rows =
         new FeedRows(page.records(), ledger.accounts(), request.selection().workspace());
@@ -149,6 +149,6 @@ public final class FeedRead {
   }
 
   private Answer page(List<FeedRow> rows, FeedCursor next, boolean hasMore) {
-    return new FeedPage(rows, next.toText(request.selection()), next.fromMs(), hasMore);
+    return new FeedPage(rows, next.toText(request.selection()), next.completeThroughMs(), hasMore);
   }
 }

@@ -1,5 +1,7 @@
 package io.tallyhall.simulation.history;
 
+import java.util.Set;
+import io.tallyhall.api.Op;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.FeedRow;
@@ -30,7 +32,7 @@ public final class LineItemCheck {
   private static final Labels OTHER = Labels.of("model", "other");
 
   /** All parts of one workspace's feed, or with none of the whole. */
-  private record Readers(@Nullable String workspace, Supplier<List<FeedRow>> rows) {}
+  private record Readers(@Nullable String workspace, Supplier<List<FeedRow>> rows, Supplier<List<FeedRow>> overtaken) {}
 
   private final Map<String, Long> itemisingFrom = new HashMap<>();
   private final List<Readers> readers = new ArrayList<>();
@@ -44,8 +46,8 @@ public final class LineItemCheck {
     return itemisingFrom.getOrDefault(workspace, AuditSettings.NEVER);
   }
 
-  public void noteReaders(@Nullable String workspace, Supplier<List<FeedRow>> rows) {
-    readers.add(new Readers(workspace, rows));
+  public void noteReaders(@Nullable String workspace, Supplier<List<FeedRow>> rows, Supplier<List<FeedRow>> overtaken) {
+    readers.add(new Readers(workspace, rows, overtaken));
   }
 
   public void noteHistory(ReadHistory read, HistoryPage total) {
@@ -67,8 +69,10 @@ public final class LineItemCheck {
       Map<String, List<FeedRow>> byKey =
           rows.stream()
               .collect(Collectors.groupingBy(FeedRow::key, TreeMap::new, Collectors.toList()));
+      Set<String> overtaken = team.overtaken.get().stream().filter(row -> row.workspace().equals(name)).map(FeedRow::key).collect(Collectors.toSet());
       for (KeyOutcome key : workspace.keys()) {
         if (key.admission != null) {
+          require(key.admission.op() == Op.RESERVE || !overtaken.contains(key.admission.key()), () -> "complete_through passed the row of " + key);
           checkKey(
               key,
               key.admission,

@@ -1,5 +1,7 @@
 package io.tallyhall.simulation.load;
 
+import java.util.List;
+import java.util.ArrayList;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.FeedPage;
 import io.tallyhall.api.FeedRow;
@@ -30,6 +32,8 @@ public final class FeedReader {
   /** Since it last began without a cursor. */
   private final Set<String> given = new HashSet<>();
 
+  private final List<FeedRow> overtaken = new ArrayList<>();
+
   private @Nullable String cursor;
   private long completeThroughMs;
   private long wantedThroughMs;
@@ -44,6 +48,11 @@ public final class FeedReader {
 
   public Collection<FeedRow> rows() {
     return rows.values();
+  }
+
+  /** The rows that came after {@code complete_through} had passed their {@code decided_at}. */
+  List<FeedRow> overtaken() {
+    return overtaken;
   }
 
   /** Reads one page, unless it is reading already. */
@@ -90,6 +99,9 @@ public final class FeedReader {
 
   private void take(FeedRow row) {
     world.reached("feed row " + row.type());
+    if (row.decidedAtMs() < completeThroughMs) {
+      overtaken.add(row);
+    }
     require(given.add(row.id()), "this row came twice: " + row);
     require(
         row.equals(rows.computeIfAbsent(row.id(), _ -> row)), "another row had this id: " + row);
