@@ -29,6 +29,13 @@ final class FakeDemand {
   private final Map<Position, Double> checkRates = new TreeMap<>();
   private final Map<Bounds, Double> rates = new HashMap<>();
 
+  private final Map<Position, Long> subjectBytes = new TreeMap<>();
+
+  /** Records of one subject, which lie together there and outweigh those around them. */
+  void setSubject(Position position, long bytes) {
+    subjectBytes.put(position, bytes);
+  }
+
   void set(String workspace, double rate, long bytes) {
     workspaces.put(Position.home(workspace), new Use(workspace, rate, bytes));
     rates.clear();
@@ -72,7 +79,7 @@ final class FakeDemand {
   }
 
   long bytes(Bounds bounds) {
-    return (long) sum(bounds, Use::bytes);
+    return (long) sum(bounds, Use::bytes) + subjectBytes.entrySet().stream().filter(subject -> bounds.contains(subject.getKey())).mapToLong(Map.Entry::getValue).sum();
   }
 
   List<LedRange.HotWorkspace> hottest(Bounds bounds) {
@@ -90,6 +97,10 @@ final class FakeDemand {
   }
 
   Optional<Position> midpoint(Bounds bounds, boolean byBytes) {
+    Optional<Position> subject = subjectBytes.keySet().stream().filter(bounds::contains).findFirst();
+    if (byBytes && subject.isPresent()) {
+      return subject;
+    }
     ToDoubleFunction<Use> weight = byBytes ? Use::bytes : Use::rate;
     double left = sum(bounds, weight) / 2;
     for (Map.Entry<Position, Use> entry : within(bounds).entrySet()) {

@@ -149,6 +149,17 @@ class PlacementTest {
   }
 
   @Test
+  void aRangeIsNotHalvedAgainAndAgainAroundOneLargeSubject() {
+    TestCluster cluster = TestCluster.ready(3);
+    long limit = cluster.placement.maxRangeBytes();
+    cluster.demand.set("shop", 0, 3 * limit / 4);
+    cluster.demand.setSubject(Position.of("shop", "whale"), 3 * limit);
+    cluster.run(30_000);
+
+    assertThat(cluster.ranges("shop")).hasSize(2);
+  }
+
+  @Test
   void aShortRestartCopiesNothingAndALongAbsenceIsRepaired() {
     TestCluster cluster = TestCluster.ready(5);
     cluster.node("n1").kill();

@@ -230,7 +230,11 @@ public final class SplitPolicy {
 
   private List<Position> bySize(Bounds bounds, long mostBytes) {
     if (bounds.withinOneWorkspace()) {
-      return SplitPoints.evenly(bounds, 2);
+      // No cut divides a subject, so halving around a large one would only make empty ranges.
+      Position middle = site.ranges().midpoint(bounds).orElse(bounds.first());
+      Bounds subject = new Bounds(middle.firstOfSubject(), middle.lastOfSubject());
+      long divisible = site.ranges().bytesWithin(bounds) - site.ranges().bytesWithin(subject);
+      return SplitPoints.evenly(bounds, divisible > mostBytes / 2 ? 2 : 1);
     }
     return site.ranges()
         .midpoint(bounds)
