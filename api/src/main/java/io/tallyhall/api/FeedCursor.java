@@ -18,7 +18,14 @@ import java.util.zip.CRC32C;
  * @param completeThroughMs every row made before this has been given
  * @param missesARow a row that was made before this pass's end may be stored after it
  */
-public record FeedCursor(long origin, long startedAtMs, long fromMs, long beforeMs, Position next, long completeThroughMs, boolean missesARow) {
+public record FeedCursor(
+    long origin,
+    long startedAtMs,
+    long fromMs,
+    long beforeMs,
+    Position next,
+    long completeThroughMs,
+    boolean missesARow) {
   private static final int VERSION = 1;
   private static final String RULE =
       "cursor must be the next_cursor of an earlier page with the same workspace and part";
@@ -28,19 +35,35 @@ public record FeedCursor(long origin, long startedAtMs, long fromMs, long before
   }
 
   public FeedCursor passingUntil(long timeMs) {
-    return new FeedCursor(origin, startedAtMs, fromMs, Math.max(fromMs, timeMs), next, completeThroughMs, missesARow);
+    return new FeedCursor(
+        origin, startedAtMs, fromMs, Math.max(fromMs, timeMs), next, completeThroughMs, missesARow);
   }
 
   /** At a range that has stored a row under that time, though it was made earlier. */
   public FeedCursor meetingALateRow(long storedAtMs) {
-    return new FeedCursor(origin, startedAtMs, fromMs, beforeMs, next, completeThroughMs, missesARow || storedAtMs >= beforeMs);
+    return new FeedCursor(
+        origin,
+        startedAtMs,
+        fromMs,
+        beforeMs,
+        next,
+        completeThroughMs,
+        missesARow || storedAtMs >= beforeMs);
   }
 
   /** Once the span's rows up to {@code last} have been given. */
   public FeedCursor after(Position last, Bounds all) {
     return last.equals(all.last())
-        ? new FeedCursor(origin, startedAtMs, beforeMs, beforeMs, all.first(), missesARow ? completeThroughMs : beforeMs, false)
-        : new FeedCursor(origin, startedAtMs, fromMs, beforeMs, last.next(), completeThroughMs, missesARow);
+        ? new FeedCursor(
+            origin,
+            startedAtMs,
+            beforeMs,
+            beforeMs,
+            all.first(),
+            missesARow ? completeThroughMs : beforeMs,
+            false)
+        : new FeedCursor(
+            origin, startedAtMs, fromMs, beforeMs, last.next(), completeThroughMs, missesARow);
   }
 
   /** It ends with a checksum that covers the selection too, since another would skip rows. */
@@ -63,13 +86,24 @@ public record FeedCursor(long origin, long startedAtMs, long fromMs, long before
       ByteReader in = new ByteReader(Base64.getUrlDecoder().decode(text));
       in.skip(1);
       cursor =
-          new FeedCursor(in.fixed64(), in.varint(), in.varint(), in.varint(), Position.read(in), in.varint(), in.bool());
+          new FeedCursor(
+              in.fixed64(),
+              in.varint(),
+              in.varint(),
+              in.varint(),
+              Position.read(in),
+              in.varint(),
+              in.bool());
     } catch (IllegalArgumentException | MalformedException e) {
       throw new InvalidRequestException(RULE);
     }
     Rules.check(
         cursor.toText(selection).equals(text) && selection.bounds().contains(cursor.next), RULE);
-    Rules.check(cursor.completeThroughMs >= 0 && cursor.completeThroughMs <= cursor.fromMs && cursor.fromMs <= cursor.beforeMs, RULE);
+    Rules.check(
+        cursor.completeThroughMs >= 0
+            && cursor.completeThroughMs <= cursor.fromMs
+            && cursor.fromMs <= cursor.beforeMs,
+        RULE);
     return cursor;
   }
 }

@@ -79,7 +79,11 @@ final class FakeDemand {
   }
 
   long bytes(Bounds bounds) {
-    return (long) sum(bounds, Use::bytes) + subjectBytes.entrySet().stream().filter(subject -> bounds.contains(subject.getKey())).mapToLong(Map.Entry::getValue).sum();
+    return (long) sum(bounds, Use::bytes)
+        + subjectBytes.entrySet().stream()
+            .filter(subject -> bounds.contains(subject.getKey()))
+            .mapToLong(Map.Entry::getValue)
+            .sum();
   }
 
   List<LedRange.HotWorkspace> hottest(Bounds bounds) {
@@ -97,7 +101,8 @@ final class FakeDemand {
   }
 
   Optional<Position> midpoint(Bounds bounds, boolean byBytes) {
-    Optional<Position> subject = subjectBytes.keySet().stream().filter(bounds::contains).findFirst();
+    Optional<Position> subject =
+        subjectBytes.keySet().stream().filter(bounds::contains).findFirst();
     if (byBytes && subject.isPresent()) {
       return subject;
     }

@@ -7,7 +7,6 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.LedgerImage.Item;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.HolderName;
-import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.NumberedQueue;
 import io.tallyhall.ledger.claims.Verdict;
 import java.util.ArrayList;

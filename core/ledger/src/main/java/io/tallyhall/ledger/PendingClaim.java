@@ -19,13 +19,15 @@ import org.jspecify.annotations.Nullable;
  * @param madeAtMs the time under which its record is stored, or {@link #AT_ITS_COPY}
  */
 public record PendingClaim(
-    Position position, Claim claim, KeyState wanted, @Nullable Details details, long madeAtMs) implements Outcome {
+    Position position, Claim claim, KeyState wanted, @Nullable Details details, long madeAtMs)
+    implements Outcome {
   static final long AT_ITS_COPY = Long.MAX_VALUE;
 
   /** A claim on a hold has the hold's time, and not its own. */
   PendingClaim(Position position, Claim claim, KeyState wanted, @Nullable Details details) {
     this(position, claim, wanted, details, claim.kind().isOnHold() ? AT_ITS_COPY : claim.timeMs());
   }
+
   static PendingClaim of(Account account, Command.OnNewKey command, long timeMs) {
     Cost cost = command.cost();
     Ask ask = Ask.of(account, command.use(), cost, timeMs);
@@ -76,7 +78,10 @@ public record PendingClaim(
             : hold.unused(due ? HoldState.EXPIRED : HoldState.RELEASED);
     Cost asked = wanted instanceof KeyRecord.Committed committed ? committed.asked() : null;
     return new PendingClaim(
-        hold.position(), hold.askToEnd(asked).toClaim(account, 0), wanted, hold.details(),
+        hold.position(),
+        hold.askToEnd(asked).toClaim(account, 0),
+        wanted,
+        hold.details(),
         isRow(wanted, hold.details()) ? timeMs : AT_ITS_COPY);
   }
 

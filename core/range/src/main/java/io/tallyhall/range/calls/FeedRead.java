@@ -141,7 +141,10 @@ public final class FeedRead {
       term.node().redispatch(attempt);
       return;
     }
-    FeedCursor next = cursor.meetingALateRow(ledger.claims().lateRowAtMs()).after(page.last(), request.selection().bounds());
+    FeedCursor next =
+        cursor
+            .meetingALateRow(ledger.claims().lateRowAtMs())
+            .after(page.last(), request.selection().bounds());
     boolean hasMore = !next.isBetweenPasses() || next.fromMs() < nowMs() - CAUGHT_UP_MS;
     FeedRows rows =
         new FeedRows(page.records(), ledger.accounts(), request.selection().workspace());

@@ -1,7 +1,5 @@
 package io.tallyhall.simulation.history;
 
-import java.util.Set;
-import io.tallyhall.api.Op;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.FeedRow;
@@ -9,6 +7,7 @@ import io.tallyhall.api.HistoryPage;
 import io.tallyhall.api.HistorySum;
 import io.tallyhall.api.Labels;
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Op;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.ReadHistory;
 import io.tallyhall.api.Request;
@@ -22,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -32,7 +32,10 @@ public final class LineItemCheck {
   private static final Labels OTHER = Labels.of("model", "other");
 
   /** All parts of one workspace's feed, or with none of the whole. */
-  private record Readers(@Nullable String workspace, Supplier<List<FeedRow>> rows, Supplier<List<FeedRow>> overtaken) {}
+  private record Readers(
+      @Nullable String workspace,
+      Supplier<List<FeedRow>> rows,
+      Supplier<List<FeedRow>> overtaken) {}
 
   private final Map<String, Long> itemisingFrom = new HashMap<>();
   private final List<Readers> readers = new ArrayList<>();
@@ -46,7 +49,8 @@ public final class LineItemCheck {
     return itemisingFrom.getOrDefault(workspace, AuditSettings.NEVER);
   }
 
-  public void noteReaders(@Nullable String workspace, Supplier<List<FeedRow>> rows, Supplier<List<FeedRow>> overtaken) {
+  public void noteReaders(
+      @Nullable String workspace, Supplier<List<FeedRow>> rows, Supplier<List<FeedRow>> overtaken) {
     readers.add(new Readers(workspace, rows, overtaken));
   }
 
@@ -69,10 +73,16 @@ public final class LineItemCheck {
       Map<String, List<FeedRow>> byKey =
           rows.stream()
               .collect(Collectors.groupingBy(FeedRow::key, TreeMap::new, Collectors.toList()));
-      Set<String> overtaken = team.overtaken.get().stream().filter(row -> row.workspace().equals(name)).map(FeedRow::key).collect(Collectors.toSet());
+      Set<String> overtaken =
+          team.overtaken.get().stream()
+              .filter(row -> row.workspace().equals(name))
+              .map(FeedRow::key)
+              .collect(Collectors.toSet());
       for (KeyOutcome key : workspace.keys()) {
         if (key.admission != null) {
-          require(key.admission.op() == Op.RESERVE || !overtaken.contains(key.admission.key()), () -> "complete_through passed the row of " + key);
+          require(
+              key.admission.op() == Op.RESERVE || !overtaken.contains(key.admission.key()),
+              () -> "complete_through passed the row of " + key);
           checkKey(
               key,
               key.admission,

@@ -1,7 +1,5 @@
 package io.tallyhall.simulation.load;
 
-import java.util.List;
-import java.util.ArrayList;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.FeedPage;
 import io.tallyhall.api.FeedRow;
@@ -11,9 +9,11 @@ import io.tallyhall.api.Status;
 import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.Violation;
 import io.tallyhall.simulation.world.World;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

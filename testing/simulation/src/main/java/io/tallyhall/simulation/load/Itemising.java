@@ -125,6 +125,8 @@ final class Itemising {
             .toList();
     readers.addAll(team);
     check.noteReaders(
-        workspace, () -> team.stream().flatMap(reader -> reader.rows().stream()).toList(), () -> team.stream().flatMap(reader -> reader.overtaken().stream()).toList());
+        workspace,
+        () -> team.stream().flatMap(reader -> reader.rows().stream()).toList(),
+        () -> team.stream().flatMap(reader -> reader.overtaken().stream()).toList());
   }
 }
