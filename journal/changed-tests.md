@@ -390,7 +390,7 @@ The list above had left these out:
 - The simulation's `Customer` at first took a state for binding once a read had shown it. Only an acknowledged change binds every range, so it now goes by those.
 - For [subjects](subjects.md), `every-feature.json` has one more group, and the test rigs follow an onward answer. No demand changed.
 - The audit lets a read leave out a limit that no longer keeps the period, also where the limit that does keep it has no row because it did not exist then. It does not judge a subject's size in a past period once its limit has been deleted, since that ends overrides.
-- **Looser:** a simulated node may exit once as displaced at its own address after a trial's folder has run there, and is then started again. [It cannot tell that folder from a clone](seeds-of-0.6.md#a-stand-in-outranked-its-original). Any other exit still fails.
+- **Stricter:** a simulated node may no longer exit as displaced at its own address, after a stand-in or beside a clone. `LivesTest` demands a later life where it demanded one exit. [The node asks again without a restart](seeds-of-0.6.md#a-stand-in-outranked-its-original).
 
 A second model read these last changes, and ran nothing.
 

@@ -57,7 +57,11 @@ Seeds 71023460 and 72010829, and 46 at `b96a4907`. A trial's folder ran at a nod
 This is read from the last two traces. A wrong clock had earlier put the node's life far ahead, so later lives ranked by their count of starts, and the trial had more. A peer that shared no range with the trial's folder could not know it for one, and kept its life.
 The real node met that peer only once its replicas counted. It cannot tell such a life from a clone's, which may have made promises, so it must ask again, and today that takes a restart.
 
-The exit is safe, and its message is true. The simulation now allows it once after a stand-in. Ranking lives by an era and the time would cure these seeds, but would let a trial with a slow clock do the same. Asking again without a restart would cure all, and is not built.
+Seed 72024423 at `7c3bbfcf` exited in the same way with no stand-in at all. The node had run with a wrong clock and then come back on an old disk, so the later life can only have been its own past. We had guessed that it exited once for each lane.
+
+The exit was safe, and for a while the simulation allowed it after a stand-in. Ranking lives by an era and the time would have cured these seeds, but not a trial with a slow clock.
+Now the process begins a later life by itself (`ReplicaHost.beginLife`). It starts each replica again from what a checkpoint would save, so the rules of a restart apply unchanged. Only the lane that was outranked does so, since each lane has lives of its own.
+The simulation no longer allows that exit anywhere, also not beside a true clone, so every seed with a clone tests the new path.
 
 ## Still open
 

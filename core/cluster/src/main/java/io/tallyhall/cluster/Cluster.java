@@ -182,7 +182,7 @@ public final class Cluster implements ReplicaListener {
   public void start(ReplicaHost host, LocalRanges ranges) {
     base.agreedClock.limitJumps(
         new JumpLimit(settings.maxClockJumpMs(), () -> node.shareStamp(ranges.latestStampMs())));
-    base.transport.orderLivesBy(identity.begin(host, base.replicas));
+    base.transport.orderLivesBy(identity.begin(host, base.replicas, this::endLife));
     if (settings.moveIsVouchedFor()) {
       identity.vouchForMove();
     }
@@ -196,6 +196,12 @@ public final class Cluster implements ReplicaListener {
         },
         () -> member == null ? null : member.joinResponse(),
         onlyVoters::mayBecomeSingle);
+  }
+
+  /** A frame is stamped with the life in which it leaves, and a vouch is for one life. */
+  private void endLife() {
+    base.transport.flush();
+    onlyVoters.forgetVouches();
   }
 
   @Override

@@ -48,6 +48,7 @@ class LivesTest {
     cluster.await("the clone has taken over", 10_000, clone::isReady);
     cluster.run(3_000);
 
+    Life ofTheClone = lifeOf(clone);
     clone.kill();
     cluster.cutOff.add(third);
     if (thirdRestarts) {
@@ -55,10 +56,9 @@ class LivesTest {
       third.start();
     }
     cluster.listen(first);
-    first.supervised = true;
     cluster.run(10_000);
 
-    assertThat(first.exits).isOne();
+    assertThat(first.host.lives().of(first.id()).life().isAfter(ofTheClone)).isTrue();
     assertThat(List.of(first, third)).allMatch(node -> node.cluster.replicas().led().isEmpty());
     cluster.cutOff.clear();
     cluster.startAll();

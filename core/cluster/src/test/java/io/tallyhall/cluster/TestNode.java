@@ -75,7 +75,6 @@ final class TestNode implements Clock {
   long handshakes;
   boolean unplugged;
   boolean supervised;
-  int exits;
   long bytes;
   long cpuNanos;
 
@@ -257,7 +256,6 @@ final class TestNode implements Clock {
       if (!supervised) {
         throw e;
       }
-      exits++;
       kill();
       start();
       return false;

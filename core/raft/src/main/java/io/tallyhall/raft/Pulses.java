@@ -36,16 +36,21 @@ public final class Pulses<R> implements PeerNodes {
     boolean slow;
   }
 
-  private final long ownRun;
   private final Host<R> host;
   private final Map<Long, Link<R>> links = new LinkedHashMap<>();
   private final Link<R> noLink = new Link<>();
   private final Map<R, List<Long>> reliedOn = new HashMap<>();
+  private long ownRun;
   private long tick;
 
   public Pulses(long ownRun, Host<R> host) {
     this.ownRun = ownRun;
     this.host = host;
+  }
+
+  /** To its peers, the node has then restarted. */
+  public void beginRun(long run) {
+    ownRun = run;
   }
 
   @Override

@@ -77,9 +77,13 @@ public final class Identity {
     rollCall.serve(this::answer);
   }
 
-  /** Begins or resumes this node's life. Call it before the first frame. */
-  public LifeOrder begin(ReplicaHost host, LocalReplicas replicas) {
-    life.begin(host);
+  /**
+   * Begins or resumes this node's life. Call it before the first frame.
+   *
+   * @param beforeALifeEnds lets go of all that must not pass into this process's next life
+   */
+  public LifeOrder begin(ReplicaHost host, LocalReplicas replicas, Runnable beforeALifeEnds) {
+    life.begin(host, beforeALifeEnds);
     return new LifeOrder(
         book.selfId(), environment.random(), host.lives(), replicas::peers, this::outrankedBy);
   }

@@ -78,6 +78,10 @@ public final class OnlyVoters {
     return VouchOutcome.ACCEPTED;
   }
 
+  public void forgetVouches() {
+    vouchedFor.clear();
+  }
+
   /**
    * Whether this is a folder of an earlier release, and all that it knows fits a cluster of one or
    * two. So would an old disk of one that has grown, which is why an operator must say so.

@@ -9,16 +9,21 @@ import io.tallyhall.platform.KnownLives.Known;
 import io.tallyhall.platform.Life;
 import io.tallyhall.replication.host.ReplicaHost;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * This node's {@link Life}. A start by the boot note keeps the last one, and any other begins a
- * later one. It may overtake another only while no replica here counts, since then all ask again.
+ * later one. When it overtakes another, every replica here asks again.
  */
 final class OwnLife {
+  private static final Logger LOG = LoggerFactory.getLogger(OwnLife.class);
+
   private final Clock clock;
   private final AddressBook book;
   private final ClusterFormat format;
   private @Nullable ReplicaHost host;
+  private Runnable beforeItEnds = () -> {};
 
   OwnLife(Clock clock, AddressBook book, ClusterFormat format) {
     this.clock = clock;
@@ -26,8 +31,9 @@ final class OwnLife {
     this.format = format;
   }
 
-  void begin(ReplicaHost opened) {
-    host = opened;
+  void begin(ReplicaHost opened, Runnable beforeItEnds) {
+    this.host = opened;
+    this.beforeItEnds = beforeItEnds;
     if (host().lives().of(book.selfId()) != null) {
       format.raiseTo(ClusterFormat.RELEASE_0_6);
     }
@@ -50,13 +56,16 @@ final class OwnLife {
 
   /** Takes a later life than that one, which is at this node's place. */
   void overtake(Life other) {
-    if (counts()) {
-      end();
-      throw new DisplacedException(
-          "another process has started as %s at this address; make sure that only one runs, and start this one again"
-              .formatted(book.self().name()));
+    if (!counts()) {
+      live(other.start() + 1);
+      return;
     }
-    live(other.start() + 1);
+    LOG.error(
+        "Another process has run as {} at this address, so this one asks its peers what it has"
+            + " missed. Make sure that only one runs",
+        book.self().name());
+    beforeItEnds.run();
+    host().beginLife(other.place(), other.start() + 1);
   }
 
   /** Before format 6, a change of place voids no answers. */
@@ -64,7 +73,6 @@ final class OwnLife {
     return format.inUse() >= ClusterFormat.RELEASE_0_6;
   }
 
-  /** If so, only a restart can ask what another life has promised. */
   boolean counts() {
     return host().anyReplicaCounts();
   }

@@ -119,12 +119,18 @@ public final class LifeOrder {
     }
     Link link = link(sender);
     link.heardThere = stamp.heard();
+    long ownNumber = own().number();
     for (Row row : stamp.list()) {
       if (row.node() == sender && replacesAnotherLife(row)) {
         challenge(link, row);
       } else if (!isRecalledOfAnother(row)) {
         learn(row);
       }
+    }
+    if (!stamp.list().isEmpty() && own().number() != ownNumber) {
+      // A new life weighs every list anew.
+      links.clear();
+      return Trust.CALLS_OUT_OF_STEP;
     }
     boolean isUnproven = isStillUnproven(link, stamp);
     Known known = lives.of(sender);
@@ -146,7 +152,7 @@ public final class LifeOrder {
     if (!covers(link.heardHere, stamp.version())
         || isUnproven
         || isDoubted(sender)
-        || (stamp.toLife() != NO_LIFE && stamp.toLife() != own().number())) {
+        || (stamp.toLife() != NO_LIFE && stamp.toLife() != ownNumber)) {
       return Trust.CALLS_OUT_OF_STEP;
     }
     return weighRecalled(sender, link) && lives.isKept(sender) ? Trust.EVERYTHING : Trust.CALLS;

@@ -6,6 +6,7 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.KnownLives;
+import io.tallyhall.platform.Life;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.raft.Arbiter;
 import io.tallyhall.raft.Entry;
@@ -466,6 +467,17 @@ public final class ReplicaHost {
   /** See {@link LogNote#lineage}. */
   public long lineage() {
     return log.note().lineage();
+  }
+
+  /**
+   * Begins a life at that place and start, as a restart without a boot note would. Every replica
+   * asks again what may have been promised in its name.
+   */
+  public void beginLife(long place, long start) {
+    log.beginLineage();
+    lives.put(host.self(), new KnownLives.Known(new Life(place, start, lineage()), false));
+    lives.logAgain();
+    replicas.startOver();
   }
 
   /** For a process that must end because another has run as this node: the next is not resumed. */

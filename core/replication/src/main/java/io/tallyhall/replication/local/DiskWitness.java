@@ -64,7 +64,7 @@ public final class DiskWitness {
   /** What this node's disk has about those peers. */
   private final Map<Long, DiskMark> stored;
 
-  private final boolean hadPeers;
+  private boolean hadPeers;
   private final Long2LongMap lastIndexAtStart = new Long2LongOpenHashMap();
 
   /** For each tombstone, the last change of members that it knows of. */
@@ -79,14 +79,20 @@ public final class DiskWitness {
   DiskWitness(
       HostContext host, ReplicaRegistry replicas, HistoryCheck histories, Testimony testimony) {
     this.stored = testimony.marks();
-    this.hadPeers = !stored.isEmpty();
     this.histories = histories;
     this.host = host;
     this.replicas = replicas;
   }
 
-  /** Before anything is heard. */
+  /** Before anything is heard in a run. */
   void noteStart(Map<Long, Membership> tombstones) {
+    hadPeers = !stored.isEmpty() || !peers.isEmpty();
+    peers.values().forEach(peer -> peer.hasTestified = false);
+    found = Evidence.NONE;
+    synced = DiskMark.NONE;
+    lastToCommit = null;
+    lastIndexAtStart.clear();
+    droppedAtStart.clear();
     replicas.all().forEach(one -> lastIndexAtStart.put(one.group(), one.raft().lastIndex()));
     tombstones.forEach((group, by) -> droppedAtStart.put(group.longValue(), by.since().index()));
     listPeers();
@@ -184,7 +190,7 @@ public final class DiskWitness {
         .whenDurable(
             () -> {
               awaitsSync = false;
-              synced = known == found ? mark : DiskMark.NONE;
+              synced = known == found && mark.run() == run() ? mark : DiskMark.NONE;
             });
   }
 

@@ -49,6 +49,11 @@ public final class EarlyMessages {
     return waiting.messages();
   }
 
+  void clear() {
+    byGroup.clear();
+    bytes = 0;
+  }
+
   /** Forgets groups that have fallen silent. */
   public void expire() {
     for (var waiting : List.copyOf(byGroup.entrySet())) {

@@ -91,8 +91,9 @@ public final class HistoryCheck {
     this.verdicts = host.peers().verdicts();
   }
 
-  /** Before anything is heard. */
+  /** Before anything is heard in a run. */
   void noteStart() {
+    peers.values().removeIf(peer -> !peer.isRival());
     if (host.peers().allReadFormat6() && replicas.any(one -> one.state() != null)) {
       verdicts.noteDataAtStart();
     }

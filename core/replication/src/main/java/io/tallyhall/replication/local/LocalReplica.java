@@ -82,7 +82,7 @@ public final class LocalReplica implements Replica, RaftHost {
   private long lastReshapingIndex;
   private long lastTicket;
   private boolean awaitsSync;
-  private boolean installUnsynced;
+  private boolean isAheadOfTheDisk;
   private boolean retired;
 
   // What the node looks up for a busy replica in every turn is kept here, and not in hash tables.
@@ -432,9 +432,14 @@ public final class LocalReplica implements Replica, RaftHost {
     recordMarks.clear();
     host.replicaLog().write(new StoreSaved(host.records().version()));
     host.replicaLog().write(new Started(save(), snapshot));
-    installUnsynced = true;
-    host.replicaLog().whenDurable(() -> installUnsynced = false);
+    keepSilentUntilSynced();
     return true;
+  }
+
+  /** Raft takes a snapshot or a start for synced, though a power cut could still take it back. */
+  void keepSilentUntilSynced() {
+    isAheadOfTheDisk = true;
+    host.replicaLog().whenDurable(() -> isAheadOfTheDisk = false);
   }
 
   private boolean holdsSplit(long throughIndex) {
@@ -461,9 +466,14 @@ public final class LocalReplica implements Replica, RaftHost {
 
   @Override
   public void send(long node, Message message) {
-    if (installUnsynced) {
-      // Nothing may acknowledge a snapshot that a power cut could still take back.
-      host.replicaLog().whenDurable(() -> transmit(node, message));
+    if (isAheadOfTheDisk) {
+      host.replicaLog()
+          .whenDurable(
+              () -> {
+                if (!retired) {
+                  transmit(node, message);
+                }
+              });
     } else {
       transmit(node, message);
     }

@@ -212,6 +212,23 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
       }
       replica.previewUnapplied();
     }
+    noteStart();
+  }
+
+  /** Leaves every replica as a start without a boot note would: it asks before it counts. */
+  public void startOver() {
+    ticks.pulses().beginRun(host.environment().random().nextLong());
+    takenByNewSplits.clear();
+    earlyMessages.clear();
+    for (LocalReplica old : all()) {
+      LocalReplica asking = start(old.group(), old.save().start(), old.state());
+      asking.notedIndex = old.notedIndex;
+      asking.keepSilentUntilSynced();
+    }
+    noteStart();
+  }
+
+  private void noteStart() {
     witness.noteStart(tombstones);
     histories.noteStart();
     ticks.queueSearches();

@@ -11,8 +11,8 @@ public final class LogNote {
   private final BootNote note;
   private final LogPosition foundEnd;
   private final long run;
-  private final long lineage;
   private final boolean contradicts;
+  private long lineage;
   private long end;
   private long withheldUntil;
 
@@ -55,6 +55,12 @@ public final class LogNote {
       withheldUntil = number;
       write();
     }
+  }
+
+  /** As at a start without a note. It is noted once the log is synced up to {@code number}. */
+  void beginLineage(long newLineage, long number) {
+    lineage = newLineage;
+    withholdUntil(number);
   }
 
   /** After each sync, and before anything relies on it. */

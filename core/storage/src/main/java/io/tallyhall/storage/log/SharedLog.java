@@ -87,6 +87,11 @@ public final class SharedLog {
     return note;
   }
 
+  /** The next record is the first of a new {@link LogNote#lineage}. */
+  public void beginLineage() {
+    note.beginLineage(newRun(), end + 1);
+  }
+
   /** Copies the record and returns its number. Never fails or blocks. */
   public long append(byte[] record, int offset, int length) {
     waiting.varint(length).raw(record, offset, length);

@@ -33,8 +33,6 @@ final class Twins {
     List<Machine> others =
         cluster.machinesInService().stream().filter(other -> !other.equals(original)).toList();
     Machine clone = cluster.cloneOf(original);
-    original.setReplaceable(true);
-    clone.setReplaceable(true);
     Runnable reconnect = cluster.isolate(original);
     others.forEach(other -> cluster.leadTo(clone, other));
     if (random.chance(0.3)) {
@@ -70,7 +68,6 @@ final class Twins {
     others.forEach(other -> cluster.leadTo(original, other));
     heal.forEach(Runnable::run);
     runUnderLoad.accept(3 * SECOND);
-    original.setReplaceable(false);
   }
 
   private static List<Machine> withOriginal(List<Machine> near, Machine original) {

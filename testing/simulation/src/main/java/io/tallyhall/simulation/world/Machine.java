@@ -49,7 +49,6 @@ public final class Machine {
   private ZoneTable zones;
   private @Nullable SimulatedProcess process;
   private boolean replaceable;
-  private long mayBeOutrankedUntil;
   private boolean powered = true;
   private boolean retired;
   private boolean hasHadRot;
@@ -428,14 +427,6 @@ public final class Machine {
       restartAfter(cause);
       return;
     }
-    if (world.nanos() < mayBeOutrankedUntil
-        && cause instanceof DisplacedException
-        && cause.toString().contains("at this address")) {
-      mayBeOutrankedUntil = 0;
-      world.reached("outranked by a folder that had stood in for it");
-      restartAfter(cause);
-      return;
-    }
     boolean planted = cause instanceof MemoryDisk.Crash || isPlantedDiskError(cause.getCause());
     if (!planted) {
       throw new Violation("crash", name() + " stopped with " + cause, cause);
@@ -453,11 +444,6 @@ public final class Machine {
   /** Whether a copy of its folder may rightly take its place, which stops this run. */
   public void setReplaceable(boolean byACopy) {
     replaceable = byACopy;
-  }
-
-  /** Another process has run at its address. If that life ranks later, this node must exit once. */
-  void noteStandIn() {
-    mayBeOutrankedUntil = world.nanos() + 60_000 * MILLI;
   }
 
   private void restartAfter(Throwable cause) {

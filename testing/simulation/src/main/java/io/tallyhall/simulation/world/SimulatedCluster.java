@@ -149,7 +149,6 @@ public final class SimulatedCluster {
 
   public void endStandIn(Machine stranger, Machine original) {
     stranger.dismiss();
-    original.noteStandIn();
     listen(original);
   }
 
