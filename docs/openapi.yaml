@@ -1433,6 +1433,7 @@ components:
         per: { $ref: "#/components/schemas/Per" }
         every: { type: integer, minimum: 1, maximum: 1000, description: How many units one period has. }
         sliding: { type: boolean, description: "Counts the last period's work, for up to a week." }
+        soft: { type: boolean, description: "Denies nothing, and counts work beyond the limit as `overage`." }
         if_version: { $ref: "#/components/schemas/Amount" }
         replace: { type: boolean, description: "Lets the other fields change too, in one step." }
     PlanLimit:
@@ -1448,6 +1449,7 @@ components:
         per: { $ref: "#/components/schemas/Per" }
         every: { type: integer, minimum: 1, maximum: 1000, description: How many units one period has. }
         sliding: { type: boolean, description: "Counts the last period's work, for up to a week." }
+        soft: { type: boolean, description: "Denies nothing, and counts work beyond the limit as `overage`." }
     PutPlan:
       type: object
       additionalProperties: false
@@ -1843,6 +1845,7 @@ components:
         per: { $ref: "#/components/schemas/Per" }
         every: { type: integer, minimum: 1, maximum: 1000, description: How many units one period has. }
         sliding: { type: boolean, description: "Counts the last period's work, for up to a week." }
+        soft: { type: boolean, description: "Denies nothing, and counts work beyond the limit as `overage`." }
         version: { $ref: "#/components/schemas/Amount" }
     LimitAnswer:
       type: object
@@ -1859,6 +1862,7 @@ components:
         per: { $ref: "#/components/schemas/Per" }
         every: { type: integer, minimum: 1, maximum: 1000, description: How many units one period has. }
         sliding: { type: boolean, description: "Counts the last period's work, for up to a week." }
+        soft: { type: boolean, description: "Denies nothing, and counts work beyond the limit as `overage`." }
         version: { $ref: "#/components/schemas/Amount" }
     Limits:
       type: object
@@ -1904,6 +1908,7 @@ components:
         limit: { $ref: "#/components/schemas/Amount" }
         used: { $ref: "#/components/schemas/Amount" }
         in_window: { $ref: "#/components/schemas/Amount", description: "For a sliding limit, in place of `used`." }
+        soft: { type: boolean, description: "The limit denies nothing, so `held` may exceed it." }
         held: { $ref: "#/components/schemas/Amount" }
         remaining:
           $ref: "#/components/schemas/Amount"

@@ -15,6 +15,8 @@ export interface Usage {
   /** A sliding limit has `in_window` in its place. */
   used: number;
   in_window?: number;
+  /** The limit admits work for which it has no room. */
+  soft?: true;
   held: number;
   remaining: number;
   /** Work that was reported and did not fit, so `used + overage` is all the work. */
@@ -38,6 +40,7 @@ export interface Limit {
   per?: Per;
   every?: number;
   sliding?: true;
+  soft?: true;
   version: number;
 }
 

@@ -65,6 +65,7 @@ const LIMIT: Argument[] = [
   "per",
   "every",
   "sliding",
+  "soft",
   "timeZone",
   "anchor",
 ];

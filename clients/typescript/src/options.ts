@@ -99,6 +99,8 @@ export interface LimitOptions {
   every?: number;
   /** Counts the last period's work, and never starts again. */
   sliding?: boolean;
+  /** Denies nothing, and counts work beyond the limit as overage. */
+  soft?: boolean;
   timeZone?: string;
   anchor?: Date;
   ifVersion?: number;

@@ -63,6 +63,7 @@ const TYPES = {
   per: "string",
   every: "number",
   sliding: "boolean",
+  soft: "boolean",
   period: "string",
   meter: "string",
   timeZone: "string",

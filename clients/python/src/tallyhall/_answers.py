@@ -52,6 +52,7 @@ class Usage:
     deleted: bool = False
     in_window: int | None = None
     refunded: int = 0
+    soft: bool = False
 
 
 @dataclass(frozen=True)
@@ -68,6 +69,7 @@ class Limit:
     per: Per = "workspace"
     every: int = 1
     sliding: bool = False
+    soft: bool = False
 
 
 @dataclass(frozen=True)

@@ -8,10 +8,12 @@ import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a limit caps and how its periods fall: all that only a replacing PUT can change.
+ * What a limit caps and how its periods fall. Only a replacing PUT can change more than its {@code
+ * extras}.
  *
  * @param every how many units one period or window has
  * @param sliding whether it counts the work of the last period, and never starts again
+ * @param soft whether it admits work beyond its size, as overage
  */
 public record LimitSpec(
     String meter,
@@ -20,13 +22,17 @@ public record LimitSpec(
     @Nullable Long anchorMs,
     Per per,
     int every,
-    boolean sliding) {
+    boolean sliding,
+    boolean soft,
+    LimitExtras extras) {
   /** Added to a written period, so that a spec of release 0.5.0 keeps its bytes. */
   private static final int OPTIONS_FOLLOW = 64;
 
   // The flags above a written level.
   private static final int SLIDING = 4;
   private static final int EVERY_FOLLOWS = 8;
+  private static final int SOFT = 16;
+  private static final int EXTRAS_FOLLOW = 32;
 
   private static final int MOST_UNITS = 1_000;
   private static final long WEEK_MS = 7 * 86_400_000L;
@@ -44,11 +50,25 @@ public record LimitSpec(
     Rules.check(
         !sliding || (unitMs(period) > 0 && every * unitMs(period) <= WEEK_MS),
         "sliding needs a period of up to a week");
+    boolean keepsWork = !sliding && period != PeriodKind.CONCURRENT;
+    Rules.check(!soft || keepsWork, "soft is not for a sliding or concurrent limit");
+    if (!keepsWork || per != Per.WORKSPACE) {
+      extras.checkAbsent();
+    }
   }
 
   public LimitSpec(
       String meter, PeriodKind period, String timeZone, @Nullable Long anchorMs, Per per) {
-    this(meter, period, timeZone, anchorMs, per, 1, period == PeriodKind.SECOND);
+    this(
+        meter,
+        period,
+        timeZone,
+        anchorMs,
+        per,
+        1,
+        period == PeriodKind.SECOND,
+        false,
+        LimitExtras.NONE);
   }
 
   public LimitSpec(String meter, PeriodKind period, String timeZone, @Nullable Long anchorMs) {
@@ -56,20 +76,47 @@ public record LimitSpec(
   }
 
   public LimitSpec withPer(Per level) {
-    return new LimitSpec(meter, period, timeZone, anchorMs, level, every, sliding);
+    return new LimitSpec(meter, period, timeZone, anchorMs, level, every, sliding, soft, extras);
   }
 
   public LimitSpec withCalendar(String zone, @Nullable Long newAnchorMs) {
-    return new LimitSpec(meter, period, zone, newAnchorMs, per, every, sliding);
+    return new LimitSpec(meter, period, zone, newAnchorMs, per, every, sliding, soft, extras);
   }
 
   /** With periods of that many units. */
   public LimitSpec withEvery(long units) {
-    return new LimitSpec(meter, period, timeZone, anchorMs, per, checkEvery(units), sliding);
+    return new LimitSpec(
+        meter, period, timeZone, anchorMs, per, checkEvery(units), sliding, soft, extras);
   }
 
   public LimitSpec withSliding(boolean slides) {
-    return new LimitSpec(meter, period, timeZone, anchorMs, per, every, slides);
+    return new LimitSpec(meter, period, timeZone, anchorMs, per, every, slides, soft, extras);
+  }
+
+  public LimitSpec withSoft(boolean isSoft) {
+    return new LimitSpec(meter, period, timeZone, anchorMs, per, every, sliding, isSoft, extras);
+  }
+
+  public LimitSpec withAlertAt(long... percentages) {
+    return with(extras.withAlertAt(percentages));
+  }
+
+  public LimitSpec with(LimitExtras others) {
+    return new LimitSpec(meter, period, timeZone, anchorMs, per, every, sliding, soft, others);
+  }
+
+  /** What tells a limit from the others that have had its name. */
+  public LimitSpec identity() {
+    return hasExtras() ? with(LimitExtras.NONE) : this;
+  }
+
+  /** Whether a PUT of the other goes on with this one's usage. */
+  public boolean isSameLimitAs(LimitSpec other) {
+    return identity().equals(other.identity());
+  }
+
+  private boolean hasExtras() {
+    return !extras.equals(LimitExtras.NONE);
   }
 
   private static int checkEvery(long units) {
@@ -135,7 +182,7 @@ public record LimitSpec(
 
   /** Whether it takes cluster format 6 and protocol version 3. */
   public boolean hasOptions() {
-    return !isPooled() || every > 1 || !keepsWork();
+    return !isPooled() || every > 1 || !keepsWork() || soft || hasExtras();
   }
 
   public boolean takesGrants() {
@@ -173,10 +220,18 @@ public record LimitSpec(
       out.fixed64(anchorMs);
     }
     if (hasOptions()) {
-      out.varint(per.ordinal() | (sliding ? SLIDING : 0) | (every > 1 ? EVERY_FOLLOWS : 0));
+      out.varint(
+          per.ordinal()
+              | (sliding ? SLIDING : 0)
+              | (every > 1 ? EVERY_FOLLOWS : 0)
+              | (soft ? SOFT : 0)
+              | (hasExtras() ? EXTRAS_FOLLOW : 0));
     }
     if (every > 1) {
       out.varint(every);
+    }
+    if (hasExtras()) {
+      extras.write(out);
     }
   }
 
@@ -191,13 +246,15 @@ public record LimitSpec(
     if (code < OPTIONS_FOLLOW) {
       return plain;
     }
-    int options = in.upTo(2 * EVERY_FOLLOWS - 1);
+    int options = in.upTo(2 * EXTRAS_FOLLOW - 1);
     if (options % SLIDING >= Per.values().length) {
       throw new MalformedException("no level has the code " + options % SLIDING);
     }
     return plain
         .withPer(Per.values()[options % SLIDING])
         .withSliding((options & SLIDING) != 0)
-        .withEvery((options & EVERY_FOLLOWS) == 0 ? 1 : in.varint());
+        .withEvery((options & EVERY_FOLLOWS) == 0 ? 1 : in.varint())
+        .withSoft((options & SOFT) != 0)
+        .with((options & EXTRAS_FOLLOW) == 0 ? LimitExtras.NONE : LimitExtras.read(in));
   }
 }

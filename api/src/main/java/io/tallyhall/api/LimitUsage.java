@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param falling how much of {@code limit} a cut will take as holds give it back; not in JSON
  * @param window the work that a sliding limit counts now; null for any other
  * @param refunded by the refunds made in this period, whenever their work was billed
+ * @param soft whether the limit admits work for which it has no room
  */
 public record LimitUsage(
     String name,
@@ -30,7 +31,8 @@ public record LimitUsage(
     long overage,
     long falling,
     long refunded,
-    @Nullable Window window) {
+    @Nullable Window window,
+    boolean soft) {
   public LimitUsage(
       String name,
       String meter,
@@ -59,7 +61,8 @@ public record LimitUsage(
         overage,
         falling,
         refunded,
-        null);
+        null,
+        false);
   }
 
   public LimitUsage(
@@ -133,7 +136,27 @@ public record LimitUsage(
         overage,
         falling,
         refunded,
-        work);
+        work,
+        soft);
+  }
+
+  public LimitUsage withSoft(boolean isSoft) {
+    return new LimitUsage(
+        name,
+        meter,
+        limit,
+        used,
+        held,
+        nextLimit,
+        periodStartMs,
+        periodEndMs,
+        closed,
+        deleted,
+        overage,
+        falling,
+        refunded,
+        window,
+        isSoft);
   }
 
   public long inWindow() {

@@ -641,7 +641,13 @@ public sealed interface Request {
               size,
               spec.meter(),
               spec.hasOptions()
-                  ? List.of(spec.period(), spec.per(), spec.every(), spec.sliding())
+                  ? List.of(
+                      spec.period(),
+                      spec.per(),
+                      spec.every(),
+                      spec.sliding(),
+                      spec.soft(),
+                      spec.extras().values())
                   : spec.period(),
               spec.timeZone(),
               spec.anchorMs());

@@ -33,7 +33,7 @@ final class LimitCodec implements FeatureCodec {
   private static final int LIMITS = 12;
   private static final int GRANTS = 17;
   private static final int TICKET = 21;
-  private static final int USAGE_WITH_WINDOWS = 28;
+  private static final int USAGE_OF_ANY_KIND = 28;
   private static final int USAGE_UNDER_A_CUT = 25;
   private static final int USAGE_WITH_REFUNDS = 53;
 
@@ -118,15 +118,16 @@ final class LimitCodec implements FeatureCodec {
       out.u8(GRANTED).varint(a.amount()).varint(a.periodStartMs()).bool(a.replayed());
     } else if (answer instanceof Answer.Usage a
         && version > Hello.OLDEST_VERSION
-        && a.limits().stream().anyMatch(row -> row.window() != null)) {
-      out.u8(USAGE_WITH_WINDOWS)
+        && a.limits().stream().anyMatch(row -> row.window() != null || row.soft())) {
+      out.u8(USAGE_OF_ANY_KIND)
           .list(
               a.limits(),
               (row, to) ->
                   writeUsage(row.with(null), to)
                       .varint(row.falling())
                       .varint(row.refunded())
-                      .optional(row.window(), Window::write));
+                      .optional(row.window(), Window::write)
+                      .bool(row.soft()));
     } else if (answer instanceof Answer.Usage a
         && version > Hello.OLDEST_VERSION
         && a.limits().stream().anyMatch(row -> row.refunded() > 0)) {
@@ -161,9 +162,13 @@ final class LimitCodec implements FeatureCodec {
       case GRANTED -> new Answer.Granted(in.varint(), in.varint(), in.bool());
       case USAGE, USAGE_UNDER_A_CUT, USAGE_WITH_REFUNDS ->
           new Answer.Usage(in.list(row -> readUsage(row, tag)));
-      case USAGE_WITH_WINDOWS ->
+      case USAGE_OF_ANY_KIND ->
           new Answer.Usage(
-              in.list(row -> readUsage(row, USAGE_WITH_REFUNDS).with(row.optional(Window::read))));
+              in.list(
+                  row ->
+                      readUsage(row, USAGE_WITH_REFUNDS)
+                          .with(row.optional(Window::read))
+                          .withSoft(row.bool())));
       case LIMIT -> readLimit(in);
       case LIMITS -> new Answer.Limits(in.list(LimitCodec::readLimit));
       case TICKET -> new Answer.Ticket(in.fixed64());

@@ -95,7 +95,7 @@ final class LimitJson {
     if (value.isTextual()
         || value.isNull()
         || value.isIntegralNumber()
-        || (value.isBoolean() && name.equals("replace"))) {
+        || (value.isBoolean() && LimitRow.FLAGS.contains(name))) {
       return value.asText("");
     }
     if (name.equals("limit") && value.canConvertToLong() && value.canConvertToExactIntegral()) {

@@ -37,11 +37,14 @@ public record LimitRow(
   public static final List<String> DEFINITION =
       Stream.concat(
               REQUIRED.stream(),
-              Stream.of("meter", "time_zone", "anchor", "per", "every", "sliding"))
+              Stream.of("meter", "time_zone", "anchor", "per", "every", "sliding", "soft"))
           .toList();
 
   public static final List<String> FIELDS =
       Stream.concat(DEFINITION.stream(), Stream.of("replace")).toList();
+
+  /** Those that JSON may give as true or false. */
+  static final Set<String> FLAGS = Set.of("sliding", "soft", "replace");
 
   /** Fields that are ignored. Any other is refused, so that a misspelt zone cannot become UTC. */
   static final Set<String> NOTES =
@@ -76,7 +79,8 @@ public record LimitRow(
                 field.apply("every").isEmpty()
                     ? 1
                     : WrittenAmount.parse("every", field.apply("every"), thousands))
-            .withSliding(flag("sliding", field.apply("sliding"))),
+            .withSliding(flag("sliding", field.apply("sliding")))
+            .withSoft(flag("soft", field.apply("soft"))),
         flag("replace", field.apply("replace")));
   }
 
@@ -100,6 +104,9 @@ public record LimitRow(
     }
     if (spec.sliding()) {
       fields.put("sliding", true);
+    }
+    if (spec.soft()) {
+      fields.put("soft", true);
     }
     if (replace) {
       fields.put("replace", true);

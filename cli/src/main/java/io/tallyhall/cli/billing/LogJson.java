@@ -110,7 +110,7 @@ final class LogJson {
     } else if (value.isTextual()
         || value.isNull()
         || value.isIntegralNumber()
-        || (value.isBoolean() && name.equals("replace"))) {
+        || (value.isBoolean() && LimitRow.FLAGS.contains(name))) {
       return value.asText("");
     } else if (value.isNumber() && value.canConvertToLong() && !columns.isFreeText(name)) {
       if (value.canConvertToExactIntegral()) {

@@ -45,6 +45,7 @@ public final class LimitsCommand {
         "period",
         "every",
         "sliding",
+        "soft",
         "per",
         "meter",
         "time_zone",
@@ -71,7 +72,7 @@ public final class LimitsCommand {
   /** Mostly a plan's zone or anchor was left out, and replacing it would give its period twice. */
   private static Api.Refusal explainConflict(JsonNode limit, JsonNode wanted) {
     String differences =
-        Stream.of("meter", "period", "every", "sliding", "per", "time_zone", "anchor")
+        Stream.of("meter", "period", "every", "sliding", "soft", "per", "time_zone", "anchor")
             .filter(field -> !spelt(limit, field).equals(spelt(wanted, field)))
             .map(
                 field ->
@@ -118,6 +119,11 @@ public final class LimitsCommand {
         names = "--sliding",
         description = "Count the last period's work, and never start again.")
     boolean sliding;
+
+    @Option(
+        names = "--soft",
+        description = "Deny nothing, and count work beyond the limit as overage.")
+    boolean soft;
 
     @Option(
         names = "--per",
@@ -171,6 +177,7 @@ public final class LimitsCommand {
                   "replace",
                   Boolean.toString(replace)));
       fields.putAll(Map.of("every", every, "sliding", Boolean.toString(sliding)));
+      fields.put("soft", Boolean.toString(soft));
       return put(api, LimitRow.parse("", fields, thousands), ifVersion);
     }
 
@@ -217,7 +224,7 @@ public final class LimitsCommand {
       name = "import",
       description = {
         "Sets every limit in a CSV or JSON file, after checking the whole file.",
-        "Columns: workspace, name, limit, period, and optionally meter, time_zone, anchor, per and replace."
+        "Columns: workspace, name, limit, period, and optionally meter, time_zone, anchor, per, every, sliding, soft and replace."
       })
   static final class Import extends RemoteCommand {
     private static final int FAILURES_SHOWN = 20;

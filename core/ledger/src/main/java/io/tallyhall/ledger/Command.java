@@ -313,6 +313,10 @@ public sealed interface Command {
   /** Home learns from a census that the holders' overage comes to at least {@code overage}. */
   record Owe(Position home, String workspace, Units overage) implements OfEscrow {}
 
+  /** A census of that version has found so much used and held of a soft limit that was replaced. */
+  record TakeOver(Position home, String workspace, Units usage, long limitSetVersion)
+      implements OfEscrow {}
+
   /** The debit of a transfer: up to {@code units}, as far as they are free. */
   record Give(Position home, String workspace, HolderName peer, Units units) implements OfEscrow {}
 

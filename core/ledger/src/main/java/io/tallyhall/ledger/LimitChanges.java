@@ -62,15 +62,15 @@ final class LimitChanges {
       return LimitSet.UNKNOWN_ZONE;
     }
     Limit live = limitSet.live(put.name());
-    Limit replaced = live == null || live.spec().equals(put.spec()) ? null : live;
+    Limit replaced = live == null || live.spec().isSameLimitAs(put.spec()) ? null : live;
     Answer conflict = versionConflict(put.ifVersion(), live);
     if (conflict != null) {
       return conflict;
     } else if (replaced != null && !put.replace()) {
       return new Answer.Conflict(
-          "a PUT changes only the size; to change the meter, period, every, sliding, per, time_zone or anchor, add \"replace\": true",
+          "a PUT changes only the size; to change the meter, period, every, sliding, soft, per, time_zone or anchor, add \"replace\": true",
           null);
-    } else if (live != null && replaced == null && live.size() == put.size() && !resumesCut(live)) {
+    } else if (live != null && live.terms().equals(put.terms()) && !resumesCut(live)) {
       return live.view();
     }
     String tooMany = limitSet.refusalToGrow(live == null ? 1 : 0, same == null ? 1 : 0);

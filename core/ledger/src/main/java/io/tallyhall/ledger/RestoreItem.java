@@ -63,7 +63,9 @@ public sealed interface RestoreItem {
       require(pool.owed() == 0 || (pool.falls() && !pool.isBeingCut() && counters.free() == 0));
       require(isAmount(pool.size()) && isAmount(pool.cap()) && isAmount(counters.free()));
       require(isAmount(counters.used()) && isAmount(counters.held()));
-      require(counters.free() + counters.used() + counters.held() == pool.cap());
+      // Holds take nothing of a soft limit.
+      long beside = pool.cap() - counters.free() - counters.used();
+      require(beside == counters.held() || beside == 0);
     }
 
     @Override

@@ -50,6 +50,7 @@ enum Tag {
   UNPIN(36),
   TIDY(37),
   OVERRIDE(38),
+  TAKE_OVER(57),
   REFUND(56);
 
   private static final @Nullable Tag[] BY_CODE = new Tag[256];

@@ -178,6 +178,9 @@ final class AnswerJson {
     instant("period_start", usage.periodStartMs());
     instant("period_end", usage.periodEndMs());
     json.writeBooleanField("final", usage.closed());
+    if (usage.soft()) {
+      json.writeBooleanField("soft", true);
+    }
     if (usage.deleted()) {
       json.writeBooleanField("deleted", true);
     }

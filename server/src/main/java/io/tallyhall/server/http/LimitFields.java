@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /** What defines a limit, as the JSON of a PUT or of a plan has it. */
 final class LimitFields {
   private static final List<String> NAMES =
-      List.of("limit", "period", "meter", "time_zone", "anchor", "per", "every", "sliding");
+      List.of("limit", "period", "meter", "time_zone", "anchor", "per", "every", "sliding", "soft");
 
   private LimitFields() {}
 
@@ -41,6 +41,9 @@ final class LimitFields {
     if (spec.sliding()) {
       json.writeBooleanField("sliding", true);
     }
+    if (spec.soft()) {
+      json.writeBooleanField("soft", true);
+    }
   }
 
   private static LimitSpec spec(JsonFields body, String name) {
@@ -55,6 +58,7 @@ final class LimitFields {
             anchor == null ? null : anchor.toInstant().toEpochMilli(),
             body.has("per") ? body.choice("per", TextForms.LEVELS) : Per.WORKSPACE)
         .withEvery(body.has("every") ? body.whole("every") : 1)
-        .withSliding(body.flag("sliding"));
+        .withSliding(body.flag("sliding"))
+        .withSoft(body.flag("soft"));
   }
 }

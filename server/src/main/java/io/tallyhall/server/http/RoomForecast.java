@@ -13,7 +13,7 @@ record RoomForecast(List<LimitUsage> usage, Amounts amounts) {
   static final long EXPIRY_SLACK_MS = 250;
 
   RoomForecast {
-    usage = usage.stream().filter(it -> amounts.get(it.meter()) > 0).toList();
+    usage = usage.stream().filter(it -> !it.soft() && amounts.get(it.meter()) > 0).toList();
   }
 
   /** Whether the time depends on when holds expire. */

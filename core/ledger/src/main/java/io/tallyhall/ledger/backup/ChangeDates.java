@@ -93,7 +93,7 @@ record ChangeDates(MergeInput input, MergedBudgets budgets, List<WorkLine> toBil
     }
     Limit live = before.live(put.name());
     List<WorkLine> since = toBill.stream().filter(line -> line.timeMs() >= notBeforeMs).toList();
-    if (live != null && !live.spec().equals(put.spec())) {
+    if (live != null && !live.spec().isSameLimitAs(put.spec())) {
       return Math.max(notBeforeMs, ofReplacement(live, put, since));
     } else if (live != null && live.size() > put.size()) {
       return input.timeMs() + 1;

@@ -74,6 +74,10 @@ final class MergedBudget {
   private long overage;
   private long held;
   private long holds;
+
+  /** On a soft limit, beside its budget. */
+  private long heldUnpaid;
+
   private Window window = Window.EMPTY;
 
   /** What home has repaid of the overage of holders that are still to be added. */
@@ -137,7 +141,7 @@ final class MergedBudget {
 
   void noteOpen(Hold hold, long amount) {
     noteHold(hold.decidedAtMs());
-    open.add(new Open(hold.expiresAtMs(), kind.need(Use.HOLD, 0, amount)));
+    open.add(new Open(hold.expiresAtMs(), isSoft() ? amount : kind.need(Use.HOLD, 0, amount)));
   }
 
   boolean hasRoomForHold(long amount, PeriodLimit allowed) {
@@ -155,7 +159,16 @@ final class MergedBudget {
 
   void hold(long amount) {
     held += kind.need(Use.HOLD, 0, amount);
+    heldUnpaid = sum(heldUnpaid, isSoft() ? amount : 0);
     holds++;
+  }
+
+  boolean isSoft() {
+    return kind.isSoft();
+  }
+
+  long imagedWork() {
+    return sum(used, overage);
   }
 
   boolean hasAddedWork() {
@@ -252,7 +265,12 @@ final class MergedBudget {
     // Nothing may be free beside overage, or a split during the restore would hand it out.
     long paid = Math.min(room, owed);
     return new BudgetCounters(
-        room - paid, used + paid, held, holds, owed - paid, imagedRefunds.plus(loggedRefunds));
+        room - paid,
+        used + paid,
+        held + heldUnpaid,
+        holds,
+        owed - paid,
+        imagedRefunds.plus(loggedRefunds));
   }
 
   /**
@@ -274,8 +292,8 @@ final class MergedBudget {
         line.timeMs(),
         kind.billed(amount),
         kind.billed(covered),
-        kind.billed(fitted(line, amount, covered, mayHaveHeld)),
-        line.op() == Op.CHARGE && !mayHaveHeld,
+        isSoft() ? 0 : kind.billed(fitted(line, amount, covered, mayHaveHeld)),
+        line.op() == Op.CHARGE && !mayHaveHeld && !isSoft(),
         mayHaveHeld);
   }
 

@@ -6,14 +6,17 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Adjustments;
 import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.ledger.budget.Pool;
+import io.tallyhall.ledger.budget.Takeover;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
@@ -284,6 +287,9 @@ final class MergedBudgets {
 
   /** What the images leave of that limit's period, at the size that it has been given since. */
   long roomAt(Limit limit, long timeMs) {
+    if (limit.spec().soft()) {
+      return Rules.MAX_AMOUNT;
+    }
     MergedBudget stored = find(limit.id(), timeMs);
     return stored == null
         ? limit.size()
@@ -400,7 +406,7 @@ final class MergedBudgets {
     if (home == null) {
       return new PeriodLimit(size, size, size, Map.of(), Adjustments.NONE, cutsFall);
     }
-    Pool pool = home.preview(budget.limit, budget.period.middleMs()).pool();
+    Pool pool = imagedPoolOf(home, budget);
     Limit atHome = homesLimits().limit(budget.limit);
     boolean resized = atHome.size() != size && !replayed.contains(atHome.name());
     boolean current = budget.period.endMs() > homeTimeMs;
@@ -415,9 +421,34 @@ final class MergedBudgets {
         cutsFall || pool.falls());
   }
 
+  /** With a takeover that still waited for its census. */
+  private Pool imagedPoolOf(Account home, MergedBudget budget) {
+    Pool pool = home.preview(budget.limit, budget.period.middleMs()).pool();
+    for (Takeover takeover : home.uncountedTakeovers()) {
+      MergedBudget from = find(takeover.from().limit(), takeover.from().periodStartMs());
+      if (from != null && takeover.to().equals(new Budget(budget.limit, budget.period.startMs()))) {
+        long used = Math.min(from.work(), home.peek(takeover.from()).pool().cap());
+        pool = pool.with(takeover.adjustments(home, used + from.takenAt(homeTimeMs) - from.work()));
+        pool =
+            new Pool(
+                pool.size(),
+                pool.cap(),
+                pool.cap() - pool.capFor(pool.size()),
+                0,
+                true,
+                pool.grants(),
+                pool.adjustments());
+      }
+    }
+    return pool;
+  }
+
   /** Home is copied before its holders, so a cut that had settled by then binds them all. */
   private boolean isCutInEveryImage(MergedBudget budget) {
-    if (homes.isEmpty() || budget.limit >= homes.getLast().limitSet().limits().size()) {
+    Account home = homeOf(budget);
+    if (budget.isSoft() && home != null) {
+      return !home.preview(budget.limit, budget.period.middleMs()).pool().isBeingCut();
+    } else if (homes.isEmpty() || budget.limit >= homes.getLast().limitSet().limits().size()) {
       return false;
     }
     Account first = homes.getLast();

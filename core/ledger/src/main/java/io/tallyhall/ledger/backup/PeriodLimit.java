@@ -75,13 +75,24 @@ final class PeriodLimit {
   /**
    * For a cut that the images have.
    *
-   * @param bindsEveryImage whether each holder obeyed it before its image was taken
+   * @param bindsEveryImage whether each holder obeyed it before its image was taken. Of a soft
+   *     limit, whether the cut had stopped by home's last image.
    * @param puts those that the images have; their rows may show more used than a holder's image
    */
   void continueCut(MergedBudget budget, boolean bindsEveryImage, List<ChangeLine> puts) {
     if (cutsFall && most > aim) {
       long used = puts.stream().mapToLong(put -> usedAfter(put, budget.period)).max().orElse(0);
-      cut = new FallingCut(used, Math.min(most, budget.mostUsed(bindsEveryImage)), lacking);
+      if (budget.isSoft()) {
+        long highest = Math.min(most, budget.work());
+        long lowest = Math.min(highest, Math.max(used, budget.imagedWork()));
+        cut =
+            new FallingCut(
+                bindsEveryImage ? highest : lowest,
+                used > 0 && !bindsEveryImage ? lowest : highest,
+                lacking);
+      } else {
+        cut = new FallingCut(used, Math.min(most, budget.mostUsed(bindsEveryImage)), lacking);
+      }
     }
   }
 
@@ -152,6 +163,11 @@ final class PeriodLimit {
    */
   private FallingCut restOf(
       TimedChange change, MergedBudget budget, @Nullable Long read, long leastCapBefore) {
+    if (budget.isSoft()) {
+      // It stops at once, at what is used.
+      long highest = Math.min(most, budget.workBegunBy(change));
+      return new FallingCut(Math.min(least, highest), highest, lacking);
+    }
     long mostTaken = read == null ? budget.mostTakenAt(change) : read;
     long used = cut == null ? 0 : cut.least();
     if (mostTaken < leastCapBefore) {

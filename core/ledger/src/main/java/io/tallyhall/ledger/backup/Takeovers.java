@@ -53,15 +53,15 @@ final class Takeovers {
           long toBefore = takenOver.getOrDefault(to, budgets.imagedAdjustmentsOf(to).takenOver());
           long least =
               Adjustments.takenOver(
-                  from.lessRefundsBy(change, from.leastFittedAt(change)),
+                  from.lessRefundsBy(change, leastTaken(budgets, from, change)),
                   fromBefore,
-                  to.lessRefundsBy(change, to.mostTakenAt(change)),
+                  to.lessRefundsBy(change, mostTaken(budgets, to, change)),
                   toBefore);
           long most =
               Adjustments.takenOver(
-                  from.lessRefundsBy(change, from.mostTakenAt(change)),
+                  from.lessRefundsBy(change, mostTaken(budgets, from, change)),
                   fromBefore,
-                  to.lessRefundsBy(change, to.leastFittedAt(change)),
+                  to.lessRefundsBy(change, leastTaken(budgets, to, change)),
                   toBefore);
           Long read = line.periodLimit();
           if (read != null && (read > to.mostTakenAt(change) || read == 0)) {
@@ -76,5 +76,19 @@ final class Takeovers {
           takenOver.put(to, least);
           amounts.put(line, least);
         });
+  }
+
+  private static long leastTaken(MergedBudgets budgets, MergedBudget budget, TimedChange change) {
+    return budget.isSoft()
+        ? Math.min(budget.leastTakenAt(change), budgets.poolWithoutNewCredit(budget).cap())
+        : budget.leastFittedAt(change);
+  }
+
+  private static long mostTaken(MergedBudgets budgets, MergedBudget budget, TimedChange change) {
+    return budget.isSoft()
+            && !budget.mayHaveHeldAt(change)
+            && budgets.grantsMadeAgainIn(budget).isEmpty()
+        ? Math.min(budget.mostTakenAt(change), budgets.poolWithoutNewCredit(budget).cap())
+        : budget.mostTakenAt(change);
   }
 }

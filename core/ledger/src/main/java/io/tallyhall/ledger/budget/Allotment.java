@@ -25,6 +25,12 @@ public final class Allotment {
   /** The pool's, so that the end of a hold reads no other object. */
   private boolean falls;
 
+  /**
+   * Whether a cut must wait for a census, since work that home has not heard of may need what is
+   * free.
+   */
+  private boolean soft;
+
   private long free;
   private long used;
   private long held;
@@ -162,6 +168,24 @@ public final class Allotment {
     }
   }
 
+  void keepAtHome(boolean isSoft) {
+    soft = isSoft;
+    enterRound(1);
+  }
+
+  /** For a soft limit. */
+  void countUnpaid(long work, long moreHeld, int moreHolds) {
+    held += moreHeld;
+    openHolds += moreHolds;
+    addOverage(work);
+    raiseDebtTo(overage);
+  }
+
+  /** At a soft limit's home: a read has shown that much as used. */
+  public void noteUsed(long total) {
+    raiseDebtTo(total - used);
+  }
+
   void hold(long amount) {
     take(amount);
     held += amount;
@@ -257,18 +281,24 @@ public final class Allotment {
     resize(pool.size(), ResizeRule.CUT_FALLS, limitSetVersion);
   }
 
-  /** At home, with nothing free elsewhere: all that is used or held. */
+  /**
+   * At home, with nothing free elsewhere: all that is used or held. Of a soft limit, what is known
+   * to be used.
+   */
   public long taken() {
     return pool.cap() - free;
   }
 
-  long takenLessRefunds() {
-    return Math.max(0, taken() - pool.adjustments().refunded());
+  long lessRefunds(long usage) {
+    return Math.max(0, usage - pool.adjustments().refunded());
   }
 
   /** At home, once every holder has returned what it had at that version. */
-  void endCut(long limitSetVersion) {
+  public void endCut(long limitSetVersion) {
     if (pool.isBeingCut() && pool.cutVersion() <= limitSetVersion) {
+      if (soft) {
+        raiseDebtTo(overage);
+      }
       payCut();
       long owed = pool.falls() ? pool.owed() : 0;
       setPool(
@@ -281,6 +311,7 @@ public final class Allotment {
               pool.grants(),
               pool.adjustments(),
               pool.window()));
+      payCut();
     }
   }
 
@@ -385,7 +416,7 @@ public final class Allotment {
 
   private void payCut() {
     long paid = Math.min(free, pool.owed());
-    if (paid > 0) {
+    if (paid > 0 && !(soft && pool.isBeingCut())) {
       take(paid);
       setPool(pool.with(pool.cap() - paid, pool.owed() - paid));
     }

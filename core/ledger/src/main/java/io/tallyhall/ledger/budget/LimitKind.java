@@ -23,6 +23,8 @@ public interface LimitKind {
   static LimitKind ofOneCounter(LimitSpec spec) {
     if (spec.sliding()) {
       return new SlidingLimit(spec.windowMs());
+    } else if (spec.soft()) {
+      return SoftLimit.KIND;
     }
     return spec.isConcurrent() ? ConcurrentLimit.KIND : HardLimit.KIND;
   }
@@ -30,6 +32,16 @@ public interface LimitKind {
   /** For how long work counts beside the budget; 0 if the limit has no window. */
   default long windowMs() {
     return 0;
+  }
+
+  /** Whether holds and work take no budget. Home then learns of them only from a census. */
+  default boolean isSoft() {
+    return false;
+  }
+
+  /** Whether its budget is always gathered. */
+  default boolean staysAtHome() {
+    return isSoft() || windowMs() > 0;
   }
 
   /** What a granted request takes from what is free; negative for what it gives back. */

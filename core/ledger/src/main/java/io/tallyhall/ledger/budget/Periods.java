@@ -199,8 +199,8 @@ public final class Periods {
   }
 
   void keep(Allotment allotment) {
-    if (kind.windowMs() > 0) {
-      allotment.enterRound(1);
+    if (kind.staysAtHome()) {
+      allotment.keepAtHome(kind.isSoft());
     }
     byStart.put(allotment.period().startMs(), allotment);
   }

@@ -41,7 +41,7 @@ public final class ClaimJudge {
       long need = needs.need(account, i);
 
       long room =
-          account.hasCredit() && account.credits().isAwaited(needs.limit(i), own.period())
+          account.isAwaited(needs.limit(i), own.period())
               ? Long.MAX_VALUE
               : evidence.room(account, needs.limit(i), own);
       long free = own.free();

@@ -1,6 +1,7 @@
 package io.tallyhall.ledger.limits;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitExtras;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.bytes.ByteReader;
@@ -114,16 +115,26 @@ public record Limit(
         id, name, meter, spec, createdAtMs, newSize, newVersion, nowLive, pauses, next);
   }
 
+  Limit with(LimitExtras extras) {
+    return new Limit(
+        id, name, meter, spec.with(extras), createdAtMs, size, version, live, pauses, sizes);
+  }
+
   Limit with(Sizes newSizes) {
     return new Limit(id, name, meter, spec, createdAtMs, size, version, live, pauses, newSizes);
   }
 
-  /** Whether it was deleted at that instant for the other, which differs only in its calendar. */
+  /**
+   * Whether it was deleted at that instant for the other, which differs only in its calendar or in
+   * being soft.
+   */
   boolean gaveWayTo(Limit other, long nowMs) {
     return id != other.id
         && pauses.isOngoing()
         && pauses.spans().getLast().startMs() == nowMs
-        && other.spec.equals(spec.withCalendar(other.spec.timeZone(), other.spec.anchorMs()));
+        && other.spec.equals(
+            spec.withCalendar(other.spec.timeZone(), other.spec.anchorMs())
+                .withSoft(other.spec.soft()));
   }
 
   /** Notes that it was deleted, or put again, at that instant. Only format 3 can store this. */

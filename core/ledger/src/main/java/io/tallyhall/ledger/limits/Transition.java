@@ -104,7 +104,7 @@ public record Transition(
 
   /**
    * The live limit whose usage the put takes over, since it only counts the same meter by another
-   * calendar.
+   * calendar, or turns soft or hard.
    */
   public @Nullable Limit continuedBy(PlanLimit put) {
     Limit live = before.live(put.name());
@@ -114,7 +114,9 @@ public record Transition(
     LimitSpec old = live.spec();
     LimitSpec next = put.spec();
     boolean moved =
-        !old.timeZone().equals(next.timeZone()) || !Objects.equals(old.anchorMs(), next.anchorMs());
+        !old.timeZone().equals(next.timeZone())
+            || !Objects.equals(old.anchorMs(), next.anchorMs())
+            || old.soft() != next.soft();
     return moved && old.meter().equals(next.meter()) && old.takesGrants() && next.takesGrants()
         ? live
         : null;

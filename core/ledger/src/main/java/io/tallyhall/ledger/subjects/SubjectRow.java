@@ -168,8 +168,9 @@ public final class SubjectRow {
     if (kind.windowMs() > 0) {
       counter.window = counter.window.plus(asked, nowMs, kind.windowMs());
     }
-    counter.used += kind.billed(fitted);
-    counter.overage = Math.min(counter.overage + kind.billed(asked - fitted), Rules.MAX_AMOUNT);
+    long paid = kind.isSoft() ? 0 : fitted;
+    counter.used += kind.billed(paid);
+    counter.overage = Math.min(counter.overage + kind.billed(asked - paid), Rules.MAX_AMOUNT);
     counter.held = Math.max(0, counter.held - held);
     counter.holds -= use == Use.END_HOLD ? 1 : 0;
   }
@@ -185,8 +186,7 @@ public final class SubjectRow {
     for (Counter counter : counters) {
       if (counter.overage > 0) {
         long taken =
-            counter.used
-                + counter.held
+            taken(limitSet.limit(counter.limit), counter)
                 + undecided.of(position, counter.limit, counter.endMs).taking();
         long paid =
             Math.clamp(
@@ -205,7 +205,7 @@ public final class SubjectRow {
     long endMs = period.endMs();
     Counter counter = requireNonNullElse(find(limit.id(), endMs), new Counter(limit.id(), endMs));
     long size = sizeWithRefunds(limit, counter);
-    long cap = Math.max(size, counter.used + counter.held);
+    long cap = Math.max(size, taken(limit, counter));
     boolean closed =
         endMs <= nowMs
             && counter.holds == 0
@@ -224,7 +224,12 @@ public final class SubjectRow {
         counter.overage,
         cap - size,
         counter.refunded.amount(),
-        limit.spec().sliding() ? counter.window.at(nowMs) : null);
+        limit.spec().sliding() ? counter.window.at(nowMs) : null,
+        limit.spec().soft());
+  }
+
+  private static long taken(Limit limit, Counter counter) {
+    return counter.used + (limit.spec().soft() ? 0 : counter.held);
   }
 
   public boolean overrides(Limit limit) {

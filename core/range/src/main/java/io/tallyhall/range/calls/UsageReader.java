@@ -70,8 +70,7 @@ final class UsageReader extends CensusWaiter {
         // Half-way through a cut, the cap is neither the old limit nor the new one.
         return null;
       }
-      if (pool.period().contains(timeMs)
-          && account.credits().isAwaited(budget.limit(), pool.period())) {
+      if (pool.period().contains(timeMs) && account.isAwaited(budget.limit(), pool.period())) {
         return null;
       }
       Census.Total total = requireNonNull(census.total(budget));
@@ -102,7 +101,8 @@ final class UsageReader extends CensusWaiter {
               standing.overage(),
               pool.pool().falls() ? pool.pool().owed() : 0,
               refunded,
-              sliding ? pool.pool().window().at(term.ledger().timeMs()) : null));
+              sliding ? pool.pool().window().at(term.ledger().timeMs()) : null,
+              limit.spec().soft()));
     }
     return new Answer.Usage(usage);
   }

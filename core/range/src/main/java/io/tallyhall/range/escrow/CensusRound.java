@@ -151,6 +151,7 @@ final class CensusRound {
     boolean awaitsRepayment =
         countsDebts
             && account.has(budget)
+            && !account.kind(budget.limit()).isSoft()
             && sum.overage() > pool.repaid()
             && (sum.overage() > pool.debt() || !isWhollyAtHome(account, budget));
     return Census.Total.of(account, budget, sum, awaitsRepayment);

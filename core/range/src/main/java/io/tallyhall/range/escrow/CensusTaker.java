@@ -116,7 +116,35 @@ final class CensusTaker {
   /** A cut must not stop above a hold that was overdue before the cut was made. */
   boolean settles(Account account, CensusRound complete) {
     return complete.settles(account)
+        && account.uncountedTakeovers().isEmpty()
         && (account.budgetsBeingCut().isEmpty() || !complete.countsOverdueAt(askedVersionSinceMs));
+  }
+
+  /** What cuts and takeovers must know of soft limits, whose work reaches home in no other way. */
+  List<Command> softCounts(Account account, CensusRound complete) {
+    if (account.settledVersion() >= complete.limitSetVersion) {
+      return List.of();
+    }
+    List<Command> counts = new ArrayList<>();
+    for (Census.Total total : complete.sum(account).totals()) {
+      Budget budget = total.budget();
+      if (account.kind(budget.limit()).isSoft()) {
+        counts.add(
+            new Command.Owe(
+                account.first(), account.name(), new Units(budget, total.sum().overage())));
+        if (account.uncountedTakeovers().stream().anyMatch(each -> each.from().equals(budget))
+            && !complete.countsOverdueAt(askedVersionSinceMs)) {
+          long usage = Exactness.add(total.standing().used(), total.standing().held());
+          counts.add(
+              new Command.TakeOver(
+                  account.first(),
+                  account.name(),
+                  new Units(budget, usage),
+                  complete.limitSetVersion));
+        }
+      }
+    }
+    return counts;
   }
 
   Recall recall(Account account) {
@@ -255,6 +283,7 @@ final class CensusTaker {
     gathering.claimed().forEach(budget -> budgets.addAll(storedAs(account, budget)));
     budgets.addAll(liveBudgets(account, nowMs));
     budgets.addAll(account.budgetsBeingCut());
+    account.uncountedTakeovers().forEach(takeover -> budgets.add(takeover.from()));
     waiting.removeIf(reader -> !reader.openPeriods(account));
     waiting.forEach(reader -> budgets.addAll(reader.budgets(account, nowMs)));
     beingCounted.addAll(waiting);

@@ -70,7 +70,7 @@ final class DemandEstimate {
     for (int limit = 0; limit < recent.length; limit++) {
       long want = want(account, limit);
       for (long timeMs : new long[] {nowMs, nowMs + HORIZON_MS}) {
-        if (want > 0 && account.hasPeriod(limit, timeMs)) {
+        if (want > 0 && !account.kind(limit).isSoft() && account.hasPeriod(limit, timeMs)) {
           wants.put(account.budgetAt(limit, timeMs), want);
         }
       }

@@ -1,0 +1,199 @@
+package io.tallyhall.range;
+
+import static io.tallyhall.range.Rig.SHOP;
+import static io.tallyhall.range.Rig.tokens;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Per;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Plan;
+import io.tallyhall.api.PlanChange;
+import io.tallyhall.api.PlanLimit;
+import io.tallyhall.api.ReadSubject;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Request.Decide;
+import io.tallyhall.api.Status;
+import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.api.WorkspaceEdit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SoftLimitTest {
+  static final LimitSpec SOFT = LimitSpec.of("tokens", PeriodKind.MONTH).withSoft(true);
+  private static final long HOUR_MS = 3_600_000;
+
+  static IntStream seeds() {
+    return IntStream.range(0, 40);
+  }
+
+  /** Beside a hard limit that is often short, through cuts, grants, splits and new leaders. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void itMatchesAPlainCounter(int seed) {
+    Random random = new Random(seed);
+    Rig rig = new Rig();
+    long size = 50;
+    long granted = 0;
+    long cap = size;
+    long work = 0;
+    long hard = 100;
+    put(rig, "tokens", SOFT, size);
+    put(rig, "hard", SOFT.withSoft(false), hard);
+    List<String> open = new ArrayList<>();
+    for (int step = 0; step < 200; step++) {
+      String key = "k" + step;
+      long amount = 1 + random.nextInt(20);
+      long room = hard - work - 10L * open.size();
+      switch (random.nextInt(12)) {
+        case 0 -> {
+          size = random.nextLong(work + 100);
+          put(rig, "tokens", SOFT, size);
+        }
+        case 1 -> {
+          granted += amount;
+          rig.ask(new Request.Grant(SHOP, "tokens", key, amount));
+        }
+        case 2 -> {
+          hard += seed % 2 == 0 ? 80 : 100_000;
+          put(rig, "hard", SOFT.withSoft(false), hard);
+        }
+        case 3, 4, 5 -> {
+          assertThat(rig.charge(key, amount).status())
+              .isEqualTo(amount <= room ? Status.ALLOWED : Status.DENIED);
+          work += amount <= room ? amount : 0;
+        }
+        case 6, 7 -> {
+          assertThat(rig.reserve(key, 10, HOUR_MS).status())
+              .isEqualTo(10 <= room ? Status.ALLOWED : Status.DENIED);
+          if (10 <= room) {
+            open.add(key);
+          }
+        }
+        case 8, 9 -> {
+          rig.ask(
+              open.isEmpty()
+                  ? Decide.record(SHOP, key, tokens(amount))
+                  : Decide.commit(SHOP, open.removeFirst(), tokens(amount)));
+          work += amount;
+        }
+        case 10 -> rig.ranges.get(random.nextInt(rig.ranges.size())).changeLeader(true);
+        default -> {
+          if (rig.ranges.size() < 6 && seed > 3) {
+            rig.split(2);
+          }
+        }
+      }
+      rig.settle();
+      cap = Math.max(size + granted, Math.min(cap, work));
+      if (random.nextInt(4) == 0) {
+        assertRow(
+            rig.usage(), cap, Math.min(cap, work), 10L * open.size(), Math.max(0, work - cap));
+      }
+    }
+    rig.assertSound();
+  }
+
+  @Test
+  void holdersDecideWithoutHomeAndReportNoShortfall() {
+    Rig rig = withSoftLimit(4);
+    rig.delivers = _ -> false;
+    String held = rig.keyIn(2);
+
+    assertThat(rig.charge(rig.keyIn(1), 500).status()).isEqualTo(Status.ALLOWED);
+    assertThat(rig.reserve(held, 500, HOUR_MS).status()).isEqualTo(Status.ALLOWED);
+    assertThat(((Answer.Committed) rig.ask(Decide.commit(SHOP, held, tokens(700)))).shortfall())
+        .isEqualTo(Amounts.NONE);
+    assertThat(rig.ask(Decide.check(SHOP, tokens(9_000))).status()).isEqualTo(Status.ALLOWED);
+
+    rig.delivers = _ -> true;
+    assertRow(rig.usage(), 100, 100, 0, 1_100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aPlanThatTurnsItHardOrSoftTakesOverWhatIsUsedAndHeld(int ways) {
+    Rig rig = withSoftLimit(ways);
+    rig.charge(rig.keyIn(ways - 1), 130);
+    rig.reserve(rig.keyIn(ways - 1), 20, HOUR_MS);
+
+    moveTo(rig, "hard", SOFT.withSoft(false), 500);
+    assertRow(rig.usage(), 380, 0, 0, 0);
+    assertThat(rig.charge("over", 381).status()).isEqualTo(Status.DENIED);
+    assertThat(rig.charge("fits", 380).status()).isEqualTo(Status.ALLOWED);
+
+    moveTo(rig, "soft", SOFT, 1_000);
+    assertRow(rig.usage(), 620, 130, 20, 0);
+    rig.assertSound();
+  }
+
+  @Test
+  void aHardSuccessorAdmitsNothingUntilEveryHolderIsCounted() {
+    Rig rig = withSoftLimit(4);
+    rig.charge(rig.keyIn(3), 90);
+    rig.ask(
+        PlanChange.put(
+            Plan.of("hard", new PlanLimit("tokens", SOFT.withSoft(false), 100)), false, 0));
+    rig.ranges.get(2).frozen = true;
+    rig.send(WorkspaceChange.put(SHOP, WorkspaceEdit.NONE.onPlan("hard"), 0));
+    rig.pass(100);
+    rig.ranges.getFirst().changeLeader(true);
+
+    assertThat(rig.charge(rig.keyIn(0), 50).status()).isIn(Status.BUSY, Status.UNKNOWN);
+    rig.ranges.get(2).frozen = false;
+    assertThat(rig.charge(rig.keyIn(0), 10).status()).isEqualTo(Status.ALLOWED);
+    assertRow(rig.usage(), 10, 10, 0, 0);
+  }
+
+  @Test
+  void eachSubjectMayPassItsOwn() {
+    Rig rig = new Rig();
+    put(rig, "tokens", SOFT.withPer(Per.SUBJECT), 100);
+    Party ann = Party.of("ann");
+    rig.ask(Decide.reserve(SHOP, "held", tokens(500), HOUR_MS).by(ann));
+    assertThat(rig.ask(Decide.charge(SHOP, "k", tokens(130)).by(ann)).status())
+        .isEqualTo(Status.ALLOWED);
+
+    assertRow(
+        ((Answer.Usage) rig.ask(new ReadSubject(SHOP, ann, null))).limits().getFirst(),
+        100,
+        100,
+        500,
+        30);
+  }
+
+  static Rig withSoftLimit(int ways) {
+    Rig rig = new Rig();
+    put(rig, "tokens", SOFT, 100);
+    if (ways > 1) {
+      rig.split(ways);
+      rig.settle();
+    }
+    return rig;
+  }
+
+  private static void moveTo(Rig rig, String plan, LimitSpec spec, long size) {
+    rig.ask(PlanChange.put(Plan.of(plan, new PlanLimit("tokens", spec, size)), false, 0));
+    PlansTest.put(rig, WorkspaceEdit.NONE.onPlan(plan));
+  }
+
+  private static void put(Rig rig, String name, LimitSpec spec, long size) {
+    assertThat(rig.ask(new Request.PutLimit(SHOP, name, spec, size, null, 0)).status())
+        .isEqualTo(Status.OK);
+  }
+
+  private static void assertRow(LimitUsage row, long limit, long used, long held, long overage) {
+    assertThat(List.of(row.limit(), row.used(), row.held(), row.overage()))
+        .containsExactly(limit, used, held, overage);
+  }
+}
