@@ -87,7 +87,6 @@ These have been seen since, and are not traced to their causes.
 | Seed | What happened |
 |---|---|
 | 82 at `279032eb` | At its second start, a trial's folder counted as taking part. Just before, a peer that shared no range with it had believed its word that the peer's own folder was an old copy |
-| 222 at `b74b6475` | A restarted node was ready with 43 of a range's 50 entries. It had missed a move of that range |
 | 72024582 at `7c3bbfcf` | After `restore --work --accept-guesses`, a member had `used` 5 of a limit of 4, where one more should have been overage. The limit had been deleted and put again |
 | 72024423 at `7c3bbfcf` | A node exited as displaced. Whether a folder had stood in for it was not looked at. One such exit came after some files of one lane were swapped |
 
@@ -101,5 +100,6 @@ Of 2,800 seeds from 72024700, ten failed. Until each is traced, either the produ
 | 72025152; 72025757; 72026620 | `2c47a459`; `029e36fe`; `80a7edf2` | A sliding limit still counted work that the audit took to have left its window |
 | 72025504 | `029e36fe` | A subject's limit read lower than the audit allowed |
 | 72025334; 72027252 | `2c47a459`; `80a7edf2` | After a restore, a sliding limit had less work than its keys, and another limit was too high |
-| 72026321 | `029e36fe` | A node was ready too soon |
-| 72026145; 72026336 | `029e36fe` | A node did not get ready, and a call was stuck beside a steady delay |
+| 72026336 | `029e36fe` | A call was stuck beside a steady delay |
+
+Seeds 222, 72026321 and 72026145 were about readiness, and are [fixed](bugs/readiness-by-hearsay.md).

@@ -59,7 +59,7 @@ final class MissingReplicas {
   /**
    * One round of questions.
    *
-   * @param returns this node has served before, so its disk may have forgotten all its peers
+   * @param returns this node may have served before, so its disk may have forgotten all its peers
    */
   void find(boolean returns, Consumer<List<Long>> done) {
     Set<Long> asked = new TreeSet<>(replicas.peers());
@@ -155,9 +155,13 @@ final class MissingReplicas {
     }
 
     private void end() {
-      missing =
-          named.stream().filter(group -> replicas.view(group) == null && !hasLeft(group)).toList();
+      missing = named.stream().filter(group -> !isHere(group) && !hasLeft(group)).toList();
       done.accept(missing);
+    }
+
+    private boolean isHere(long group) {
+      ReplicaView view = replicas.view(group);
+      return view != null && view.bounds() != null;
     }
 
     private boolean hasLeft(long group) {

@@ -70,7 +70,8 @@ final class Readiness {
     this.availability = availability;
     this.missingReplicas = missingReplicas;
     this.foundingRanges = foundingRanges;
-    this.returns = file.content().settled();
+    // An old disk may be from before the node was first ready.
+    this.returns = !file.isNewIdentity();
     this.founded = foundingRanges == 0;
   }
 

@@ -16,6 +16,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Once a restarted node is ready, the next may be taken away. */
 class ReadinessTest {
+  private static final PlacementSettings NO_BALANCING =
+      new PlacementSettings(4, 200, 2L << 30, 30_000, false);
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
   void aNodeWaitsForRangesThatItsDiskKnowsNothingOf(int seed) {
@@ -74,6 +77,30 @@ class ReadinessTest {
   }
 
   @Test
+  void soDoesOneWhoseDiskIsFromBeforeItWasFirstReady() {
+    TestCluster cluster = new TestCluster();
+    cluster.placement = NO_BALANCING;
+    TestNode node = cluster.plan(3).startAll().plan(1).node("n4");
+    node.start();
+    cluster.await("its admission", 10_000, () -> node.id() != 0);
+    MemoryDisk justAdmitted = node.disk.copy();
+    cluster.await("it is ready", 20_000, node::isReady);
+    RangeDescriptor range = giveOneRangeTo(cluster, node);
+    node.kill();
+    node.disk = justAdmitted;
+
+    TestNode leader = nodeWhere(cluster, id -> id == range.leader());
+    cluster.severed.add(List.of(node.address, leader.address));
+    node.start();
+    cluster.run(20_000);
+    assertThat(node.isReady()).isFalse();
+
+    cluster.severed.clear();
+    cluster.await("it is ready", 20_000, node::isReady);
+    assertThat(node.host.machine(range.group())).isNotNull();
+  }
+
+  @Test
   void aPeerThatMissedAMoveDoesNotKeepTheFormerVoterUnready() {
     TestCluster cluster = TestCluster.ready(4);
     RangeDescriptor range = cluster.groups().getLast();
@@ -98,8 +125,18 @@ class ReadinessTest {
 
   /** It is no founder, since those make their first ranges again. */
   private static RangeDescriptor forgetTheOnlyRangeOfN4(TestCluster cluster) {
-    cluster.placement = new PlacementSettings(4, 200, 2L << 30, 30_000, false);
+    cluster.placement = NO_BALANCING;
     TestNode node = cluster.plan(3).startAll().plan(1).startAll().node("n4");
+    long group = giveOneRangeTo(cluster, node).group();
+    node.kill();
+    node.disk.list().stream()
+        .filter(name -> name.equals("checkpoint") || name.startsWith("log-"))
+        .forEach(node.disk::delete);
+    cluster.run(5_000);
+    return describe(cluster, group);
+  }
+
+  private static RangeDescriptor giveOneRangeTo(TestCluster cluster, TestNode node) {
     TestNode directoryLeader = cluster.directoryLeader();
     long group =
         cluster.groups().stream()
@@ -111,11 +148,10 @@ class ReadinessTest {
     cluster.admin(directoryLeader, move, AdminReply.class);
     cluster.run(20_000);
     assertThat(node.host.views()).hasSize(1);
-    node.kill();
-    node.disk.list().stream()
-        .filter(name -> name.equals("checkpoint") || name.startsWith("log-"))
-        .forEach(node.disk::delete);
-    cluster.run(5_000);
+    return describe(cluster, group);
+  }
+
+  private static RangeDescriptor describe(TestCluster cluster, long group) {
     return cluster.groups().stream()
         .filter(range -> range.group() == group)
         .findFirst()

@@ -42,9 +42,9 @@ final class CatchUp {
     }
   }
 
-  /** A replica that is recovering may have an old disk, so it is asked again. */
+  /** A replica that is recovering may have an old disk, and a dropped one has no log to show. */
   void hear(long from, Report report) {
-    if (!over && report.recoveringRun() == 0) {
+    if (!over && report.recoveringRun() == 0 && !report.last().equals(LogId.NONE)) {
       firstReported.putIfAbsent(from, report.last());
     }
   }

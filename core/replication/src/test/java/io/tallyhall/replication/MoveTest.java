@@ -278,6 +278,25 @@ class MoveTest {
     assertThat(d.host().isCaughtUp()).isFalse();
   }
 
+  @Test
+  void aQuestionAboutAnothersRangeDoesNotPutANodeBehind() {
+    cluster.await("its start", d.host()::isCaughtUp);
+    cluster.loses =
+        packet -> {
+          if (packet.to() == a.id
+              && packet.isRaftOf(RANGE)
+              && RaftEnvelope.decode(packet.bytes()).message() instanceof Message.Question) {
+            d.deliver(packet);
+          }
+          return false;
+        };
+    c.kill();
+    c.start();
+    cluster.await("an empty replica", () -> d.host().view(RANGE) != null);
+
+    assertThat(d.host().isCaughtUp()).isTrue();
+  }
+
   private void move(TestNode from, TestNode to) {
     cluster.lead(RANGE, host -> host.addLearner(RANGE, to.id));
     cluster.lead(RANGE, host -> host.promote(RANGE, to.id));

@@ -112,6 +112,26 @@ class ResumeTest {
   }
 
   @Test
+  void aVoterThatWasRemovedMeanwhileDoesNotSpeakForTheRange() {
+    cluster.add(0, 5);
+    cluster.run(500);
+    cluster.loses = packet -> packet.to() == b.id && hasEntries(packet);
+    cluster.lead(RANGE, host -> host.addLearner(RANGE, 4));
+    cluster.lead(RANGE, host -> host.promote(RANGE, 4));
+    cluster.lead(RANGE, host -> host.remove(RANGE, c.id));
+    cluster.await("the drop", () -> c.host().view(RANGE) == null);
+    b.killLeavingItsNote();
+    b.start();
+    cluster.await("its leader", () -> b.view(RANGE).leader() == a.id);
+    cluster.run(2_000);
+    assertThat(b.host().isCaughtUp()).isFalse();
+
+    cluster.heal();
+    cluster.await("catching up", b.host()::isCaughtUp);
+    cluster.assertComplete(b);
+  }
+
+  @Test
   void thatGoesForTheChildrenOfASplitThatItMissed() {
     cluster.add(0, 5);
     cluster.run(500);

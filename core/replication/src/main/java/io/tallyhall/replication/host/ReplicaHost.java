@@ -452,7 +452,8 @@ public final class ReplicaHost {
    */
   public boolean isCaughtUp() {
     return ticksToHearLeaders == 0
-        && maintenance.tended().stream().allMatch(maintenance::hasSettled);
+        && maintenance.tended().stream()
+            .allMatch(replica -> replica.isOnlyAskedAbout() || maintenance.hasSettled(replica));
   }
 
   public KnownLives lives() {

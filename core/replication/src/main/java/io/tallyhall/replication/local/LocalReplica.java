@@ -99,6 +99,8 @@ public final class LocalReplica implements Replica, RaftHost {
   /** Whether the log has its {@link RecoveryMarks mark}. */
   boolean isMarkedRecovered;
 
+  boolean wasMadeByAQuestion;
+
   /** The commit index that the log shows; see {@link CommitNotes}. */
   long notedIndex;
 
@@ -187,6 +189,11 @@ public final class LocalReplica implements Replica, RaftHost {
   /** Whether this leader has logged a split or a change of members, and not yet applied it. */
   boolean isReshaping() {
     return isServing() && lastReshapingIndex > raft.applied().index();
+  }
+
+  /** Says nothing of a seat here, since the asker may have had long outdated voters in mind. */
+  public boolean isOnlyAskedAbout() {
+    return wasMadeByAQuestion && state() == null && raft().leader() == Raft.NOBODY;
   }
 
   public boolean isRetired() {

@@ -73,7 +73,9 @@ public final class RaftInbox implements Peers.Listener {
     }
     if (held.message().unwrapped() instanceof Message.Append
         || held.message() instanceof Message.Question) {
-      deliver(replicas.startEmpty(group), held.from(), envelope);
+      LocalReplica empty = replicas.startEmpty(group);
+      empty.wasMadeByAQuestion = held.message() instanceof Message.Question;
+      deliver(empty, held.from(), envelope);
     }
   }
 
