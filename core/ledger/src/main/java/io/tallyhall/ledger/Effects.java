@@ -32,7 +32,7 @@ final class Effects {
 
   /** Pays from what is free here. */
   void countAlone(Account account, Ask ask, Verdict granted) {
-    countAlone(account, ask.use(), ask.limits(), ask.timeMs(), ask.held(), ask.asked(), granted);
+    countAlone(account, ask.use(), ask.limits(), ask.timeMs(), ask.held(), ask.asked(), granted, ask.endsByMs());
   }
 
   /** The same, for the commonest commands, which make no {@link Ask}. */
@@ -43,7 +43,7 @@ final class Effects {
       long timeMs,
       @Nullable Cost held,
       @Nullable Cost asked,
-      Verdict granted) {
+      Verdict granted, long endsByMs) {
     LimitSet limitSet = account.limitSet();
     for (int i = 0; i < limits.length; i++) {
       int limit = limits[i];
@@ -52,7 +52,7 @@ final class Effects {
       LimitKind kind = account.kind(limit);
       kind.count(
           allotment, use, limitSet.amountOn(limit, held), limitSet.amountOn(limit, asked), overage);
-      countInWindow(account, limit, use, limitSet.amountOn(limit, asked), timeMs);
+      countInWindow(account, limit, use, limitSet.amountOn(limit, asked), timeMs, endsByMs);
       if (kind.billed(overage) > 0 && ledger.isUpgraded()) {
         Debts.add(account, limit, timeMs, overage);
       }
@@ -64,10 +64,11 @@ final class Effects {
   }
 
   /** Home does so for every request that it grants, whoever holds the key. */
-  void countInWindow(Account home, int limit, Use use, long asked, long timeMs) {
+  void countInWindow(Account home, int limit, Use use, long asked, long timeMs, long endsByMs) {
     long windowMs = home.kind(limit).windowMs();
     if (windowMs > 0 && !use.holds()) {
-      home.touch(limit, timeMs).addToWindow(asked, Math.max(timeMs, ledger.timeMs()), windowMs);
+      long entersAtMs = Math.min(endsByMs, Math.max(timeMs, ledger.timeMs()));
+      home.touch(limit, timeMs).addToWindow(asked, entersAtMs, windowMs);
     }
   }
 

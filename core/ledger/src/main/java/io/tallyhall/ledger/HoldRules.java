@@ -187,7 +187,7 @@ final class HoldRules {
         hold.decidedAtMs(),
         hold.cost(),
         work,
-        Verdict.GRANTED);
+        Verdict.GRANTED, hold.expiresAtMs());
     if (hold.details() != null) {
       budgetsOf(account, hold).count(hold.askToEnd(work), work);
     }

@@ -50,7 +50,7 @@ public record HoldTerms(
 
   /** A hold is settled on the limits and in the periods that admitted it. */
   Ask askToEnd(@Nullable Cost work) {
-    return new Ask(Use.END_HOLD, limits, decidedAtMs, cost, work);
+    return new Ask(Use.END_HOLD, limits, decidedAtMs, cost, work, expiresAtMs);
   }
 
   /** False for no limits, as a reservation would be refused then. */

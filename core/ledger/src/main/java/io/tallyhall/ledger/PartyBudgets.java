@@ -144,7 +144,7 @@ public final class PartyBudgets {
                 needs.held(account, line),
                 asked,
                 fitted == null ? asked : fitted.on(limit.meter()),
-                ledger.timeMs());
+                Math.min(ledger.timeMs(), needs.endsByMs()));
       }
     }
     if (ofSubject != null) {

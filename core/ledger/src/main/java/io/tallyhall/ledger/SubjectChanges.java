@@ -50,7 +50,7 @@ record SubjectChanges(Ledger ledger) {
     if (limitSet == null) {
       ledger.subjects().drop(row);
     } else {
-      row.dropOverridesOfDeleted(limitSet, ledger.timeMs());
+      row.dropEndedOverrides(limitSet, ledger.timeMs());
       ledger.subjects().store(row, limitSet, ledger);
     }
   }
@@ -89,7 +89,7 @@ record SubjectChanges(Ledger ledger) {
       return new Answer.Refused(
           Status.NOT_FOUND, "this %s has no override of %s".formatted(level, limit.name()));
     }
-    row.dropOverridesOfDeleted(account.limitSet(), ledger.timeMs());
+    row.dropEndedOverrides(account.limitSet(), ledger.timeMs());
     row.override(limit, requireNonNullElse(request.size(), Sizes.UNSET), periodStartMs);
     ledger.subjects().store(row, account.limitSet(), ledger);
     return new Answer.Limit(

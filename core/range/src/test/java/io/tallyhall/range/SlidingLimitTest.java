@@ -86,6 +86,20 @@ class SlidingLimitTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"WORKSPACE, 1, 4", "WORKSPACE, 4, 4", "WORKSPACE, 4, 8", "SUBJECT, 4, 4", "SUBJECT, 4, 8"})
+  void reportedWorkLeavesAWindowAfterTheExpiryHoweverLateThatIsApplied(Per per, int ways, long work) {
+    start(per, ways, 10);
+    String key = rig.keyIn(ways - 1);
+    rig.ask(Request.Decide.reserve(Rig.SHOP, key, Rig.tokens(5), 500).by(ANN));
+    assertThat(rig.ask(Request.Decide.report(Rig.SHOP, key, Rig.tokens(work), 1)))
+        .isInstanceOf(Answer.Reported.class);
+    rig.skipTo(Rig.START_MS + 3_600_000);
+    rig.pass(300);
+    assertThat(usage(per).remaining()).isEqualTo(10);
+    rig.assertSound();
+  }
+
+  @ParameterizedTest
   @CsvSource({"WORKSPACE, 4", "SUBJECT, 4"})
   void itsWorkMayAddUpToAnyAmount(Per per, int ways) {
     start(per, ways, Rules.MAX_AMOUNT);

@@ -1,5 +1,7 @@
 package io.tallyhall.range;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Answer;
@@ -220,6 +222,46 @@ class SubjectsTest {
     rig.ask(new Request.DeleteLimit(Rig.SHOP, "each", null, 0));
     rig.ask(moved);
     assertThat(usage(ann).limit()).isEqualTo(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLastPeriodKeepsAnOverrideOfALimitThatWasPutAgain(boolean deletedInIt) {
+    rig.ask(new SetOverride(Rig.SHOP, ann, "each", 50L, 0));
+    rig.ask(new Request.PutLimit(Rig.SHOP, "other", DAILY, 99, null, 0));
+    long chargedAtMs = ((Answer.Allowed) rig.ask(charge("a", 30, ann))).decidedAtMs();
+    if (deletedInIt) {
+      rig.ask(new Request.DeleteLimit(Rig.SHOP, "each", null, 0));
+    }
+    rig.skipTo(chargedAtMs + DAY_MS);
+    rig.ask(new Request.DeleteLimit(Rig.SHOP, "each", null, 0));
+    rig.ask(new SetOverride(Rig.SHOP, ann, "other", 98L, 0));
+    resize(10);
+    rig.ask(new SetOverride(Rig.SHOP, ann, "other", 97L, 0));
+
+    assertThat(usage(ann).limit()).isEqualTo(10);
+    assertThat(usage(ann, chargedAtMs).limit()).isEqualTo(50);
+  }
+
+  @Test
+  void anOverrideThatEndsUnderAnotherAnchorStaysInTheLastPeriodAndNeverComesBack() {
+    rig.ask(new SetOverride(Rig.SHOP, ann, "each", 50L, 0));
+    long chargedAtMs = ((Answer.Allowed) rig.ask(charge("a", 30, ann))).decidedAtMs();
+    long endMs = usage(ann).periodEndMs();
+    rig.skipTo(endMs + HOUR_MS);
+    LimitSpec earlier = DAILY.withCalendar("UTC", endMs - HOUR_MS);
+    rig.ask(new Request.PutLimit(Rig.SHOP, "each", earlier, 10, null, 0).replacing());
+    rig.ask(new SetOverride(Rig.SHOP, ann, "each", null, 0));
+    rig.pass(10);
+    rig.ask(new Request.PutLimit(Rig.SHOP, "each", DAILY, 10, null, 0).replacing());
+    rig.ask(new Request.PutLimit(Rig.SHOP, "other", DAILY, 99, null, 0));
+
+    assertThat(usage(ann, chargedAtMs).limit()).isEqualTo(50);
+    for (long hours = 2; hours < 80; hours += 6) {
+      rig.skipTo(endMs + hours * HOUR_MS);
+      rig.ask(new SetOverride(Rig.SHOP, ann, "other", hours, 0));
+      assertThat(usage(ann).limit()).isEqualTo(10);
+    }
   }
 
   @Test

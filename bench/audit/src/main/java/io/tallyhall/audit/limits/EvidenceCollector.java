@@ -165,7 +165,6 @@ public final class EvidenceCollector {
       ofLimit.grants.addAll(limit.grants());
       room = ofLimit.changes.stream().mapToLong(change -> change.amount).min().orElse(0);
       ofLimit.sliding = limit.spec().sliding();
-      ofLimit.unpooled = !limit.spec().isPooled();
       timed = !limit.spec().keepsWork() || workspace.shared || settings.tickNanos() == 1;
     }
 
@@ -204,22 +203,11 @@ public final class EvidenceCollector {
               settings.tickNoLaterThan(read.read().start()),
               settings.tickNoEarlierThan(read.read().end()),
               row.limit(),
-              existed && !row.deleted() && !mayHaveLostItsOverride(read),
+              existed && !row.deleted(),
               row.used() + row.inWindow(),
               row.held(),
               row.overage(),
               row.closed()));
-    }
-
-    /** A deletion ends overrides, also in the period that was over by then. */
-    private boolean mayHaveLostItsOverride(WorkspaceRead read) {
-      return !limit.spec().isPooled()
-          && limit.changes().all.stream()
-              .anyMatch(
-                  it ->
-                      it.deletes
-                          && it.sentAt <= read.read().end()
-                          && it.acknowledgedAt >= settings.earliestAt(period.endMs()));
     }
 
     AuditedPeriod enter(long epochMs) {

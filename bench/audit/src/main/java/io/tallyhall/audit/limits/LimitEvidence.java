@@ -10,7 +10,6 @@ import java.util.TreeMap;
 public final class LimitEvidence {
   public String name = "";
   public boolean sliding;
-  public boolean unpooled;
   public final List<SentChange> changes = new ArrayList<>();
   public final List<SentChange> grants = new ArrayList<>();
 

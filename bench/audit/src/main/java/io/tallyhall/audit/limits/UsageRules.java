@@ -99,15 +99,12 @@ final class UsageRules {
     cuts.sort(Comparator.comparingLong(SizeBounds.Cut::first));
     ToLongFunction<Reading> landed =
         read -> read.limit() > mostKeptFromCuts(read) ? read.limit() : 0;
-    // A deletion may have ended an override.
-    ToLongFunction<Reading> judged =
-        read -> period.limit.unpooled && !read.sizeApplies() ? Long.MAX_VALUE : read.limit();
     long uncutFrom = BEGINNING;
     for (SizeBounds.Cut cut : cuts) {
-      neverFalls(Promise.P2, "limit", judged, landed, uncutFrom, cut.first());
+      neverFalls(Promise.P2, "limit", Reading::limit, landed, uncutFrom, cut.first());
       uncutFrom = Math.max(uncutFrom, cut.heard());
     }
-    neverFalls(Promise.P2, "limit", judged, landed, uncutFrom, endOfTime);
+    neverFalls(Promise.P2, "limit", Reading::limit, landed, uncutFrom, endOfTime);
   }
 
   private void neverFalls(String what, ToLongFunction<Reading> figure) {

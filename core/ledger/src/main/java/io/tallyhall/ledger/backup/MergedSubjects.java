@@ -90,7 +90,7 @@ final class MergedSubjects {
       boolean fits = limit != null && limit.spec().per() == request.party().level();
       if (limit != null && fits && isLiveSince(limit, line.timeMs())) {
         SubjectRow row = rowOf(request.party(), limit);
-        row.dropOverridesOfDeleted(budgets.history().setAt(line.timeMs()), line.timeMs());
+        row.dropEndedOverrides(budgets.history().setAt(line.timeMs()), line.timeMs());
         replaced
             .computeIfAbsent(row.position(), _ -> new ArrayList<>())
             .add(

@@ -16,8 +16,13 @@ import org.jspecify.annotations.Nullable;
  * @param timeMs selects the periods
  * @param held by the hold that ends
  */
-public record Ask(Use use, int[] limits, long timeMs, @Nullable Cost held, @Nullable Cost asked)
+public record Ask(Use use, int[] limits, long timeMs, @Nullable Cost held, @Nullable Cost asked, long endsByMs)
     implements Needs {
+  /** For anything but the end of a hold. */
+  public Ask(Use use, int[] limits, long timeMs, @Nullable Cost held, @Nullable Cost asked) {
+    this(use, limits, timeMs, held, asked, Long.MAX_VALUE);
+  }
+
   /** For a new key, on the live limits of its meters. */
   public static Ask of(Account account, Use use, Cost cost, long timeMs) {
     return new Ask(use, account.limitSet().limitsOn(cost), timeMs, null, cost);
@@ -57,8 +62,10 @@ public record Ask(Use use, int[] limits, long timeMs, @Nullable Cost held, @Null
   public Claim toClaim(Account account, long expiresAtMs) {
     LimitSet limitSet = account.limitSet();
     Claim.Line[] lines = new Claim.Line[limits.length];
+    boolean endsInAWindow = false;
     for (int i = 0; i < lines.length; i++) {
       int limit = limits[i];
+      endsInAWindow |= use == Use.END_HOLD && limitSet.limit(limit).spec().sliding();
       Period period = account.peek(limit, timeMs).period();
       lines[i] =
           new Claim.Line(
@@ -71,6 +78,6 @@ public record Ask(Use use, int[] limits, long timeMs, @Nullable Cost held, @Null
           case RECORD -> Claim.Kind.RECORD;
           case END_HOLD -> Claim.Kind.SETTLEMENT;
         };
-    return new Claim(kind, timeMs, expiresAtMs, List.of(lines));
+    return new Claim(kind, timeMs, endsInAWindow ? endsByMs : expiresAtMs, List.of(lines));
   }
 }

@@ -38,12 +38,8 @@ public record Limit(
   /** One that is live, and has never been deleted. */
   public static Limit first(
       int id, String name, int meter, LimitSpec spec, long createdAtMs, long size, long version) {
-    Sizes sizes = spec.isPooled() ? null : Sizes.of(lineage(id, version), size);
+    Sizes sizes = spec.isPooled() ? null : Sizes.of(Lineage.begin(id, version), size);
     return new Limit(id, name, meter, spec, createdAtMs, size, version, true, Pauses.NONE, sizes);
-  }
-
-  private static long lineage(int id, long version) {
-    return version * LimitSet.MAX_LIMITS_EVER + id;
   }
 
   /** The one period of a lifetime, sliding or concurrent limit; null for every other kind. */
@@ -109,7 +105,7 @@ public record Limit(
   public Limit changed(long newSize, boolean nowLive, long newVersion) {
     Sizes next = sizes == null ? null : sizes.resized(newSize, 0);
     if (next != null && nowLive && !live) {
-      next = next.ofLineage(lineage(id, newVersion));
+      next = next.ofLineage(Lineage.begin(id, newVersion));
     }
     return new Limit(
         id, name, meter, spec, createdAtMs, newSize, newVersion, nowLive, pauses, next);

@@ -1,5 +1,8 @@
 package io.tallyhall.ledger.subjects;
 
+import io.tallyhall.ledger.limits.Lineage;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -38,7 +41,7 @@ public final class SubjectRow {
   private static final long REVIEW_MS = 7 * 86_400_000L;
 
   /** With the overrides and the longest numbers, so many still fit a table's value. */
-  private static final int MOST_COUNTERS = 320;
+  private static final int MOST_COUNTERS = 240;
 
   // The flags below the number of counters.
   private static final int HAS_RANK = 1;
@@ -127,9 +130,10 @@ public final class SubjectRow {
   }
 
   public long size(Limit limit, long periodEndMs) {
-    Sizes own = overrideOf(limit);
-    long size = own == null ? Sizes.UNSET : own.in(periodEndMs);
-    return size == Sizes.UNSET ? requireNonNull(limit.sizes()).in(periodEndMs) : size;
+    Sizes own = overrideOf(limit, periodEndMs);
+    Sizes shared = requireNonNull(limit.sizes());
+    long size = own == null ? Sizes.UNSET : own.carriedInto(shared.lineageIn(periodEndMs)).in(periodEndMs);
+    return size == Sizes.UNSET ? shared.in(periodEndMs) : size;
   }
 
   /** Negative by what holds must give back before anything fits. */
@@ -233,32 +237,57 @@ public final class SubjectRow {
   }
 
   public boolean overrides(Limit limit) {
-    Sizes own = overrideOf(limit);
+    Sizes own = overrideOf(limit, Answer.NEVER);
     return own != null && own.size() != Sizes.UNSET;
   }
 
   /** From the period that starts then. {@link Sizes#UNSET} ends the override. */
   public void override(Limit limit, long size, long periodStartMs) {
-    Sizes before = requireNonNullElse(overrideOf(limit), Sizes.of(lineageOf(limit), Sizes.UNSET));
+    Lineage lineage = requireNonNull(limit.sizes()).lineage();
+    Sizes own = overrideOf(limit, Answer.NEVER);
+    Sizes before = own == null ? Sizes.of(lineage, Sizes.UNSET) : own.carriedInto(lineage);
     overrides = new ArrayList<>(overrides);
     overrides.remove(before);
     Sizes after = before.resized(size, periodStartMs);
-    if (after.size() != Sizes.UNSET || after.earlier() != Sizes.UNSET) {
+    if (after.size() != Sizes.UNSET || after.earlier() != Sizes.UNSET || hidesAnOlder(after)) {
       overrides.add(after);
     }
   }
 
-  /** Also drops those that were ended before the last period. */
-  public void dropOverridesOfDeleted(LimitSet limitSet, long nowMs) {
-    List<Sizes> kept = new ArrayList<>();
+  /** One that has ended stays while a period that it sized can be read, if the row has room. */
+  public void dropEndedOverrides(LimitSet limitSet, long nowMs) {
+    Set<Sizes> kept = new LinkedHashSet<>();
+    List<Sizes> ended = new ArrayList<>();
     for (Limit limit : limitSet.limits()) {
-      Sizes own = limit.live() && !limit.spec().isPooled() ? overrideOf(limit) : null;
-      if (own != null
-          && (own.size() != Sizes.UNSET || nowMs < readableUntilMs(limit, own.fromMs()))) {
-        kept.add(own);
+      Sizes sizes = limit.sizes();
+      if (sizes == null) {
+        continue;
+      }
+      Sizes own = overrideOf(limit, Answer.NEVER);
+      if (own != null && limit.live()) {
+        if (own.size() != Sizes.UNSET || nowMs < readableUntilMs(limit, own.fromMs()) || hidesAnOlder(own)) {
+          kept.add(own);
+        }
+      } else if (own != null && mayBeReadIfPutAgain(limit, nowMs)) {
+        ended.add(own);
+      }
+      Sizes earlier = overrideOf(limit, sizes.fromMs());
+      if (earlier != null
+          && !limit.spec().isEndless()
+          && nowMs < readableUntilMs(limit, sizes.fromMs())) {
+        ended.add(earlier);
       }
     }
-    overrides = kept;
+    // One place stays free for a new override.
+    ended.stream().limit(Math.max(0, LimitSet.MAX_LIVE_LIMITS - 1 - kept.size())).forEach(kept::add);
+    overrides = List.copyOf(kept);
+  }
+
+  private static boolean mayBeReadIfPutAgain(Limit deleted, long nowMs) {
+    List<Period> pauses = deleted.pauses().spans();
+    return !deleted.spec().isEndless()
+        && !pauses.isEmpty()
+        && nowMs < pauses.getLast().startMs() + 2 * deleted.spec().longestPeriodMs();
   }
 
   /** A row that is too full also loses those of deleted limits, and then the oldest. */
@@ -319,17 +348,23 @@ public final class SubjectRow {
     return true;
   }
 
-  private static long lineageOf(Limit limit) {
-    return requireNonNull(limit.sizes()).lineage();
-  }
-
-  private @Nullable Sizes overrideOf(Limit limit) {
+  /** The latest one that lasts into that period's stint. */
+  private @Nullable Sizes overrideOf(Limit limit, long periodEndMs) {
+    Lineage lineage = requireNonNull(limit.sizes()).lineageIn(periodEndMs);
+    Sizes latest = null;
     for (int i = 0; i < overrides.size(); i++) {
-      if (overrides.get(i).lineage() == lineageOf(limit)) {
-        return overrides.get(i);
+      Sizes own = overrides.get(i);
+      if (lineage.continues(own.lineage())
+          && (latest == null || own.lineage().continues(latest.lineage()))) {
+        latest = own;
       }
     }
-    return null;
+    return latest;
+  }
+
+  /** If so, dropping it would bring the older one back. */
+  private boolean hidesAnOlder(Sizes own) {
+    return overrides.stream().anyMatch(it -> !it.equals(own) && own.lineage().continues(it.lineage()));
   }
 
   private @Nullable Counter find(int limit, long endMs) {
