@@ -36,3 +36,11 @@ The audit treats work on a sliding limit as leaving between one and 1.1 windows 
 The simulation also sums admissions by their `decided_at`, to the millisecond.
 
 In one run of `workloads/variants/saturated-rate.json`, three nodes admitted 14,110 of a possible 15,000 over 32 ranges, or 94%, and the audit found nothing. They shared three overloaded cores, with a median wait of 51 ms.
+
+## Work that stayed too long
+
+Three seeds read work in a window long after the audit took it to have left: 72025152, 72025757 and 72026620, all on the code of `2c47a459`.
+The first guess was a commit that its holder had answered before home knew of it. But no commit was near. In each, a hold with a report had expired while its range was down, and its work entered the window when the range came back, up to 100 s later.
+
+Widening the audit would have been one line, but it would have allowed final denials for work that had left by the documented rule. So a hold's work now enters at its expiry at the latest, and a claim that ends a hold on a sliding limit carries that time.
+The first two seeds make the same read with the fix, and pass. The third no longer replays, since claims grew.

@@ -44,3 +44,11 @@ That is 82 bytes for each further subject, or 95 with the buffers of recent keys
 | A range may place a period by its own zone rules, if it has decided nothing in it. | After a split or a restore it had the row and not the period. It looked for a counter that ended at another instant, and read 0 as `final`. The audit was first relaxed for empty rows, which treated only the symptom. | Outside UTC, it waits for the period that home has stored. The audit is strict again. |
 | A check that the subject's range cannot judge may be left to home. | Home knew a new limit first, and allowed what the subject had no room for. | The subject's range answers `no_limit` itself. |
 | A restore may replay all overrides before the work. | A later cut turned allowed work into overage. | Each line meets the size of its own time. |
+
+## The last period's override
+
+In seed 72025504 at `029e36fe`, a subject with an override of 3,840 had used 251. The limit was deleted and put again, and that period then read as 251 of 251.
+An override was tied to its limit by one number, which a new put changed for every period. The audit had been told to allow that, and so judged no size of a period before a deletion.
+
+A limit now keeps the last period's `Lineage` beside its size. That alone was not enough: a limit that moves to another anchor and back shared one override with the other, and so showed changes made under the other's periods.
+Each stint therefore has its own override, and falls back on the latest earlier one. Both exceptions are gone from the audit.

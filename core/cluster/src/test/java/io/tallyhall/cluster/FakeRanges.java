@@ -117,6 +117,11 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
     }
 
     @Override
+    public Optional<Position> subjectsMidpoint(long aboveBytes) {
+      return Optional.empty();
+    }
+
+    @Override
     public boolean isDrainingForSplit() {
       return false;
     }

@@ -32,7 +32,15 @@ final class Effects {
 
   /** Pays from what is free here. */
   void countAlone(Account account, Ask ask, Verdict granted) {
-    countAlone(account, ask.use(), ask.limits(), ask.timeMs(), ask.held(), ask.asked(), granted, ask.endsByMs());
+    countAlone(
+        account,
+        ask.use(),
+        ask.limits(),
+        ask.timeMs(),
+        ask.held(),
+        ask.asked(),
+        granted,
+        ask.endsByMs());
   }
 
   /** The same, for the commonest commands, which make no {@link Ask}. */
@@ -43,7 +51,8 @@ final class Effects {
       long timeMs,
       @Nullable Cost held,
       @Nullable Cost asked,
-      Verdict granted, long endsByMs) {
+      Verdict granted,
+      long endsByMs) {
     LimitSet limitSet = account.limitSet();
     for (int i = 0; i < limits.length; i++) {
       int limit = limits[i];

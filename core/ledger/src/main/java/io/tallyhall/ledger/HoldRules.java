@@ -187,7 +187,8 @@ final class HoldRules {
         hold.decidedAtMs(),
         hold.cost(),
         work,
-        Verdict.GRANTED, hold.expiresAtMs());
+        Verdict.GRANTED,
+        hold.expiresAtMs());
     if (hold.details() != null) {
       budgetsOf(account, hold).count(hold.askToEnd(work), work);
     }

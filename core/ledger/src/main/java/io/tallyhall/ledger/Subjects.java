@@ -36,9 +36,11 @@ public final class Subjects extends TablePart<Subjects> {
         Position.BYTES + party.subjectBytes().length + limits * BYTES_PER_LIMIT);
   }
 
-  /** A position that about halves the rows, unless they are few. */
-  public Optional<Position> midpoint() {
-    return table.midpoint();
+  /** The middle row, if more heap than that lies beside its subject, which no split can divide. */
+  public Optional<Position> midpoint(long aboveBytes) {
+    return table
+        .midpoint()
+        .filter(row -> heapBytes() - table.heapBytesWithin(Bounds.ofSubject(row)) > aboveBytes);
   }
 
   public boolean has(Account account, Party party, Per level) {

@@ -86,8 +86,15 @@ class SlidingLimitTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"WORKSPACE, 1, 4", "WORKSPACE, 4, 4", "WORKSPACE, 4, 8", "SUBJECT, 4, 4", "SUBJECT, 4, 8"})
-  void reportedWorkLeavesAWindowAfterTheExpiryHoweverLateThatIsApplied(Per per, int ways, long work) {
+  @CsvSource({
+    "WORKSPACE, 1, 4",
+    "WORKSPACE, 4, 4",
+    "WORKSPACE, 4, 8",
+    "SUBJECT, 4, 4",
+    "SUBJECT, 4, 8"
+  })
+  void reportedWorkLeavesAWindowAfterTheExpiryHoweverLateThatIsApplied(
+      Per per, int ways, long work) {
     start(per, ways, 10);
     String key = rig.keyIn(ways - 1);
     rig.ask(Request.Decide.reserve(Rig.SHOP, key, Rig.tokens(5), 500).by(ANN));

@@ -1,7 +1,5 @@
 package io.tallyhall.range;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Answer;
@@ -21,6 +19,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Limits for each subject and member: the hard cases. {@link SubjectsModelTest} has the rest. */
 class SubjectsTest {
@@ -262,6 +262,23 @@ class SubjectsTest {
       rig.ask(new SetOverride(Rig.SHOP, ann, "other", hours, 0));
       assertThat(usage(ann).limit()).isEqualTo(10);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void manySubjectsCallForASplitButOneSubjectsMembersDoNot(boolean areMembers) {
+    rig = Rig.withLimit(1_000_000, 1);
+    rig.ask(new Request.PutLimit(Rig.SHOP, "each", DAILY.withPer(Per.MEMBER), 10, null, 0));
+    for (int i = 0; i < 12_000; i++) {
+      rig.send(charge("k" + i, 1, areMembers ? Party.of("team", "m" + i) : Party.of("s" + i, "m")));
+      if (i % 100 == 99) {
+        rig.pass(1);
+      }
+    }
+
+    assertThat(rig.usedBytes()).isGreaterThan(500_000);
+    assertThat(rig.service.led(rig.ranges.getFirst().id).subjectsMidpoint(300_000).isEmpty())
+        .isEqualTo(areMembers);
   }
 
   @Test

@@ -31,9 +31,7 @@ public interface LedRange {
   Optional<Position> accountsMidpoint(long aboveBytes);
 
   /** Likewise for the rows of subjects, and perhaps within a workspace. */
-  default Optional<Position> subjectsMidpoint(long aboveBytes) {
-    return Optional.empty();
-  }
+  Optional<Position> subjectsMidpoint(long aboveBytes);
 
   /** Whether it has put a split off for claims that should be finished within milliseconds. */
   boolean isDrainingForSplit();

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param timeMs selects the periods
  * @param held by the hold that ends
  */
-public record Ask(Use use, int[] limits, long timeMs, @Nullable Cost held, @Nullable Cost asked, long endsByMs)
+public record Ask(
+    Use use, int[] limits, long timeMs, @Nullable Cost held, @Nullable Cost asked, long endsByMs)
     implements Needs {
   /** For anything but the end of a hold. */
   public Ask(Use use, int[] limits, long timeMs, @Nullable Cost held, @Nullable Cost asked) {

@@ -52,6 +52,11 @@ public record Sizes(Lineage lineage, long size, long fromMs, long earlier, Linea
   public static Sizes read(ByteReader in) {
     long first = in.varint();
     long stint = in.varint() ^ first;
-    return new Sizes(new Lineage(first, stint), in.varint() - 1, in.varint(), in.varint() - 1, new Lineage(in.varint() ^ first, in.varint() ^ stint));
+    return new Sizes(
+        new Lineage(first, stint),
+        in.varint() - 1,
+        in.varint(),
+        in.varint() - 1,
+        new Lineage(in.varint() ^ first, in.varint() ^ stint));
   }
 }

@@ -1,8 +1,5 @@
 package io.tallyhall.ledger.subjects;
 
-import io.tallyhall.ledger.limits.Lineage;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -22,12 +19,15 @@ import io.tallyhall.ledger.budget.Refunded;
 import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.limits.Lineage;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.limits.Sizes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,7 +132,8 @@ public final class SubjectRow {
   public long size(Limit limit, long periodEndMs) {
     Sizes own = overrideOf(limit, periodEndMs);
     Sizes shared = requireNonNull(limit.sizes());
-    long size = own == null ? Sizes.UNSET : own.carriedInto(shared.lineageIn(periodEndMs)).in(periodEndMs);
+    long size =
+        own == null ? Sizes.UNSET : own.carriedInto(shared.lineageIn(periodEndMs)).in(periodEndMs);
     return size == Sizes.UNSET ? shared.in(periodEndMs) : size;
   }
 
@@ -265,7 +266,9 @@ public final class SubjectRow {
       }
       Sizes own = overrideOf(limit, Answer.NEVER);
       if (own != null && limit.live()) {
-        if (own.size() != Sizes.UNSET || nowMs < readableUntilMs(limit, own.fromMs()) || hidesAnOlder(own)) {
+        if (own.size() != Sizes.UNSET
+            || nowMs < readableUntilMs(limit, own.fromMs())
+            || hidesAnOlder(own)) {
           kept.add(own);
         }
       } else if (own != null && mayBeReadIfPutAgain(limit, nowMs)) {
@@ -279,7 +282,9 @@ public final class SubjectRow {
       }
     }
     // One place stays free for a new override.
-    ended.stream().limit(Math.max(0, LimitSet.MAX_LIVE_LIMITS - 1 - kept.size())).forEach(kept::add);
+    ended.stream()
+        .limit(Math.max(0, LimitSet.MAX_LIVE_LIMITS - 1 - kept.size()))
+        .forEach(kept::add);
     overrides = List.copyOf(kept);
   }
 
@@ -364,7 +369,8 @@ public final class SubjectRow {
 
   /** If so, dropping it would bring the older one back. */
   private boolean hidesAnOlder(Sizes own) {
-    return overrides.stream().anyMatch(it -> !it.equals(own) && own.lineage().continues(it.lineage()));
+    return overrides.stream()
+        .anyMatch(it -> !it.equals(own) && own.lineage().continues(it.lineage()));
   }
 
   private @Nullable Counter find(int limit, long endMs) {
