@@ -1774,6 +1774,8 @@ components:
         committed: { $ref: "#/components/schemas/Amounts" }
         shortfall: { $ref: "#/components/schemas/Amounts" }
         billed: { $ref: "#/components/schemas/Amounts", description: "All the key's work that is billed so far, shortfall included." }
+        refunded: { $ref: "#/components/schemas/Amounts", description: Present once the key has had its refund. }
+        refunded_at: { $ref: "#/components/schemas/Instant" }
         limit: { $ref: "#/components/schemas/Name" }
         usage: { $ref: "#/components/schemas/UsageList" }
         usage_error: { $ref: "#/components/schemas/UsageError" }

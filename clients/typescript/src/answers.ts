@@ -205,6 +205,8 @@ export interface Found {
   expires_at?: string;
   committed?: Amounts;
   billed?: Amounts;
+  refunded?: Amounts;
+  refunded_at?: string;
   shortfall?: Amounts;
   /** The limit that denied it, or in a lookup one that its work passed. */
   limit?: string;

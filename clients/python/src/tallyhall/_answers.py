@@ -25,7 +25,7 @@ _SUCCESSES = {
 }  # fmt: skip
 _INSTANTS = {
     "decided_at", "expires_at", "resets_at", "period_start", "period_end", "anchor", "start",
-    "complete_through",
+    "complete_through", "refunded_at",
 }  # fmt: skip
 
 
@@ -168,6 +168,8 @@ class Answer:
     committed: Amounts = field(default_factory=dict)
     shortfall: Amounts = field(default_factory=dict)
     billed: Amounts = field(default_factory=dict)
+    refunded: Amounts | None = None
+    refunded_at: datetime | None = None
     grown: bool | None = None
     meter: str | None = None
     amount: int | None = None

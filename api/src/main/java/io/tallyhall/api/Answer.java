@@ -140,6 +140,7 @@ public sealed interface Answer {
    * @param committed what a commit, a record or reports charged, or empty
    * @param shortfall as in {@link Committed}
    * @param limit the name of the limit that denied it, or of one that its shortfall passed
+   * @param refund null if the key has had none
    */
   record Found(
       Status decision,
@@ -149,7 +150,8 @@ public sealed interface Answer {
       Amounts committed,
       Amounts shortfall,
       @Nullable String limit,
-      Party party)
+      Party party,
+      @Nullable Refunded refund)
       implements Answer {
     public Found(
         Status decision,
@@ -159,11 +161,17 @@ public sealed interface Answer {
         Amounts committed,
         Amounts shortfall,
         @Nullable String limit) {
-      this(decision, amounts, decidedAtMs, hold, committed, shortfall, limit, Party.NONE);
+      this(decision, amounts, decidedAtMs, hold, committed, shortfall, limit, Party.NONE, null);
     }
 
     public Found by(Party newParty) {
-      return new Found(decision, amounts, decidedAtMs, hold, committed, shortfall, limit, newParty);
+      return new Found(
+          decision, amounts, decidedAtMs, hold, committed, shortfall, limit, newParty, refund);
+    }
+
+    public Found with(Refunded made) {
+      return new Found(
+          decision, amounts, decidedAtMs, hold, committed, shortfall, limit, party, made);
     }
 
     public Found(

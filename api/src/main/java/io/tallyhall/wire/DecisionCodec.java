@@ -40,7 +40,7 @@ final class DecisionCodec implements FeatureCodec {
   private static final int TIME = 24;
   private static final int DENIED_TO_PARTY = 26;
   private static final int REFUNDED = 36;
-  private static final int FOUND_WITH_PARTY = 50;
+  private static final int FOUND_WITH_MORE = 50;
   private static final int ONWARD = 51;
 
   @Override
@@ -120,22 +120,23 @@ final class DecisionCodec implements FeatureCodec {
       Fields.writeOptional(a.grown(), out, (grown, to) -> to.bool(grown));
       Fields.writeOptional(a.decidedAtMs(), out, Fields::writeNumber);
     } else if (answer instanceof Answer.Refunded a) {
-      a.amounts().write(out.u8(REFUNDED));
-      out.varint(a.decidedAtMs()).bool(a.replayed());
+      writeRefunded(a, out.u8(REFUNDED));
     } else if (answer instanceof Answer.Extended a) {
       out.u8(EXTENDED).varint(a.expiresAtMs());
     } else if (answer instanceof Answer.Conflict a) {
       out.u8(CONFLICT).string(a.message());
       Fields.writeOptional(a.hold(), out, (state, to) -> to.u8(state.ordinal()));
     } else if (answer instanceof Answer.Found a) {
-      boolean namesParty = !a.party().isNone() && version > Hello.OLDEST_VERSION;
-      a.amounts().write(out.u8(namesParty ? FOUND_WITH_PARTY : FOUND).u8(a.decision().ordinal()));
+      boolean hasMore =
+          (!a.party().isNone() || a.refund() != null) && version > Hello.OLDEST_VERSION;
+      a.amounts().write(out.u8(hasMore ? FOUND_WITH_MORE : FOUND).u8(a.decision().ordinal()));
       Fields.writeOptional(a.hold(), out.varint(a.decidedAtMs()), DecisionCodec::writeHold);
       a.committed().write(out);
       a.shortfall().write(out);
       Fields.writeOptional(a.limit(), out, Fields::writeString);
-      if (namesParty) {
+      if (hasMore) {
         a.party().write(out);
+        Fields.writeOptional(a.refund(), out, DecisionCodec::writeRefunded);
       }
     } else if (answer instanceof Answer.Onward a && version > Hello.OLDEST_VERSION) {
       out.u8(ONWARD).varint(a.offset());
@@ -176,15 +177,27 @@ final class DecisionCodec implements FeatureCodec {
               new Answer.HoldView(in.oneOf(HOLD_STATES), in.varint()),
               Fields.readOptional(in, ByteReader::bool),
               Fields.readOptional(in, ByteReader::varint));
-      case REFUNDED -> new Answer.Refunded(Amounts.read(in), in.varint(), in.bool());
+      case REFUNDED -> readRefunded(in);
       case EXTENDED -> new Answer.Extended(in.varint());
       case CONFLICT -> new Answer.Conflict(in.string(), in.bool() ? in.oneOf(HOLD_STATES) : null);
       case FOUND -> readFound(in);
-      case FOUND_WITH_PARTY -> readFound(in).by(Party.read(in));
+      case FOUND_WITH_MORE -> {
+        Answer.Found found = readFound(in).by(Party.read(in));
+        yield in.bool() ? found.with(readRefunded(in)) : found;
+      }
       case ONWARD -> new Answer.Onward(in.varint());
       case TIME -> new Answer.Time(in.varint());
       default -> null;
     };
+  }
+
+  private static void writeRefunded(Answer.Refunded refund, ByteWriter out) {
+    refund.amounts().write(out);
+    out.varint(refund.decidedAtMs()).bool(refund.replayed());
+  }
+
+  private static Answer.Refunded readRefunded(ByteReader in) {
+    return new Answer.Refunded(Amounts.read(in), in.varint(), in.bool());
   }
 
   private static Answer.Denied readDenied(ByteReader in) {

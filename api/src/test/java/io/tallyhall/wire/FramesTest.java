@@ -169,6 +169,9 @@ class FramesTest {
           new Answer.Onward(9),
           new Answer.Denied(1, "each", 2, false).of(PARTY, Per.MEMBER),
           new Answer.Found(Status.ALLOWED, AMOUNTS, 3, HOLD, Amounts.NONE).by(PARTY),
+          new Answer.Found(Status.ALLOWED, AMOUNTS, 3, HOLD, Amounts.NONE)
+              .by(PARTY)
+              .with(new Answer.Refunded(AMOUNTS, 4, false)),
           new Answer.Subjects(
               List.of(
                   new Answer.Subject(

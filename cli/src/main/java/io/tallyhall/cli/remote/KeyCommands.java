@@ -150,6 +150,7 @@ public final class KeyCommands {
           "subject",
           "member",
           "billed",
+          "refunded",
           "amounts",
           "limit",
           "shortfall",

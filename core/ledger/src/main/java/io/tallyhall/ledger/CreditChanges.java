@@ -7,18 +7,22 @@ import io.tallyhall.api.Status;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
-import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.Credit;
 import io.tallyhall.ledger.budget.CreditPools.Place;
 import io.tallyhall.ledger.budget.Credits;
+import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.ledger.budget.Pool;
 import io.tallyhall.ledger.budget.Spending;
 import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.Period;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a {@link CreditCommand}. It comes out {@code SHORT} unless it knows each budget exactly.
+ * A take-back has begun even then, and comes out {@code DONE} if this command began it.
  */
 final class CreditChanges {
   private final Accounts accounts;
@@ -37,81 +41,106 @@ final class CreditChanges {
 
   Outcome apply() {
     Credit known = account.credits().get(command.name(), key);
-    List<Place> places = places();
-    if (known != null && known.takenBack() != Credit.NOT_TAKEN_BACK) {
+    if (known != null && known.isTakenBack()) {
       return answer(known.takenBack(), true);
-    } else if (!key.isEmpty() && places.stream().noneMatch(this::hasTheKey)) {
+    } else if (!key.isEmpty() && having(key).isEmpty()) {
       return new Outcome.Changed(
           new Answer.Refused(
               Status.NOT_FOUND, "the limit " + command.name() + " has no grant under this key"),
           0);
+    } else if (!places().stream().allMatch(this::hasHeirsPeriod)) {
+      return Outcome.Plain.NO_PERIOD;
     }
-    for (Place place : places) {
-      Limit heir = account.credits().heirOf(place);
-      if (heir != null && !account.hasPeriod(heir.id(), nowMs)) {
-        return Outcome.Plain.NO_PERIOD;
-      } else if (tallyOf(place) == null
-          || !account.hasAllThatIsFree(
-              place.limit().id(), place.budget().periodStartMs(), command.grounds().at(nowMs))) {
-        return Outcome.Plain.SHORT;
-      }
+    boolean begins = !key.isEmpty() && (known == null || !known.isBeingTakenBack());
+    if (begins) {
+      account = accounts.edit(account);
+      having(key)
+          .forEach(
+              place -> account.adjust(place.budget(), place.spending(0).beginningToTakeBack(key)));
     }
-    if (places.isEmpty()) {
+    if (places().isEmpty()) {
       return answer(0, false);
+    } else if (!places().stream().allMatch(this::isCounted)) {
+      return begins ? Outcome.Plain.DONE : Outcome.Plain.SHORT;
     }
     account = accounts.edit(account);
-    places().forEach(place -> account.adjust(place.budget(), spending(place).afterExpiries(nowMs)));
-    long unspent = key.isEmpty() ? 0 : takeBack();
+    end(account.isShared() ? command.ended() : account.credits().endedBy(command.name(), nowMs));
     places().forEach(this::handOn);
-    return answer(unspent, false);
+    Credit taken = account.credits().get(command.name(), key);
+    return answer(taken == null ? 0 : taken.takenBack(), !begins);
   }
 
   private List<Place> places() {
+    return account.credits().of(command.name());
+  }
+
+  private List<Place> having(String grant) {
     return account.credits().withGrants(command.name()).stream()
-        .filter(place -> !place.credits().isEmpty() || hasTheKey(place))
+        .filter(
+            it ->
+                it.credits().get(grant) != null
+                    || it.allotment().pool().grants().containsKey(grant))
         .toList();
   }
 
-  private boolean hasTheKey(Place place) {
-    return place.credits().get(key) != null || place.allotment().pool().grants().containsKey(key);
+  private boolean hasHeirsPeriod(Place place) {
+    Limit heir = account.credits().heirOf(place);
+    return heir == null || account.hasPeriod(heir.id(), nowMs);
   }
 
-  private long takeBack() {
-    List<Place> having = places().stream().filter(this::hasTheKey).toList();
-    long unspent = having.stream().mapToLong(place -> spending(place).leftOf(key)).sum();
+  private boolean isCounted(Place place) {
+    return tallyOf(place) != null
+        && account.hasAllThatIsFree(
+            place.limit().id(), place.budget().periodStartMs(), command.grounds().at(nowMs));
+  }
+
+  private void end(List<String> keys) {
+    Set<String> ended = Set.copyOf(keys);
+    Predicate<Credit> expired = it -> it.expiresAtMs() <= nowMs && ended.contains(it.key());
+    places().forEach(place -> account.adjust(place.budget(), spending(place).afterEnding(expired)));
+    places().stream()
+        .flatMap(place -> place.credits().entries().stream())
+        .filter(credit -> credit.isBeingTakenBack() && ended.contains(credit.key()))
+        .map(Credit::key)
+        .distinct()
+        .toList()
+        .forEach(this::takeBack);
+  }
+
+  private void takeBack(String grant) {
+    List<Place> having = having(grant);
+    long unspent = having.stream().mapToLong(place -> spending(place).leftOf(grant)).sum();
     having.forEach(
-        place -> account.adjust(place.budget(), spending(place).afterTakingBack(key, unspent)));
-    return unspent;
+        place -> account.adjust(place.budget(), spending(place).afterTakingBack(grant, unspent)));
   }
 
+  /** Credit that has ended since the census must be counted first, or it could pay overage. */
   private void handOn(Place old) {
     Limit heir = account.credits().heirOf(old);
     Budget current = heir == null ? null : account.budgetAt(heir.id(), nowMs);
-    if (current != null && !current.equals(old.budget())) {
+    if (current != null && !current.equals(old.budget()) && old.credits().soonestEndMs() > nowMs) {
       Allotment from = old.allotment();
       Credits credits = old.credits();
-      long needed = new Spending(from.pool(), from.period(), from.taken()).beyond();
-      boolean forGood = requireNonNull(tallyOf(old)).openHolds() == 0 && !mayHaveHeldSince(old);
+      long needed = old.spending(from.taken()).beyond();
       account.adjust(
-          old.budget(), from.pool().with(credits.keeping(needed, forGood, from.round())));
+          old.budget(),
+          from.pool().with(credits.keeping(needed, !mayGetSomeBack(old), from.round())));
       Pool to = account.peek(current).pool();
       account.adjust(current, to.with(to.credits().plus(credits.leftAfter(needed))));
     }
   }
 
-  /** Home may have granted a hold after its holder had answered the census. */
-  private boolean mayHaveHeldSince(Place place) {
-    return requireNonNull(tallyOf(place)).used() < place.allotment().taken();
+  /** From a refund while the period lasts, or from a hold, even one that the census missed. */
+  private boolean mayGetSomeBack(Place place) {
+    Period period = place.allotment().period();
+    return period.endMs() > nowMs
+        || (requireNonNull(tallyOf(place)).used() < place.allotment().taken()
+            && !Periods.isSettled(period, nowMs));
   }
 
-  /**
-   * What has been admitted since the census counts as used, so that nothing spent is given back.
-   */
+  /** Nothing is admitted against credit from its end on, so the census has all that spent it. */
   private Spending spending(Place place) {
-    CreditCommand.Tally tally = requireNonNull(tallyOf(place));
-    Allotment pool = place.allotment();
-    return new Spending(
-        pool.pool(), pool.period(), Math.max(tally.used(), pool.taken() - tally.held()));
+    return place.spending(requireNonNull(tallyOf(place)).used());
   }
 
   private CreditCommand.@Nullable Tally tallyOf(Place place) {
@@ -121,9 +150,8 @@ final class CreditChanges {
           .findAny()
           .orElse(null);
     }
-    BudgetCounters own = place.allotment().counters();
-    return new CreditCommand.Tally(
-        place.budget(), place.allotment().taken() - own.held(), own.held(), own.openHolds());
+    Allotment own = place.allotment();
+    return new CreditCommand.Tally(place.budget(), own.taken() - own.counters().held());
   }
 
   private Outcome answer(long amount, boolean replayed) {

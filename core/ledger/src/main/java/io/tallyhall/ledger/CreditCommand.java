@@ -8,10 +8,10 @@ import io.tallyhall.ledger.claims.DenialGrounds;
 import java.util.List;
 
 /**
- * Ends a limit's expired credit, moves the rest into its current period, and perhaps takes a grant
- * back.
+ * Takes a limit's ended credit out of its budgets, and moves the rest into its current period.
  *
- * @param takeBack the key of that grant, or empty
+ * @param takeBack the key of a grant that ends first, or empty
+ * @param ended the keys of the credit that had ended when the census began
  * @param tallies from a census of a split workspace
  * @param grounds what shows that the budgets with credit lie wholly at home
  */
@@ -20,18 +20,24 @@ public record CreditCommand(
     String workspace,
     String name,
     String takeBack,
+    List<String> ended,
     List<Tally> tallies,
     DenialGrounds grounds)
     implements Command.OfPlans {
-  /** One budget's sums over all holders. */
-  public record Tally(Budget budget, long used, long held, long openHolds) {
+  /** With no census, which is all that a workspace in one range needs. */
+  public CreditCommand(Position home, String workspace, String name, String takeBack) {
+    this(home, workspace, name, takeBack, List.of(), List.of(), DenialGrounds.NONE);
+  }
+
+  /** One budget's usage over all holders. */
+  public record Tally(Budget budget, long used) {
     private void write(ByteWriter out) {
       budget.write(out);
-      out.varint(used).varint(held).varint(openHolds);
+      out.varint(used);
     }
 
     private static Tally read(ByteReader in) {
-      return new Tally(Budget.read(in), in.varint(), in.varint(), in.varint());
+      return new Tally(Budget.read(in), in.varint());
     }
   }
 
@@ -41,11 +47,18 @@ public record CreditCommand(
         CommandCodec.start(Tag.SETTLE_CREDIT, this, out)
             .string(name)
             .string(takeBack)
+            .list(ended, (key, to) -> to.string(key))
             .list(tallies, Tally::write));
   }
 
   static CreditCommand read(Position home, ByteReader in) {
     return new CreditCommand(
-        home, in.string(), in.string(), in.string(), in.list(Tally::read), DenialGrounds.read(in));
+        home,
+        in.string(),
+        in.string(),
+        in.string(),
+        in.list(ByteReader::string),
+        in.list(Tally::read),
+        DenialGrounds.read(in));
   }
 }

@@ -91,6 +91,8 @@ public final class Refunds {
   }
 
   static void count(Ledger ledger, Account account, PendingClaim pending, Claim.Refund work) {
+    // A replaced limit may have got credit back, which must move on.
+    ledger.accounts().noteDue(account);
     Party party = Details.partyOf(pending.details());
     for (Claim.Line line : pending.claim().lines()) {
       Limit limit = account.limitSet().limit(line.limit());

@@ -8,6 +8,7 @@ import static io.tallyhall.range.Rig.tokens;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
@@ -17,14 +18,19 @@ import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.api.WorkspaceEdit;
 import io.tallyhall.ledger.budget.PastChange;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Grants that outlast their period, on a monthly limit of 100. */
@@ -32,6 +38,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ValueSource(ints = {1, 4})
 class CreditsTest {
   private static final long FEBRUARY_MS = Instant.parse("2027-02-01T00:00:00Z").toEpochMilli();
+
+  private static final WorkspaceEdit NEW_ANCHOR =
+      EDIT.anchoredAt(new WorkspaceEdit.Anchor(Rig.START_MS - HOUR_MS, "UTC"));
 
   /** The kind of an escrow message. */
   private static final int CLAIMS = 2;
@@ -113,6 +122,122 @@ class CreditsTest {
   }
 
   @Test
+  void nothingIsDecidedAgainstCreditFromItsExpiryOnEvenIfHomeIsCutOff() {
+    long expiresAtMs = rig.millis() + 5_000;
+    grant("k", 1_000_000, expiresAtMs);
+    spendUntilFunded();
+    rig.ranges.getLast().changeLeader(true);
+    rig.delivers = _ -> false;
+    rig.skipTo(expiresAtMs - 1);
+    assertThat(rig.charge(rig.keyIn(ways - 1), 1).status()).isEqualTo(Status.ALLOWED);
+    rig.skipTo(expiresAtMs);
+    assertThat(rig.charge(rig.keyIn(ways - 1), 1).status()).isNotEqualTo(Status.ALLOWED);
+    assertThat(rig.charge(rig.keyIn(0), 1).status()).isNotEqualTo(Status.ALLOWED);
+    assertThat(rig.ask(Request.Decide.check(SHOP, tokens(1))).status())
+        .isNotEqualTo(Status.ALLOWED);
+    rig.delivers = _ -> true;
+    assertRoom(0);
+    assertThat(rig.balance(0).minted()).isEqualTo(1_001);
+  }
+
+  @Test
+  void usageAfterAnExpirySpendsOnlyTheCreditThatLasts() {
+    long expiresAtMs = rig.millis() + 5_000;
+    grant("k", 1_000_000, expiresAtMs);
+    grant("lasting", 1_000_000, Answer.NEVER);
+    spendUntilFunded();
+    rig.skipTo(expiresAtMs);
+    assertThat(charge(7)).isEqualTo(Status.ALLOWED);
+    assertThat(left()).isEqualTo(Map.of("lasting", 999_993L));
+  }
+
+  @Test
+  void theSizeCanBeSpentWhileAnExpiryWaitsForASilentRange() {
+    long expiresAtMs = rig.millis() + 5_000;
+    grant("k", 500, expiresAtMs);
+    rig.delivers = _ -> false;
+    rig.skipTo(expiresAtMs);
+    assertThat(rig.charge(rig.keyIn(0), 10).status()).isEqualTo(Status.ALLOWED);
+  }
+
+  @ParameterizedTest
+  @MethodSource("delays")
+  void aHoldThatRacesATakeBackSpendsNothing(int steps) {
+    grant("k", 500, Answer.NEVER);
+    String held = rig.keyIn(steps % 2 * (ways - 1));
+    List<Answer> taken = rig.send(new Request.TakeBack(SHOP, "tokens", "k"));
+    IntStream.range(0, steps / 2).forEach(_ -> rig.step());
+    decided(rig, Request.Decide.reserve(SHOP, held, tokens(400), HOUR_MS));
+    assertThat(rig.await(taken)).isEqualTo(new Answer.TakenBack(500, false));
+    rig.ask(Request.Decide.release(SHOP, held));
+    assertRoom(100);
+  }
+
+  @ParameterizedTest
+  @MethodSource("delays")
+  void aChargeThatRacesATakeBackInAReleasedHoldsPlaceIsNotGivenBack(int steps) {
+    grant("k", 500, Answer.NEVER);
+    String held = rig.keyIn(0);
+    decided(rig, Request.Decide.reserve(SHOP, held, tokens(400), HOUR_MS));
+    List<Answer> taken = rig.send(new Request.TakeBack(SHOP, "tokens", "k"));
+    IntStream.range(0, steps).forEach(_ -> rig.step());
+    rig.send(Request.Decide.release(SHOP, held));
+    Answer charged = decided(rig, Request.Decide.charge(SHOP, rig.keyIn(0), tokens(400)));
+    assertThat(rig.await(taken))
+        .isEqualTo(new Answer.TakenBack(charged.status() == Status.ALLOWED ? 200 : 500, false));
+  }
+
+  static IntStream delays() {
+    return IntStream.range(0, 24);
+  }
+
+  @Test
+  void aTakeBackThatMeetsASilentRangeIsInDoubtAndFinishesByItself() {
+    grant("plain", 500, null);
+    charge(150);
+    rig.delivers = _ -> false;
+    List<Answer> first = rig.send(new Request.TakeBack(SHOP, "tokens", "plain"));
+    rig.pass(5_000);
+    assertThat(first.getFirst().status()).isEqualTo(ways == 1 ? Status.TAKEN_BACK : Status.UNKNOWN);
+    rig.ranges.getFirst().changeLeader(true);
+    rig.delivers = _ -> true;
+    rig.pass(1_000);
+    assertRoom(0);
+    assertThat(takeBack("plain")).isEqualTo(new Answer.TakenBack(450, true));
+  }
+
+  @Test
+  void aRefundAfterANewAnchorGivesTheCreditBack() {
+    grant("k", 500, Answer.NEVER);
+    String key = rig.keyIn(ways - 1);
+    decided(rig, Request.Decide.charge(SHOP, key, tokens(400)));
+    rig.pass(10);
+    PlansTest.put(rig, NEW_ANCHOR);
+    rig.pass(5_000);
+    Request lookup = Request.Decide.lookup(SHOP, key);
+    assertThat(((Answer.Found) rig.ask(lookup)).refund()).isNull();
+    Answer refunded = decided(rig, Request.Decide.refund(SHOP, key, Amounts.NONE));
+    assertThat(((Answer.Found) rig.ask(lookup)).refund()).isEqualTo(refunded);
+    assertThat(left()).isEqualTo(Map.of("k", 500L));
+    assertRoom(500);
+  }
+
+  @Test
+  void aNewAnchorDoesNotTakeWhatCreditHasPaidOffTheSizeToo() {
+    grant("k", 500, Answer.NEVER);
+    charge(400);
+    PlansTest.put(rig, NEW_ANCHOR);
+    rig.ask(
+        PlanChange.put(
+            Plan.of(
+                "large", new PlanLimit("tokens", LimitSpec.of("tokens", PeriodKind.MONTH), 1_000)),
+            false,
+            0));
+    PlansTest.put(rig, EDIT.onPlan("large"));
+    assertRoom(1_100);
+  }
+
+  @Test
   void aGrantOfEitherKindIsTakenBackOnceAndItsKeyStaysKnown() {
     grant("plain", 30, null);
     grant("credit", 500, Answer.NEVER);
@@ -123,9 +248,7 @@ class CreditsTest {
     assertThat(takeBack("typo").status()).isEqualTo(Status.NOT_FOUND);
     assertRoom(0);
 
-    // The ranges of a split workspace forget old periods apart, and their sums then no longer add
-    // up.
-    for (int month = 0; month < (ways == 1 ? 50 : 30); month++) {
+    for (int month = 0; month < 50; month++) {
       rig.skipTo(rig.millis() + 31 * 24 * HOUR_MS);
       charge(0);
     }
@@ -166,6 +289,15 @@ class CreditsTest {
     rig.ask(WorkspaceChange.delete(SHOP, false, 0));
     PlansTest.put(rig, EDIT.onPlan("yearly"));
     assertRoom(0);
+  }
+
+  /** Spends 1,000, after which the last range has budget of its own. */
+  private void spendUntilFunded() {
+    for (int i = 0; i < 10; i++) {
+      assertThat(charge(100)).isEqualTo(Status.ALLOWED);
+      rig.pass(10);
+    }
+    assertThat(rig.balance(ways - 1).free()).isGreaterThan(10);
   }
 
   private void assertRoom(long room) {

@@ -311,6 +311,20 @@ class PlansTest {
   }
 
   @Test
+  void aCheckAnswersAsTheFirstCallWould() {
+    Rig rig = new Rig();
+    assertThat(rig.ask(Request.Decide.check(SHOP, tokens(1))).status()).isEqualTo(Status.NO_LIMIT);
+    rig.ask(PlanChange.put(FREE, true, 0));
+
+    assertThat(rig.ask(Request.Decide.check(SHOP, tokens(100))).status()).isEqualTo(Status.ALLOWED);
+    assertThat(rig.ask(Request.Decide.check(SHOP, Amounts.of("typo", 1))).status())
+        .isEqualTo(Status.NO_LIMIT);
+    assertThat(rig.ask(Request.Decide.check(SHOP, tokens(101))))
+        .isInstanceOf(Answer.Denied.class)
+        .isEqualTo(rig.charge("k", 101));
+  }
+
+  @Test
   void aFirstCallIsBusyWhileThePlansCannotBeRead() {
     Rig rig = new Rig();
     rig.ask(PlanChange.put(FREE, true, 0));

@@ -13,6 +13,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Route;
 import io.tallyhall.api.Rules;
+import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.platform.Environment;
@@ -149,6 +150,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   long deadlineNanos = Long.MAX_VALUE;
   boolean timeAgreed = true;
   private final Map<Position, Stored> stored = new HashMap<>();
+  private final Map<String, Long> surpluses = new HashMap<>();
   private final Timers timers = new Timers(this);
   private final ManualWorkers workers = new ManualWorkers();
   private long elapsedMs;
@@ -329,23 +331,49 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
 
   /** Moves the time of day without running a timer. */
   void skipTo(long epochMs) {
+    noteSurpluses();
     skippedMs += epochMs - millis();
     service.flush();
   }
 
   /** Followers match their leaders, and no budget was made or lost. */
   void assertSound() {
-    Map<String, Long> imbalance = new HashMap<>();
     for (Range range : ranges) {
       assertThat(imageOf(range.follower)).containsExactlyElementsOf(imageOf(range.machine));
+    }
+    noteSurpluses();
+    assertThat(surpluses).allSatisfy((_, surplus) -> assertThat(surplus).isZero());
+  }
+
+  /** Ranges forget old periods apart, so one that may be forgotten keeps its last whole sum. */
+  private void noteSurpluses() {
+    Map<String, TreeMap<Long, Long>> byLedger = new HashMap<>();
+    for (Range range : ranges) {
       for (RangeMachine.Balance b : ((RangeMachine) range.machine).balances()) {
-        imbalance.merge(
-            b.ledger() + b.periodStartMs(),
-            b.free() + b.held() + b.used() + b.claimsPaid() + b.sent() - b.received() - b.minted(),
-            Long::sum);
+        byLedger
+            .computeIfAbsent(b.workspace() + "/" + b.ledger(), _ -> new TreeMap<>())
+            .merge(
+                b.periodStartMs(),
+                b.free()
+                    + b.held()
+                    + b.used()
+                    + b.claimsPaid()
+                    + b.sent()
+                    - b.received()
+                    - b.minted(),
+                Long::sum);
       }
     }
-    assertThat(imbalance.values()).allMatch(difference -> difference == 0);
+    byLedger.forEach(
+        (ledger, sums) -> {
+          int newer = 0;
+          for (Map.Entry<Long, Long> sum : sums.descendingMap().entrySet()) {
+            String budget = ledger + "@" + sum.getKey();
+            if (newer++ < Periods.READABLE || !surpluses.containsKey(budget)) {
+              surpluses.put(budget, sum.getValue());
+            }
+          }
+        });
   }
 
   private void withoutZones(Runnable action) {

@@ -79,6 +79,10 @@ final class AnswerJson {
         amountsIfAny("committed", found.committed());
         amountsIfAny("shortfall", found.shortfall());
         amounts("billed", found.billed());
+        if (found.refund() != null) {
+          amounts("refunded", found.refund().amounts());
+          instant("refunded_at", found.refund().decidedAtMs());
+        }
         party(found.party().subject(), found.party().member());
         if (found.limit() != null) {
           denyingLimit(found.limit());

@@ -2,7 +2,6 @@ package io.tallyhall.ledger.backup;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tallyhall.api.Answer;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.WorkspaceChange;
@@ -23,8 +22,6 @@ import java.util.function.Function;
  * is taken back. Each period is left with the credit that it had at the end.
  */
 final class CreditReplay {
-  /** How long after its instant an expiry may have bound every holder. */
-  private static final long EXPIRY_SLACK_MS = 1_000;
 
   private record Event(long timeMs, Runnable action) {}
 
@@ -98,12 +95,12 @@ final class CreditReplay {
 
   private void expire(long timeMs) {
     for (MergedBudget budget : List.copyOf(pools.keySet())) {
-      if (poolOf(budget).credits().soonestExpiryMs() <= timeMs) {
+      if (poolOf(budget).credits().soonestEndMs() <= timeMs) {
         end(
             budget,
             timeMs,
-            timeMs + (budgets.isSplit() ? EXPIRY_SLACK_MS : 0),
-            spending -> spending.afterExpiries(timeMs),
+            timeMs - 1,
+            spending -> spending.afterEnding(credit -> credit.expiresAtMs() <= timeMs),
             "when credit expired");
       }
     }
@@ -115,7 +112,7 @@ final class CreditReplay {
           budget,
           deletion.sentAtMs() - input.clockErrorMs(),
           deletion.timeMs() + input.clockErrorMs(),
-          spending -> spending.afterExpiries(Answer.NEVER),
+          spending -> spending.afterEnding(_ -> true),
           "at " + deletion.place());
     }
   }
@@ -133,7 +130,7 @@ final class CreditReplay {
       throw new InvalidRequestException("the limit had no grant under this key; add its line");
     } else if (having.stream()
         .map(budget -> poolOf(budget).credits().get(key))
-        .anyMatch(it -> it != null && it.takenBack() != Credit.NOT_TAKEN_BACK)) {
+        .anyMatch(it -> it != null && it.isTakenBack())) {
       return;
     }
     long fromMs = line.sentAtMs() - input.clockErrorMs();

@@ -7,6 +7,7 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.limits.Period;
 import java.math.BigInteger;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -275,6 +276,13 @@ public final class Allotment {
     payCut();
   }
 
+  /** At home, for a limit that is put: it may have handed its credit on while it was replaced. */
+  void resume() {
+    if (pool.credits().handedOnInRound() >= 0) {
+      setPool(pool.with(pool.credits().plus(List.of())));
+    }
+  }
+
   /** At home. The cap follows as it does a new size. */
   void adjust(Pool changed, long limitSetVersion) {
     setPool(pool.withGrants(changed.grants()).with(changed.adjustments()));
@@ -289,8 +297,10 @@ public final class Allotment {
     return pool.cap() - free;
   }
 
-  long lessRefunds(long usage) {
-    return Math.max(0, usage - pool.adjustments().refunded());
+  /** Without what was refunded, or what credit has paid for. */
+  long ofSize(long usage) {
+    long ofCredit = new Spending(pool, period, usage).paidByCredit();
+    return Math.max(0, usage - pool.adjustments().refunded() - ofCredit);
   }
 
   /** At home, once every holder has returned what it had at that version. */

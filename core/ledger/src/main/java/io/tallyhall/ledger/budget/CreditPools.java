@@ -1,6 +1,7 @@
 package io.tallyhall.ledger.budget;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.ledger.limits.CreditEnds;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
@@ -24,6 +25,10 @@ public record CreditPools(Account account) {
     public Credits credits() {
       return allotment.pool().credits();
     }
+
+    public Spending spending(long used) {
+      return new Spending(allotment.pool(), allotment.period(), used);
+    }
   }
 
   /** Those of one name, and its periods that have grants of their own. */
@@ -33,13 +38,16 @@ public record CreditPools(Account account) {
         pool -> !pool.credits().isEmpty() || !pool.grants().isEmpty());
   }
 
+  public List<Place> of(String name) {
+    return find(limit -> limit.name().equals(name), pool -> !pool.credits().isEmpty());
+  }
+
   public List<Place> all() {
     return find(_ -> true, pool -> !pool.credits().isEmpty());
   }
 
   public @Nullable Credit get(String name, String key) {
-    return all().stream()
-        .filter(place -> place.limit.name().equals(name))
+    return of(name).stream()
         .map(place -> place.credits().get(key))
         .filter(Objects::nonNull)
         .findAny()
@@ -54,17 +62,45 @@ public record CreditPools(Account account) {
         : null;
   }
 
-  /** When some of it expires or must move on. */
+  /** When some of it ends or must move on, or the period can give no more of it back. */
   public long dueAtMs(Place place) {
     Limit heir = heirOf(place);
-    // Charges change what is free unnoticed, so only a period that has handed on may go by that.
-    boolean moves =
-        place.credits().handedOnInRound() < 0 ? place.credits().shares() > 0 : mayHaveSpare(place);
-    long movesAtMs =
-        heir == null || !moves
-            ? Answer.NEVER
-            : heir.id() == place.limit.id() ? place.allotment.period().endMs() : 0;
-    return Math.min(movesAtMs, place.credits().soonestExpiryMs());
+    long endMs = place.allotment.period().endMs();
+    long movesAtMs = Answer.NEVER;
+    if (heir != null && place.credits().shares() > 0) {
+      // Charges change what is free unnoticed, so only a period that has handed on may go by that.
+      if (place.credits().handedOnInRound() < 0 || mayHaveSpare(place)) {
+        movesAtMs = heir.id() == place.limit.id() ? endMs : 0;
+      } else if (endMs != Answer.NEVER) {
+        movesAtMs = endMs + Periods.SETTLING_MS + 1;
+      }
+    }
+    return Math.min(movesAtMs, place.credits().soonestEndMs());
+  }
+
+  /** The keys of that name's credit that has ended by then, and is still in some budget. */
+  public List<String> endedBy(String name, long timeMs) {
+    return of(name).stream()
+        .flatMap(place -> place.credits().entries().stream())
+        .filter(credit -> credit.endsAtMs() <= timeMs)
+        .map(Credit::key)
+        .distinct()
+        .toList();
+  }
+
+  CreditEnds ends() {
+    List<CreditEnds.End> ends =
+        all().stream()
+            .map(place -> new CreditEnds.End(place.limit.id(), place.credits().soonestEndMs()))
+            .filter(end -> end.atMs() != Answer.NEVER)
+            .toList();
+    return ends.isEmpty() ? CreditEnds.NONE : new CreditEnds(ends);
+  }
+
+  /** Whether some of the pool's credit expired after the first instant, and by the second. */
+  public static boolean expiredBetween(Allotment pool, long afterMs, long throughMs) {
+    return pool.pool().credits().entries().stream()
+        .anyMatch(credit -> afterMs < credit.expiresAtMs() && credit.expiresAtMs() <= throughMs);
   }
 
   /**

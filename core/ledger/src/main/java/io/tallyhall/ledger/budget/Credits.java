@@ -46,12 +46,8 @@ public record Credits(List<Credit> entries, long spent, long handedOnInRound) {
     return entries.stream().filter(credit -> credit.key().equals(key)).findAny().orElse(null);
   }
 
-  public long soonestExpiryMs() {
-    return entries.stream()
-        .filter(credit -> credit.share() > 0)
-        .mapToLong(Credit::expiresAtMs)
-        .min()
-        .orElse(Answer.NEVER);
+  public long soonestEndMs() {
+    return entries.stream().mapToLong(Credit::endsAtMs).min().orElse(Answer.NEVER);
   }
 
   /** Each entry, with the share that is left once that much is spent. */
@@ -89,7 +85,7 @@ public record Credits(List<Credit> entries, long spent, long handedOnInRound) {
   /**
    * What an old period keeps when it hands on {@link #leftAfter} the same amount.
    *
-   * @param forGood whether it has no hold that could still give some back
+   * @param forGood whether no hold or refund could still give some back
    */
   public Credits keeping(long beyond, boolean forGood, long round) {
     List<Credit> left = leftAfter(beyond);
@@ -108,12 +104,15 @@ public record Credits(List<Credit> entries, long spent, long handedOnInRound) {
   /** The chosen entries lose what they have left. */
   public Credits ending(Predicate<Credit> ends, long beyond) {
     List<Credit> left = leftAfter(beyond);
-    long nowSpent = spent;
+    long nowSpent = 0;
     for (int i = 0; i < left.size(); i++) {
       nowSpent += ends.test(entries.get(i)) ? entries.get(i).share() - left.get(i).share() : 0;
     }
-    return new Credits(entries, nowSpent, handedOnInRound)
-        .changing(credit -> ends.test(credit) ? credit.withShare(0) : credit);
+    return spending(nowSpent).changing(credit -> ends.test(credit) ? credit.withShare(0) : credit);
+  }
+
+  Credits spending(long more) {
+    return new Credits(entries, spent + more, handedOnInRound);
   }
 
   public Credits notingTakenBack(String key, long unspent) {

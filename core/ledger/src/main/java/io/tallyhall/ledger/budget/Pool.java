@@ -99,6 +99,12 @@ public record Pool(
     return capOncePaid() > capFor(size);
   }
 
+  /** The part of the cap that can expire or be taken back. */
+  long granted() {
+    return grants.values().stream()
+        .reduce(credits().shares(), (sum, grant) -> Math.min(sum + grant, Rules.MAX_AMOUNT));
+  }
+
   public Pool withGrants(Map<String, Long> others) {
     return new Pool(size, cap, owed, cutVersion, falls, others, adjustments, window);
   }

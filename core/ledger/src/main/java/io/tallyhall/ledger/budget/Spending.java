@@ -4,6 +4,7 @@ import io.tallyhall.ledger.limits.Period;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -34,23 +35,36 @@ public record Spending(Pool pool, Period period, long used) {
         .sum();
   }
 
-  public Pool afterExpiries(long nowMs) {
-    return pool.with(pool.credits().ending(credit -> credit.expiresAtMs() <= nowMs, beyond()));
+  /** How much of the usage credit has paid for. */
+  long paidByCredit() {
+    return Math.min(
+        used, pool.credits().spent() + Math.clamp(beyond(), 0, pool.credits().shares()));
   }
 
-  /**
-   * A grant of this period alone becomes a credit with nothing left, so that its key stays known.
-   */
+  public Pool afterEnding(Predicate<Credit> ends) {
+    return pool.with(pool.credits().ending(ends, beyond()));
+  }
+
+  /** A grant of this period alone gets an entry with no share, which will keep its key known. */
+  public Pool beginningToTakeBack(String key) {
+    Long own = pool.grants().get(key);
+    Credits credits =
+        own == null
+            ? pool.credits()
+            : pool.credits().plus(List.of(asCredit(key, own).withShare(0)));
+    return pool.with(credits.changing(it -> it.key().equals(key) ? it.beingTakenBack() : it));
+  }
+
   public Pool afterTakingBack(String key, long unspentInAllPeriods) {
     Map<String, Long> grants = new TreeMap<>(pool.grants());
     Long own = grants.remove(key);
-    Credits credits = pool.credits().ending(credit -> credit.key().equals(key), beyond());
-    if (own != null) {
-      credits =
-          new Credits(credits.entries(), credits.spent() + own - leftOf(key), -1)
-              .plus(List.of(asCredit(key, own).withShare(0)));
-    }
-    return pool.withGrants(grants).with(credits.notingTakenBack(key, unspentInAllPeriods));
+    Credits credits =
+        beginningToTakeBack(key).credits().ending(credit -> credit.key().equals(key), beyond());
+    return pool.withGrants(grants)
+        .with(
+            credits
+                .spending(own == null ? 0 : own - leftOf(key))
+                .notingTakenBack(key, unspentInAllPeriods));
   }
 
   private Credit asCredit(String key, long amount) {

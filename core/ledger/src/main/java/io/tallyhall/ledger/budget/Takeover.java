@@ -28,7 +28,7 @@ public record Takeover(
     Adjustments before = home.peek(to).pool().adjustments();
     return before.takingOver(
         Adjustments.takenOver(
-            old.lessRefunds(usage),
+            old.ofSize(usage),
             old.pool().adjustments().takenOver(),
             usageOfSuccessor,
             before.takenOver()));

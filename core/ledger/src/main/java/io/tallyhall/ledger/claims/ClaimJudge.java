@@ -2,6 +2,7 @@ package io.tallyhall.ledger.claims;
 
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.CreditPools;
 import io.tallyhall.ledger.budget.Evidence;
 import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.ledger.budget.Use;
@@ -42,9 +43,14 @@ public final class ClaimJudge {
 
       long room =
           account.isAwaited(needs.limit(i), own.period())
+                  || (account.hasCredit() && missesItsCredit(needs, own, nowMs))
               ? Long.MAX_VALUE
               : evidence.room(account, needs.limit(i), own);
       long free = own.free();
+      if (meetsEndedCredit(account, needs, i, nowMs)) {
+        free = account.freeWithoutGrants(own);
+        room = Long.MAX_VALUE;
+      }
 
       LimitKind kind = account.kind(needs.limit(i));
       if (kind.windowMs() > 0) {
@@ -82,6 +88,17 @@ public final class ClaimJudge {
     return overages == null
         ? Verdict.GRANTED
         : new Verdict(Verdict.Kind.GRANTED, 0, List.of(overages));
+  }
+
+  /** A new key's claim that is dated before an expiry which home has passed must be made again. */
+  private static boolean missesItsCredit(Needs needs, Allotment own, long nowMs) {
+    return !needs.use().isOnHold() && CreditPools.expiredBetween(own, needs.timeMs(), nowMs);
+  }
+
+  /** A sole holder ends credit ahead of every later call, so its commit came before the end. */
+  private static boolean meetsEndedCredit(Account account, Needs needs, int line, long nowMs) {
+    return account.limitSet().hasEndedCredit(needs.limit(line), Math.max(nowMs, needs.timeMs()))
+        && (account.isShared() || needs.use() != Use.END_HOLD);
   }
 
   /**

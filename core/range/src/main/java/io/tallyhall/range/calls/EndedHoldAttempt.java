@@ -84,6 +84,8 @@ final class EndedHoldAttempt extends KeyAttempt {
     if (!reports() && answer instanceof Answer.Committed) {
       // The replay of a plain commit, which any leader may give.
       reply(answer);
+    } else if (answer instanceof Answer.Found found) {
+      new RefundSearch(calls, attempt, found).begin();
     } else {
       replyInTurn(answer);
     }

@@ -7,7 +7,6 @@ import io.tallyhall.api.Status;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Credit;
 import io.tallyhall.ledger.budget.CreditPools.Place;
-import io.tallyhall.ledger.budget.Spending;
 import io.tallyhall.range.escrow.Census;
 import io.tallyhall.range.escrow.CensusWaiter;
 import io.tallyhall.range.leader.LeaderTerm;
@@ -42,8 +41,7 @@ final class GrantsReader extends CensusWaiter {
     Map<String, Answer.Balance> byKey = new LinkedHashMap<>();
     for (Place place : places(account, timeMs).toList()) {
       long used = requireNonNull(census.total(place.budget())).standing().used();
-      for (Credit left :
-          new Spending(place.allotment().pool(), place.allotment().period(), used).left()) {
+      for (Credit left : place.spending(used).left()) {
         if (left.expiresAtMs() > timeMs
             && left.share() > 0
             && (place.limit().live() || place.credits().get(left.key()) != null)) {

@@ -45,7 +45,10 @@ public final class HomeCalls {
   public void check(RangeAttempt attempt, Request.Decide request) {
     CheckReader reader = new CheckReader(term, escrow, attempt, request.amounts());
     Account known = account(attempt, request);
-    if (known != null && !reader.openPeriods(known)) {
+    if (term.node().usesFormat6() && limitSet(attempt, request).takesDefaultPlan()) {
+      plans.defaultPlan().fetch(new FirstCheck(term, attempt, request));
+      return;
+    } else if (known != null && !reader.openPeriods(known)) {
       return;
     }
     DenialGrounds grounds =

@@ -66,7 +66,7 @@ final class UsageReader extends CensusWaiter {
     List<LimitUsage> usage = new ArrayList<>();
     for (Budget budget : budgets(account, timeMs)) {
       Allotment pool = account.peek(budget);
-      if (pool.pool().isBeingCut()) {
+      if (pool.pool().isBeingCut() || account.limitSet().hasEndedCredit(budget.limit(), timeMs)) {
         // Half-way through a cut, the cap is neither the old limit nor the new one.
         return null;
       }

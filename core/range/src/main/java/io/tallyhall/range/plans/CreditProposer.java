@@ -6,9 +6,9 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.ledger.CreditCommand;
+import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Budget;
-import io.tallyhall.ledger.claims.DenialGrounds;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.range.escrow.Census;
 import io.tallyhall.range.escrow.CensusWaiter;
@@ -35,64 +35,136 @@ public final class CreditProposer {
     this.escrow = escrow;
   }
 
-  /** Either the step is submitted, or {@code refuse} gets the reason why the call is busy. */
-  public void submit(
-      Position home,
-      String workspace,
-      String name,
-      String takeBack,
-      LogStep step,
-      Consumer<String> refuse) {
-    Account account = term.ledger().accounts().find(home, workspace);
-    Limit live = account == null ? null : account.limitSet().live(name);
-    String unknownZone =
-        account == null || live == null
-            ? null
-            : term.periods().openCurrent(account, live.id(), PeriodOpener.AHEAD_MS);
-    var command = new CreditCommand(home, workspace, name, takeBack, List.of(), DenialGrounds.NONE);
-    if (unknownZone != null) {
-      refuse.accept(unknownZone);
-    } else if (account == null || !account.isShared()) {
-      term.pipeline().submit(command, step);
+  /** Either the step is submitted, or {@code failed} runs. */
+  void settle(Account account, String name, LogStep step, Runnable failed) {
+    var command = new CreditCommand(account.first(), account.name(), name, "");
+    if (openPeriod(command) != null) {
+      failed.run();
+    } else if (account.isShared()) {
+      count(command, step, failed);
     } else {
-      Consumer<Answer> ended =
-          answer -> {
-            if (!answer.equals(COUNTED)) {
-              refuse.accept(WorkspaceProposer.GATHERING);
-            }
-          };
-      var attempt = RangeAttempt.of(new Request.ListLimits(workspace), home, Long.MAX_VALUE, ended);
-      Count count = new Count(attempt, command, step);
-      count.gather(account);
-      escrow.home(account).await(count);
+      term.pipeline().submit(command, step);
+    }
+  }
+
+  /**
+   * In a split workspace one command stops the spending, and another takes what a census then finds
+   * unspent. If that takes too long, {@code inDoubt} runs, and home finishes it unasked.
+   *
+   * @return null once it is submitted, and otherwise the reason why the call is busy
+   */
+  public @Nullable String takeBack(
+      Position home, Request.TakeBack request, LogStep step, Runnable inDoubt) {
+    var command = new CreditCommand(home, request.workspace(), request.name(), request.key());
+    String unknownZone = openPeriod(command);
+    if (unknownZone == null) {
+      term.pipeline().submit(command, new Beginning(command, step, inDoubt));
+    }
+    return unknownZone;
+  }
+
+  private @Nullable String openPeriod(CreditCommand command) {
+    Account account = term.ledger().accounts().find(command.home(), command.workspace());
+    Limit live = account == null ? null : account.limitSet().live(command.name());
+    return account == null || live == null
+        ? null
+        : term.periods().openCurrent(account, live.id(), PeriodOpener.AHEAD_MS);
+  }
+
+  private void count(CreditCommand command, LogStep step, Runnable failed) {
+    Account account =
+        requireNonNull(term.ledger().accounts().find(command.home(), command.workspace()));
+    Consumer<Answer> ended =
+        answer -> {
+          if (!answer.equals(COUNTED)) {
+            failed.run();
+          }
+        };
+    var attempt =
+        RangeAttempt.of(
+            new Request.ListLimits(account.name()), command.home(), Long.MAX_VALUE, ended);
+    Count count = new Count(attempt, account, command, step);
+    count.gather(account);
+    escrow.home(account).await(count);
+  }
+
+  private final class Beginning implements LogStep {
+    private final CreditCommand command;
+    private final LogStep caller;
+    private final Runnable inDoubt;
+
+    Beginning(CreditCommand command, LogStep caller, Runnable inDoubt) {
+      this.command = command;
+      this.caller = caller;
+      this.inDoubt = inDoubt;
+    }
+
+    @Override
+    public void applied(Outcome outcome) {
+      if (outcome != Outcome.Plain.DONE && outcome != Outcome.Plain.SHORT) {
+        caller.applied(outcome);
+      } else if (term.pipeline().owns(command.home()) && term.time().isKnown()) {
+        count(command, new Ending(caller, outcome == Outcome.Plain.SHORT, inDoubt), inDoubt);
+      } else {
+        inDoubt.run();
+      }
+    }
+
+    @Override
+    public void abandoned(boolean proposed) {
+      caller.abandoned(proposed);
+    }
+
+    @Override
+    public void shed() {
+      caller.shed();
+    }
+
+    @Override
+    public long deadlineNanos() {
+      return caller.deadlineNanos();
+    }
+  }
+
+  /** The call that began a take-back is no replay, whichever command has finished it. */
+  private record Ending(LogStep caller, boolean replayed, Runnable inDoubt) implements LogStep {
+    @Override
+    public void applied(Outcome outcome) {
+      if (outcome instanceof Outcome.Changed(Answer.TakenBack taken, long version)) {
+        caller.applied(
+            new Outcome.Changed(new Answer.TakenBack(taken.amount(), replayed), version));
+      } else {
+        inDoubt.run();
+      }
+    }
+
+    @Override
+    public void abandoned(boolean proposed) {
+      inDoubt.run();
     }
   }
 
   private final class Count extends CensusWaiter {
     private final CreditCommand command;
     private final LogStep step;
-    private final long beganMs;
+    private final List<String> ended;
 
-    Count(RangeAttempt attempt, CreditCommand command, LogStep step) {
+    Count(RangeAttempt attempt, Account account, CreditCommand command, LogStep step) {
       super(CreditProposer.this.term, attempt);
       this.command = command;
       this.step = step;
-      beganMs = term.time().nowMs();
+      ended = account.credits().endedBy(command.name(), sinceMs);
     }
 
     @Override
     protected List<PeriodRef> periodRefs(Account account, long timeMs) {
-      return account.credits().withGrants(command.name()).stream()
-          .filter(
-              place ->
-                  !place.credits().isEmpty()
-                      || place.allotment().pool().grants().containsKey(command.takeBack()))
+      return account.credits().of(command.name()).stream()
           .map(place -> new PeriodRef(place.limit().id(), place.budget().periodStartMs()))
           .toList();
     }
 
     void gather(Account account) {
-      budgets(account, beganMs).forEach(escrow.home(account)::makeExact);
+      budgets(account, sinceMs).forEach(escrow.home(account)::makeExact);
     }
 
     @Override
@@ -100,14 +172,12 @@ public final class CreditProposer {
       Home home = escrow.home(account);
       List<CreditCommand.Tally> tallies = new ArrayList<>();
       for (Budget budget : budgets(account, timeMs)) {
-        if (home.room(account, budget, beganMs) > account.peek(budget).free()) {
+        if (home.room(account, budget, sinceMs) > account.peek(budget).free()) {
           gather(account);
           return null;
         }
         Census.Total total = requireNonNull(census.total(budget));
-        tallies.add(
-            new CreditCommand.Tally(
-                budget, total.standing().used(), total.standing().held(), total.sum().openHolds()));
+        tallies.add(new CreditCommand.Tally(budget, total.standing().used()));
       }
       term.pipeline()
           .submit(
@@ -116,8 +186,9 @@ public final class CreditProposer {
                   command.workspace(),
                   command.name(),
                   command.takeBack(),
+                  ended,
                   tallies,
-                  home.grounds(account, beganMs)),
+                  home.grounds(account, sinceMs)),
               step);
       return COUNTED;
     }

@@ -78,13 +78,7 @@ final class DueChanges {
               .findFirst()
               .orElse(null);
       if (dueCredit != null) {
-        credits.submit(
-            account.first(),
-            account.name(),
-            dueCredit.limit().name(),
-            "",
-            step,
-            _ -> ended(slot, false));
+        credits.settle(account, dueCredit.limit().name(), step, () -> ended(slot, false));
       } else if (proposer.submit(
               account.first(), account.name(), WorkspaceCommand.Cause.DUE, null, step)
           != null) {

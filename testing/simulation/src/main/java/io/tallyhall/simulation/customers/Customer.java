@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -176,8 +177,8 @@ final class Customer {
               met.stream().anyMatch(WorkspaceView::suspended);
           case Answer.Denied _ ->
               mayBeActive && spent(other -> other.start < charge.end) + amount > sizes.getMin();
-          case Answer.Refused refused ->
-              refused.status() == Status.NO_LIMIT
+          case Answer.Refused _, Answer.Closed _ ->
+              Set.of(Status.NO_LIMIT, Status.VOIDED).contains(charge.result.answer.status())
                   && !movesItsAnchor
                   && met.stream().anyMatch(view -> view.plan() == null);
           default -> false;

@@ -23,6 +23,7 @@ public final class Customers {
   private final PriceList plans;
   private final List<Customer> customers;
   private final CreditCustomer prepaid;
+  private final TrialCustomer trial;
   private int unstarted;
 
   public Customers(World world, SimulatedCluster cluster) {
@@ -31,6 +32,7 @@ public final class Customers {
     callers = new Inquiry(world, cluster);
     plans = new PriceList(world, random, callers);
     prepaid = new CreditCustomer("prepaid" + random.between(0, 999), world, random, callers);
+    trial = new TrialCustomer("trial" + random.between(0, 999), world, random, callers);
     customers =
         IntStream.range(0, COUNT)
             .mapToObj(
@@ -51,9 +53,12 @@ public final class Customers {
     random.some(customers, 0.5).forEach(Customer::charge);
     await.accept("giving the default plan");
     prepaid.putLimit(random.between(1_500, 4_000));
+    trial.putLimit();
     await.accept("granting credit");
     return random.some(
-        Stream.concat(customers.stream().map(customer -> customer.name), Stream.of(prepaid.name))
+        Stream.concat(
+                customers.stream().map(customer -> customer.name),
+                Stream.of(prepaid.name, trial.name))
             .toList(),
         0.7);
   }
@@ -63,6 +68,9 @@ public final class Customers {
     spread(random.between(10, 80), durationNanos, prepaid::charge);
     spread(random.between(1, 8), durationNanos, prepaid::grant);
     spread(random.between(1, 6), durationNanos, prepaid::takeBackOrHold);
+    trial.grantTrial(
+        random.between(0, durationNanos / MILLI),
+        () -> spread(random.between(20, 120), durationNanos, trial::charge));
     for (Customer customer : customers) {
       spread(random.between(10, 60), durationNanos, customer::charge);
       spread(random.between(2, 10), durationNanos, customer::read);
@@ -86,6 +94,7 @@ public final class Customers {
     customers.forEach(Customer::check);
     customers.forEach(Customer::readUsage);
     prepaid.check();
+    trial.check();
     await.accept("reading the customers' usage");
   }
 

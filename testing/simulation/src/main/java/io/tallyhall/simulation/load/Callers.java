@@ -5,6 +5,7 @@ import static io.tallyhall.simulation.world.World.MILLI;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
 import io.tallyhall.simulation.history.History;
 import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.SimulatedCluster;
@@ -28,6 +29,7 @@ final class Callers {
     final Request request;
     final boolean dated;
     @Nullable Answer lastAnswer;
+    boolean wasInDoubt;
 
     Pending(Request request) {
       this(request, true);
@@ -140,7 +142,17 @@ final class Callers {
         answer -> {
           count(call.request, answer);
           call.lastAnswer = answer;
-          if (ends.test(answer)) {
+          call.wasInDoubt |= answer.status() == Status.UNKNOWN;
+          if (!call.dated
+              && call.wasInDoubt
+              && answer.status() == Status.NO_LIMIT
+              && call.request instanceof Request.Decide decide
+              && decide.op().admits()) {
+            // The earlier call's attempt may arrive once there is a limit, so the key must be
+            // closed.
+            pending.remove(call);
+            askUndated(decide.asFinishOnly(), done);
+          } else if (ends.test(answer)) {
             pending.remove(call);
             done.accept(answer);
           } else {

@@ -1,0 +1,37 @@
+package io.tallyhall.ledger.limits;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import java.util.List;
+
+/**
+ * When each limit's credit next ends. A holder cannot tell credit from the rest of its budget, so
+ * from that instant it spends none until home has taken the credit out and sent a later end.
+ */
+public record CreditEnds(List<End> ends) {
+  public static final CreditEnds NONE = new CreditEnds(List.of());
+
+  public record End(int limit, long atMs) {}
+
+  long soonestMs() {
+    long soonestMs = Answer.NEVER;
+    for (End end : ends) {
+      soonestMs = Math.min(soonestMs, end.atMs);
+    }
+    return soonestMs;
+  }
+
+  boolean hasCome(int limit, long timeMs) {
+    return ends.stream().anyMatch(end -> end.limit == limit && end.atMs <= timeMs);
+  }
+
+  void write(ByteWriter out) {
+    out.list(ends, (end, to) -> to.varint(end.limit).varint(end.atMs));
+  }
+
+  static CreditEnds read(ByteReader in) {
+    return new CreditEnds(
+        in.list(from -> new End(from.upTo(LimitSet.MAX_LIMITS_EVER), from.varint())));
+  }
+}

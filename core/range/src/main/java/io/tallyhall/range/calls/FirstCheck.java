@@ -1,0 +1,74 @@
+package io.tallyhall.range.calls;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Plan;
+import io.tallyhall.api.PlanLimit;
+import io.tallyhall.api.Request;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.range.leader.LeaderTerm;
+import io.tallyhall.range.leader.PeriodOpener;
+import io.tallyhall.range.leader.RangeAttempt;
+import io.tallyhall.range.leader.ReadStep;
+import io.tallyhall.range.plans.PlanFetcher;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A check on a workspace that has never had a limit. It answers as a first call would, and enrols
+ * nobody.
+ */
+record FirstCheck(LeaderTerm term, RangeAttempt attempt, Request.Decide request)
+    implements PlanFetcher.Waiter {
+  @Override
+  public void fetched(@Nullable Plan plan) {
+    if (term.pipeline().owns(attempt.position()) && term.time().isKnown()) {
+      ReadStep.submit(term, attempt, () -> answer(plan == null ? List.of() : plan.limits()));
+    } else {
+      startOver();
+    }
+  }
+
+  private @Nullable Answer answer(List<PlanLimit> limits) {
+    Account account = term.ledger().accounts().find(attempt.position(), request.workspace());
+    if (account != null && !account.limitSet().takesDefaultPlan()) {
+      startOver();
+      return null;
+    }
+    long nowMs = term.ledger().timeMs();
+    LimitSet unused = LimitSet.EMPTY;
+    for (PlanLimit limit : limits) {
+      unused = unused.with(unused.afterPut(limit.name(), limit.spec(), limit.size(), nowMs));
+    }
+    Answer refusal = Replies.refusalByLimits(request, unused);
+    return refusal != null ? refusal : judge(limits, nowMs);
+  }
+
+  private Answer judge(List<PlanLimit> limits, long nowMs) {
+    Answer.Denied denial = null;
+    for (PlanLimit limit : limits) {
+      if (request.amounts().get(limit.spec().meter()) > limit.size()) {
+        Period period = term.periods().find(null, limit);
+        if (period == null) {
+          return term.refusals().busy(PeriodOpener.unknownZone(limit.spec()));
+        } else if (denial == null || period.endMs() > denial.resetsAtMs()) {
+          denial =
+              new Answer.Denied(nowMs, limit.name(), period.endMs(), false)
+                  .of(request.party(), limit.spec().per());
+        }
+      }
+    }
+    return denial != null ? denial : new Answer.Allowed(nowMs, null, false);
+  }
+
+  @Override
+  public void refuse(String reason) {
+    term.refusals().busy(attempt, reason);
+  }
+
+  @Override
+  public void startOver() {
+    term.node().redispatch(attempt);
+  }
+}
