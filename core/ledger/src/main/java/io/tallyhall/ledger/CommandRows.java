@@ -78,7 +78,7 @@ public final class CommandRows {
     ledger.holds().prefetch(keys, opening, held);
     ledger.subjects().prefetch(rows, count);
     if (ledger.accounts().outgrowCache()) {
-      ledger.accounts().prefetchCounters(keys, count);
+      ledger.accounts().prefetchCounters(keys, count, false);
     }
   }
 }

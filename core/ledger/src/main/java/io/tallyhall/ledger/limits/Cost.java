@@ -26,7 +26,7 @@ public final class Cost {
     this.others = others;
   }
 
-  static Cost of(int meter, long amount) {
+  public static Cost of(int meter, long amount) {
     return new Cost(part(meter, amount), NO_PARTS);
   }
 

@@ -1,5 +1,6 @@
 package io.tallyhall.range.calls;
 
+import io.tallyhall.range.leader.PeriodOpener;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Amounts;
@@ -175,11 +176,32 @@ public final class KeyCalls implements CallRows {
       new KeyAttempt(this, attempt).proveTooOld();
     } else if (request.finishOnly() || op == Op.RELEASE) {
       close(attempt, request);
+    } else if (op == Op.CHARGE && !request.hasOptions()) {
+      charge(attempt, request);
     } else if (op.admits() || op == Op.RECORD) {
       admit(attempt, request);
     } else {
       new KeyAttempt(this, attempt).propose(null);
     }
+  }
+
+  private void charge(RangeAttempt attempt, Request.Decide request) {
+    Position position = attempt.position();
+    long nowMs = time.nowMs();
+    Cost cost =
+        ledger
+            .accounts()
+            .chargeRows()
+            .costOf(
+                position, request.workspace(), request.amounts(), nowMs, nowMs + PeriodOpener.AHEAD_MS);
+    if (cost == null || !term.hasRoomFor(position)) {
+      admit(attempt, request);
+      return;
+    }
+    Proof proof = term.overdue().initialProof(position);
+    KeyCommandCodec.writeAdmit(
+        new Command.Admit(position, 0, cost, 0, NO_KEY, "", proof, null), pipeline.nextRow());
+    pipeline.submitRow(attempt, null, 0);
   }
 
   private void close(RangeAttempt attempt, Request.Decide request) {

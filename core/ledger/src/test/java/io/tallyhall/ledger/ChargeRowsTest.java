@@ -1,0 +1,92 @@
+package io.tallyhall.ledger;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.budget.Proof;
+import io.tallyhall.ledger.claims.DenialGrounds;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.Period;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class ChargeRowsTest {
+  private static final long MINUTE_MS = 60_000;
+
+  private final Random random = new Random(1);
+  private final Ledger ledger = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
+  private final Ledger withoutRows = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
+  private long changes;
+  private int chargesByRow;
+
+  @Test
+  void rowsChangeNoOutcomeAndNoImage() {
+    for (int number = 0; number < 20; number++) {
+      put("w" + number, "a", "t");
+      put("w" + number, "b", "u");
+    }
+    for (int round = 0; round < 40; round++) {
+      var frozen = ledger.freeze();
+      List<String> whenFrozen = piecesOf(withoutRows.freeze());
+      for (int step = 0; step < 500; step++) {
+        takeAStep("w" + random.nextInt(20));
+      }
+      assertThat(piecesOf(frozen)).isEqualTo(whenFrozen);
+    }
+    assertThat(chargesByRow).isGreaterThan(5_000);
+  }
+
+  private void takeAStep(String name) {
+    ledger.advanceTo(ledger.timeMs() + random.nextInt(50));
+    withoutRows.advanceTo(ledger.timeMs());
+    Position home = Position.home(name);
+    var limits = ledger.accounts().get(home, 0).limitSet();
+    int kind = random.nextInt(50);
+    if (kind == 0) {
+      put(name, random.nextBoolean() ? "a" : "c", "t");
+    } else if (kind < 4) {
+      limits.limits().forEach(limit -> apply(new Command.Open(home, name, limit.id(), minute())));
+    } else {
+      Amounts amounts = Amounts.of(kind < 8 ? "u" : "t", random.nextInt(100));
+      Cost cost = requireNonNull(limits.costOf(amounts));
+      long nowMs = ledger.timeMs();
+      Cost byRow = ledger.accounts().chargeRows().costOf(home, name, amounts, nowMs, nowMs);
+      assertThat(byRow).isIn(null, cost);
+      chargesByRow += byRow == null ? 0 : 1;
+      Position key = new Position(home.workspace(), 1, random.nextLong());
+      apply(new Command.Admit(key, 0, cost, 0, new byte[0], "", Proof.NONE));
+    }
+  }
+
+  private void put(String name, String limit, String meter) {
+    LimitSpec spec = LimitSpec.of(meter, PeriodKind.MINUTE);
+    var put = new Request.PutLimit(name, limit, spec, 1_000 + random.nextInt(6_000), null, ++changes);
+    apply(new Command.Change(Position.home(name), put, minute(), false));
+  }
+
+  private Period minute() {
+    long startMs = ledger.timeMs() / MINUTE_MS * MINUTE_MS;
+    return new Period(startMs, startMs + MINUTE_MS);
+  }
+
+  private void apply(Command command) {
+    withoutRows.accounts().chargeRows().forgetAll();
+    assertThat(ledger.apply(command)).isEqualTo(withoutRows.apply(command));
+  }
+
+  private static List<String> piecesOf(LedgerImage image) {
+    List<String> pieces = new ArrayList<>();
+    image.encode(piece -> pieces.add(HexFormat.of().formatHex(piece)));
+    return pieces;
+  }
+}
