@@ -20,6 +20,11 @@ final class Attempt {
 
   final Request request;
   final Position position;
+
+  /** Of the request and the position, which have left the cache by the time of the answer. */
+  final long turn;
+
+  final long keyHash;
   final long deadlineNanos;
   final AttemptListener listener;
 
@@ -62,6 +67,8 @@ final class Attempt {
       boolean direct) {
     this.request = request;
     this.position = position;
+    this.turn = request.turnAt(position);
+    this.keyHash = position.keyHigh() ^ position.keyLow();
     this.deadlineNanos = deadlineNanos;
     this.listener = listener;
     this.direct = direct;

@@ -1,5 +1,6 @@
 package io.tallyhall.routing;
 
+import io.tallyhall.api.fairness.LongMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tallyhall.api.FlowControl;
@@ -36,8 +37,8 @@ final class SendWindow {
    */
   private static final long MOST_AGE_MS = 5_000;
 
-  private final Map<Long, Attempt> unanswered = new LinkedHashMap<>();
-  private final Map<Position, Attempt> joinable = new HashMap<>();
+  private final SentAttempts unanswered = new SentAttempts();
+  private final LongMap<Attempt> joinable = new LongMap<>();
   private final FairShares shares = new FairShares(COUNTER_BITS);
   private final List<Attempt> expired = new ArrayList<>();
   private final FairQueue<Attempt> waiting = new FairQueue<>(Patience.IN_CLIENT, this::expire);
@@ -60,13 +61,13 @@ final class SendWindow {
     if (!Joins.mayJoin(attempt.request)) {
       return false;
     }
-    Attempt original = joinable.put(attempt.position, attempt);
+    Attempt original = joinable.put(attempt.keyHash, attempt);
     if (original == null
         || !Joins.areIdentical(original.request, attempt.request)
         || (original.state == State.UNSENT && attempt.deadlineNanos - original.deadlineNanos < 0)) {
       return false;
     }
-    joinable.put(attempt.position, original);
+    joinable.put(attempt.keyHash, original);
     attempt.join(original);
     return true;
   }
@@ -77,25 +78,25 @@ final class SendWindow {
         || !(attempt.request instanceof Request.Decide resend && resend.finishOnly())) {
       return null;
     }
-    Attempt original = joinable.get(attempt.position);
+    Attempt original = joinable.get(attempt.keyHash);
     if (original == null
         || original.state != State.UNSENT
+        || !original.position.equals(attempt.position)
         || !(original.request instanceof Request.Decide first && first.op() == resend.op())) {
       return null;
     }
-    joinable.remove(attempt.position);
+    joinable.remove(attempt.keyHash, original);
     original.state = State.WITHDRAWN;
     return original;
   }
 
   boolean hasRoomFor(Attempt attempt) {
-    long turn = turnOf(attempt);
-    return shares.admits(turn, window) && !waiting.holds(turn);
+    return shares.admits(attempt.turn, window) && !waiting.holds(attempt.turn);
   }
 
   /** A resend takes the place that its call would have had, had it waited here all along. */
   void enqueue(Attempt attempt, long nowNanos, long nowMs) {
-    long turn = turnOf(attempt);
+    long turn = attempt.turn;
     long ageMs =
         attempt.request instanceof Request.Decide call && call.firstSentAtMs() != 0
             ? Math.min(nowMs - call.firstSentAtMs(), MOST_AGE_MS)
@@ -112,7 +113,7 @@ final class SendWindow {
   @Nullable Attempt poll(long nowNanos) {
     Attempt next = null;
     while (shares.admitsAny(window)
-        && (next = waiting.poll(nowNanos, first -> shares.admits(turnOf(first), window))) != null
+        && (next = waiting.poll(nowNanos, first -> shares.admits(first.turn, window))) != null
         && next.state == State.WITHDRAWN) {
       next = null;
     }
@@ -121,16 +122,16 @@ final class SendWindow {
 
   /** An attempt leaves for another node, or ends, without having been sent here. */
   void forget(Attempt attempt) {
-    joinable.remove(attempt.position, attempt);
+    joinable.remove(attempt.keyHash, attempt);
   }
 
   void sent(long id, Attempt attempt) {
-    unanswered.put(id, attempt);
+    unanswered.add(id, attempt);
     attempt.sentId = id;
     attempt.sweepsSinceSent = 0;
     attempt.state = attempt.direct ? State.LAPSED : State.SENT;
     if (!attempt.direct) {
-      shares.enter(turnOf(attempt), 1);
+      shares.enter(attempt.turn, 1);
     }
   }
 
@@ -144,8 +145,8 @@ final class SendWindow {
 
   /** The connection has ended, and its window with it. */
   List<Attempt> takeUnanswered() {
-    List<Attempt> all = new ArrayList<>(unanswered.values());
-    unanswered.clear();
+    List<Attempt> all = new ArrayList<>();
+    unanswered.removeIf(all::add);
     all.forEach(this::lapse);
     window = FlowControl.INITIAL.window();
     return all;
@@ -186,15 +187,13 @@ final class SendWindow {
   Findings sweep(long nowNanos, boolean silent, long lostAfterNanos) {
     Findings found = new Findings();
     waiting.expire(nowNanos);
-    for (Iterator<Attempt> attempts = unanswered.values().iterator(); attempts.hasNext(); ) {
-      Attempt attempt = attempts.next();
+    unanswered.removeIf(attempt -> {
       boolean lost = nowNanos - attempt.deadlineNanos >= lostAfterNanos;
       if (lost || silent || ++attempt.sweepsSinceSent > SWEEPS_BEFORE_LAPSE) {
         lapse(attempt);
         found.unjoined().addAll(attempt.takeJoined());
       }
       if (lost) {
-        attempts.remove();
         found.lost().add(attempt);
       } else if (!attempt.overdue && (silent || nowNanos - attempt.deadlineNanos >= 0)) {
         found.overdue().add(attempt);
@@ -204,18 +203,15 @@ final class SendWindow {
           found.overdue().add(joined);
         }
       }
-    }
+      return lost;
+    });
     return found;
-  }
-
-  private static long turnOf(Attempt attempt) {
-    return attempt.request.turnAt(attempt.position);
   }
 
   private void lapse(Attempt attempt) {
     if (attempt.state == State.SENT) {
       attempt.state = State.LAPSED;
-      shares.leave(turnOf(attempt), 1);
+      shares.leave(attempt.turn, 1);
       forget(attempt);
     }
   }

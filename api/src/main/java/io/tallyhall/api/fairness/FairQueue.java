@@ -17,49 +17,118 @@ import org.jspecify.annotations.Nullable;
  * long as {@link Patience} allows. The owner bounds the size.
  */
 public final class FairQueue<T> {
-  private record Waiting<T>(T item, long sinceNanos, long expiresAtNanos) {}
+  private static final class Waiting<T> {
+    final T item;
+    final long sinceNanos;
+    final long expiresAtNanos;
 
-  private record Lane<T>(
-      long workspace,
-      ArrayDeque<Waiting<T>> settlements,
-      PriorityQueue<Waiting<T>> resends,
-      ArrayDeque<Waiting<T>> others) {
-    Lane(long workspace) {
-      this(
-          workspace,
-          new ArrayDeque<>(2),
-          new PriorityQueue<>(2, (a, b) -> Long.signum(a.sinceNanos() - b.sinceNanos())),
-          new ArrayDeque<>(2));
+    /** A line is a ring, and is known by its last. */
+    Waiting<T> next = this;
+
+    Waiting(T item, long sinceNanos, long expiresAtNanos) {
+      this.item = item;
+      this.sinceNanos = sinceNanos;
+      this.expiresAtNanos = expiresAtNanos;
     }
 
-    int size() {
-      return settlements.size() + resends.size() + others.size();
-    }
-
-    /** Where the next that may start is the first, if there is one. */
-    @Nullable Queue<Waiting<T>> next(Predicate<T> mayStart) {
-      if (first(settlements, mayStart) != null) {
-        return settlements;
+    /** Returns the longer line. */
+    Waiting<T> joining(@Nullable Waiting<T> line) {
+      next = line == null ? this : line.next;
+      if (line != null) {
+        line.next = this;
       }
-      Waiting<T> resend = first(resends, mayStart);
-      Waiting<T> other = first(others, mayStart);
-      if (resend == null) {
-        return other == null ? null : others;
-      }
-      return other == null || resend.sinceNanos() - other.sinceNanos() < 0 ? resends : others;
+      return this;
     }
 
-    private @Nullable Waiting<T> first(Queue<Waiting<T>> queue, Predicate<T> mayStart) {
-      Waiting<T> first = queue.peek();
-      return first != null && mayStart.test(first.item()) ? first : null;
+    @Nullable Waiting<T> withoutFirst() {
+      if (next.equals(this)) {
+        return null;
+      }
+      next = next.next;
+      return this;
     }
   }
 
-  private final Map<Long, Lane<T>> lanes = new HashMap<>();
+  /** One workspace's items. Most lanes only ever have one, so a lane makes no further objects. */
+  private static final class Lane<T> {
+    final long workspace;
+    @Nullable Waiting<T> settlements;
+    @Nullable Waiting<T> others;
+    @Nullable PriorityQueue<Waiting<T>> resends;
+
+    Lane(long workspace) {
+      this.workspace = workspace;
+    }
+
+    boolean isEmpty() {
+      return settlements == null && others == null && (resends == null || resends.isEmpty());
+    }
+
+    void addResend(Waiting<T> resend) {
+      if (resends == null) {
+        resends = new PriorityQueue<>(2, (a, b) -> Long.signum(a.sinceNanos - b.sinceNanos));
+      }
+      resends.add(resend);
+    }
+
+    @Nullable T take(Predicate<T> mayStart) {
+      if (settlements != null && mayStart.test(settlements.next.item)) {
+        T first = settlements.next.item;
+        settlements = settlements.withoutFirst();
+        return first;
+      }
+      Waiting<T> other = others != null && mayStart.test(others.next.item) ? others.next : null;
+      if (resends != null
+          && !resends.isEmpty()
+          && mayStart.test(resends.element().item)
+          && (other == null || resends.element().sinceNanos - other.sinceNanos < 0)) {
+        return resends.remove().item;
+      } else if (others == null || other == null) {
+        return null;
+      }
+      others = others.withoutFirst();
+      return other.item;
+    }
+
+    void removeFirstWhile(Predicate<Waiting<T>> leaves) {
+      while (settlements != null && leaves.test(settlements.next)) {
+        settlements = settlements.withoutFirst();
+      }
+      while (resends != null && !resends.isEmpty() && leaves.test(resends.element())) {
+        resends.remove();
+      }
+      while (others != null && leaves.test(others.next)) {
+        others = others.withoutFirst();
+      }
+    }
+
+    void removeIf(Predicate<Waiting<T>> leaves) {
+      settlements = without(settlements, leaves);
+      if (resends != null) {
+        resends.removeIf(leaves);
+      }
+      others = without(others, leaves);
+    }
+
+    private @Nullable Waiting<T> without(@Nullable Waiting<T> line, Predicate<Waiting<T>> leaves) {
+      Waiting<T> staying = null;
+      for (Waiting<T> rest = line; rest != null; ) {
+        Waiting<T> first = rest.next;
+        rest = rest.withoutFirst();
+        staying = leaves.test(first) ? staying : first.joining(staying);
+      }
+      return staying;
+    }
+  }
+
+  private final LongMap<Lane<T>> lanes = new LongMap<>();
   private final ArrayDeque<Lane<T>> turns = new ArrayDeque<>();
   private final Patience patience;
   private final Consumer<T> expired;
   private int size;
+
+  /** No item expires before this. */
+  private long soonestExpiryNanos;
 
   /**
    * @param expired takes each item whose time has run out; it must not call this queue
@@ -78,18 +147,23 @@ public final class FairQueue<T> {
   }
 
   public boolean holds(long workspace) {
-    return size > 0 && lanes.containsKey(workspace);
+    return size > 0 && lanes.get(workspace) != null;
   }
 
   public void add(T item, long workspace, boolean settles, long nowNanos, long deadlineNanos) {
     Lane<T> lane = laneOf(workspace);
-    (settles ? lane.settlements() : lane.others()).add(waiting(item, 0, nowNanos, deadlineNanos));
+    Waiting<T> waiting = waiting(item, 0, nowNanos, deadlineNanos);
+    if (settles) {
+      lane.settlements = waiting.joining(lane.settlements);
+    } else {
+      lane.others = waiting.joining(lane.others);
+    }
     size++;
   }
 
   /** For a call that was first tried {@code ageNanos} ago, and is no settlement. */
   public void addResend(T item, long workspace, long ageNanos, long nowNanos, long deadlineNanos) {
-    laneOf(workspace).resends().add(waiting(item, ageNanos, nowNanos, deadlineNanos));
+    laneOf(workspace).addResend(waiting(item, ageNanos, nowNanos, deadlineNanos));
     size++;
   }
 
@@ -99,11 +173,13 @@ public final class FairQueue<T> {
   public @Nullable T poll(long nowNanos, Predicate<T> mayStart) {
     for (int left = turns.size(); left > 0; left--) {
       Lane<T> lane = turns.remove();
-      expire(lane, nowNanos);
-      Queue<Waiting<T>> from = lane.next(mayStart);
-      T next = from == null ? null : take(from);
+      if (anyMayExpire(nowNanos)) {
+        lane.removeFirstWhile(waiting -> expires(waiting, nowNanos));
+      }
+      T next = lane.take(mayStart);
       requeue(lane);
       if (next != null) {
+        size--;
         return next;
       }
     }
@@ -112,13 +188,16 @@ public final class FairQueue<T> {
 
   /** Also finds an impatient item behind a patient one, which {@link #poll} does not. */
   public void expire(long nowNanos) {
-    removeIf(waiting -> expires(waiting, nowNanos));
+    if (anyMayExpire(nowNanos)) {
+      soonestExpiryNanos = nowNanos + Long.MAX_VALUE / 2;
+      removeIf(waiting -> expires(waiting, nowNanos));
+    }
   }
 
   /** Those that stay keep their places. */
   public List<T> takeIf(Predicate<T> leaves) {
     List<T> taken = new ArrayList<>();
-    removeIf(waiting -> leaves.test(waiting.item()) && taken.add(waiting.item()));
+    removeIf(waiting -> leaves.test(waiting.item) && taken.add(waiting.item));
     size -= taken.size();
     return taken;
   }
@@ -126,16 +205,26 @@ public final class FairQueue<T> {
   private void removeIf(Predicate<Waiting<T>> leaves) {
     for (int left = turns.size(); left > 0; left--) {
       Lane<T> lane = turns.remove();
-      lane.settlements().removeIf(leaves);
-      lane.resends().removeIf(leaves);
-      lane.others().removeIf(leaves);
+      lane.removeIf(leaves);
       requeue(lane);
     }
   }
 
   private Waiting<T> waiting(T item, long ageNanos, long nowNanos, long deadlineNanos) {
     long keptBackNanos = patience.keptBackNanos(deadlineNanos - nowNanos);
-    return new Waiting<>(item, nowNanos - ageNanos, deadlineNanos - keptBackNanos);
+    var waiting = new Waiting<>(item, nowNanos - ageNanos, deadlineNanos - keptBackNanos);
+    noteExpiry(waiting);
+    return waiting;
+  }
+
+  private void noteExpiry(Waiting<T> waiting) {
+    if (size == 0 || waiting.expiresAtNanos - soonestExpiryNanos < 0) {
+      soonestExpiryNanos = waiting.expiresAtNanos;
+    }
+  }
+
+  private boolean anyMayExpire(long nowNanos) {
+    return nowNanos - soonestExpiryNanos > 0;
   }
 
   private Lane<T> laneOf(long workspace) {
@@ -148,35 +237,19 @@ public final class FairQueue<T> {
     return lane;
   }
 
-  private T take(Queue<Waiting<T>> from) {
-    size--;
-    return from.remove().item();
-  }
-
-  private void expire(Lane<T> lane, long nowNanos) {
-    expire(lane.settlements(), nowNanos);
-    expire(lane.resends(), nowNanos);
-    expire(lane.others(), nowNanos);
-  }
-
-  private void expire(Queue<Waiting<T>> queue, long nowNanos) {
-    while (!queue.isEmpty() && expires(queue.element(), nowNanos)) {
-      queue.remove();
-    }
-  }
-
   private boolean expires(Waiting<T> waiting, long nowNanos) {
-    if (nowNanos - waiting.expiresAtNanos() <= 0) {
+    if (nowNanos - waiting.expiresAtNanos <= 0) {
+      noteExpiry(waiting);
       return false;
     }
     size--;
-    expired.accept(waiting.item());
+    expired.accept(waiting.item);
     return true;
   }
 
   private void requeue(Lane<T> lane) {
-    if (lane.size() == 0) {
-      lanes.remove(lane.workspace());
+    if (lane.isEmpty()) {
+      lanes.remove(lane.workspace, lane);
     } else {
       turns.add(lane);
     }

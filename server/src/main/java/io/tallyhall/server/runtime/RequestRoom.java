@@ -1,5 +1,6 @@
 package io.tallyhall.server.runtime;
 
+import io.tallyhall.node.admission.ConcurrencyLimiter;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
@@ -39,18 +40,23 @@ public final class RequestRoom {
 
   /** Settlements free budget and memory, so they are the last to be refused. */
   public boolean admits(Request request) {
-    return shares.admits(workspaceOf(request), request.settles() ? 2 * roomBytes : roomBytes);
+    return shares.admits(ConcurrencyLimiter.hashOf(request), request.settles() ? 2 * roomBytes : roomBytes);
   }
 
   /** Returns the bytes to give to {@link #leave}. */
   public int enter(Request request) {
     int bytes = callBytes + (request instanceof Request.Decide call ? contentBytes(call) : 0);
-    shares.enter(workspaceOf(request), bytes);
+    shares.enter(ConcurrencyLimiter.hashOf(request), bytes);
     return bytes;
   }
 
   public void leave(Request request, int bytes) {
-    shares.leave(workspaceOf(request), bytes);
+    leave(ConcurrencyLimiter.hashOf(request), bytes);
+  }
+
+  /** By {@link ConcurrencyLimiter#hashOf}, for a request that has long left the cache. */
+  void leave(int workspace, int bytes) {
+    shares.leave(workspace, bytes);
   }
 
   /** Names are kept both as text and as bytes. */
@@ -61,9 +67,5 @@ public final class RequestRoom {
       bytes += METER_BYTES + amounts.meter(i).length();
     }
     return bytes;
-  }
-
-  private static int workspaceOf(Request request) {
-    return request instanceof Request.OnWorkspace named ? named.workspace().hashCode() : 0;
   }
 }

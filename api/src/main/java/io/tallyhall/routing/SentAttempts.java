@@ -1,0 +1,70 @@
+package io.tallyhall.routing;
+
+import java.util.Arrays;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The attempts that a node has yet to answer, in the order of their ids. Answers mostly come in that
+ * order too, so the next is found beside the last.
+ */
+final class SentAttempts {
+  private static final int LEAST_PLACES = 8;
+
+  private long[] ids = new long[LEAST_PLACES];
+  private @Nullable Attempt[] attempts = new Attempt[LEAST_PLACES];
+  private int end;
+  private int size;
+  private int expected;
+
+  boolean isEmpty() {
+    return size == 0;
+  }
+
+  /** The id is above all earlier ones. */
+  void add(long id, Attempt attempt) {
+    if (end == ids.length) {
+      closeGaps();
+    }
+    ids[end] = id;
+    attempts[end++] = attempt;
+    size++;
+  }
+
+  @Nullable Attempt remove(long id) {
+    int place =
+        expected < end && ids[expected] == id ? expected : Arrays.binarySearch(ids, 0, end, id);
+    Attempt attempt = place < 0 ? null : attempts[place];
+    if (attempt != null) {
+      attempts[place] = null;
+      size--;
+      expected = place + 1;
+    }
+    return attempt;
+  }
+
+  void removeIf(Predicate<Attempt> leaves) {
+    for (int place = 0; place < end; place++) {
+      Attempt attempt = attempts[place];
+      if (attempt != null && leaves.test(attempt)) {
+        attempts[place] = null;
+        size--;
+      }
+    }
+  }
+
+  private void closeGaps() {
+    long[] oldIds = ids;
+    @Nullable Attempt[] old = attempts;
+    ids = new long[Math.max(LEAST_PLACES, 2 * size)];
+    attempts = new Attempt[ids.length];
+    end = 0;
+    expected = 0;
+    for (int place = 0; place < old.length; place++) {
+      if (old[place] != null) {
+        ids[end] = oldIds[place];
+        attempts[end++] = old[place];
+      }
+    }
+  }
+}
