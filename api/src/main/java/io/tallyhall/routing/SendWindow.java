@@ -1,21 +1,16 @@
 package io.tallyhall.routing;
 
-import io.tallyhall.api.fairness.LongMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tallyhall.api.FlowControl;
-import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.fairness.FairQueue;
 import io.tallyhall.api.fairness.FairShares;
+import io.tallyhall.api.fairness.LongMap;
 import io.tallyhall.api.fairness.Patience;
 import io.tallyhall.routing.Attempt.State;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -187,24 +182,25 @@ final class SendWindow {
   Findings sweep(long nowNanos, boolean silent, long lostAfterNanos) {
     Findings found = new Findings();
     waiting.expire(nowNanos);
-    unanswered.removeIf(attempt -> {
-      boolean lost = nowNanos - attempt.deadlineNanos >= lostAfterNanos;
-      if (lost || silent || ++attempt.sweepsSinceSent > SWEEPS_BEFORE_LAPSE) {
-        lapse(attempt);
-        found.unjoined().addAll(attempt.takeJoined());
-      }
-      if (lost) {
-        found.lost().add(attempt);
-      } else if (!attempt.overdue && (silent || nowNanos - attempt.deadlineNanos >= 0)) {
-        found.overdue().add(attempt);
-      }
-      for (Attempt joined : attempt.joined) {
-        if (!joined.overdue && nowNanos - joined.deadlineNanos >= 0) {
-          found.overdue().add(joined);
-        }
-      }
-      return lost;
-    });
+    unanswered.removeIf(
+        attempt -> {
+          boolean lost = nowNanos - attempt.deadlineNanos >= lostAfterNanos;
+          if (lost || silent || ++attempt.sweepsSinceSent > SWEEPS_BEFORE_LAPSE) {
+            lapse(attempt);
+            found.unjoined().addAll(attempt.takeJoined());
+          }
+          if (lost) {
+            found.lost().add(attempt);
+          } else if (!attempt.overdue && (silent || nowNanos - attempt.deadlineNanos >= 0)) {
+            found.overdue().add(attempt);
+          }
+          for (Attempt joined : attempt.joined) {
+            if (!joined.overdue && nowNanos - joined.deadlineNanos >= 0) {
+              found.overdue().add(joined);
+            }
+          }
+          return lost;
+        });
     return found;
   }
 

@@ -5,8 +5,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The attempts that a node has yet to answer, in the order of their ids. Answers mostly come in that
- * order too, so the next is found beside the last.
+ * The attempts that a node has yet to answer, in the order of their ids. Answers mostly come in
+ * that order too, so the next is found beside the last.
  */
 final class SentAttempts {
   private static final int LEAST_PLACES = 8;

@@ -49,6 +49,7 @@ public final class Audit {
     Findings findings = new Findings();
     for (HistoryRecorder recorder : recorders) {
       recorder.openKeys().forEach(AuditedKey::giveUp);
+      recorder.charges.noteEffects();
       findings.add(recorder.findings);
     }
     List<WorkspaceEvidence> shared =

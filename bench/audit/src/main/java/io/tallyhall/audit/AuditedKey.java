@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.audit.history.Exchange;
@@ -13,6 +14,7 @@ import io.tallyhall.audit.keys.KeyRules;
 import io.tallyhall.audit.limits.AuditedWorkspace;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -156,8 +158,12 @@ public final class AuditedKey {
   private void finish(KeyOutcome outcome) {
     finished = true;
     recorder.open.remove(this);
-    recorder.effects.decided(workspace, outcome);
     Request.Decide admission = outcome.admission;
+    if (outcome.decision == Status.ALLOWED && admission != null && admission.op() == Op.CHARGE) {
+      recorder.charges.add(workspace, outcome);
+    } else {
+      recorder.effects.decided(workspace, outcome);
+    }
     if (admission != null && !admission.labels().isEmpty()) {
       recorder.findings.itemised.add(
           workspace.name(), admission.key(), admission.labels(), outcome.billed());
@@ -170,7 +176,7 @@ public final class AuditedKey {
 
   private @Nullable Exchange unanswered(Request.Decide request) {
     for (int i = 0; i < attempts.size(); i++) {
-      if (attempts.get(i).answer() == null && attempts.get(i).request().equals(request)) {
+      if (attempts.get(i).answer() == null && Objects.equals(attempts.get(i).request(), request)) {
         return attempts.get(i);
       }
     }

@@ -7,6 +7,7 @@ import io.tallyhall.audit.history.AuditSettings;
 import io.tallyhall.audit.history.Finding;
 import io.tallyhall.audit.history.Findings;
 import io.tallyhall.audit.keys.KeyRules;
+import io.tallyhall.audit.limits.AllowedCharges;
 import io.tallyhall.audit.limits.AuditedWorkspace;
 import io.tallyhall.audit.limits.BudgetEffects;
 import io.tallyhall.audit.limits.WorkspaceRead;
@@ -19,6 +20,7 @@ public final class HistoryRecorder {
   final AuditSettings settings;
   final Findings findings = new Findings();
   final BudgetEffects effects;
+  final AllowedCharges charges;
   final List<WorkspaceRead> reads = new ArrayList<>();
 
   final OpenKeys open = new OpenKeys();
@@ -28,6 +30,7 @@ public final class HistoryRecorder {
   HistoryRecorder(AuditSettings settings) {
     this.settings = settings;
     effects = new BudgetEffects(settings, findings);
+    charges = new AllowedCharges(effects);
   }
 
   /** Starts to follow a key that has never been sent. */

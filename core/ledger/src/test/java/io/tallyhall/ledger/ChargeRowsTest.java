@@ -2,16 +2,14 @@ package io.tallyhall.ledger;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
-import io.tallyhall.api.bytes.ByteReader;
-import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.budget.Proof;
-import io.tallyhall.ledger.claims.DenialGrounds;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
@@ -70,7 +68,8 @@ class ChargeRowsTest {
 
   private void put(String name, String limit, String meter) {
     LimitSpec spec = LimitSpec.of(meter, PeriodKind.MINUTE);
-    var put = new Request.PutLimit(name, limit, spec, 1_000 + random.nextInt(6_000), null, ++changes);
+    var put =
+        new Request.PutLimit(name, limit, spec, 1_000 + random.nextInt(6_000), null, ++changes);
     apply(new Command.Change(Position.home(name), put, minute(), false));
   }
 

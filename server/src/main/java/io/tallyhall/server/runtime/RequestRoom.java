@@ -1,11 +1,11 @@
 package io.tallyhall.server.runtime;
 
-import io.tallyhall.node.admission.ConcurrencyLimiter;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.fairness.FairShares;
+import io.tallyhall.node.admission.ConcurrencyLimiter;
 
 /**
  * Bounds the heap that one I/O thread's requests take while they are under way. Once the room is
@@ -40,7 +40,8 @@ public final class RequestRoom {
 
   /** Settlements free budget and memory, so they are the last to be refused. */
   public boolean admits(Request request) {
-    return shares.admits(ConcurrencyLimiter.hashOf(request), request.settles() ? 2 * roomBytes : roomBytes);
+    return shares.admits(
+        ConcurrencyLimiter.hashOf(request), request.settles() ? 2 * roomBytes : roomBytes);
   }
 
   /** Returns the bytes to give to {@link #leave}. */

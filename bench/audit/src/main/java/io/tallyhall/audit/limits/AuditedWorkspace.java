@@ -53,7 +53,7 @@ public final class AuditedWorkspace {
   /** By limit name, whatever the spec, so a replacement leaves no gap in these. */
   private Map<String, SentChanges> changesByName = new ConcurrentHashMap<>(2);
 
-  private final Set<Party> followed = new LinkedHashSet<>();
+  private Set<Party> followed = Set.of();
   private final Map<List<Party>, AuditedWorkspace> views = new ConcurrentHashMap<>();
 
   /** By a limit's index. */
@@ -78,6 +78,7 @@ public final class AuditedWorkspace {
    * process.
    */
   public void follow(Collection<Party> parties) {
+    followed = new LinkedHashSet<>(followed);
     Stream.concat(Stream.of(UNFOLLOWED), parties.stream())
         .forEach(party -> followed.addAll(List.of(party.upTo(Per.SUBJECT), party)));
   }

@@ -1,16 +1,23 @@
 package io.tallyhall.bench.workload;
 
+import java.util.Arrays;
 import java.util.random.RandomGenerator;
 
 /** Picks indexes at random, in proportion to their weights. */
 public final class Weights {
   private final double[] running;
 
+  /** Where a search begins, for each of some equal parts of the total. */
+  private final int[] starts;
+
   public Weights(double[] weights) {
     running = weights.clone();
     for (int i = 1; i < running.length; i++) {
       running[i] += running[i - 1];
     }
+    int parts = Integer.highestOneBit(Math.max(1, running.length));
+    starts = new int[parts + 1];
+    Arrays.setAll(starts, part -> search((double) part / parts, 0, running.length - 1));
   }
 
   public double total() {
@@ -18,9 +25,15 @@ public final class Weights {
   }
 
   public int pick(RandomGenerator random) {
-    double point = random.nextDouble() * total();
-    int low = 0;
-    int high = running.length - 1;
+    double share = random.nextDouble();
+    int part = (int) (share * (starts.length - 1));
+    return search(share, starts[part], starts[part + 1]);
+  }
+
+  private int search(double share, int first, int last) {
+    double point = share * total();
+    int low = first;
+    int high = last;
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (running[middle] > point) {

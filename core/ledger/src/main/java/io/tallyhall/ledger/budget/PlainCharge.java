@@ -1,6 +1,8 @@
 package io.tallyhall.ledger.budget;
 
-/** A charge on one meter that only moves free budget to used, so it needs nothing but the shares. */
+/**
+ * A charge on one meter that only moves free budget to used, so it needs nothing but the shares.
+ */
 public final class PlainCharge {
   private PlainCharge() {}
 

@@ -1,6 +1,5 @@
 package io.tallyhall.range.calls;
 
-import io.tallyhall.range.leader.PeriodOpener;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Amounts;
@@ -29,6 +28,7 @@ import io.tallyhall.range.escrow.Escrow;
 import io.tallyhall.range.leader.CallRows;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.LogStep;
+import io.tallyhall.range.leader.PeriodOpener;
 import io.tallyhall.range.leader.ProposalPipeline;
 import io.tallyhall.range.leader.RangeAttempt;
 import io.tallyhall.range.leader.RangeTime;
@@ -193,7 +193,11 @@ public final class KeyCalls implements CallRows {
             .accounts()
             .chargeRows()
             .costOf(
-                position, request.workspace(), request.amounts(), nowMs, nowMs + PeriodOpener.AHEAD_MS);
+                position,
+                request.workspace(),
+                request.amounts(),
+                nowMs,
+                nowMs + PeriodOpener.AHEAD_MS);
     if (cost == null || !term.hasRoomFor(position)) {
       admit(attempt, request);
       return;
