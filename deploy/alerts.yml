@@ -1,4 +1,4 @@
-# Sample Prometheus alerts, for a scrape job named tallyhall. The runbook is in docs/operations.md.
+# Sample Prometheus alerts, for a scrape job named tallyhall. docs/failures.md says what to do.
 groups:
   - name: tallyhall
     rules:

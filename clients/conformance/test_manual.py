@@ -1,4 +1,4 @@
-"""Runs the programs in docs/clients.md as they are written, but for the cluster's address."""
+"""Runs the programs in the clients' pages as they are written, but for the cluster's address."""
 
 import os
 import re
@@ -13,7 +13,9 @@ from cluster import ROOT, Cluster, eventually
 from conftest import INSTALLED
 
 BLOCKS: list[tuple[str, str]] = re.findall(
-    r"```(python|ts|java)\n(.*?)```", (ROOT / "docs" / "clients.md").read_text(), re.DOTALL
+    r"```(python|ts|java)\n(.*?)```",
+    "".join((ROOT / page).read_text() for page in ("docs/clients.md", "clients/README.md")),
+    re.DOTALL,
 )
 RUNNERS = {
     "python": ("manual.py", [sys.executable]),

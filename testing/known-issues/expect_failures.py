@@ -26,8 +26,9 @@ RACES = {
 }
 
 
-def listed_in_readme() -> set[str]:
-    return set(re.findall(r"known-issues/cases/([\w-]+)\.py", (ROOT / "README.md").read_text()))
+def listed_in_the_manual() -> set[str]:
+    page = (ROOT / "docs" / "known-issues.md").read_text()
+    return set(re.findall(r"known-issues/cases/([\w-]+)\.py", page))
 
 
 def fails_as_expected(index: int, name: str) -> bool:
@@ -59,8 +60,8 @@ def main() -> int:
     arguments = parser.parse_args()
 
     cases = {path.stem for path in CASES.glob("*.py")} - COMMON
-    if unmatched := cases ^ listed_in_readme():
-        print("The README's known issues and the cases differ in:", *sorted(unmatched))
+    if unmatched := cases ^ listed_in_the_manual():
+        print("The manual's known issues and the cases differ in:", *sorted(unmatched))
         return 1
     names = sorted(cases) if arguments.all else arguments.names or QUICK
     if unknown := set(names) - cases:
