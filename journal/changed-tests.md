@@ -362,7 +362,7 @@ What the table does not name is as strict as before, or follows from a change of
 | The last charge after a restore | **Still looser**, but only within 2 s of the expiry of a hold whose totals may pass its size |
 | The audit and the history check, on cuts | Stricter for what is admitted. Until an upgrade has ended, the history check would **miss** a raise that lowers a stopped cut, which only `RaiseTest` now covers |
 | The models | **Narrower:** no row has a crash with five voters or with a swap, where seals had both. `trial.pml` has three voters, where it had two to five |
-| The case `old-disk-with-no-witness` | It passed only because a kill keeps the boot note. With a reboot, the advised `vouch` still loses 24 charges of 24. The manual [says so](../docs/promises.md#what-a-vouch-can-lose), but **no case shows it** |
+| The case `old-disk-with-no-witness` | It passed only because a kill keeps the boot note. With a reboot, the advised `vouch` still loses 24 charges of 24. The manual [says so](../testing/simulation/README.md#what-a-vouch-can-lose), but **no case shows it** |
 | The Python test of a loop that ends | It had hidden a regression: 0.5.0's test failed in 17 rows of 40. That test is back, with a fix |
 | Copies and moves | The two looser tests follow from lives, which use no timer. A returning original is still allowed only 3 s to exit |
 | `last-greeting-wins`, `restore-drops-the-totals` | **Narrower:** CI catches these planted bugs by a unit test, and not by seeds |

@@ -2,7 +2,7 @@
 
 ## 0.5.0
 
-This release only fixes faults. The README lists [those that are left](../README.md#known-issues).
+This release only fixes faults. The README lists [those that are left](../docs/known-issues.md).
 
 ### Upgrading
 
@@ -145,7 +145,7 @@ Upgrade from 0.4.0 one node at a time; the last node begins cluster format 5. Un
 | Run two nodes | To restart one while the other is down, use `vouch`. |
 | Change a node's peer address | Wait until the upgrade is over: nodes of 0.3.0 believe any copy. |
 | Use TLS | Check the dates. A node does not start with an expired certificate or authority, or one that `node/ca.pem` has not signed. |
-| Have many callers | Check `ulimit -n` and the heap, which now [bound connections](../docs/sizing.md#connections) too. |
+| Have many callers | Check `ulimit -n` and the heap, which now [bound connections](../server/bounds.md#connections) too. |
 | Share a node's machine | Set `index-memory-mb`. Its default is now half of the memory, not a quarter. |
 | Read a 429's `Retry-After` | Expect none when no wait helps. |
 | Take backups | Do not go back to 0.3.0 after a run, which makes the folder format 3. |
@@ -233,7 +233,7 @@ Upgrade from 0.2.0 one node at a time. You can [go back](../docs/operations.md#r
 | Read usage with `at` | Expect that it can be empty. |
 | Read `lookup`'s answer | Tell a denial by `decision`, not by `limit`. |
 | Reserve for streams | Use `withStreamReservation` (`stream_reservation` in Python). Call `extend` on the hold before a pause of over a minute. |
-| Close a client | Catch [the exception](../docs/clients.md#work-that-could-not-be-billed) for unbilled work, and make its `bills` later. |
+| Close a client | Catch [the exception](../clients/README.md#work-that-could-not-be-billed) for unbilled work, and make its `bills` later. |
 | Match record patterns on Java's `Request.Decide` | Use its accessors. |
 | Give Python's client both `ca=` and a `transport` | Give the transport `verify=` instead. |
 

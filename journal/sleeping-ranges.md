@@ -9,7 +9,7 @@ An earlier loop had put an idle replica at 1.5 µs a second ([Raft](raft.md)). T
 
 ## The design
 
-[Architecture](../docs/architecture.md#an-idle-range) has the rules. The choices behind them:
+[Architecture](../core/README.md#an-idle-range) has the rules. The choices behind them:
 
 | Choice | Why |
 |---|---|

@@ -17,7 +17,7 @@ One exhausted budget shortened all of its node's turns, and 256 single HTTP call
 
 ## The rule
 
-A node spends its room on short waits, and gathers only as that runs out. `Beat` has the rule, and [the manual](../docs/operations.md#waiting) its figures.
+A node spends its room on short waits, and gathers only as that runs out. `Beat` has the rule, and [the manual](../server/README.md#waiting) its figures.
 
 - **Room counts waits for a core** (`Occupancy`). On those servers a thread waits for 0.6 to 0.8 of the time that it runs, since each packet costs the machine about 50 µs outside the node.
   CPU time called a thread a third full that was nearly two thirds full.

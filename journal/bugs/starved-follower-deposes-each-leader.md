@@ -3,7 +3,7 @@
 **Open.** **Found by** a model, with a probe in the simulation.
 
 **How it shows.** One replica of a busy range is dead, and the other follower runs for 30 ms every 2 s. On five nodes, 263 of 1,600 charges were allowed in 80 s, and then all were.
-No answer was wrong, but [the promises](../../docs/promises.md#under-which-faults) say that deciding goes on after one election.
+No answer was wrong, but [the promises](../../testing/simulation/README.md#under-which-faults) say that deciding goes on after one election.
 
 **Cause.** A leader whose offer goes unwitnessed for 1 s steps down, and `TimeWitnesses` remembers the slowness for 5 s. The next election takes 5 to 7 s.
 The follower then answers the first question within its waking, so the leader offers again.
