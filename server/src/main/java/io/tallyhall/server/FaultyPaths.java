@@ -6,11 +6,9 @@ import io.tallyhall.platform.Network;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.server.faults.Partition;
 import io.tallyhall.server.faults.Slowdown;
-import io.tallyhall.server.http.Forwarder;
 import io.tallyhall.server.http.HttpApi;
 import io.tallyhall.server.http.TestingEndpoints;
 import io.tallyhall.server.net.FrameFilter;
-import io.tallyhall.server.runtime.DecisionBridge;
 import io.tallyhall.server.runtime.SystemClock;
 import io.tallyhall.server.security.Tokens;
 import java.util.List;
@@ -56,18 +54,8 @@ final class FaultyPaths implements TrafficPaths {
 
   /** A node that is cut off from the servers can only try a request itself. */
   @Override
-  public Forwarder forwarder(Forwarder forwarder, DecisionBridge local) {
-    return (request, waitedMs, answer) -> {
-      if (partition.cutsServers()) {
-        local.attempt(
-            request,
-            request.position(),
-            Forwarding.TIMEOUT_MS - waitedMs,
-            given -> answer.ended(given, false));
-      } else {
-        forwarder.send(request, waitedMs, answer);
-      }
-    };
+  public boolean reachOtherNodes() {
+    return !partition.cutsServers();
   }
 
   @Override

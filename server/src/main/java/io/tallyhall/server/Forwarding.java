@@ -4,11 +4,11 @@ import io.netty.channel.EventLoop;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.node.admission.Admission;
 import io.tallyhall.routing.Resender;
 import io.tallyhall.server.binary.BinaryConnection;
 import io.tallyhall.server.http.Forwarder;
 import io.tallyhall.server.runtime.DecisionBridge;
-import io.tallyhall.server.runtime.RequestRoom;
 import io.tallyhall.transport.LinkSettings;
 import io.tallyhall.transport.LoopClient;
 import io.tallyhall.transport.socket.BestTransport;
@@ -20,31 +20,36 @@ final class Forwarding implements Forwarder, BinaryConnection.Relay {
   static final long TIMEOUT_MS = 2_000;
 
   private final LoopClient client;
-
-  /** Shared with the forwarded calls, which have entered it before they come here. */
-  private final RequestRoom room;
+  private final DecisionBridge bridge;
+  private final TrafficPaths paths;
 
   /** The first seed in {@code settings} is this node. */
-  Forwarding(EventLoop loop, LinkSettings settings, DecisionBridge bridge, RequestRoom room) {
-    this.room = room;
+  Forwarding(EventLoop loop, LinkSettings settings, DecisionBridge bridge, TrafficPaths paths) {
+    this.bridge = bridge;
+    this.paths = paths;
     this.client = new LoopClient(loop, BestTransport.CHANNEL_TYPE, settings);
     client.linkLocally(settings.seeds().getFirst(), bridge);
   }
 
   @Override
+  public Admission admission() {
+    return bridge.admission();
+  }
+
+  @Override
   public void attempt(Request request, long timeoutMs, Consumer<Answer> done) {
-    if (!room.admits(request)) {
-      done.accept(RequestRoom.FULL);
+    if (!admission().mayForward(request)) {
+      done.accept(FULL);
       return;
     }
-    int bytes = room.enter(request);
+    Admission.Place place = admission().forward(request);
     client
         .router()
         .relay(
             request,
             timeoutMs,
             answer -> {
-              room.leave(request, bytes);
+              place.leave();
               done.accept(answer);
             });
   }
@@ -52,6 +57,10 @@ final class Forwarding implements Forwarder, BinaryConnection.Relay {
   @Override
   public void send(Request request, long waitedMs, Resender.Listener answer) {
     Position position = request.position();
+    if (!paths.reachOtherNodes()) {
+      bridge.attempt(request, position, TIMEOUT_MS - waitedMs, given -> answer.ended(given, false));
+      return;
+    }
     long timeoutMs = TIMEOUT_MS + client.router().allowanceMs(request, position);
     client.resender().forward(request, position, timeoutMs - waitedMs, answer);
   }

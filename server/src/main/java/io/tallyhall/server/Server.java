@@ -11,13 +11,12 @@ import io.tallyhall.cluster.net.RecordJson;
 import io.tallyhall.node.Lanes;
 import io.tallyhall.node.NodeSettings;
 import io.tallyhall.node.Tuning;
-import io.tallyhall.node.admission.ConcurrencyLimiter;
+import io.tallyhall.node.admission.Admission;
 import io.tallyhall.platform.BootNote;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.server.binary.BinaryConnection;
 import io.tallyhall.server.binary.BinaryConnections;
-import io.tallyhall.server.http.FairForwarder;
 import io.tallyhall.server.http.HttpApi;
 import io.tallyhall.server.http.HttpWarmUp;
 import io.tallyhall.server.metrics.Metrics;
@@ -36,7 +35,6 @@ import io.tallyhall.server.runtime.FolderDisk;
 import io.tallyhall.server.runtime.HugePages;
 import io.tallyhall.server.runtime.JdkZones;
 import io.tallyhall.server.runtime.Meanwhile;
-import io.tallyhall.server.runtime.RequestRoom;
 import io.tallyhall.server.runtime.RunningLane;
 import io.tallyhall.server.runtime.RunningNode;
 import io.tallyhall.server.runtime.SystemClock;
@@ -72,19 +70,7 @@ import org.slf4j.LoggerFactory;
 /** Assembles a node's logic, threads, files and three ports. One process runs one. */
 public final class Server {
   private static final Logger log = LoggerFactory.getLogger(Server.class);
-  private static final int MAX_FORWARDED_PER_THREAD = 65_536;
-
-  /** Beyond this many forwarded calls, a workspace gets only an equal share. */
-  private static final int FORWARDING_ROOM = MAX_FORWARDED_PER_THREAD / 4;
-
-  /** Of the heap, apart from the request's names and amounts. */
-  private static final int FORWARDED_CALL_BYTES = 1_024;
-
-  private static final int ATTEMPT_BYTES = 320;
-
-  /** More than the node's own limiter ever admits, so that only a lack of heap refuses. */
-  private static final int ATTEMPT_ROOM = 4 * ConcurrencyLimiter.MOST_ROOM;
-
+  private static final int MAX_FORWARDED_PER_THREAD = 2 * Admission.MOST_ROOM;
   private static final int MAX_PEER_CONNECTIONS = 10_000;
   private static final long STOP_POLL_MS = 10;
   private static final long MAX_HAND_OVER_MS = 5_500;
@@ -266,20 +252,17 @@ public final class Server {
             .withToken(tokens.forwardingToken())
             .withTls(tls(Credentials::toNodes))
             .withMaxCalls(MAX_FORWARDED_PER_THREAD);
+    long heapOfAThread = Runtime.getRuntime().maxMemory() / settings.ioThreads();
     Map<EventLoop, DecisionBridge> bridges = new HashMap<>();
-    Map<EventLoop, Forwarding> relays = new HashMap<>();
-    Map<EventLoop, FairForwarder> forwarders = new HashMap<>();
+    Map<EventLoop, Forwarding> forwarders = new HashMap<>();
     Map<EventLoop, BinaryConnections> binary = new HashMap<>();
     for (EventLoop loop : clientSockets.loops()) {
       binary.put(loop, new BinaryConnections(loop));
-      RequestRoom attempts = requestRoom(ATTEMPT_BYTES, ATTEMPT_ROOM);
       DecisionBridge bridge =
-          new DecisionBridge(node, (IoThread) loop, attempts, clock, metrics.newAttemptCounts());
+          new DecisionBridge(
+              node, (IoThread) loop, heapOfAThread, clock, metrics.newAttemptCounts());
       bridges.put(loop, bridge);
-      RequestRoom calls = requestRoom(FORWARDED_CALL_BYTES, FORWARDING_ROOM);
-      Forwarding toLeaders = new Forwarding(loop, forwarding, bridge, calls);
-      relays.put(loop, toLeaders);
-      forwarders.put(loop, new FairForwarder(paths.forwarder(toLeaders, bridge), calls));
+      forwarders.put(loop, new Forwarding(loop, forwarding, bridge, paths));
     }
     CallerMemory memory = callerMemory();
     ConnectionRoom room = connectionRoom();
@@ -307,7 +290,7 @@ public final class Server {
                   paths.binaryFilter(tokens),
                   memory.open(channel),
                   requireNonNull(bridges.get(channel.eventLoop())),
-                  requireNonNull(relays.get(channel.eventLoop())),
+                  requireNonNull(forwarders.get(channel.eventLoop())),
                   node::cluster,
                   tokens,
                   admitted);
@@ -353,11 +336,6 @@ public final class Server {
         self.binary(),
         self.peer(),
         credentials == null ? "without" : "with");
-  }
-
-  private RequestRoom requestRoom(int callBytes, int mostCalls) {
-    long heapBytes = Runtime.getRuntime().maxMemory();
-    return RequestRoom.inHeap(heapBytes, settings.ioThreads(), callBytes, mostCalls);
   }
 
   private void listen(

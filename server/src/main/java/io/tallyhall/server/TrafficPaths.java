@@ -4,10 +4,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.tallyhall.platform.Network;
 import io.tallyhall.platform.Workers;
-import io.tallyhall.server.http.Forwarder;
 import io.tallyhall.server.http.HttpApi;
 import io.tallyhall.server.net.FrameFilter;
-import io.tallyhall.server.runtime.DecisionBridge;
 import io.tallyhall.server.security.Tokens;
 import java.util.List;
 import java.util.function.Consumer;
@@ -33,8 +31,8 @@ interface TrafficPaths {
     return receiver;
   }
 
-  default Forwarder forwarder(Forwarder forwarder, DecisionBridge local) {
-    return forwarder;
+  default boolean reachOtherNodes() {
+    return true;
   }
 
   /** Sees each accepted connection, and each one to a peer, before it has any handler. */

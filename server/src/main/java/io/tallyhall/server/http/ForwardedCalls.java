@@ -3,9 +3,9 @@ package io.tallyhall.server.http;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import io.tallyhall.node.admission.Admission;
 import io.tallyhall.routing.Resender;
 import io.tallyhall.server.net.CallerMemory;
-import io.tallyhall.server.runtime.RequestRoom;
 import io.tallyhall.server.security.ChangeLog;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
@@ -39,7 +39,7 @@ final class ForwardedCalls {
 
   private record Waiting(Request request, int item, Consumer<Answer> listener) {}
 
-  private final FairForwarder forwarder;
+  private final Forwarder forwarder;
   private final LongSupplier nanos;
   private final Timer timer;
   private final CallerMemory.Share memory;
@@ -61,7 +61,7 @@ final class ForwardedCalls {
   private boolean ended;
 
   ForwardedCalls(
-      FairForwarder forwarder,
+      Forwarder forwarder,
       CallerMemory.Share memory,
       Timer timer,
       LongSupplier nanos,
@@ -119,7 +119,7 @@ final class ForwardedCalls {
     if (ended) {
       return;
     }
-    if (forwarder.hasRoomFor(request)) {
+    if (forwarder.admission().mayForward(request)) {
       forward(request, 0, item, listener);
       return;
     }
@@ -132,10 +132,17 @@ final class ForwardedCalls {
 
   /** A read whose answer other requests share, and which therefore outlives this one. */
   void sendShared(Request request, Consumer<Answer> listener) {
-    if (forwarder.hasRoomFor(request)) {
-      forwarder.send(request, 0, (answer, _) -> listener.accept(answer));
+    if (forwarder.admission().mayForward(request)) {
+      Admission.Place place = forwarder.admission().forward(request);
+      forwarder.send(
+          request,
+          0,
+          (answer, _) -> {
+            place.leave();
+            listener.accept(answer);
+          });
     } else {
-      listener.accept(RequestRoom.FULL);
+      listener.accept(Forwarder.FULL);
     }
   }
 
@@ -146,12 +153,14 @@ final class ForwardedCalls {
     }
     int index = listeners.size();
     listeners.add(listener);
+    Admission.Place place = forwarder.admission().forward(request);
     forwarder.send(
         request,
         waitedMs,
         new Resender.Listener() {
           @Override
           public void ended(Answer answer, boolean resent) {
+            place.leave();
             if (ChangeLog.covers(request)) {
               ChangeLog.note(author.get(), request, answer);
             }
@@ -202,10 +211,11 @@ final class ForwardedCalls {
   private void retry() {
     long waitedMs = TimeUnit.NANOSECONDS.toMillis(nanos.getAsLong() - waitingSinceNanos);
     boolean isTooLate = waitedMs >= Responses.REFUSAL_DELAY_MS;
-    while (!waiting.isEmpty() && (isTooLate || forwarder.hasRoomFor(waiting.element().request()))) {
+    while (!waiting.isEmpty()
+        && (isTooLate || forwarder.admission().mayForward(waiting.element().request()))) {
       Waiting call = waiting.remove();
       if (isTooLate) {
-        call.listener().accept(RequestRoom.FULL);
+        call.listener().accept(Forwarder.FULL);
       } else {
         forward(call.request(), waitedMs, call.item(), call.listener());
       }

@@ -1,10 +1,20 @@
 package io.tallyhall.server.http;
 
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import io.tallyhall.node.admission.Admission;
 import io.tallyhall.routing.Resender;
 
 /** Takes requests to their ranges, wherever those are led. It belongs to one I/O thread. */
 public interface Forwarder {
+  Answer FULL =
+      new Answer.Retry(
+          Status.BUSY, Answer.Retry.nothingCharged("busy: too many calls under way"), 100, null);
+
+  /** Where a call must have a place while it is forwarded. */
+  Admission admission();
+
   /** Answers exactly once, on the caller's thread. {@code waitedMs} counts toward its timeout. */
   void send(Request request, long waitedMs, Resender.Listener answer);
 }

@@ -39,7 +39,7 @@ public final class HttpApi {
 
   /** A connection that is not {@code admitted} has its first request refused, and is closed. */
   public void serve(
-      Channel channel, CallerMemory.Share memory, FairForwarder forwarder, boolean admitted) {
+      Channel channel, CallerMemory.Share memory, Forwarder forwarder, boolean admitted) {
     HttpConnection connection = new HttpConnection(this, channel, memory, forwarder, admitted);
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     channel

@@ -54,7 +54,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final HttpApi api;
   private final Channel channel;
   private final CallerMemory.Share memory;
-  private final FairForwarder forwarder;
+  private final Forwarder forwarder;
   private final boolean admitted;
   private final Queue<HttpExchange> unanswered = new ArrayDeque<>();
   private @Nullable HttpExchange arriving;
@@ -71,7 +71,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       HttpApi api,
       Channel channel,
       CallerMemory.Share memory,
-      FairForwarder forwarder,
+      Forwarder forwarder,
       boolean admitted) {
     this.api = api;
     this.channel = channel;

@@ -78,7 +78,7 @@ final class HttpExchange implements Responder {
       HttpRequest head,
       Channel channel,
       CallerMemory.Share memory,
-      FairForwarder forwarder,
+      Forwarder forwarder,
       Runnable canGoOn) {
     this.api = api;
     this.head = head;

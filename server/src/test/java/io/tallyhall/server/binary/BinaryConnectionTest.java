@@ -31,7 +31,8 @@ class BinaryConnectionTest {
   @BeforeEach
   @SuppressWarnings("NullAway")
   void greet() {
-    DecisionBridge bridge = new DecisionBridge(null, new Unpaced(), null, new SystemClock(), null);
+    DecisionBridge bridge =
+        new DecisionBridge(null, new Unpaced(), 1 << 30, new SystemClock(), null);
     var _ =
         new BinaryConnection(
             channel,

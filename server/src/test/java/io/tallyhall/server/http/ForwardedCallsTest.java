@@ -7,16 +7,15 @@ import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import io.tallyhall.node.admission.Admission;
 import io.tallyhall.routing.Resender;
 import io.tallyhall.server.net.CallerMemory;
-import io.tallyhall.server.runtime.RequestRoom;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ForwardedCallsTest {
   private static final int ROOM = 6;
-  private static final int CALL_BYTES = 1_024;
   private static final Request REQUEST = Request.Decide.lookup("w", "k");
   private static final Answer FIRST = new Answer.Allowed(1, null, false);
   private static final Answer REPLAY = new Answer.Allowed(1, null, true);
@@ -27,13 +26,22 @@ class ForwardedCallsTest {
   private final List<Runnable> delayed = new ArrayList<>();
   private final List<Throwable> failures = new ArrayList<>();
   private final List<Long> delaysMs = new ArrayList<>();
+  private final Admission admission = new Admission(0, 2 * ROOM, () -> 0);
   private long nowMs;
   private boolean callerWaits = true;
   private final ForwardedCalls calls =
       new ForwardedCalls(
-          new FairForwarder(
-              (_, _, listener) -> sent.add(listener),
-              new RequestRoom(ROOM * CALL_BYTES, CALL_BYTES)),
+          new Forwarder() {
+            @Override
+            public Admission admission() {
+              return admission;
+            }
+
+            @Override
+            public void send(Request request, long waitedMs, Resender.Listener listener) {
+              sent.add(listener);
+            }
+          },
           new CallerMemory(1_000, () -> 0).open(new EmbeddedChannel()),
           (delayMs, task) -> {
             delaysMs.add(delayMs);

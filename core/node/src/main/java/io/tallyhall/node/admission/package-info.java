@@ -1,7 +1,6 @@
 /**
- * Admission at a node's edge. {@link io.tallyhall.node.admission.FlowController} asks callers to
- * send no more than the node can take, and {@link io.tallyhall.node.admission.ConcurrencyLimiter}
- * refuses what comes all the same. Each I/O thread has its own pair.
+ * Admission at a node's edge. Each I/O thread's {@link io.tallyhall.node.admission.Admission} asks
+ * callers to send no more than the node can take, and refuses what comes all the same.
  */
 @NullMarked
 package io.tallyhall.node.admission;

@@ -17,8 +17,8 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * The real limiter, flow control and backlog, in front of a thread that decides so many calls a
- * millisecond. Its delays are those of a hot leader on four-core machines.
+ * The real admission and backlog, in front of a thread that decides so many calls a millisecond.
+ * Its delays are those of a hot leader on four-core machines.
  */
 final class FixedCapacityNode {
   static final String ADDRESS = "node";
@@ -36,11 +36,8 @@ final class FixedCapacityNode {
   private static final long ONE_WAY_NANOS = 2 * MS;
   private static final long COMMIT_NANOS = 12 * MS;
 
-  /** In decisions, for an attempt that had passed the limiter. */
+  /** In decisions, for an attempt that had passed the admission. */
   private static final double COST_OF_A_REFUSAL = 0.3;
-
-  private static final int WORKSPACE = 1;
-  private static final int WEIGHT = ConcurrencyLimiter.DECISION_WEIGHT;
 
   Trouble trouble = Trouble.NONE;
   double decisionsPerMs;
@@ -48,7 +45,7 @@ final class FixedCapacityNode {
   long refusedInside;
 
   private final VirtualTime time;
-  private final ConcurrencyLimiter limiter;
+  private final Admission admission;
   private final RetrySchedule returns = new RetrySchedule();
   private final Backlog backlog = new Backlog(this::refuse);
   private final List<Runnable> unread = new ArrayList<>();
@@ -57,7 +54,7 @@ final class FixedCapacityNode {
   FixedCapacityNode(VirtualTime time, double decisionsPerMs) {
     this.time = time;
     this.decisionsPerMs = decisionsPerMs;
-    limiter = new ConcurrencyLimiter(0, ConcurrencyLimiter.MOST_ROOM, () -> time.nanos() / 2);
+    admission = new Admission(0, Admission.MOST_ROOM, () -> time.nanos() / 2);
   }
 
   Transport connect(Supplier<Router> caller) {
@@ -112,7 +109,7 @@ final class FixedCapacityNode {
 
   private final class Connection implements Transport {
     private final Supplier<Router> caller;
-    private final FlowController.Connection flow = limiter.flow().open();
+    private final CallerFlow flow = admission.open();
     private final PacedLink requests = new PacedLink();
     private final PacedLink answers = new PacedLink();
 
@@ -128,17 +125,20 @@ final class FixedCapacityNode {
 
     private void read(boolean beginsFrame, long id, long timeoutMs, Request request, Position at) {
       long now = time.nanos();
-      limiter.adapt(now);
+      admission.adapt(now);
       if (beginsFrame) {
-        flow.frameRead();
+        flow.frameRead(false);
       }
       flow.requestRead(timeoutMs);
       if (request instanceof Request.FindRoutes) {
         answer(id, new Answer.Routes(List.of()));
-      } else if (limiter.admits(WORKSPACE, WEIGHT, timeoutMs, request.settles())) {
-        limiter.enter(WORKSPACE, WEIGHT);
+        return;
+      }
+      Admission.Place place = admission.enter(request, timeoutMs);
+      if (place != null) {
         long deadline = now + timeoutMs * MS;
-        var attempt = RangeAttempt.of(request, at, deadline, it -> leave(id, it, now, deadline));
+        var attempt =
+            RangeAttempt.of(request, at, deadline, it -> leave(id, place, it, now, deadline));
         if (trouble == Trouble.MOVING) {
           attempt.reply(returns.refusal(Status.MOVING, "moving", now, now));
         } else {
@@ -146,16 +146,17 @@ final class FixedCapacityNode {
         }
       } else {
         refusedAtTheEdge++;
-        answer(id, limiter.refusal(now));
+        answer(id, admission.refusal(now));
       }
     }
 
-    private void leave(long id, Answer answer, long cameNanos, long deadlineNanos) {
+    private void leave(
+        long id, Admission.Place place, Answer answer, long cameNanos, long deadlineNanos) {
       if (trouble == Trouble.FROZEN) {
-        unread.add(() -> leave(id, answer, cameNanos, deadlineNanos));
+        unread.add(() -> leave(id, place, answer, cameNanos, deadlineNanos));
       } else {
         long now = time.nanos();
-        limiter.leave(WORKSPACE, WEIGHT, answer, now - cameNanos, deadlineNanos - now);
+        admission.answered(place, answer, now - cameNanos, deadlineNanos - now);
         answer(id, answer);
       }
     }

@@ -11,7 +11,7 @@ import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.audit.history.Exchange;
-import io.tallyhall.node.admission.FlowController;
+import io.tallyhall.node.admission.CallerFlow;
 import io.tallyhall.routing.Resender;
 import io.tallyhall.routing.Router;
 import io.tallyhall.routing.Scheduler;
@@ -170,7 +170,7 @@ public final class SimulatedCaller implements Transport, Scheduler {
     private final Machine machine;
     private final Set<Exchange> underWay = new LinkedHashSet<>();
     private @Nullable SimulatedProcess process;
-    private FlowController.@Nullable Connection flow;
+    private @Nullable CallerFlow flow;
     private boolean ended;
 
     Connection(String address) {
@@ -181,12 +181,12 @@ public final class SimulatedCaller implements Transport, Scheduler {
     void arrive(byte[] body) {
       if (process == null && !ended && machine.process() != null) {
         process = machine.process();
-        flow = requireNonNull(process).flow().open();
+        flow = requireNonNull(process).admission().open();
         requireNonNull(process).onExit(this::end);
         requireNonNull(process).onDeath(() -> List.copyOf(underWay).forEach(a -> finish(a, DIED)));
       }
       if (process != null && process.isAlive()) {
-        requireNonNull(flow).frameRead();
+        requireNonNull(flow).frameRead(false);
         Frames.readRequests(body, 0, body.length, this);
       } else if (machine.refusesConnections() || machine.process() != null) {
         end();

@@ -10,8 +10,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.cluster.membership.LaneRoster;
 import io.tallyhall.node.Lanes;
 import io.tallyhall.node.Node;
-import io.tallyhall.node.admission.ConcurrencyLimiter;
-import io.tallyhall.node.admission.FlowController;
+import io.tallyhall.node.admission.Admission;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Timers;
@@ -35,18 +34,17 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedProcess implements Clock {
   private static final long NEVER = Long.MAX_VALUE;
   private static final long LONGEST_SLOWNESS = 10 * World.SECOND;
-  private static final int LEAST_REAL_ROOM = 256;
 
   private final World world;
   private final Machine machine;
   private final SeededRandom random;
-  private final ConcurrencyLimiter decisionsLimiter;
+  private final Admission ofDecisions;
 
   private final Queue<Runnable> whilePaused = new ArrayDeque<>();
   private final Map<Map.Entry<Long, Position>, Long> firstProbes = new HashMap<>();
   private final List<Runnable> onExit = new ArrayList<>();
   private final List<Runnable> onDeath = new ArrayList<>();
-  private ConcurrencyLimiter otherCallsLimiter;
+  private Admission ofOtherCalls;
   private @Nullable Lanes lanes;
   private boolean alive = true;
   private boolean paused;
@@ -63,10 +61,10 @@ public final class SimulatedProcess implements Clock {
     this.machine = machine;
     this.random = world.newRandom();
     this.nanosOrigin = random.between(0, 1L << 50);
-    // A few hundred requests must fill the limiter, and the callers' windows.
-    int room = random.pickInt(2, 8, ConcurrencyLimiter.MOST_ROOM);
-    decisionsLimiter = new ConcurrencyLimiter(nanos(), Math.max(room, machine.leastRoom), () -> 0);
-    otherCallsLimiter = decisionsLimiter;
+    // A few hundred requests must fill the room, and the callers' windows.
+    int room = random.pickInt(2, 8, Admission.MOST_ROOM);
+    ofDecisions = new Admission(nanos(), Math.max(room, machine.leastRoom), () -> 0);
+    ofOtherCalls = ofDecisions;
   }
 
   /**
@@ -74,7 +72,7 @@ public final class SimulatedProcess implements Clock {
    * so where each takes many seconds, the resends of one shut out all the others.
    */
   public void makeRoomForSlowCalls() {
-    otherCallsLimiter = new ConcurrencyLimiter(nanos(), LEAST_REAL_ROOM, () -> 0);
+    ofOtherCalls = new Admission(nanos(), Admission.LEAST_ROOM, () -> 0);
   }
 
   void open(SimulatedCluster cluster) {
@@ -142,37 +140,35 @@ public final class SimulatedProcess implements Clock {
     return sleepingReplicas;
   }
 
-  public FlowController flow() {
-    return decisionsLimiter.flow();
+  public Admission admission() {
+    return ofDecisions;
   }
 
-  /** From within {@link #input}: an attempt passes the limiter, or is refused. */
+  /** From within {@link #input}: an attempt is admitted, or is refused. */
   public void attempt(Request request, long timeoutMs, Consumer<Answer> caller) {
-    int workspace = ConcurrencyLimiter.hashOf(request);
-    int weight = ConcurrencyLimiter.weightOf(request);
-    ConcurrencyLimiter limiter =
-        weight == ConcurrencyLimiter.DECISION_WEIGHT ? decisionsLimiter : otherCallsLimiter;
-    limiter.adapt(nanos());
-    if (!limiter.admits(workspace, weight, timeoutMs, request.settles())) {
+    Admission admission =
+        request instanceof Request.Decide decide && !decide.op().onlyReads()
+            ? ofDecisions
+            : ofOtherCalls;
+    admission.adapt(nanos());
+    Admission.Place place = admission.enter(request, timeoutMs);
+    if (place == null) {
       node().noteRefusals(request instanceof Request.OnWorkspace named ? named.workspace() : "", 1);
-      caller.accept(limiter.refusal(nanos()));
+      caller.accept(admission.refusal(nanos()));
       return;
     }
-    limiter.enter(workspace, weight);
     long came = nanos();
     long deadline = came + timeoutMs * MILLI;
     RangeAttempt call =
         new RangeAttempt(request, request.position(), deadline) {
-          private int weighs = weight;
-
           @Override
           public void stepAside() {
-            weighs = limiter.stepAside(workspace, weighs);
+            admission.stepAside(place);
           }
 
           @Override
           public void reply(Answer answer) {
-            limiter.leave(workspace, weighs, answer, nanos() - came, deadline - nanos());
+            admission.answered(place, answer, nanos() - came, deadline - nanos());
             caller.accept(answer);
           }
         };

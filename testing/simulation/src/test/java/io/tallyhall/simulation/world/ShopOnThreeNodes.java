@@ -13,7 +13,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.node.Tuning;
-import io.tallyhall.node.admission.ConcurrencyLimiter;
+import io.tallyhall.node.admission.Admission;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.simulation.history.History;
 import io.tallyhall.simulation.load.SimulatedCaller;
@@ -69,7 +69,7 @@ abstract class ShopOnThreeNodes {
                     usual.placement(),
                     UnaryOperator.identity(),
                     listener));
-    cluster.machines().forEach(machine -> machine.leastRoom = ConcurrencyLimiter.MOST_ROOM);
+    cluster.machines().forEach(machine -> machine.leastRoom = Admission.MOST_ROOM);
     cluster.machines().forEach(Machine::start);
     assertThat(world.runUntil(cluster::isReady, 20 * SECOND)).isTrue();
     caller = new SimulatedCaller(world, cluster, new History());

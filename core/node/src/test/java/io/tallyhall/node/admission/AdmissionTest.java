@@ -2,28 +2,35 @@ package io.tallyhall.node.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.FlowControl;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class ConcurrencyLimiterTest {
+class AdmissionTest {
   private static final long PATIENT_MS = 10_000;
   private static final long INTERVAL_NANOS = 40_000_000;
+  private static final Amounts ONE = Amounts.of("tokens", 1);
   private static final Answer ALLOWED = new Answer.Allowed(1, null, false);
 
   private long cpuNanos;
-  private final ConcurrencyLimiter limiter =
-      new ConcurrencyLimiter(0, ConcurrencyLimiter.MOST_ROOM, () -> cpuNanos);
+  private final Admission admission = new Admission(0, Admission.MOST_ROOM, () -> cpuNanos);
+  private final Map<String, Deque<Admission.Place>> underWay = new HashMap<>();
   private long now;
   private int paceMicros;
 
@@ -31,12 +38,10 @@ class ConcurrencyLimiterTest {
   void aFloodIsBoundedAndLeavesRoomForOtherWorkspaces() {
     showGreatSpeed();
     assertThat(flood("hot", PATIENT_MS)).isEqualTo(32_768);
-    assertThat(limiter.isCrowded(PATIENT_MS)).isTrue();
+    assertThat(admission.isCrowded(PATIENT_MS)).isTrue();
     assertThat(enter("quiet", 20)).isTrue();
     assertThat(enter("hot", PATIENT_MS)).isFalse();
-    assertThat(limiter.admits(ConcurrencyLimiter.hashOf("hot"), 1, PATIENT_MS, true))
-        .as("a commit")
-        .isTrue();
+    assertThat(admission.admits(Op.COMMIT, "hot", PATIENT_MS)).as("a commit").isTrue();
     serve("hot", 2);
     assertThat(enter("hot", PATIENT_MS)).isTrue();
   }
@@ -44,21 +49,13 @@ class ConcurrencyLimiterTest {
   @Test
   void changesThatWaitLeaveRoomForTheirWorkspacesDecisions() {
     showGreatSpeed();
-    int hot = ConcurrencyLimiter.hashOf("hot");
-    int weight = ConcurrencyLimiter.weightOf(new Request.Grant("hot", "tokens", "bonus", 1));
-    while (limiter.admits(hot, weight, PATIENT_MS, false)) {
-      limiter.enter(hot, weight);
-    }
+    assertThat(fill(new Request.Grant("hot", "tokens", "bonus", 1), PATIENT_MS)).isNotEmpty();
     assertThat(flood("hot", PATIENT_MS)).isEqualTo(32_768);
   }
 
   @Test
   void aReadTakesNoMoreOfTheTimeThanADecision() {
-    int weight = ConcurrencyLimiter.weightOf(new Request.ReadUsage("hot", null));
-    int reads = 0;
-    for (; limiter.admits(1, weight, 100, false); reads++) {
-      limiter.enter(1, weight);
-    }
+    int reads = fill(new Request.ReadUsage("hot", null), 100).size();
 
     assertThat(reads).isEqualTo(flood("hot", 100));
   }
@@ -67,19 +64,25 @@ class ConcurrencyLimiterTest {
   @ParameterizedTest
   @CsvSource({"CHECK, 2000, 4000", "LOOKUP, 2000, 4000", "CHARGE, 16384, 32768"})
   void callsThatWaitElsewhereNeitherShrinkTheRoomNorCutAWindow(Op op, int window, int room) {
-    List<FlowController.Connection> callers = open(50);
-    int weight = ConcurrencyLimiter.weightOf(op);
+    List<CallerFlow> callers = open(50);
+    Request call =
+        switch (op) {
+          case CHECK -> Request.Decide.check("hot", ONE);
+          case LOOKUP -> Request.Decide.lookup("hot", "k");
+          default -> Request.Decide.charge("hot", "k", ONE);
+        };
     for (int interval = 0; interval < 10; interval++) {
-      callers.forEach(FlowController.Connection::frameRead);
-      List<Integer> waiting = new ArrayList<>();
+      callers.forEach(caller -> caller.frameRead(false));
+      List<Admission.Place> waiting = new ArrayList<>();
       for (int i = 0; i < 20_000; i++) {
-        if (limiter.admits(1, weight, 100, false)) {
-          limiter.enter(1, weight);
-          waiting.add(limiter.stepAside(1, weight));
+        Admission.Place place = admission.enter(call, 100);
+        if (place != null) {
+          admission.stepAside(place);
+          waiting.add(place);
         }
       }
       for (int i = 0; i < waiting.size(); i++) {
-        limiter.leave(1, waiting.get(i), i < 100 ? ALLOWED : limiter.refusal(now), 90, 10);
+        admission.answered(waiting.get(i), i < 100 ? ALLOWED : admission.refusal(now), 90, 10);
       }
       nextInterval();
     }
@@ -91,18 +94,31 @@ class ConcurrencyLimiterTest {
   @Test
   void fullPagesCountByTheirRows() {
     showGreatSpeed();
-    int lister = ConcurrencyLimiter.hashOf("lister");
-    int weight =
-        ConcurrencyLimiter.weightOf(
-            new Request.ListHolds("lister", Position.home("lister"), 1_000));
-    int pages = 0;
-    for (; limiter.admits(lister, weight, PATIENT_MS, false); pages++) {
-      limiter.enter(lister, weight);
-    }
-    assertThat(pages).isEqualTo(33);
+    Request page = new Request.ListHolds("lister", Position.home("lister"), 1_000);
+    List<Admission.Place> pages = fill(page, PATIENT_MS);
+    assertThat(pages).hasSize(33);
     assertThat(enter("quiet", PATIENT_MS)).isTrue();
-    limiter.leave(lister, weight, ALLOWED, 0, 100);
-    assertThat(limiter.admits(lister, weight, PATIENT_MS, false)).isTrue();
+    admission.answered(pages.getFirst(), ALLOWED, 0, 100);
+    assertThat(fill(page, PATIENT_MS)).hasSize(1);
+  }
+
+  /** Each takes about 4 KB, and a thread's calls that step aside may have a 16th of its heap. */
+  @Test
+  void wideCallsAreBoundedByTheHeapAlsoOnceTheyStepAside() {
+    Admission small = new Admission(0, Admission.roomIn(64 << 20), () -> 0);
+    Request wide =
+        Request.Decide.charge("w", "k", Amounts.of(64, i -> "meter" + (100 + i), _ -> 1));
+    List<Admission.Place> places = new ArrayList<>();
+    for (Admission.Place place;
+        places.size() < 9_999 && (place = small.enter(wide, 100)) != null; ) {
+      small.stepAside(place);
+      places.add(place);
+    }
+
+    assertThat(places).hasSizeBetween(900, 1_024);
+    assertThat(small.admits(Op.CHARGE, "quiet", 100)).isTrue();
+    small.answered(places.getFirst(), ALLOWED, 0, 100);
+    assertThat(small.enter(wide, 100)).isNotNull();
   }
 
   @Test
@@ -128,7 +144,7 @@ class ConcurrencyLimiterTest {
 
   @Test
   void aQuietNodeSetsNoPaceAndABusyOneKeepsItsFramesNearTheBudget() {
-    List<FlowController.Connection> callers = open(200);
+    List<CallerFlow> callers = open(200);
     assertThat(paceAfter(25, callers, 1)).isZero();
     assertThat(paceAfter(200, callers, 24)).isBetween(7_000, 9_000);
     assertThat(paceAfter(25, callers, 1)).isZero();
@@ -136,7 +152,7 @@ class ConcurrencyLimiterTest {
 
   @Test
   void aConnectionThatWouldGatherLittleIsNotPaced() {
-    FlowController.Connection rare = open(1).getFirst();
+    CallerFlow rare = open(1).getFirst();
     assertThat(paceAfter(25, open(200), 24)).isPositive();
     rare.requestRead(100);
     assertThat(rare.update().paceMicros()).isZero();
@@ -144,7 +160,7 @@ class ConcurrencyLimiterTest {
 
   @Test
   void aSuddenLoadIsPacedWithinTwoIntervalsAndNoMoreThanItNeeds() {
-    List<FlowController.Connection> callers = open(200);
+    List<CallerFlow> callers = open(200);
 
     assertThat(paceAfter(2, callers, 24)).isEqualTo(8_000);
     assertThat(paceAfter(3, callers, 24)).isBetween(7_000, 8_000);
@@ -152,9 +168,9 @@ class ConcurrencyLimiterTest {
 
   @Test
   void aSuccessorHasRoomAndAPaceBeforeItsCallsCome() {
-    List<FlowController.Connection> callers = open(200);
+    List<CallerFlow> callers = open(200);
 
-    assertThat(limiter.expect(now, 120_000, 200)).isTrue();
+    assertThat(admission.expect(now, 120_000, 200)).isTrue();
 
     assertThat(callers.getFirst().update()).isEqualTo(new FlowControl(6_000, 8_000));
     assertThat(flood("hot", 100)).isEqualTo(12_000);
@@ -162,8 +178,8 @@ class ConcurrencyLimiterTest {
 
   @Test
   void aPaceForCallsThatNeverCameIsTakenBack() {
-    FlowController.Connection caller = open(1).getFirst();
-    limiter.expect(now, 120_000, 200);
+    CallerFlow caller = open(1).getFirst();
+    admission.expect(now, 120_000, 200);
     assertThat(caller.update().paceMicros()).isPositive();
 
     IntStream.range(0, 7).forEach(_ -> nextInterval());
@@ -173,14 +189,14 @@ class ConcurrencyLimiterTest {
 
   @Test
   void aSliceThatIsExpectedSetsNoPace() {
-    FlowController.Connection caller = open(1).getFirst();
-    assertThat(limiter.expect(now, 4_000, 200)).isFalse();
+    CallerFlow caller = open(1).getFirst();
+    assertThat(admission.expect(now, 4_000, 200)).isFalse();
     assertThat(caller.update().paceMicros()).isZero();
   }
 
   @Test
   void thePaceOutlastsAStall() {
-    List<FlowController.Connection> callers = open(200);
+    List<CallerFlow> callers = open(200);
     paceAfter(25, callers, 24);
     IntStream.range(0, 10).forEach(_ -> nextInterval());
     FlowControl update = callers.getFirst().update();
@@ -189,8 +205,8 @@ class ConcurrencyLimiterTest {
 
   @Test
   void aLightCallerIsNotPacedEvenIfItsCallsComeInClusters() {
-    List<FlowController.Connection> hot = open(500);
-    FlowController.Connection light = open(1).getFirst();
+    List<CallerFlow> hot = open(500);
+    CallerFlow light = open(1).getFirst();
     for (int interval = 0; interval < 100; interval++) {
       IntStream.range(0, interval % 10 < 2 ? 6 : 0).forEach(_ -> light.requestRead(100));
       cpuNanos += INTERVAL_NANOS;
@@ -203,7 +219,7 @@ class ConcurrencyLimiterTest {
 
   @Test
   void aPaceThatSavesLittleIsSetOnlyByAThreadThatIsShortOfRoom() {
-    List<FlowController.Connection> callers = open(500);
+    List<CallerFlow> callers = open(500);
     assertThat(paceAfter(25, callers, 4)).isZero();
     for (int interval = 0; interval < 2; interval++) {
       cpuNanos += INTERVAL_NANOS * 9 / 10;
@@ -214,9 +230,9 @@ class ConcurrencyLimiterTest {
 
   @Test
   void aCallerThatFillsItsOwnFramesIsNotPaced() {
-    FlowController.Connection caller = open(1).getFirst();
+    CallerFlow caller = open(1).getFirst();
     for (int i = 0; i < 10; i++) {
-      caller.frameRead();
+      caller.frameRead(false);
       IntStream.range(0, 4_000).forEach(_ -> caller.requestRead(100));
       nextInterval();
     }
@@ -225,9 +241,9 @@ class ConcurrencyLimiterTest {
 
   @Test
   void aBusyThreadSetsAPaceForFramesThatAnIdleOneWouldTake() {
-    List<FlowController.Connection> callers = open(1);
+    List<CallerFlow> callers = open(1);
     assertThat(paceAfter(10, callers, 800)).isZero();
-    IntStream.range(0, 800).forEach(_ -> callers.getFirst().frameRead());
+    IntStream.range(0, 800).forEach(_ -> callers.getFirst().frameRead(false));
     cpuNanos += INTERVAL_NANOS * 9 / 10;
     nextInterval();
     assertThat(callers.getFirst().update()).isEqualTo(new FlowControl(2_000, 1_000));
@@ -235,22 +251,22 @@ class ConcurrencyLimiterTest {
 
   @Test
   void aFloodOfRefusalsCutsEveryWindowToAnEqualShareAndCalmLetsThemGrowBack() {
-    List<FlowController.Connection> callers = open(50);
-    FlowController.Connection first = callers.getFirst();
+    List<CallerFlow> callers = open(50);
+    CallerFlow first = callers.getFirst();
     assertThat(first.update()).isEqualTo(new FlowControl(2_000, 0));
     assertThat(first.update()).as("nothing new").isNull();
 
-    callers.forEach(FlowController.Connection::frameRead);
+    callers.forEach(caller -> caller.frameRead(false));
     long admitted = flood("hot", 100);
     nextInterval();
     assertThat(first.update()).isEqualTo(new FlowControl(40, 0));
 
-    Answer refusal = limiter.refusal(now);
+    Answer refusal = admission.refusal(now);
     for (int i = 0; i < admitted; i++) {
-      limiter.leave(ConcurrencyLimiter.hashOf("hot"), 1, refusal, 0, 100);
+      answer("hot", refusal, 0);
     }
     for (int i = 0; i < 150; i++) {
-      callers.forEach(FlowController.Connection::frameRead);
+      callers.forEach(caller -> caller.frameRead(false));
       nextInterval();
     }
     assertThat(first.update()).isEqualTo(new FlowControl(2_000, 0));
@@ -258,12 +274,12 @@ class ConcurrencyLimiterTest {
 
   @Test
   void callersThatFallSilentInAStallKeepTheirPartOfTheRoom() {
-    List<FlowController.Connection> callers = open(50);
-    callers.forEach(FlowController.Connection::frameRead);
+    List<CallerFlow> callers = open(50);
+    callers.forEach(caller -> caller.frameRead(false));
     flood("hot", 100);
     nextInterval();
 
-    callers.getFirst().frameRead();
+    callers.getFirst().frameRead(false);
     flood("hot", 100);
     nextInterval();
 
@@ -272,35 +288,35 @@ class ConcurrencyLimiterTest {
 
   @Test
   void aCallerWhoseSocketStaysBehindHasItsWindowCutAndIsNotRefusedIfItObeys() {
-    FlowController.Connection caller = open(1).getFirst();
-    IntStream.range(0, 100).forEach(_ -> readFrame(caller, true));
+    CallerFlow caller = open(1).getFirst();
+    IntStream.range(0, 100).forEach(_ -> caller.frameRead(true));
     assertThat(caller.update().window()).as("one burst").isGreaterThan(1_000);
 
     for (int overloads = 0; overloads < 10; overloads++) {
       stayBehind(caller, 2);
       assertThat(caller.update().window()).isEqualTo(4);
       assertThat(caller.isFarBehind(1)).isFalse();
-      readFrame(caller, false);
+      caller.frameRead(false);
       assertThat(caller.update().window()).isGreaterThan(4);
     }
   }
 
   @Test
   void aCallerBeyondItsWindowIsFarBehindFromAQuarterOfItsPatienceUntilItsSocketIsEmpty() {
-    FlowController.Connection caller = open(1).getFirst();
+    CallerFlow caller = open(1).getFirst();
     stayBehind(caller, 4);
     assertThat(caller.isFarBehind(250)).isTrue();
     assertThat(caller.isFarBehind(2_000)).isFalse();
 
     for (int floods = 0; floods < 100; floods++) {
-      readFrame(caller, false);
+      caller.frameRead(false);
       stayBehind(caller, 1);
       assertThat(caller.isFarBehind(1)).as("one burst").isFalse();
       stayBehind(caller, 1);
       assertThat(caller.isFarBehind(250)).isTrue();
     }
 
-    readFrame(caller, false);
+    caller.frameRead(false);
     IntStream.range(0, 125).forEach(_ -> nextInterval());
     stayBehind(caller, 2);
     assertThat(caller.isFarBehind(250)).as("trusted again").isFalse();
@@ -308,8 +324,8 @@ class ConcurrencyLimiterTest {
 
   @Test
   void aFewRefusalsOfImpatientCallersCutNoWindow() {
-    List<FlowController.Connection> callers = open(50);
-    callers.forEach(FlowController.Connection::frameRead);
+    List<CallerFlow> callers = open(50);
+    callers.forEach(caller -> caller.frameRead(false));
     IntStream.range(0, 1_000).forEach(_ -> enter("hot", 100));
     assertThat(enter("hot", 1)).isFalse();
     serve("hot", 1_000);
@@ -319,9 +335,9 @@ class ConcurrencyLimiterTest {
 
   @Test
   void aCrowdedNodeLeavesABusyCallerItsPartOfTheCalls() {
-    List<FlowController.Connection> callers = open(50);
-    callers.forEach(FlowController.Connection::frameRead);
-    FlowController.Connection busy = callers.getFirst();
+    List<CallerFlow> callers = open(50);
+    callers.forEach(caller -> caller.frameRead(false));
+    CallerFlow busy = callers.getFirst();
     IntStream.range(0, 800).forEach(_ -> busy.requestRead(100));
     IntStream.range(0, 2_000).forEach(_ -> enter("hot", 100));
     nextInterval();
@@ -342,10 +358,10 @@ class ConcurrencyLimiterTest {
 
   @Test
   void aCallerBeyondItsWindowJoinsOnlyAShortQueueOnceItCouldHaveHeardOfTheCut() {
-    List<FlowController.Connection> callers = open(50);
-    FlowController.Connection first = callers.getFirst();
+    List<CallerFlow> callers = open(50);
+    CallerFlow first = callers.getFirst();
     first.update();
-    callers.forEach(FlowController.Connection::frameRead);
+    callers.forEach(caller -> caller.frameRead(false));
     IntStream.range(0, 2).forEach(_ -> nextInterval());
     flood("hot", 100);
     int window = first.update().window();
@@ -358,46 +374,39 @@ class ConcurrencyLimiterTest {
 
   /** For callers of 100 ms, of whom 100 are served after that wait. */
   private long roomAfterAnInterval(int dropped, long waitedMs) {
-    int hot = ConcurrencyLimiter.hashOf("hot");
     for (int i = 0; i < 100 + dropped; i++) {
-      limiter.enter(hot, 1);
-      limiter.leave(hot, 1, i < dropped ? limiter.refusal(now) : ALLOWED, waitedMs, 100 - waitedMs);
+      enter("hot", 100);
+      answer("hot", i < dropped ? admission.refusal(now) : ALLOWED, waitedMs);
     }
     nextInterval();
     int room = 0;
-    for (; !limiter.isCrowded(100); room++) {
-      limiter.enter(hot, 1);
+    for (; !admission.isCrowded(100); room++) {
+      enter("hot", 100);
     }
     var redirect = new Answer.Retry(Status.MOVING, "moving", 0, null);
-    IntStream.range(0, room).forEach(_ -> limiter.leave(hot, 1, redirect, 0, 100));
+    IntStream.range(0, room).forEach(_ -> answer("hot", redirect, 0));
     return room;
   }
 
-  private void stayBehind(FlowController.Connection caller, int intervals) {
+  private void stayBehind(CallerFlow caller, int intervals) {
     for (int i = 0; i < intervals; i++) {
       nextInterval();
-      readFrame(caller, true);
+      caller.frameRead(true);
     }
   }
 
-  private static void readFrame(FlowController.Connection caller, boolean behind) {
-    caller.frameArrived(behind);
-    caller.frameRead();
-  }
-
-  private List<FlowController.Connection> open(int count) {
-    List<FlowController.Connection> callers =
-        Stream.generate(limiter.flow()::open).limit(count).toList();
+  private List<CallerFlow> open(int count) {
+    List<CallerFlow> callers = Stream.generate(admission::open).limit(count).toList();
     callers.forEach(caller -> caller.requestRead(100));
     return callers;
   }
 
   /** Each caller makes so many calls an interval, in as many frames as its pace allows. */
-  private int paceAfter(int intervals, List<FlowController.Connection> callers, int calls) {
+  private int paceAfter(int intervals, List<CallerFlow> callers, int calls) {
     for (int i = 0; i < intervals; i++) {
       int frames = paceMicros == 0 ? calls : Math.min(calls, 40_000 / paceMicros);
-      for (FlowController.Connection caller : callers) {
-        IntStream.range(0, frames).forEach(_ -> caller.frameRead());
+      for (CallerFlow caller : callers) {
+        IntStream.range(0, frames).forEach(_ -> caller.frameRead(false));
         IntStream.range(0, calls).forEach(_ -> caller.requestRead(100));
       }
       nextInterval();
@@ -416,7 +425,7 @@ class ConcurrencyLimiterTest {
 
   private void nextInterval() {
     now += INTERVAL_NANOS;
-    limiter.adapt(now);
+    admission.adapt(now);
   }
 
   private long flood(String workspace, long timeoutMs) {
@@ -424,15 +433,21 @@ class ConcurrencyLimiterTest {
   }
 
   private boolean enter(String workspace, long timeoutMs) {
-    boolean admitted = limiter.admits(ConcurrencyLimiter.hashOf(workspace), 1, timeoutMs, false);
-    if (admitted) {
-      limiter.enter(ConcurrencyLimiter.hashOf(workspace), 1);
-    }
-    return admitted;
+    Admission.Place place = admission.enter(Request.Decide.charge(workspace, "k", ONE), timeoutMs);
+    return place != null && underWay.computeIfAbsent(workspace, _ -> new ArrayDeque<>()).add(place);
+  }
+
+  private List<Admission.Place> fill(Request request, long timeoutMs) {
+    return Stream.generate(() -> admission.enter(request, timeoutMs))
+        .takeWhile(Objects::nonNull)
+        .toList();
+  }
+
+  private void answer(String workspace, Answer answer, long waitedMs) {
+    admission.answered(underWay.get(workspace).remove(), answer, waitedMs, 100 - waitedMs);
   }
 
   private void serve(String workspace, int attempts) {
-    IntStream.range(0, attempts)
-        .forEach(_ -> limiter.leave(ConcurrencyLimiter.hashOf(workspace), 1, ALLOWED, 0, 100));
+    IntStream.range(0, attempts).forEach(_ -> answer(workspace, ALLOWED, 0));
   }
 }

@@ -1,0 +1,298 @@
+package io.tallyhall.node.admission;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Rules;
+import io.tallyhall.api.Status;
+import io.tallyhall.api.fairness.FairShares;
+import io.tallyhall.range.leader.RangeAttempt;
+import io.tallyhall.range.leader.RetrySchedule;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which calls one I/O thread takes on. A call under way is in one room, which depends on
+ * what it waits for, and weighs as much as the memory that it takes. A full room refuses the
+ * workspaces that have most of it, which costs the decision thread nothing.
+ *
+ * <p>The decisions' room holds as many as the node has shown that it can answer before their
+ * callers give up. Only they steer that rate and the callers' windows, since a call that waits for
+ * anything else says nothing of this node's speed.
+ */
+public final class Admission {
+  /** However fast the node. Settlements and quiet workspaces may add as many again. */
+  public static final int MOST_ROOM = 32_768;
+
+  public static final int LEAST_ROOM = 256;
+
+  /** No range keeps an attempt waiting longer, however patient its caller. */
+  static final long MOST_PATIENCE_MS = 500;
+
+  static final long INTERVAL_NANOS = 40_000_000;
+
+  /** What a weight of 1 stands for: a call, with short names and a few meters. */
+  private static final int CALL_BYTES = 512;
+
+  /** A meter's name as an object, its amount, and their places in arrays. */
+  private static final int METER_BYTES = 56;
+
+  private static final int HEAP_BYTES_PER_ROOM_BYTE = 32;
+  private static final int CHECK_WEIGHT = 2;
+
+  /** For an answer with a row for each limit, or a page of routes. */
+  private static final int LIST_WEIGHT = 8;
+
+  private static final int FORWARDED_WEIGHT = 2;
+  private static final int COUNTER_BITS = 14;
+
+  /** Assumed until the node shows more, or less. */
+  private static final double USUAL_ANSWERS_PER_MS = 40;
+
+  private static final double PEAK_MEMORY_NANOS = 10e9;
+
+  /** In each interval in which the node shows that it has become slower. */
+  private static final double FALL = 0.8;
+
+  /** In each other interval, while the rate is below the usual one. */
+  private static final double RECOVERY = 1.02;
+
+  /** The node is strained if it turns away more than one attempt for this many that it serves. */
+  private static final int SERVED_PER_DROP = 16;
+
+  /** One call's place in a room. */
+  public static final class Place {
+    private final int workspace;
+    private final int weight;
+    private FairShares room;
+
+    private Place(int workspace, int weight, FairShares room) {
+      this.workspace = workspace;
+      this.weight = weight;
+      this.room = room;
+      room.enter(workspace, weight);
+    }
+
+    public void leave() {
+      room.leave(workspace, weight);
+    }
+  }
+
+  final Pace pace = new Pace();
+
+  private final int mostRoom;
+  private final LongSupplier cpuNanos;
+  private final RetrySchedule retrySchedule = new RetrySchedule();
+
+  // Decisions that wait for this node's thread and log, and those that wait for home or the disk.
+  private final FairShares deciding = new FairShares(COUNTER_BITS);
+  private final FairShares aside = new FairShares(COUNTER_BITS);
+
+  private final FairShares readsAndChanges = new FairShares(COUNTER_BITS);
+  private final FairShares forwarded = new FairShares(COUNTER_BITS);
+
+  private double answersPerMs = USUAL_ANSWERS_PER_MS;
+  private double lastAnswersPerMs;
+  private double overrunAtNanos = Double.NEGATIVE_INFINITY;
+
+  private long intervalStartNanos;
+  private long intervalStartCpuNanos;
+  private int served;
+  private int servedSlowly;
+  private int dropped;
+  private int refused;
+
+  /**
+   * @param cpuNanos the CPU time of the calling thread
+   */
+  public Admission(long nowNanos, int mostRoom, LongSupplier cpuNanos) {
+    this.mostRoom = mostRoom;
+    this.cpuNanos = cpuNanos;
+    intervalStartNanos = nowNanos;
+    retrySchedule.setSpareRate(answersPerMs * 1e3);
+  }
+
+  /** The most room for a thread that has that much of the heap. */
+  public static int roomIn(long heapBytes) {
+    return Math.clamp(heapBytes / HEAP_BYTES_PER_ROOM_BYTE / CALL_BYTES, LEAST_ROOM, MOST_ROOM);
+  }
+
+  public CallerFlow open() {
+    return new CallerFlow(this);
+  }
+
+  /** Call before each batch of attempts. */
+  public void adapt(long nowNanos) {
+    long elapsed = nowNanos - intervalStartNanos;
+    if (elapsed < INTERVAL_NANOS) {
+      return;
+    }
+    // A stalled range loses attempts too, and a slow disk serves slowly, but neither does both.
+    boolean strained = refused + dropped > served / SERVED_PER_DROP && servedSlowly > served / 2;
+    double faded = answersPerMs * PEAK_MEMORY_NANOS / (PEAK_MEMORY_NANOS + elapsed);
+    double assumed =
+        strained
+            ? answersPerMs * FALL
+            : Math.max(faded, Math.min(USUAL_ANSWERS_PER_MS, answersPerMs * RECOVERY));
+    lastAnswersPerMs = served * 1e6 / elapsed;
+    answersPerMs = Math.max(assumed, lastAnswersPerMs);
+    // At the whole rate, since those who return go ahead of new calls.
+    retrySchedule.setSpareRate(answersPerMs * 1e3);
+    long cpu = cpuNanos.getAsLong();
+    pace.adapt(elapsed, Math.min(1, (double) (cpu - intervalStartCpuNanos) / elapsed));
+    if (refused > served || dropped > Math.max(served, LEAST_ROOM)) {
+      overrunAtNanos = pace.ageNanos();
+    }
+    intervalStartCpuNanos = cpu;
+    intervalStartNanos = nowNanos;
+    served = 0;
+    servedSlowly = 0;
+    dropped = 0;
+    refused = 0;
+  }
+
+  /**
+   * This thread is about to get that many more calls a second, which another node has been
+   * answering. They count as shown, or their first backlog would be refused and the windows cut.
+   *
+   * @param callers 0 if unknown
+   * @return whether the connections should be given their orders before the calls come
+   */
+  public boolean expect(long nowNanos, double callsPerSecond, int callers) {
+    adapt(nowNanos);
+    answersPerMs = Math.max(answersPerMs, lastAnswersPerMs + callsPerSecond / 1e3);
+    return pace.expect(callsPerSecond, callers);
+  }
+
+  /** Whether it matters which workspace a call with that much patience is for. */
+  public boolean isCrowded(long timeoutMs) {
+    return deciding.total() >= sizeOf(deciding, timeoutMs)
+        || readsAndChanges.total() >= sizeOf(readsAndChanges, timeoutMs);
+  }
+
+  /** Whether a call is worth decoding. If not, it counts as refused. */
+  public boolean admits(Op op, String workspace, long timeoutMs) {
+    return admits(roomOf(op), workspace.hashCode(), timeoutMs, op.settles());
+  }
+
+  /** For an attempt at one of this node's ranges; null if it is refused. */
+  public @Nullable Place enter(Request request, long timeoutMs) {
+    FairShares room = request instanceof Request.Decide call ? roomOf(call.op()) : readsAndChanges;
+    int workspace = hashOf(request);
+    return admits(room, workspace, timeoutMs, request.settles())
+        ? new Place(workspace, answerWeight(request) + textWeight(request), room)
+        : null;
+  }
+
+  /** The answer to an attempt that was not admitted, with its own time to come back. */
+  public Answer refusal(long nowNanos) {
+    return retrySchedule.refusal(Status.BUSY, "busy", nowNanos, nowNanos);
+  }
+
+  /** See {@link RangeAttempt#stepAside}. */
+  public void stepAside(Place place) {
+    if (place.room == deciding) {
+      served += place.weight;
+      place.leave();
+      place.room = aside;
+      aside.enter(place.workspace, place.weight);
+    }
+  }
+
+  /**
+   * @param waitedNanos since it entered
+   * @param leftNanos of its caller's time
+   */
+  public void answered(Place place, Answer answer, long waitedNanos, long leftNanos) {
+    place.leave();
+    if (place.room == deciding && answer instanceof Answer.Retry retry) {
+      dropped += retry.retryAfterMs() > 0 ? place.weight : 0;
+    } else if (place.room == deciding) {
+      served += place.weight;
+      servedSlowly += waitedNanos > leftNanos ? place.weight : 0;
+    }
+  }
+
+  public boolean mayForward(Request request) {
+    return fits(forwarded, mostRoom, hashOf(request), request.settles());
+  }
+
+  /** For a call that this node takes to its leader, through all its attempts. */
+  public Place forward(Request request) {
+    return new Place(hashOf(request), FORWARDED_WEIGHT + textWeight(request), forwarded);
+  }
+
+  /** The last of more decisions than this would be answered too late. */
+  int answeredIn(double millis) {
+    int answers = (int) (answersPerMs * Math.min(millis, MOST_PATIENCE_MS));
+    return Math.min(mostRoom, Math.max(LEAST_ROOM, answers));
+  }
+
+  double answersPerMs() {
+    return answersPerMs;
+  }
+
+  int undecided() {
+    return deciding.total();
+  }
+
+  /** By {@link Pace#ageNanos}: when the node last refused more than it served. */
+  double overrunAtNanos() {
+    return overrunAtNanos;
+  }
+
+  private boolean admits(FairShares room, int workspace, long timeoutMs, boolean settles) {
+    boolean admits =
+        room.total() < 2 * mostRoom && fits(room, sizeOf(room, timeoutMs), workspace, settles);
+    if (room != deciding) {
+      return admits;
+    }
+    refused += admits ? 0 : 1;
+    // Any decision may yet step aside.
+    return admits && fits(aside, 2 * Math.max(mostRoom, LEAST_ROOM), workspace, settles);
+  }
+
+  /** Settlements free budget and memory, so they are the last to be refused. */
+  private static boolean fits(FairShares room, int size, int workspace, boolean settles) {
+    return room.admits(workspace, settles ? 2 * size : size);
+  }
+
+  /** A list takes more memory than a decision, but no more time. */
+  private int sizeOf(FairShares room, long timeoutMs) {
+    int calls = answeredIn((double) timeoutMs);
+    return room == deciding ? calls : Math.min(LIST_WEIGHT * calls, mostRoom);
+  }
+
+  private FairShares roomOf(Op op) {
+    return op.onlyReads() ? readsAndChanges : deciding;
+  }
+
+  /** Not from the position, so that a refusal need not work one out. */
+  private static int hashOf(Request request) {
+    return request instanceof Request.OnWorkspace named ? named.workspace().hashCode() : 0;
+  }
+
+  private static int answerWeight(Request request) {
+    return switch (request) {
+      case Request.Decide call -> call.op().onlyReads() ? CHECK_WEIGHT : 1;
+      case Request.LineItemRead _ -> Rules.MAX_PAGE;
+      case Request.ListHolds page -> Math.max(LIST_WEIGHT, page.max());
+      case Request.ListWorkspaces page -> Math.max(LIST_WEIGHT, page.max());
+      default -> LIST_WEIGHT;
+    };
+  }
+
+  /** 0 unless it has long names or many meters. Names are kept both as text and as bytes. */
+  private static int textWeight(Request request) {
+    if (!(request instanceof Request.Decide call)) {
+      return 0;
+    }
+    int bytes = 2 * (call.workspace().length() + call.keyBytes().length + call.owner().length());
+    Amounts amounts = call.amounts();
+    for (int i = 0; i < amounts.size(); i++) {
+      bytes += METER_BYTES + amounts.meter(i).length();
+    }
+    return bytes / CALL_BYTES;
+  }
+}
