@@ -1,7 +1,7 @@
 """Runs the scenarios of bench/size on stores that are made only once. See journal/closed-files.md.
 
 Usage: closed-files.py prepare|run SCENARIO KEYS HOURS PORT FOLDER LAUNCHER
-`expiry` needs a build whose Retention.PROBATION_MS is 40 s, or it would wait ten minutes.
+`expiry` needs a build with early-expiry.patch, or it would wait for a day.
 """
 
 import argparse
@@ -100,7 +100,8 @@ else:
             with path.open("rb") as file:
                 os.fsync(file.fileno())
         rate = int(os.environ.get("RATE", 24_000 if scenario == "split" else 30_000))
-        chosen = argparse.Namespace(keys=0, hours=0, settle=0, rate=rate, resends=100)
+        resends = int(os.environ.get("RESENDS", 100))
+        chosen = argparse.Namespace(keys=0, hours=0, settle=0, rate=rate, resends=resends)
         again = Prepared(Path(launcher), Path(copy), int(port), flags(int(hours)))
         with contextlib.closing(again):
             (expiry if scenario == "expiry" else getattr(scenarios, scenario))(again, chosen)

@@ -9,7 +9,7 @@ declare -A cases=(
   [rebuild]="14-23 rebuild 120e6 24"
   [month]="24-27 decide 630e6 840"
   [empty]="28-31 decide 1e5 24"
-  [expiry]="28-31 expiry 324e6 24"
+  [expiry]="0-3 expiry 324e6 24"
 )
 declare -A ports=([split]=0 [rebuild]=60 [month]=120 [empty]=180 [expiry]=240)
 for name in "${@:3}"; do
