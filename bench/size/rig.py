@@ -60,7 +60,8 @@ class Rig:
             for offset, name in ((0, "http"), (20, "binary"), (40, "peer")):
                 own.append(f"--{name}=127.0.0.1:{self.port + offset + i}")
             with (self.root / f"node{i}.log").open("a") as log:
-                words = ["node", *own, "--warm-up-seconds=0", *self.flags, *flags]
+                # A history is written into one store, and each lane has its own.
+                words = ["node", *own, "--lanes=1", "--warm-up-seconds=0", *self.flags, *flags]
                 first, count = i * self.cores_per_node, self.cores_per_node
                 cores = f"{first}-{first + count - 1}" if count else ""
                 self.nodes[i] = self.spawn(*words, cores=cores, stdout=log, stderr=log)
@@ -192,6 +193,10 @@ class Traffic:
 
     def answered(self) -> int:
         return sum(second["new"]["calls"] + second["old"]["calls"] for second in self._seconds)
+
+    def resends_since(self, began: float) -> float:
+        """A second."""
+        return float(statistics.mean(s["old"]["calls"] for s in self._seconds if s["at"] > began))
 
     def undecided(self) -> int:
         return int(self._seconds[-1]["undecided"])

@@ -35,6 +35,7 @@ def decide(rig: Rig, options: argparse.Namespace) -> None:
         say(
             f"{1e6 * (after['cpu'] - before['cpu']) / calls:.1f} us a call;",
             f"{(after['record_reads_total'] - before['record_reads_total']) / calls:.4f} reads;",
+            f"{traffic.resends_since(began):.0f} resends a second;",
             traffic.waits_since(began),
         )
 
