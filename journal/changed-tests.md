@@ -405,3 +405,7 @@ A second model read these last changes, and ran nothing.
 | The new `CreditsTest` runs a split workspace for 30 months, not 50 | **Looser.** It no longer reaches the forgetting of periods, where the rig's sum of the budget broke. Not mended yet |
 | `BalancePlanner` was changed after `HotLeaderTest` failed | A partial fix of the product. The test is untouched, and 5 of 40 other seeds fail, as before |
 | `BenchTest` and the exports' tests | They count the new event, group and column |
+
+## A restored window
+
+`RestoredUsage` is **looser** in one place. A workspace's sliding limit may now also count, once more, the keys that were in flight during the backup. [That is the price](bugs/restored-subjects-and-windows.md) of never counting too few. Its lower bound is unchanged.

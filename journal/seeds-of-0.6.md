@@ -87,7 +87,7 @@ These have been seen since, and are not traced to their causes.
 | Seed | What happened |
 |---|---|
 | 82 at `279032eb` | At its second start, a trial's folder counted as taking part. Just before, a peer that shared no range with it had believed its word that the peer's own folder was an old copy |
-| 72024582 at `7c3bbfcf` | After `restore --work --accept-guesses`, a member had `used` 5 of a limit of 4, where one more should have been overage. The limit had been deleted and put again |
+| 72024582 at `7c3bbfcf` | After `restore --work --accept-guesses`, a member had `used` 5 of a limit of 4, where one more should have been overage. The limit had been deleted and put again. [Fixed](bugs/restored-subjects-and-windows.md) |
 | 72024423 at `7c3bbfcf` | A node exited as displaced. Whether a folder had stood in for it was not looked at. One such exit came after some files of one lane were swapped |
 
 ## The first hunt with subjects, rates, plans, credits and lanes
@@ -99,7 +99,7 @@ Of 2,800 seeds from 72024700, ten failed. Until each is traced, either the produ
 | 72026864 | `80a7edf2` | A customer on a plan read `used` 83, where its caller had counted 79 |
 | 72025152; 72025757; 72026620 | `2c47a459`; `029e36fe`; `80a7edf2` | A sliding limit still counted work that the audit took to have left its window |
 | 72025504 | `029e36fe` | A subject's limit read lower than the audit allowed |
-| 72025334; 72027252 | `2c47a459`; `80a7edf2` | After a restore, a sliding limit had less work than its keys, and another limit was too high |
+| 72025334; 72027252 | `2c47a459`; `80a7edf2` | After a restore, a sliding limit had less work than its keys, and another limit was too high. [Fixed](bugs/restored-subjects-and-windows.md) |
 | 72026336 | `029e36fe` | A call was stuck beside a steady delay |
 
 Seeds 222, 72026321 and 72026145 were about readiness, and are [fixed](bugs/readiness-by-hearsay.md).

@@ -19,6 +19,7 @@ import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.SubjectKey;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.ledger.backup.ChangeLine;
 import io.tallyhall.ledger.backup.LoggedChange;
 import io.tallyhall.ledger.backup.WorkLine;
 import java.io.IOException;
@@ -125,6 +126,40 @@ class RestoreSubjectsTest {
     assertThat(figures(copy, ANN)).containsExactly(100L, 36L, 0L, 0L);
     assertThat(figures(copy, BOB)).containsExactly(150L, 150L, 0L, 55L);
     assertThat(RestoreRig.figures(copy, "acme", rig.nowMs())).containsExactly(241L, 0L, 0L);
+  }
+
+  @Test
+  void anOverrunLeavesRoomForTheChargesThatCameWhileItWasHeld() throws IOException {
+    rig.backUp(false);
+    source.pause(1_000);
+    WorkLine overrun = line("held", 500, Op.COMMIT).by(ANN);
+    source.ask(reserve("held", 10, 600_000));
+    source.pause(1_000);
+    WorkLine meanwhile = line("meanwhile", 30, Op.CHARGE).by(ANN);
+    source.ask(charge("meanwhile", 30, ANN));
+    source.ask(Request.Decide.commit("acme", "held", tokens(500)));
+
+    MemoryAccess copy = restore(RestoreRig.billing(List.of(overrun, meanwhile)));
+
+    assertThat(figures(copy, ANN))
+        .isEqualTo(figures(source, ANN))
+        .containsExactly(100L, 100L, 0L, 430L);
+  }
+
+  @Test
+  void aChargeThatIsOnlyGuessedToHaveMetALimitDoesNotRaiseIt() throws IOException {
+    source.ask(new Request.DeleteLimit("acme", "member", null, 0));
+    rig.backUp(false);
+    source.pause(10_000);
+    LimitSpec spec = LimitSpec.of("tokens", PeriodKind.YEAR).withPer(Per.MEMBER);
+    var put = new Request.PutLimit("acme", "member", spec, 4, null, 0);
+    var change = new ChangeLine("the PUT", put, rig.nowMs(), 0, null);
+    source.pause(10);
+    List<WorkLine> work = List.of(line("raced", 50, Op.CHARGE).by(ANN));
+
+    MemoryAccess copy = restore(RestoreRig.billing(work).withChanges(List.of(change)).guessing());
+
+    assertThat(figures(copy, ANN)).containsExactly(4L, 4L, 0L, 46L);
   }
 
   @Test

@@ -93,9 +93,13 @@ final class MergedBudget {
     this.period = period;
   }
 
+  /** Only home's last image has met the keys of every holder's. */
+  void takeWindow(Allotment home) {
+    window = home.pool().window();
+  }
+
   /** Overage that home has repaid has been read as used, so it must stay so. */
   void add(Allotment holder) {
-    window = holder.pool().window().older() == null ? window : holder.pool().window();
     imagedRefunds = imagedRefunds.plus(holder.counters().refunded());
     repaid += holder.repaid();
     overage = sum(overage, holder.counters().overage());

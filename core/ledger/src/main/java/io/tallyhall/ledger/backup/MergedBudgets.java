@@ -189,13 +189,13 @@ final class MergedBudgets {
     }
   }
 
-  /** Takes its limits and grants in place of an earlier image's, and none of its usage. */
+  /** Takes its limits, grants and windows in place of an earlier image's, and none of its usage. */
   void addHome(Account home, long imageTimeMs) {
     homes.addFirst(home);
     homeTimeMs = imageTimeMs;
     adopt(home.limitSet(), imageTimeMs);
     imagedAtMs = imageTimeMs;
-    forEachPeriod(home, (_, _) -> {});
+    forEachPeriod(home, MergedBudget::takeWindow);
   }
 
   private void adopt(LimitSet limitSet, long imageTimeMs) {

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,9 @@ final class MergedSubjects {
 
   private record Counted(Party party, MergedBudget budget) {}
 
+  /** Usage that no line proves to have fitted, and the greatest size that the lines have met. */
+  private record Presumed(long used, long size) {}
+
   private final String workspace;
   private final long hash;
   private final MergedBudgets budgets;
@@ -52,6 +56,7 @@ final class MergedSubjects {
   private final Map<Position, SubjectRow> rows = new TreeMap<>();
   private final Map<Position, List<Replaced>> replaced = new HashMap<>();
   private final Map<Counted, Long> loggedWork = new LinkedHashMap<>();
+  private final Map<Counted, Presumed> presumed = new HashMap<>();
 
   MergedSubjects(
       String workspace, MergedBudgets budgets, WorkLog work, List<LoggedChange> changes) {
@@ -148,20 +153,40 @@ final class MergedSubjects {
     long endMs = budget.period.endMs();
     // Work that raced a change gets the greater size.
     long size =
-        Math.max(
-            sizeAt(line.timeMs() - 2 * clockErrorMs, row, limit, endMs),
-            sizeAt(line.timeMs() + 2 * clockErrorMs, row, limit, endMs));
+        LongStream.of(line.timeMs() - 2 * clockErrorMs, line.timeMs() + 2 * clockErrorMs)
+            .filter(timeMs -> asOf(timeMs, limit).live())
+            .map(timeMs -> sizeAt(timeMs, row, limit, endMs))
+            .max()
+            .orElseGet(() -> sizeAt(line.timeMs(), row, limit, endMs));
     long room = size - row.size(limit, endMs) + row.room(limit, endMs, line.timeMs());
     long known =
         budget.fitted(line, amount, Math.min(amount, held), held > 0 || line.mayHaveHeld());
-    long fitted = line.shortfall().isEmpty() ? Math.clamp(room, known, amount) : known;
-    row.count(limit, budget.period, Use.RECORD, 0, amount, fitted, line.timeMs());
+    long sure = mayHaveMissed(line, limit) ? 0 : known;
+    long fitted = Math.clamp(room, sure, line.shortfall().isEmpty() ? amount : known);
+
+    // An overrun has the time of its hold, so it may have taken the room of work that came first.
+    var counter = new Counted(party.upTo(limit.spec().per()), budget);
+    Presumed before = presumed.getOrDefault(counter, new Presumed(0, size));
+    long greatestSize = Math.max(size, before.size);
+    long lacking = sure - Math.clamp(room + greatestSize - size, 0, sure);
+    long displaced = Math.min(lacking, before.used);
+    presumed.put(counter, new Presumed(before.used - displaced + fitted - sure, greatestSize));
+    row.count(limit, budget.period, Use.RECORD, 0, amount, fitted - displaced, line.timeMs());
     return fitted;
   }
 
-  private long sizeAt(long timeMs, SubjectRow row, Limit limit, long endMs) {
+  private boolean mayHaveMissed(WorkLine line, Limit limit) {
+    return budgets.history().racing(line.timeMs(), limit.spec().meter()).stream()
+        .anyMatch(change -> change.limit() == limit.id());
+  }
+
+  private Limit asOf(long timeMs, Limit limit) {
     LimitSet set = budgets.history().setAt(timeMs);
-    Limit then = limit.id() < set.limits().size() ? set.limit(limit.id()) : limit;
+    return limit.id() < set.limits().size() ? set.limit(limit.id()) : limit;
+  }
+
+  private long sizeAt(long timeMs, SubjectRow row, Limit limit, long endMs) {
+    Limit then = asOf(timeMs, limit);
     return replaced.getOrDefault(row.position(), List.of()).stream()
         .filter(it -> it.limit == limit.id() && it.untilMs > timeMs)
         .findFirst()

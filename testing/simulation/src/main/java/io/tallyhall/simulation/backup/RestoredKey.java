@@ -154,6 +154,13 @@ sealed class RestoredKey permits RestoredStream {
     return Amounts.of(most);
   }
 
+  Amounts workDuringTheBackup() {
+    long lastSeenAt = old.attempts.stream().mapToLong(Exchange::end).max().orElseThrow();
+    return firstSentAt() <= backup.copiedAt() && lastSeenAt >= backup.beganAt()
+        ? workEitherWay()
+        : Amounts.NONE;
+  }
+
   /** What it held when it was looked up, if that hold lasts beyond the instant. */
   Amounts heldAfter(long epochMs) {
     Answer.HoldView hold = found == null ? null : found.hold();

@@ -166,6 +166,10 @@ final class RestoredUsage {
     }
     long most =
         sum(limit, period, false, salvaged ? RestoredKey::workEitherWay : RestoredKey::mostWork);
+    if (limit.spec().sliding() && party.isNone()) {
+      // Home's last image may count such a key besides its line, or though it is lost.
+      most += sum(limit, period, false, RestoredKey::workDuringTheBackup);
+    }
     String where = "%s of %s, %s, in %s".formatted(limit, old.name(), party, period);
     require(least <= work && work <= most, where, "its keys' work is", least, most, row);
     if (most > 0) {

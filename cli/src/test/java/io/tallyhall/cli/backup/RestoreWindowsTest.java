@@ -1,0 +1,47 @@
+package io.tallyhall.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.node.backup.BackupRequest;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RestoreWindowsTest {
+  @Test
+  void aSlidingLimitCountsTheKeysThatCameAfterHomeWasFirstCopied() throws IOException {
+    RestoreRig rig = new RestoreRig(3);
+    LimitSpec spec = LimitSpec.of("tokens", PeriodKind.HOUR).withSliding(true);
+    rig.source.ask(new Request.PutLimit("acme", "rate", spec, 200, null, 0));
+    rig.source.admin(new AdminRequest.Split("acme", 4, null, 0));
+    Position home = Position.home("acme");
+    rig.source.onCall =
+        (_, request) -> {
+          if (request instanceof BackupRequest.Barrier(Position position)
+              && position.compareTo(home) > 0
+              && position.workspace() == home.workspace()) {
+            IntStream.range(0, 20).forEach(i -> rig.source.ask(charge("k" + i)));
+          }
+        };
+    rig.backUp(false);
+
+    MemoryAccess copy = rig.newCluster(0);
+    rig.restore(copy, Restore.Options.ONLY_THE_BACKUP);
+
+    var usage = (Answer.Usage) copy.ask(new Request.ReadUsage("acme", null));
+    assertThat(usage.limits().getFirst().inWindow()).isEqualTo(200);
+    assertThat(copy.ask(charge("one more")).status()).isEqualTo(Status.DENIED);
+  }
+
+  private static Request charge(String key) {
+    return Request.Decide.charge("acme", key, Amounts.of("tokens", 10));
+  }
+}
