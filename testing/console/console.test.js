@@ -13,6 +13,7 @@ import {
   shown,
   signal,
   useCluster,
+  useToken,
 } from "./rig.js";
 
 const HOSTILE = "<img src=x onerror=alert(1)>/é?#";
@@ -79,7 +80,7 @@ test("shows a workspace's usage, allotments and holds, with its text kept as tex
 test("shows a split of the workspace that the keyspace is filtered by", async () => {
   await putLimit("filtered");
   await open("keyspace?workspace=filtered");
-  await see("ranges in key order");
+  await see("1 range in key order");
   await api("POST", "admin/split", { workspace: "filtered", ways: 4 });
   await see("split into");
 });
@@ -205,7 +206,10 @@ test("does not give a reservation's time as its commit's", async () => {
   await api("POST", "commit", call);
   await open("key?workspace=timed&key=job");
   await see("The commit's own time is not kept.");
-  assert.match(await shown(), new RegExp(`Reserved at[^]*${reserved.decided_at}`, "i"));
+  assert.match(
+    await shown(),
+    new RegExp(`Reserved at[^]*${reserved.decided_at.slice(0, 16).replace("T", " ")}`, "i"),
+  );
   assert.doesNotMatch(await shown(), /Decided at/i);
   await screenshot("commit");
 });
@@ -221,7 +225,10 @@ test("does not blame this period on a hold from the one before", async () => {
   await hold("today", 60);
   await open("workspace?workspace=midnight");
   await see("none in this period");
-  assert.match(await shown(), /today\s+60 tokens\s+60%.*\s+yesterday\s+90 tokens\s+none in this/);
+  assert.match(
+    await shown(),
+    /today\s+60 tokens\s+60%\s+of tokens\s+.*\s+yesterday\s+90 tokens\s+none in this/,
+  );
   await screenshot("earlier-hold");
 });
 
@@ -236,7 +243,10 @@ test("blames a limit only on the holds that it admitted, and counts overage once
   await send("record", "job", 700);
   await open("workspace?workspace=plans");
   await see("Allotments by range");
-  assert.match(await shown(), /later\s+600 tokens\s+60%.*\s+earlier\s+900 tokens\s+0.9%/);
+  assert.match(
+    await shown(),
+    /later\s+600 tokens\s+60%\s+of small\s+.*\s+earlier\s+900 tokens\s+0.9%\s+of tokens/,
+  );
   assert.match(await page.locator("table").last().innerText(), /small\s+0\s+700/);
 });
 
@@ -304,6 +314,19 @@ test("shows the work of a hold that is missing", async () => {
   await api("POST", "record", { ...job, key: recordKey(job.key), amounts: { tokens: 9 } });
   await open(`key?${new URLSearchParams(job)}`);
   await see("Work was recorded later. Charged once: 9 tokens.");
+});
+
+test("shows the work that was recorded after a key was voided or denied", async () => {
+  await api("POST", "release", { workspace: "shop", key: "voided" });
+  for (const [key, tokens] of [
+    ["voided", 11],
+    ["big", 12],
+  ]) {
+    await api("POST", "record", { workspace: "shop", key: recordKey(key), amounts: { tokens } });
+    await open(`key?workspace=shop&key=${key}`);
+    await see(`Work was recorded later. Charged once: ${tokens} tokens.`);
+    await see("Not charged under this key");
+  }
 });
 
 test("follows an expired hold to the record of its work", async () => {
@@ -387,15 +410,11 @@ test("gives the server's reason for a refusal", async () => {
 });
 
 test("does not take a token in another alphabet for an outage", async () => {
-  const use = async (token) => {
-    await page.getByLabel("Token").fill(token);
-    await page.getByRole("button", { name: "Use" }).click();
-  };
   await open("nodes");
-  await use("пароль");
+  await useToken("пароль");
   await see("That is not a token");
   assert.doesNotMatch(await shown(), /not answering/);
-  await use("");
+  await useToken("");
   await see("3 of 3");
 });
 
@@ -500,6 +519,7 @@ test("shows an outage as one, in every view", async () => {
 
   await open("key?workspace=shop&key=req_1");
   await see("Not known: the look-up failed.");
+  assert.doesNotMatch(await shown(), /moving/);
   assert.doesNotMatch(await shown(), /nothing|not charged/i);
   assert.equal((await fetch(`${ORIGIN}/health/ready`)).status, 503);
 });

@@ -12,24 +12,26 @@ import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
 
 const PORT = process.env.CONSOLE_TEST_PORT ?? "7950";
-export const ORIGIN = `http://127.0.0.1:${PORT}`;
+export let ORIGIN = `http://127.0.0.1:${PORT}`;
 const folder = mkdtempSync(join(tmpdir(), "tallyhall-console-"));
 const SCREENSHOTS = fileURLToPath(new URL("../../target/checks", import.meta.url));
 const surprises = [];
 export const LAUNCHER = fileURLToPath(new URL("../../tallyhall", import.meta.url));
 const restarted = new Map();
+let authorization = {};
 let cluster;
 let browser;
 export let page;
 
 export async function api(method, path, body, code = 200) {
-  const response = await fetch(`${ORIGIN}/v1/${path}`, {
+  const response = await page.request.fetch(`${ORIGIN}/v1/${path}`, {
     method,
-    headers: { "content-type": "application/json" },
-    body: JSON.stringify(body),
+    headers: { "content-type": "application/json", ...authorization },
+    data: JSON.stringify(body),
+    timeout: 0,
   });
   const text = await response.text();
-  assert.equal(response.status, code, text);
+  assert.equal(response.status(), code, text);
   return JSON.parse(text);
 }
 
@@ -41,14 +43,15 @@ export const putLimit = (workspace) =>
 export const open = (view) => page.goto(`${ORIGIN}/console/#${view}`);
 export const see = (text) => page.getByText(text).first().waitFor();
 export const shown = () => page.locator("body").innerText();
-export const screenshot = (name) => page.screenshot({ path: join(SCREENSHOTS, `${name}.png`) });
+export const screenshot = (name) =>
+  page.screenshot({ fullPage: true, path: join(SCREENSHOTS, `${name}.png`) });
 export const figure = (label) =>
   page
     .locator(".tile", { hasText: new RegExp(`\\d${label}$`) })
     .locator("b")
     .innerText();
 
-const nodes = () => JSON.parse(readFileSync(join(folder, "cluster.json"), "utf8")).nodes;
+const nodes = () => JSON.parse(readFileSync(join(folder, "nodes", "cluster.json"), "utf8")).nodes;
 
 export const urlOf = (index) => nodes()[index].http;
 
@@ -86,10 +89,34 @@ function isAlive(pid) {
   }
 }
 
-async function start(size) {
-  cluster = spawn(LAUNCHER, ["dev", "--dir", folder, "--port", PORT, "--nodes", size], {
-    stdio: ["ignore", "pipe", "inherit"],
-  });
+const secret = (name) => join(folder, "secrets", name);
+
+function secure() {
+  execFileSync(LAUNCHER, ["credentials", secret(""), "--hosts", "127.0.0.1"]);
+  ORIGIN = `https://127.0.0.1:${PORT}`;
+  authorization = { authorization: `Bearer ${readFileSync(secret("admin.token"), "utf8").trim()}` };
+  return ["--credentials", secret("node")];
+}
+
+export function createToken(scopes) {
+  const access = ["--url", ORIGIN, "--ca", secret("ca.pem"), "--token-file", secret("admin.token")];
+  const create = ["tokens", "create", scopes.replace(",", "-"), "--scopes", scopes, ...access];
+  return execFileSync(LAUNCHER, create, { encoding: "utf8" }).trim();
+}
+
+export async function useToken(token) {
+  await page.getByLabel("Token", { exact: true }).fill(token);
+  await page.getByRole("button", { name: "Use", exact: true }).click();
+}
+
+async function start(size, options) {
+  cluster = spawn(
+    LAUNCHER,
+    ["dev", "--dir", join(folder, "nodes"), "--port", PORT, "--nodes", size, ...options],
+    {
+      stdio: ["ignore", "pipe", "inherit"],
+    },
+  );
   let ready = false;
   for await (const line of createInterface(cluster.stdout)) {
     ready = line.startsWith("ready");
@@ -99,7 +126,7 @@ async function start(size) {
   const executablePath =
     process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
   browser = await chromium.launch({ executablePath, args: ["--disable-quic"] });
-  page = await browser.newPage();
+  page = await browser.newPage({ ignoreHTTPSErrors: true, timezoneId: "Asia/Tokyo" });
   page.setDefaultTimeout(120_000);
   page.on("pageerror", (error) => surprises.push(error));
   page.on("dialog", (dialog) => surprises.push(dialog.message()));
@@ -119,7 +146,7 @@ async function stop() {
   assert.deepEqual(surprises, [], "no script error, dialog or foreign request");
 }
 
-export function useCluster(size) {
-  before(() => start(String(size)));
+export function useCluster(size, { tokens = false } = {}) {
+  before(() => start(String(size), tokens ? secure() : []));
   after(stop);
 }

@@ -8,6 +8,14 @@ import { clickEnded } from "./patch.js";
 /** The server's message for these speaks of charging, which misleads about a read. */
 const UNDECIDED = ["busy", "moving", "unknown"];
 
+/** The call had no answer, or none that decides it. */
+export class Undecided extends Error {}
+
+/** @param {string} workspace */
+export function pathOf(workspace) {
+  return `workspaces/${encodeURIComponent(workspace)}`;
+}
+
 /** @param {string} token */
 export function useToken(token) {
   sessionStorage.setItem("token", token);
@@ -29,43 +37,44 @@ function safeForProxies(path) {
 /**
  * Throws with the server's message unless the call succeeds, or has a `tolerated` status.
  * @param {string} path
- * @param {{body?: object, tolerated?: string[]}} [options]
+ * @param {{body?: object, method?: string, headers?: Record<string, string>, tolerated?: string[]}} [options]
  * @returns {Promise<any>}
  */
-export async function call(path, { body, tolerated = [] } = {}) {
+export async function call(path, { body, method, headers, tolerated = [] } = {}) {
   const token = sessionStorage.getItem("token");
   if (token && /[^!-~]/.test(token)) {
     throw new Error("That is not a token: a token has only ASCII letters, digits and signs.");
   }
   const answer = await fetch(`/v1/${safeForProxies(path)}`, {
-    method: body ? "POST" : "GET",
+    method: method ?? (body ? "POST" : "GET"),
     headers: {
       "content-type": "application/json",
+      ...headers,
       ...(token ? { authorization: `Bearer ${token}` } : {}),
     },
     body: body && JSON.stringify(body),
     signal: AbortSignal.timeout(15_000),
   })
     .then(async (response) => ({ ...(await response.json()), ok: response.ok }))
-    .catch(() => Promise.reject(new Error("This node is not answering.")));
+    .catch(() => Promise.reject(new Undecided("This node is not answering.")));
   await clickEnded();
   if (!answer.ok && !tolerated.includes(answer.status)) {
-    throw new Error(
-      UNDECIDED.includes(answer.status)
-        ? `The cluster cannot answer now (${answer.status}).`
-        : `${answer.status}: ${answer.message}`,
-    );
+    throw UNDECIDED.includes(answer.status)
+      ? new Undecided(
+          "The cluster cannot answer now. The Nodes view shows whether part of it is down.",
+        )
+      : new Error(`${answer.status}: ${answer.message}`);
   }
   return answer;
 }
 
 /**
- * Follows a paged list for at most `mostPages`.
+ * Follows a paged list for at most `mostPages`. Null if the token may not read it.
  * @param {string} path
  * @param {string} field
  * @param {number} mostPages
  * @param {Record<string, string>} [query]
- * @returns {Promise<{items: any[], more: boolean}>}
+ * @returns {Promise<{items: any[], more: boolean} | null>}
  */
 export async function pages(path, field, mostPages, query = {}) {
   const items = [];
@@ -73,7 +82,10 @@ export async function pages(path, field, mostPages, query = {}) {
   let read = 0;
   do {
     const search = String(new URLSearchParams(cursor ? { ...query, cursor } : query));
-    const page = await call(search ? `${path}?${search}` : path);
+    const page = await call(search ? `${path}?${search}` : path, { tolerated: ["forbidden"] });
+    if (!page.ok) {
+      return null;
+    }
     items.push(...page[field]);
     cursor = page.next_cursor;
   } while (cursor && ++read < mostPages);

@@ -6,6 +6,7 @@ import { keyspaceView } from "./views/keyspace.js";
 import { nodesView } from "./views/nodes.js";
 import { subjectView } from "./views/subject.js";
 import { workspaceView } from "./views/workspace.js";
+import { clock } from "./widgets.js";
 
 const VIEWS = new Map([
   ["nodes", nodesView],
@@ -53,7 +54,7 @@ async function show() {
       const overdue = setTimeout(report, OVERDUE_MS, "This node is not answering.");
       try {
         await view.refresh();
-        updatedAt = new Date().toLocaleTimeString("en-GB");
+        updatedAt = clock();
         report("");
         // A large cluster takes longer to list, and so is asked less often.
         pause = Math.min(MAX_PAUSE_MS, Math.max(pause, 5 * (performance.now() - began)));

@@ -19,9 +19,69 @@ export function element(tag, properties, ...children) {
   return made;
 }
 
+/**
+ * @param {string} tag
+ * @param {Record<string, string | number>} attributes
+ */
+export function shape(tag, attributes) {
+  const made = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) {
+    made.setAttribute(name, String(value));
+  }
+  return made;
+}
+
+/** @param {string} colour */
+export function swatch(colour) {
+  const made = shape("svg", { class: "swatch", fill: colour, viewBox: "0 0 1 1" });
+  made.append(shape("circle", { cx: 0.5, cy: 0.5, r: 0.5 }));
+  return made;
+}
+
 /** @param {number} value */
 export function count(value) {
   return Math.round(value).toLocaleString("en");
+}
+
+/**
+ * @param {number} value
+ * @param {string} noun
+ */
+export function counted(value, noun) {
+  return `${count(value)} ${noun}${value === 1 ? "" : "s"}`;
+}
+
+/**
+ * Every time on the page is in UTC, and says so.
+ * @param {string} text RFC 3339, or "never"
+ */
+export function instant(text) {
+  return text === "never"
+    ? text
+    : new Date(text)
+        .toISOString()
+        .replace("T", " ")
+        .replace(/(:00\.000|\.\d+)Z$/, " UTC");
+}
+
+export function clock() {
+  return `${new Date().toISOString().slice(11, 19)} UTC`;
+}
+
+/**
+ * A cell's value, with a few words below it.
+ * @param {string | number} value
+ * @param {string} words
+ */
+export function remark(value, words) {
+  const isNumber = typeof value === "number";
+  return element(
+    "span",
+    { className: isNumber ? "number" : "" },
+    isNumber ? count(value) : value,
+    " ",
+    element("small", {}, words),
+  );
 }
 
 /** @param {import("./api.js").Amounts} byMeter */
@@ -83,9 +143,10 @@ export function table(rows, columns) {
   if (shown.length === 0) {
     return note("None.");
   }
+  const titles = Object.keys(columns);
   const fields = Object.values(columns);
   const aligned = fields.map((field) => ({
-    className: shown.some((row) => typeof field(row) === "number") ? "number" : "",
+    className: shown.map(field).some(isNumber) ? "number" : "",
   }));
   /** @param {Row} row */
   const line = (row) => {
@@ -94,21 +155,20 @@ export function table(rows, columns) {
       .map((value, i) =>
         element("td", { ...aligned[i] }, typeof value === "number" ? count(value) : value),
       );
+    for (const [i, cell] of cells.entries()) {
+      cell.dataset.title = titles[i];
+    }
     const made = element("tr", {}, ...cells);
     made.dataset.key = cells[0]?.textContent;
     return made;
   };
   const grid = element(
     "table",
-    {},
+    { className: titles.length > 3 ? "wide" : "" },
     element(
       "thead",
       {},
-      element(
-        "tr",
-        {},
-        ...Object.keys(columns).map((title, i) => element("th", { ...aligned[i] }, title)),
-      ),
+      element("tr", {}, ...titles.map((title, i) => element("th", { ...aligned[i] }, title))),
     ),
     element("tbody", {}, ...shown.map(line)),
   );
@@ -117,25 +177,102 @@ export function table(rows, columns) {
   return element("div", { className: "scrolls" }, grid, ...cut);
 }
 
+/** @param {Content | number} value */
+function isNumber(value) {
+  return typeof value === "number" || (value instanceof Element && value.matches(".number"));
+}
+
+/**
+ * Buttons that lead through a long list, a table's worth at a time.
+ * @param {() => void} redraw
+ */
+export function pager(redraw) {
+  let page = Math.max(1, Number.parseInt(inAddress().get("page") ?? "", 10) || 1);
+  let shown = page;
+  /** @param {number} wanted */
+  const turnTo = (wanted) => {
+    page = wanted;
+    keepInAddress("page", page > 1 ? String(page) : "");
+  };
+  const [previous, next] = [-1, 1].map((step) => {
+    const onclick = () => {
+      turnTo(shown + step);
+      redraw();
+    };
+    return element("button", { type: "button", onclick }, step < 0 ? "Previous" : "Next");
+  });
+  const place = element("span", {});
+  const root = element("div", { className: "buttons pager", hidden: true }, previous, next, place);
+  return {
+    root,
+    reset: () => turnTo(1),
+    /**
+     * @template Row
+     * @param {Row[]} rows
+     */
+    cut(rows) {
+      const last = Math.max(1, Math.ceil(rows.length / MAX_ROWS));
+      shown = Math.min(page, last);
+      const from = (shown - 1) * MAX_ROWS;
+      const part = rows.slice(from, from + MAX_ROWS);
+      root.hidden = last === 1;
+      previous.disabled = shown === 1;
+      next.disabled = shown === last;
+      place.textContent = `${count(from + 1)} to ${count(from + part.length)} of ${count(rows.length)}`;
+      return part;
+    },
+  };
+}
+
+function inAddress() {
+  return new URLSearchParams(location.hash.split("?")[1]);
+}
+
+/**
+ * @param {string} name
+ * @param {string} value
+ */
+function keepInAddress(name, value) {
+  const others = [...inAddress()].filter(([field]) => field !== name);
+  const kept = Object.fromEntries(value ? [...others, [name, value]] : others);
+  history.replaceState(null, "", address(location.hash.slice(1).split("?")[0] || "nodes", kept));
+}
+
+/**
+ * Keeps the field's value in the page's address, so that Back and a link bring it back.
+ * @template {HTMLInputElement | HTMLSelectElement} Field
+ * @param {string} name
+ * @param {Field} field
+ * @param {() => void} changed
+ */
+export function remembered(name, field, changed) {
+  field.value = inAddress().get(name) ?? "";
+  field.oninput = () => {
+    changed();
+    keepInAddress(name, field.value);
+  };
+  return field;
+}
+
 /**
  * A search box above the rows that contain its text.
  * @template Row
  * @param {string} label
  * @param {(row: Row) => unknown[]} searched
  * @param {(rows: Row[]) => Node} draw
+ * @param {string} [name] of its text in the address
  */
-export function filtered(label, searched, draw) {
+export function filtered(label, searched, draw, name = "filter") {
   /** @type {Row[]} */
   let all = [];
   const results = element("div", {});
   const redraw = () =>
     patch(results, draw(all.filter((row) => searched(row).join(" ").includes(box.value.trim()))));
-  const box = element("input", {
-    type: "search",
-    placeholder: label,
-    ariaLabel: label,
-    oninput: redraw,
-  });
+  const box = remembered(
+    name,
+    element("input", { type: "search", placeholder: label, ariaLabel: label }),
+    redraw,
+  );
   return {
     root: element("div", {}, box, results),
     /** @param {Row[]} rows */

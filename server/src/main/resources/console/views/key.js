@@ -1,7 +1,18 @@
-import { call } from "../api.js";
+import { call, pathOf } from "../api.js";
 import { withoutSpaces } from "../pasted.js";
 import { patch } from "../patch.js";
-import { address, addressForm, amounts, count, element, note, table, verdict } from "../widgets.js";
+import {
+  address,
+  addressForm,
+  amounts,
+  count,
+  element,
+  instant,
+  note,
+  table,
+  verdict,
+} from "../widgets.js";
+import { refundButton } from "./changes.js";
 
 const MAX_RECORD_KEYS = 32;
 const MAX_SKIPPED_RECORD_KEYS = 3;
@@ -37,24 +48,31 @@ export const keyView = (parameters) => {
  * @returns {Promise<Node[]>}
  */
 async function describe(workspace, key) {
-  const path = `workspaces/${encodeURIComponent(workspace)}/grants?key=${encodeURIComponent(key)}`;
+  const path = `${pathOf(workspace)}/grants?key=${encodeURIComponent(key)}`;
   const [found, granted] = await Promise.all([
-    call("lookup", { body: { workspace, key }, tolerated: ["not_found", "invalid"] }),
+    call("lookup", { body: { workspace, key }, tolerated: ["not_found", "invalid", "forbidden"] }),
     // Grants are at the workspace's home, which may be down while the key's range is up.
     call(path, { tolerated: ["not_found"] }).catch((failure) => ({ failure })),
   ]);
+  if (found.status === "forbidden") {
+    return [
+      verdict(`This token cannot look keys up: ${found.message}.`),
+      element("p", {}, refundButton(workspace, key)),
+    ];
+  }
   if (found.status === "invalid") {
     return [verdict(`No such key can exist: ${found.message}.`)];
   }
   /** @type {Node[]} */
   const grants = (granted.grants ?? []).map((/** @type {any} */ grant) =>
     verdict(
-      `Granted once: ${count(grant.amount)} added to “${grant.name}”, in the period from ${grant.period_start}.`,
+      `Granted once: ${count(grant.amount)} added to “${grant.name}”, in the period from ${instant(grant.period_start)}.`,
     ),
   );
   if (found.status === "found") {
     return [
       verdict(outcome(found)),
+      ...refund(workspace, key, found),
       ...(mayHaveLaterWork(found) ? await laterWork(workspace, key) : []),
       ...grants,
       ...(granted.failure ? [note("Grants under this key could not be looked up.")] : []),
@@ -103,9 +121,23 @@ async function describe(workspace, key) {
       ];
 }
 
+/**
+ * @param {string} workspace
+ * @param {string} key
+ * @param {any} found
+ */
+function refund(workspace, key, { billed, refunded, refunded_at: refundedAt }) {
+  if (refunded) {
+    return [verdict(`${amounts(refunded)} were refunded at ${instant(refundedAt)}.`)];
+  }
+  const offer = element("p", {}, refundButton(workspace, key));
+  offer.dataset.key = JSON.stringify([workspace, key]);
+  return Object.values(billed).some((amount) => amount > 0) ? [offer] : [];
+}
+
 /** @param {any} found */
-function mayHaveLaterWork({ hold }) {
-  return hold && hold !== "open";
+function mayHaveLaterWork({ decision, hold }) {
+  return decision !== "allowed" || (hold && hold !== "open");
 }
 
 /**
@@ -171,9 +203,9 @@ function outcome(found) {
         ? `Charged once: ${amounts(found.billed)}, reported after the hold of ${asked} expired.${excess(found)}`
         : `Not charged under this key: the hold of ${asked} expired.`;
     case "denied":
-      return `Not charged: ${asked} did not fit the limit “${found.limit}”.`;
+      return `Not charged under this key: ${found.suspended ? "the workspace was suspended" : `${asked} did not fit the limit “${found.limit}”`}.`;
     case "voided":
-      return "Not charged: the key was closed before any original arrived.";
+      return "Not charged under this key: it was closed before any original arrived.";
     default:
       return `Recorded as ${found.hold ?? found.decision}.`;
   }
@@ -197,8 +229,9 @@ function evidence(found) {
       Decision: (it) => it.decision,
       ...(found.subject && { Subject: () => found.subject }),
       ...(found.member && { Member: () => found.member }),
-      [found.hold ? "Reserved at" : "Decided at"]: (it) => it.decided_at,
+      [found.hold ? "Reserved at" : "Decided at"]: (it) => instant(it.decided_at),
       Hold: (it) => it.hold ?? "none",
+      ...(found.hold === "open" && { Expires: () => instant(found.expires_at) }),
     }),
     ...(found.hold === "committed"
       ? [

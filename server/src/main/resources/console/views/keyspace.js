@@ -2,11 +2,15 @@ import { call } from "../api.js";
 import { patch } from "../patch.js";
 import {
   addressForm,
+  clock,
   count,
+  counted,
   element,
   filtered,
   heading,
   note,
+  shape,
+  swatch,
   table,
   unconfirmed,
 } from "../widgets.js";
@@ -68,7 +72,7 @@ export const keyspaceView = (parameters) => {
       return;
     }
     lists.hidden = ranges.length === 0;
-    const time = new Date().toLocaleTimeString("en-GB");
+    const time = clock();
     changes.prepend(
       ...rangeChanges(before, ranges)
         .slice(0, MAX_CHANGES)
@@ -147,32 +151,16 @@ function loadChart(ranges, partial) {
   const legend = [
     ...(leaderless ? [["no leader", NO_LEADER]] : []),
     ...(leaders.length > MAX_IN_LEGEND ? [] : colours),
-  ].map(([name, colour]) => {
-    const swatch = shape("svg", { class: "swatch", fill: colour, viewBox: "0 0 1 1" });
-    swatch.append(shape("circle", { cx: 0.5, cy: 0.5, r: 0.5 }));
-    return element("span", {}, swatch, name);
-  });
+  ].map(([name, colour]) => element("span", {}, swatch(colour), name));
   const lost = leaderless
     ? `, ${partial ? "at least " : ""}${count(leaderless)} without a leader`
     : "";
   return [
-    heading(`${partial ? "At least " : ""}${count(ranges.length)} ranges in key order${lost}`),
+    heading(`${partial ? "At least " : ""}${counted(ranges.length, "range")} in key order${lost}`),
     svg,
     element("div", { className: "legend" }, ...legend),
     note(
       `Colour is the leader and height is load; the busiest range takes ${count(busiest)} requests a second. A range without a leader is red, at full height.`,
     ),
   ];
-}
-
-/**
- * @param {string} tag
- * @param {Record<string, string | number>} attributes
- */
-function shape(tag, attributes) {
-  const made = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  for (const [name, value] of Object.entries(attributes)) {
-    made.setAttribute(name, String(value));
-  }
-  return made;
 }

@@ -13,5 +13,14 @@ export function noWorkspace(view, workspace) {
     guess && guess !== workspace
       ? element("a", { href: address(view, { workspace: guess }) }, `Try “${guess}”`)
       : note("Check its spelling and letter case. A workspace appears with its first limit."),
+    element(
+      "p",
+      {},
+      element(
+        "a",
+        { href: address("workspace", { search: guess }) },
+        "Search for names that contain it",
+      ),
+    ),
   ];
 }

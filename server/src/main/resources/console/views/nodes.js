@@ -1,6 +1,16 @@
 import { call } from "../api.js";
 import { patch } from "../patch.js";
-import { count, element, filtered, heading, note, table, tiles, unconfirmed } from "../widgets.js";
+import {
+  count,
+  counted,
+  element,
+  filtered,
+  heading,
+  note,
+  table,
+  tiles,
+  unconfirmed,
+} from "../widgets.js";
 
 /** @typedef {import("../api.js").NodeInfo} NodeInfo */
 
@@ -118,6 +128,6 @@ function waits({ unavailable, unavailable_ranges }) {
               .map((wait) => wait.range || "the directory")
               .join(", ") + (each.length > MAX_NAMED ? ` and ${each.length - MAX_NAMED} more` : ""),
         }),
-        ...(unlisted > 0 ? [note(`${count(unlisted)} more ranges wait and are not listed.`)] : []),
+        ...(unlisted > 0 ? [note(`This leaves out ${counted(unlisted, "more range")}.`)] : []),
       ];
 }

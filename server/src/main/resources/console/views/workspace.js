@@ -1,20 +1,27 @@
-import { call, pages } from "../api.js";
+import { call, pages, pathOf } from "../api.js";
 import { patch } from "../patch.js";
 import {
   address,
   addressForm,
   amountOf,
   amounts,
+  clock,
   count,
   element,
   filtered,
   heading,
+  instant,
   note,
+  remark,
   table,
+  verdict,
 } from "../widgets.js";
+import { customer, grantList } from "./customer.js";
+import { historyPlot } from "./history.js";
 import { noWorkspace } from "./no-workspace.js";
+import { workspaceList } from "./workspace-list.js";
 
-/** @typedef {{key: string, amounts: import("../api.js").Amounts, decided_at: string, expires_at: string, limits?: string[], share: number | null}} Hold */
+/** @typedef {{key: string, amounts: import("../api.js").Amounts, decided_at: string, expires_at: string, limits?: string[], share: number | null, of?: string}} Hold */
 /** @typedef {{range: number, name: string, free: number, used: number}} Allotment */
 
 const MAX_RANGES = 256;
@@ -25,12 +32,15 @@ const PERCENT = new Intl.NumberFormat("en", { style: "percent", maximumFractionD
 /** @type {(parameters: URLSearchParams) => import("../widgets.js").View} */
 export const workspaceView = (parameters) => {
   const workspace = parameters.get("workspace");
+  if (!workspace) {
+    return workspaceList();
+  }
   const loading = note("Loading…");
   const summary = element("div", {}, loading);
-  const details = workspaceDetails(workspace ?? "");
+  const details = workspaceDetails(workspace);
   async function refresh() {
     try {
-      patch(summary, ...(await (workspace ? details.read() : someWorkspaces())));
+      patch(summary, ...(await details.read()));
     } finally {
       if (loading.textContent === "Loading…") {
         loading.textContent = "This could not be read.";
@@ -41,26 +51,19 @@ export const workspaceView = (parameters) => {
   return { root: element("section", {}, form, summary, details.root), refresh };
 };
 
-async function someWorkspaces() {
-  const { items, more } = await pages("workspaces", "workspaces", 1);
-  const list = table(items.sort(), {
-    Workspace: (workspace) =>
-      element("a", { href: address("workspace", { workspace }) }, workspace),
-  });
-  return more ? [list, note("There are more. Type a name to see one.")] : [list];
-}
-
 /**
- * The two long lists. Reading fills them, and gives what stands above them.
+ * The plot and the long lists. Reading fills them, and gives what stands above them.
  * @param {string} workspace
  */
 function workspaceDetails(workspace) {
-  const path = `workspaces/${encodeURIComponent(workspace)}`;
+  const path = pathOf(workspace);
+  const grants = element("div", {});
+  const plot = historyPlot(workspace);
   const holds = holdList(workspace);
   const allotments = allotmentList();
   const holdsTitle = element("div", {});
   const allotmentsTitle = element("div", {});
-  const root = element(
+  const lists = element(
     "div",
     { hidden: true },
     holdsTitle,
@@ -68,17 +71,31 @@ function workspaceDetails(workspace) {
     allotmentsTitle,
     allotments.root,
   );
+  const forbidden = element(
+    "p",
+    { className: "note", hidden: true },
+    "Holds and allotments need a token with the scope “read”.",
+  );
+  const root = element("div", {}, grants, plot.root, forbidden, lists);
   /** @type {Promise<void> | null} */
   let reading = null;
   /** @type {Error | null} */
   let failure = null;
-  /** @param {any[]} usage */
-  async function readLists(usage) {
-    const asOf = `Read from ${new Date().toLocaleTimeString("en-GB")} on.`;
+  /**
+   * @param {any[]} usage
+   * @param {any[]} limits
+   */
+  async function readLists(usage, limits) {
+    const asOf = `Read from ${clock()} on.`;
     const [held, allotted] = await Promise.all([
       pages(`${path}/holds`, "holds", MAX_HOLD_PAGES, { page_size: "1000" }),
       pages(`${path}/allotments`, "allotments", MAX_RANGES),
+      grantList(workspace, limits).then((list) => patch(grants, ...list)),
     ]);
+    forbidden.hidden = Boolean(held && allotted);
+    if (!held || !allotted) {
+      return;
+    }
     patch(
       holdsTitle,
       heading("Open holds, the largest first"),
@@ -93,17 +110,25 @@ function workspaceDetails(workspace) {
       note(home ? `${asOf} Range ${home.range} is home: what it has free is the pool.` : asOf),
       ...unread(allotted.more, `${MAX_RANGES} ranges`),
     );
-    allotments.show(allotted.items);
-    root.hidden = false;
+    // These keep all their budget at home, where "free" is not their room.
+    const unallotted = limits.filter((it) => it.sliding || it.soft).map((it) => it.name);
+    allotments.show(allotted.items.filter(({ name }) => !unallotted.includes(name)));
+    lists.hidden = false;
   }
   async function read() {
-    const { usage, status } = await call(`${path}/usage`, { tolerated: ["not_found"] });
-    if (status === "not_found") {
-      root.hidden = true;
-      return noWorkspace("workspace", workspace);
+    const [{ usage }, { limits }, settings] = await Promise.all(
+      ["/usage", "/limits", "?include_deleted=true"].map((part) =>
+        call(path + part, { tolerated: ["not_found"] }),
+      ),
+    );
+    root.hidden = !usage || !limits || !settings.ok;
+    if (root.hidden) {
+      return settings.deleted
+        ? [verdict(`The workspace “${workspace}” is deleted.`)]
+        : noWorkspace("workspace", workspace);
     }
     // The lists take a call for each range, so a long read goes on through several refreshes.
-    reading ??= readLists(usage)
+    reading ??= readLists(usage, limits)
       .then(
         () => null,
         (error) => error,
@@ -112,12 +137,12 @@ function workspaceDetails(workspace) {
         failure = outcome;
         reading = null;
       });
+    plot.refresh(settings.itemise);
     await Promise.race([reading, new Promise((resume) => setTimeout(resume, LISTS_WAIT_MS))]);
     if (failure) {
       throw failure;
     }
-    const subjects = element("a", { href: address("subject", { workspace }) }, "Usage by subject");
-    return [heading("Usage"), usageTable(usage), element("p", {}, subjects)];
+    return customer(workspace, settings, limits, usage);
   }
   return { root, read };
 }
@@ -130,22 +155,6 @@ function unread(more, read) {
   return more
     ? [element("p", { className: "warning" }, `Only ${read} were read. There are more.`)]
     : [];
-}
-
-/** @param {any[]} usage */
-export function usageTable(usage) {
-  return table(usage, {
-    Limit: (limit) => limit.name,
-    Taken: (limit) =>
-      element("meter", { max: limit.limit, value: (limit.in_window ?? limit.used) + limit.held }),
-    Size: (limit) => limit.limit,
-    Used: (limit) => limit.in_window ?? limit.used,
-    Held: (limit) => limit.held,
-    Remaining: (limit) => limit.remaining,
-    Overage: (limit) => limit.overage,
-    Refunded: (limit) => limit.refunded,
-    Resets: (limit) => limit.period_end ?? "never",
-  });
 }
 
 /**
@@ -164,11 +173,14 @@ function largestFirst(holds, usage) {
       .filter(
         ({ period_start: start }) => !start || Date.parse(start) <= Date.parse(hold.decided_at),
       )
-      .map(({ meter, limit }) => amountOf(hold.amounts, meter) / (limit || 1));
-    return shares.length === 0 ? null : Math.max(...shares);
+      .map(({ name, meter, limit }) => ({
+        of: name,
+        share: amountOf(hold.amounts, meter) / (limit || 1),
+      }));
+    return shares.sort((a, b) => b.share - a.share)[0] ?? { share: null };
   };
   return holds
-    .map((hold) => ({ ...hold, share: share(hold) }))
+    .map((hold) => ({ ...hold, ...share(hold) }))
     .sort(
       (a, b) =>
         (b.share ?? -1) - (a.share ?? -1) || Date.parse(a.decided_at) - Date.parse(b.decided_at),
@@ -192,10 +204,14 @@ function holdList(workspace) {
       table(holds, {
         Key: ({ key }) => element("a", { href: address("key", { workspace, key }) }, key),
         Amounts: (hold) => amounts(hold.amounts),
-        "Of a limit": (hold) => (hold.share === null ? "none in this period" : percent(hold.share)),
-        Since: (hold) => hold.decided_at,
-        Expires: (hold) => hold.expires_at,
+        "Of a limit": (hold) =>
+          hold.share === null
+            ? "none in this period"
+            : remark(percent(hold.share), `of ${hold.of}`),
+        Since: (hold) => instant(hold.decided_at),
+        Expires: (hold) => instant(hold.expires_at),
       }),
+    "holds",
   );
 }
 

@@ -57,7 +57,7 @@ final class Routes {
   /** {@code allowed} are the methods that the path does have. */
   record Missing(List<String> allowed) implements Match {}
 
-  private static final List<String> FREE_TEXT = List.of("workspace", "subject", "member");
+  private static final List<String> FREE_TEXT = List.of("workspace", "subject", "member", "key");
   private static final String NAMED_IN_QUERY = "-";
 
   private final List<Endpoint> endpoints = new ArrayList<>();

@@ -1,0 +1,145 @@
+/** The dialog through which every change is made: fill in, review, confirm. */
+import { call, Undecided } from "./api.js";
+import { element, heading, note, verdict } from "./widgets.js";
+
+/** @typedef {{summary: string, effect: string, method: string, path: string, body?: object, done: (answer: any) => string}} Change */
+/** @typedef {{title: string, fields: Record<string, HTMLElement>, review: () => Change}} Draft */
+
+const IN_DOUBT =
+  "It is not known whether the change was made. Confirm again to find out; it cannot be made twice.";
+
+/**
+ * A refresh keeps the first button that it drew, so `prepare` must read whatever may have changed.
+ * @param {string} text
+ * @param {string} label tells it from the other buttons with that text
+ * @param {() => Promise<Draft>} prepare
+ */
+export function changeButton(text, label, prepare) {
+  return element(
+    "button",
+    { type: "button", ariaLabel: label, onclick: () => open(prepare) },
+    text,
+  );
+}
+
+/** @param {number | string} value */
+export function amountField(value) {
+  return element("input", { value: String(value), inputMode: "numeric", required: true });
+}
+
+/**
+ * Commas may only part thousands, so that "1,5" is never taken for 15.
+ * @param {HTMLInputElement} field
+ */
+export function amountIn(field) {
+  const text = field.value.trim();
+  const amount = Number(text.replaceAll(",", ""));
+  if (!/^(\d+|[1-9]\d{0,2}(,\d{3})+)$/.test(text) || !Number.isSafeInteger(amount)) {
+    throw new Error(`“${text}” is not a whole number from 0 to 2^53 - 1.`);
+  }
+  return amount;
+}
+
+export function newKey() {
+  const words = crypto.getRandomValues(new BigUint64Array(2));
+  return `console-${Array.from(words, (word) => word.toString(36)).join("")}`;
+}
+
+/** @param {() => Promise<Draft>} prepare */
+async function open(prepare) {
+  const dialog = element("dialog", { onclose: () => dialog.remove() });
+  const problem = element("p", { className: "denied", role: "status" });
+  const close = (text = "Cancel") =>
+    element("button", { type: "button", onclick: () => dialog.close() }, text);
+
+  /**
+   * @param {Node[]} content
+   * @param {HTMLButtonElement} leave
+   * @param {[string, () => unknown]} [next] what the main button says and does
+   */
+  function show(content, leave, next) {
+    const main = element("button", { type: "submit", className: "main" }, next?.[0] ?? "");
+    // The second half of a double click must not confirm what the first half has brought up.
+    main.onclick = (event) => event.detail < 2;
+    /** @param {Event} event */
+    async function onsubmit(event) {
+      event.preventDefault();
+      problem.textContent = "";
+      main.disabled = leave.disabled = true;
+      dialog.oncancel = (cancel) => cancel.preventDefault();
+      try {
+        await next?.[1]();
+      } catch (error) {
+        problem.textContent = /** @type {Error} */ (error).message;
+      }
+      dialog.oncancel = null;
+      main.disabled = leave.disabled = false;
+    }
+    const buttons = element("div", { className: "buttons" }, leave, ...(next ? [main] : []));
+    dialog.replaceChildren(element("form", { onsubmit }, ...content, problem, buttons));
+    /** @type {HTMLElement} */ (dialog.querySelector("input, select") ?? leave).focus();
+  }
+
+  /** @param {Draft} draft */
+  function review({ title, review }) {
+    const change = review();
+    const send = sender(change);
+    const leave = close();
+    const confirm = async () => {
+      leave.textContent = "Close";
+      show([heading(title), verdict(change.done(await send()))], close("Close"));
+    };
+    show([heading(title), verdict(change.summary), note(change.effect)], leave, [
+      "Confirm",
+      confirm,
+    ]);
+  }
+
+  document.body.append(dialog);
+  dialog.showModal();
+  show([note("Loading…")], close());
+  try {
+    const draft = await prepare();
+    const fields = Object.entries(draft.fields).map(([text, field]) =>
+      element("label", {}, text, field),
+    );
+    if (fields.length === 0) {
+      review(draft);
+    } else {
+      show([heading(draft.title), ...fields], close(), ["Review", () => review(draft)]);
+    }
+  } catch (error) {
+    problem.textContent = /** @type {Error} */ (error).message;
+    show([], close("Close"));
+  }
+}
+
+/**
+ * Every try has the same key, so the change is made at most once.
+ * @param {Change} change
+ */
+function sender({ method, path, body }) {
+  const headers = method === "PUT" ? { "idempotency-key": newKey() } : undefined;
+  let inDoubt = false;
+  return async () => {
+    const answer = await call(path, { method, body, headers, tolerated: ["forbidden"] }).catch(
+      (error) => {
+        if (error instanceof Undecided) {
+          inDoubt = true;
+          throw new Error(IN_DOUBT);
+        }
+        return { ok: false, message: error.message };
+      },
+    );
+    if (answer.ok) {
+      return answer;
+    }
+    const reason =
+      answer.status === "forbidden"
+        ? "This needs a token with the scope “billing” for this workspace."
+        : answer.message;
+    throw new Error(
+      `${inDoubt ? "The earlier try may have been made." : "Nothing was changed."} ${reason}`,
+    );
+  };
+}

@@ -1,0 +1,91 @@
+/** The top of a workspace's page: its plan, limits and grants. */
+import { call, pathOf } from "../api.js";
+import { address, element, heading, instant, note, remark, table } from "../widgets.js";
+import { grantButton, planButton, resizeButton, takeBackButton } from "./changes.js";
+import { describeLimit, takesGrants } from "./limit-terms.js";
+import { usageTable } from "./usage.js";
+
+/** @typedef {import("./limit-terms.js").Limit} Limit */
+/** @typedef {{from: string, plan?: string, refused?: string}} Pending */
+/** @typedef {{plan: string | null, suspended: boolean, itemise: boolean, pending?: Pending}} Settings */
+
+/**
+ * @param {string} workspace
+ * @param {Settings} settings
+ * @param {Limit[]} limits
+ * @param {import("./usage.js").Usage[]} usage
+ */
+export function customer(workspace, settings, limits, usage) {
+  /** @param {Limit} limit */
+  const buttons = (limit) =>
+    element(
+      "div",
+      { className: "buttons" },
+      resizeButton(workspace, limit.name),
+      ...(takesGrants(limit) ? [grantButton(workspace, limit.name)] : []),
+    );
+  const ofSubjects = limits.filter(({ per }) => per);
+  const subjects = [
+    heading("Limits for each subject or member"),
+    table(ofSubjects, {
+      Limit: (limit) => remark(limit.name, describeLimit(limit)),
+      Size: (limit) => limit.limit,
+      "": buttons,
+    }),
+    element("p", {}, element("a", { href: address("subject", { workspace }) }, "Usage by subject")),
+  ];
+  return [
+    element(
+      "div",
+      { className: "buttons" },
+      element("b", {}, settings.plan ? `On the plan “${settings.plan}”` : "On no plan"),
+      planButton(workspace),
+    ),
+    ...warnings(settings).map((text) => element("p", { className: "warning" }, text)),
+    heading("Usage"),
+    usageTable(usage, limits, buttons),
+    ...(ofSubjects.length > 0 ? subjects : []),
+    ...(settings.itemise
+      ? []
+      : [note("Usage is plotted over time once the workspace or its plan has “itemise”.")]),
+  ];
+}
+
+/** @param {Settings} settings */
+function warnings({ suspended, pending }) {
+  const texts = suspended ? ["Suspended: new charges and reservations are denied."] : [];
+  if (pending) {
+    const change = pending.plan
+      ? `A change to the plan “${pending.plan}”`
+      : "A change of its settings";
+    texts.push(
+      pending.refused
+        ? `${change} was refused at ${instant(pending.from)}: ${pending.refused}.`
+        : `${change} waits for ${instant(pending.from)}.`,
+    );
+  }
+  return texts;
+}
+
+/**
+ * @param {string} workspace
+ * @param {Limit[]} limits
+ */
+export async function grantList(workspace, limits) {
+  const lists = await Promise.all(
+    limits.filter(takesGrants).map(async ({ name }) => {
+      const { grants = [] } = await call(`${pathOf(workspace)}/limits/${name}/grants`, {
+        tolerated: ["not_found"],
+      });
+      return grants.map((/** @type {object} */ grant) => ({ ...grant, name }));
+    }),
+  );
+  const grants = table(lists.flat(), {
+    Grant: ({ key, name }) => remark(key, `on ${name}`),
+    Amount: (grant) => grant.amount,
+    Left: (grant) => grant.left,
+    Expires: (grant) => instant(grant.expires_at),
+    "": ({ name, key }) => (key === "rollover" ? "" : takeBackButton(workspace, name, key)),
+  });
+  return lists.flat().length > 0 ? [heading("Grants and credit"), grants] : [];
+}
