@@ -14,7 +14,13 @@ export function taken(row) {
 
 /** @param {Usage} row */
 export function gauge(row) {
-  return element("meter", { max: row.limit, low: 0.8 * row.limit, high: 0.99 * row.limit, optimum: 0, value: taken(row) });
+  return element("meter", {
+    max: row.limit,
+    low: 0.8 * row.limit,
+    high: 0.99 * row.limit,
+    optimum: 0,
+    value: taken(row),
+  });
 }
 
 /**
