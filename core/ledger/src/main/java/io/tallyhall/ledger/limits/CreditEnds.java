@@ -14,7 +14,7 @@ public record CreditEnds(List<End> ends) {
 
   public record End(int limit, long atMs) {}
 
-  long soonestMs() {
+  public long soonestMs() {
     long soonestMs = Answer.NEVER;
     for (End end : ends) {
       soonestMs = Math.min(soonestMs, end.atMs);
