@@ -145,7 +145,7 @@ public final class CallerFlow {
     int half = node.answeredIn(Math.floor(wholeTimeoutMs)) / 2;
     crowdedAtNanos =
         node.undecided() >= half ? now : Math.max(crowdedAtNanos, node.overrunAtNanos());
-    long keptBackNanos = Patience.IN_CLIENT.keptBackNanos((long) wholeTimeoutMs * 1_000_000);
+    long keptBackNanos = Patience.IN_CLIENT.keptBackNanos(((long) wholeTimeoutMs) * 1_000_000);
     double crowded =
         node.answeredIn(keptBackNanos / 1e6)
             * pace.partFor(callsPerMicro, node.answersPerMs() / 1e3);
