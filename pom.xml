@@ -30,6 +30,7 @@
     <module>core/operations</module>
     <module>core/cluster</module>
     <module>core/node</module>
+    <module>server/envoy-api</module>
     <module>server</module>
     <module>bench/audit</module>
     <module>bench/load</module>
@@ -43,6 +44,7 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
+    <envoy-api.version>1.0.49</envoy-api.version>
   </properties>
 
   <dependencyManagement>
@@ -156,6 +158,18 @@
         <groupId>io.tallyhall</groupId>
         <artifactId>tallyhall-fakes</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tallyhall</groupId>
+        <artifactId>tallyhall-envoy-api</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.grpc</groupId>
+        <artifactId>grpc-bom</artifactId>
+        <version>1.85.1</version>
+        <type>pom</type>
+        <scope>import</scope>
       </dependency>
       <dependency>
         <groupId>io.netty</groupId>

@@ -195,6 +195,62 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/Found" } } }
         4XX: { $ref: "#/components/responses/Refused" }
         5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/gate:
+    get:
+      operationId: gate
+      tags: [decisions]
+      summary: Charge a request for a proxy
+      description: |
+        Each call is a new charge, also as a `HEAD`. The node makes its key, and refunds the charge if
+        it answers `unknown` or finds that the caller has hung up. With `key_header` it does neither.
+        The proxy must keep its users from setting these headers. An unknown `Tallyhall-` header is `invalid`.
+      parameters:
+        - name: Tallyhall-Workspace
+          in: header
+          required: true
+          schema: { $ref: "#/components/schemas/Text" }
+        - name: Tallyhall-Meter
+          in: header
+          required: true
+          schema: { $ref: "#/components/schemas/Name" }
+        - name: Tallyhall-Subject
+          in: header
+          schema: { $ref: "#/components/schemas/Text" }
+        - name: Tallyhall-Member
+          in: header
+          schema: { $ref: "#/components/schemas/Text" }
+        - name: Tallyhall-Amount
+          in: header
+          schema: { $ref: "#/components/schemas/Amount", default: 1 }
+        - name: deny
+          in: query
+          description: The code of a denial.
+          schema: { enum: ["429", "403"], default: "429" }
+        - name: key_header
+          in: query
+          description: A header with an id that the proxy makes for each request. A subject's repeated id is charged once.
+          schema: { type: string }
+      responses:
+        "200":
+          description: OK
+          headers:
+            Tallyhall-Key: { description: The charge's key., schema: { type: string } }
+            Tallyhall-Status: { description: The body's `status`. A denial has it too., schema: { type: string } }
+            RateLimit:
+              description: The tightest limit, what was left of it within the last second, and the seconds until it is whole again. A denial has it too. It may be absent.
+              schema: { type: string, examples: ['"rate";r=412;t=37'] }
+          content: { application/json: { schema: { $ref: "#/components/schemas/Allowed" } } }
+        "403":
+          description: "`denied`, with `deny=403`; or else `forbidden`"
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - $ref: "#/components/schemas/Denied"
+                  - $ref: "#/components/schemas/Refused"
+        "429": { $ref: "#/components/responses/Denied" }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
   /v1/batch:
     post:
       operationId: batch

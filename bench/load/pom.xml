@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>io.tallyhall</groupId>
+      <artifactId>tallyhall-envoy-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tallyhall</groupId>
       <artifactId>tallyhall-audit</artifactId>
     </dependency>
     <dependency>

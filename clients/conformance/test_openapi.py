@@ -44,7 +44,8 @@ class Tour:
         if body is not None:
             validate(body, operation["requestBody"])
         url = path.format(workspace=self.workspace, name="daily", subject="s", member="m", key="g")
-        response = self.cluster.http.request(method, url, json=body, params=query)
+        headers = {key: query.pop(key) for key in list(query) if key.startswith("Tallyhall-")}
+        response = self.cluster.http.request(method, url, json=body, params=query, headers=headers)
         responses = operation["responses"]
         if response.status_code == 428:
             validate(response.json(), resolve(responses["4XX"]))
@@ -105,6 +106,9 @@ def visit_decisions(tour: Tour) -> None:
         tour.decide("charge", "allowed", key="a", amounts=one)
     tour.decide("charge", "mismatch", key="a", amounts={"tokens": 2})
     tour.decide("charge", "denied", key="b", amounts={"tokens": 999})
+    gate = {"Tallyhall-Workspace": tour.workspace.encode(), "Tallyhall-Meter": b"tokens"}
+    tour.call("gate", "allowed", **gate)
+    tour.call("gate", "denied", deny=403, **gate | {"Tallyhall-Amount": b"999"})
     tour.decide("charge", "voided", key="c", amounts=one, finish_only=True)
     tour.decide("charge", "no_limit", key="d", amounts={"typo": 1})
     tour.decide("charge", "too_old", key="e", amounts=one, first_sent_at="2001-01-01T00:00:00Z")

@@ -55,6 +55,7 @@ spec:
             - --http=$(POD).{{ $domain }}:7400
             - --binary=$(POD).{{ $domain }}:7401
             - --peer=$(POD).{{ $domain }}:7402
+            - --grpc=$(POD).{{ $domain }}:7403
             - --seeds={{ $name }}-0.{{ $domain }}:7402,{{ $name }}-1.{{ $domain }}:7402,{{ $name }}-2.{{ $domain }}:7402
             - --data=/var/lib/tallyhall/data
             - --boot-notes=/run/tallyhall
@@ -78,6 +79,7 @@ spec:
             - { name: https, containerPort: 7400 }
             - { name: binary, containerPort: 7401 }
             - { name: peer, containerPort: 7402 }
+            - { name: grpc, containerPort: 7403 }
           startupProbe:
             httpGet: { path: /health/live, port: https, scheme: HTTPS }
             periodSeconds: 2

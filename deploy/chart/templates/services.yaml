@@ -1,4 +1,4 @@
-# For HTTP callers.
+# For HTTP callers and gateways.
 apiVersion: v1
 kind: Service
 metadata:
@@ -8,6 +8,7 @@ spec:
   selector: {{- include "tallyhall.labels" . | nindent 4 }}
   ports:
     - { name: https, port: 7400 }
+    - { name: grpc, port: 7403, appProtocol: tls }
 ---
 # Names each node, even before it is ready, since it needs its peers to become so.
 apiVersion: v1

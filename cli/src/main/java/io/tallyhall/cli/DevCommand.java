@@ -38,6 +38,12 @@ final class DevCommand implements Callable<Integer> {
       description = "The first of 3 x N ports: HTTP, then binary, then peer (${DEFAULT-VALUE}).")
   int port = 7400;
 
+  @Option(
+      names = "--grpc-port",
+      paramLabel = "PORT",
+      description = "The first of N ports for Envoy's rate-limit filter (none).")
+  @Nullable Integer grpcPort;
+
   @Option(names = "--testing", description = "Starts the nodes with their fault controls.")
   boolean testing;
 
@@ -78,6 +84,14 @@ final class DevCommand implements Callable<Integer> {
     int count = Objects.requireNonNullElse(nodes, existing > 0 ? existing : DEFAULT_NODES);
     Options.checkRange("--nodes", count, 1, MAX_NODES);
     Options.checkRange("--port", port, 1, 65_536 - 3 * count);
+    if (grpcPort != null) {
+      Options.checkRange("--grpc-port", grpcPort, 1, 65_536 - count);
+      if (grpcPort + count > port && grpcPort < port + 3 * count) {
+        throw new IllegalArgumentException(
+            "the ports of --grpc-port must lie outside %d to %d"
+                .formatted(port, port + 3 * count - 1));
+      }
+    }
     if (count < existing) {
       throw new IllegalArgumentException(
           folder + " holds a cluster of " + existing + " nodes, which cannot start with fewer");
@@ -97,6 +111,6 @@ final class DevCommand implements Callable<Integer> {
     }
     Path nodeCredentials = credentials == null ? null : credentials.toAbsolutePath();
     return DevCluster.start(
-        new DevLayout(folder, count, port, nodeCredentials, jvmOptions, options));
+        new DevLayout(folder, count, port, grpcPort, nodeCredentials, jvmOptions, options));
   }
 }

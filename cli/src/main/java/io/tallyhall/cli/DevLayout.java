@@ -21,6 +21,7 @@ record DevLayout(
     Path folder,
     int nodes,
     int port,
+    @Nullable Integer grpcPort,
     @Nullable Path credentials,
     List<String> jvmOptions,
     List<String> nodeOptions) {
@@ -55,7 +56,10 @@ record DevLayout(
   }
 
   IntStream ports() {
-    return IntStream.range(port, port + 3 * nodes);
+    IntStream own = IntStream.range(port, port + 3 * nodes);
+    return grpcPort == null
+        ? own
+        : IntStream.concat(own, IntStream.range(grpcPort, grpcPort + nodes));
   }
 
   /** It holds only absolute paths, and suits a data folder that is empty or used. */
@@ -78,6 +82,9 @@ record DevLayout(
     Collections.addAll(command, "--name", name(node), "--data", data(node).toString());
     Collections.addAll(command, "--http", address(0, node), "--binary", binary(node));
     Collections.addAll(command, "--peer", peer(node), "--seeds", seeds);
+    if (grpcPort != null) {
+      Collections.addAll(command, "--grpc", HOST + ":" + (grpcPort + node - 1));
+    }
     if (nodes == 1) {
       // It has no cluster to rejoin once its folder is empty.
       command.add(foundingFlag());

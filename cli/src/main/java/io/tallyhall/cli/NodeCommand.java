@@ -98,6 +98,12 @@ final class NodeCommand implements Callable<Integer> {
   String peer = "127.0.0.1:7402";
 
   @Option(
+      names = "--grpc",
+      paramLabel = "HOST:PORT",
+      description = "For Envoy's rate-limit filter (none).")
+  @Nullable String grpc;
+
+  @Option(
       names = "--bind",
       paramLabel = "HOST",
       description = "Where to listen, if not on the hosts above; such as 0.0.0.0.")
@@ -202,7 +208,7 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--max-connections",
       paramLabel = "N",
-      description = "On each of the HTTP and binary ports (${DEFAULT-VALUE}).")
+      description = "On each of the HTTP, binary and gRPC ports (${DEFAULT-VALUE}).")
   int maxConnections = 10_000;
 
   @Option(
@@ -275,6 +281,7 @@ final class NodeCommand implements Callable<Integer> {
         node,
         data,
         bootNotes,
+        grpc,
         bindHost,
         credentials,
         Duration.ofSeconds(warmUpSeconds),

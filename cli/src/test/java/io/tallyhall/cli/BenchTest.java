@@ -96,6 +96,23 @@ class BenchTest {
   }
 
   @Test
+  void chargesThroughGatewaysHaveACleanAudit() throws IOException {
+    JsonNode report =
+        passes(
+            "bench",
+            "../workloads/every-feature.json",
+            "--duration=3",
+            "--warmup=0",
+            "--nodes=1",
+            "--set=groups.hot.client.protocol=grpc",
+            "--set=groups.hourly.client.protocol=gate",
+            "--set=events=[]");
+
+    assertThat(report.at("/groups/hot/decided").asLong()).isPositive();
+    assertThat(report.at("/groups/hourly/decided").asLong()).isPositive();
+  }
+
+  @Test
   void otherCallersAndStepsRunOverTlsWithACleanAudit() throws IOException {
     JsonNode report =
         passes(

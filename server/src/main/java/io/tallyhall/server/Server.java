@@ -17,6 +17,7 @@ import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.server.binary.BinaryConnection;
 import io.tallyhall.server.binary.BinaryConnections;
+import io.tallyhall.server.envoy.GrpcPort;
 import io.tallyhall.server.http.HttpApi;
 import io.tallyhall.server.http.HttpWarmUp;
 import io.tallyhall.server.metrics.Metrics;
@@ -67,7 +68,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Assembles a node's logic, threads, files and three ports. One process runs one. */
+/** Assembles a node's logic, threads, files and ports. One process runs one. */
 public final class Server {
   private static final Logger log = LoggerFactory.getLogger(Server.class);
   private static final int MAX_FORWARDED_PER_THREAD = 2 * Admission.MOST_ROOM;
@@ -97,6 +98,7 @@ public final class Server {
   private final LaneNetworks peers;
   private final RunningNode node;
   private final HttpApi http;
+  private @Nullable GrpcPort grpc;
 
   /** Recovers from the data folder, and returns once the ports are open. */
   public static Server start(ServerSettings settings, WarmUp warmUp) throws IOException {
@@ -164,6 +166,9 @@ public final class Server {
     node.handOver().completeOnTimeout(null, MAX_HAND_OVER_MS, TimeUnit.MILLISECONDS).join();
     long deadline = clock.nanos() + TimeUnit.MILLISECONDS.toNanos(Forwarding.TIMEOUT_MS);
     clientSockets.stopListening();
+    if (grpc != null) {
+      grpc.stopListening();
+    }
     do {
       Thread.sleep(STOP_POLL_MS);
     } while (http.callsUnderWay() > 0 && clock.nanos() < deadline);
@@ -264,6 +269,7 @@ public final class Server {
       bridges.put(loop, bridge);
       forwarders.put(loop, new Forwarding(loop, forwarding, bridge, paths));
     }
+    forwarders.forEach(http.gateways::addThread);
     CallerMemory memory = callerMemory();
     ConnectionRoom room = connectionRoom();
     listen(
@@ -328,6 +334,9 @@ public final class Server {
               .getFirst()
               .scheduleWithFixedDelay(certificate::check, 0, 1, TimeUnit.SECONDS);
     }
+    if (settings.grpc() != null) {
+      listenForGrpc(settings.grpc(), room, memory);
+    }
     node.start(tokens::update);
     log.info(
         "{} serves HTTP on {}, the binary protocol on {} and peers on {}, {} TLS",
@@ -336,6 +345,20 @@ public final class Server {
         self.binary(),
         self.peer(),
         credentials == null ? "without" : "with");
+  }
+
+  private void listenForGrpc(String address, ConnectionRoom room, CallerMemory memory)
+      throws IOException {
+    ConnectionLimit connections =
+        room.newPortOf(settings.maxConnections(), GrpcPort.CONNECTION_BYTES);
+    metrics.gauge("grpc_connections", "Open connections to this port", connections::open);
+    grpc = new GrpcPort(http.gateways, tokens, metrics);
+    grpc.listen(
+        clientSockets,
+        bindAddress(settings, address),
+        connections,
+        channel -> memory.open(channel, tls(Credentials::forGrpc)));
+    log.info("Serving Envoy's rate-limit service on {}", address);
   }
 
   private void listen(
@@ -397,7 +420,12 @@ public final class Server {
 
   private static void checkExposure(ServerSettings settings) throws IOException {
     NodeSettings self = settings.node();
-    for (String advertised : List.of(self.http(), self.binary(), self.peer())) {
+    for (String advertised :
+        List.of(
+            self.http(),
+            self.binary(),
+            self.peer(),
+            Objects.requireNonNullElse(settings.grpc(), self.http()))) {
       InetSocketAddress address = bindAddress(settings, advertised);
       if (settings.credentials() == null && !address.getAddress().isLoopbackAddress()) {
         throw new IllegalArgumentException(

@@ -9,6 +9,7 @@ import io.tallyhall.bench.report.PartResult;
 import io.tallyhall.bench.report.ReportMerger;
 import io.tallyhall.bench.run.Run;
 import io.tallyhall.bench.run.RunOptions;
+import io.tallyhall.bench.workload.Client;
 import io.tallyhall.bench.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,7 +52,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--protocol",
       paramLabel = "NAME",
-      description = "How every group calls: java, unpaced, http or http_batch.")
+      description = "How every group calls: java, unpaced, http, http_batch, gate or grpc.")
   private @Nullable String protocol;
 
   @Option(
@@ -79,6 +80,9 @@ public final class BenchCommand implements Callable<Integer> {
         written.lasting(
             Objects.requireNonNullElse(durationS, written.durationS()),
             Objects.requireNonNullElse(warmupS, written.warmupS()));
+    clusterOptions.grpc =
+        workload.groups().stream()
+            .anyMatch(it -> it.client().protocolUsed() == Client.Protocol.GRPC);
     runOptions.check(clusterOptions);
     reportOptions.check();
     boolean whole = Part.parse(runOptions.part).of() == 1;

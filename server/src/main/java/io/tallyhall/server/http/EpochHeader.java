@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * successor.
  */
 final class EpochHeader {
-  private static final AsciiString NAME = AsciiString.cached("tallyhall-epoch");
+  static final AsciiString NAME = AsciiString.cached("tallyhall-epoch");
   private static final Pattern NUMBER = Pattern.compile("[0-9]{1,18}");
 
   private EpochHeader() {}

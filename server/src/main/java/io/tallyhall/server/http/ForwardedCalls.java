@@ -110,6 +110,10 @@ final class ForwardedCalls {
         });
   }
 
+  boolean callerWaits() {
+    return !ended && callerWaits.getAsBoolean();
+  }
+
   /** A caller that has hung up may have made a later change, which this one must not undo. */
   private boolean isGivenUp(Request request) {
     return request instanceof Request.LimitChange && !callerWaits.getAsBoolean();

@@ -17,6 +17,7 @@ public final class HttpApi {
   final RunningNode node;
   final Tokens tokens;
   final Metrics metrics;
+  public final Gateways gateways;
 
   public HttpApi(RunningNode node, Tokens tokens, Metrics metrics) {
     this.node = node;
@@ -25,6 +26,8 @@ public final class HttpApi {
     metrics.gauge("http_body_bytes", "Heap for large bodies of running requests", bodies::taken);
     DecisionEndpoints.addTo(routes);
     WorkspaceEndpoints.addTo(routes, node);
+    gateways = new Gateways(metrics);
+    GateEndpoint.addTo(routes, gateways, metrics);
     LineItemEndpoints.addTo(routes);
     AdminEndpoints.addTo(routes, node);
     BackupEndpoints.addTo(routes, node);
@@ -34,7 +37,7 @@ public final class HttpApi {
   }
 
   public long callsUnderWay() {
-    return underWay.sum();
+    return underWay.sum() + gateways.callsUnderWay();
   }
 
   /** A connection that is not {@code admitted} has its first request refused, and is closed. */

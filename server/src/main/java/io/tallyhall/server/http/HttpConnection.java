@@ -177,12 +177,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private Tokens.@Nullable Shown token(HttpRequest head) {
     String header = head.headers().get(HttpHeaderNames.AUTHORIZATION);
     if (!Objects.equals(header, authorization)) {
-      String scheme = "Bearer ";
       authorization = header;
-      token =
-          header != null && header.regionMatches(true, 0, scheme, 0, scheme.length())
-              ? api.tokens.shown(header.substring(scheme.length()).strip())
-              : null;
+      token = api.tokens.shownIn(header);
     }
     return token;
   }

@@ -88,15 +88,17 @@ final class Responses {
   }
 
   static FullHttpResponse json(int code, Fields fields) {
-    ByteBuf body =
-        encode(
-            json -> {
-              json.writeStartObject();
-              fields.write(json);
-              json.writeEndObject();
-              json.writeRaw('\n');
-            });
-    return content(code, HttpHeaderValues.APPLICATION_JSON, body);
+    return content(code, HttpHeaderValues.APPLICATION_JSON, object(fields));
+  }
+
+  static ByteBuf object(Fields fields) {
+    return encode(
+        json -> {
+          json.writeStartObject();
+          fields.write(json);
+          json.writeEndObject();
+          json.writeRaw('\n');
+        });
   }
 
   static ByteBuf encode(Fields text) {
@@ -126,6 +128,10 @@ final class Responses {
   }
 
   static void retryAfter(FullHttpResponse response, long ms) {
-    response.headers().set(HttpHeaderNames.RETRY_AFTER, Math.max(1, Math.ceilDiv(ms, 1_000)));
+    response.headers().set(HttpHeaderNames.RETRY_AFTER, retrySeconds(ms));
+  }
+
+  static long retrySeconds(long ms) {
+    return Math.max(1, Math.ceilDiv(ms, 1_000));
   }
 }

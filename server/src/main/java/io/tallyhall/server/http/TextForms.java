@@ -1,5 +1,6 @@
 package io.tallyhall.server.http;
 
+import io.netty.buffer.ByteBufUtil;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Op;
@@ -130,7 +131,10 @@ final class TextForms {
   }
 
   /** Replacing bad bytes, as most decoders do, would make different keys equal. */
-  private static String strictUtf8(String field, String bytePerChar) {
+  static String strictUtf8(String field, String bytePerChar) {
+    if (ByteBufUtil.utf8Bytes(bytePerChar) == bytePerChar.length()) {
+      return bytePerChar;
+    }
     try {
       return StandardCharsets.UTF_8
           .newDecoder()

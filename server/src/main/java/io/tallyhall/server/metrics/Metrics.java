@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,13 @@ public final class Metrics {
           .withoutExemplars()
           .register(registry);
   private final CounterDataPoint httpSuccesses = httpResponses.labelValues("200");
+  private final Counter gatewayCalls =
+      Counter.builder()
+          .name("tallyhall_gateway_calls_total")
+          .help("Calls from proxies that this node answered")
+          .labelNames("protocol", "status")
+          .withoutExemplars()
+          .register(registry);
   private final ThreadTimes threadTimes = new ThreadTimes(ThreadTimes.OWN_THREADS);
   private Map<String, ThreadTimes.Nanos> threads = Map.of();
   private RunningNode.@Nullable State state;
@@ -91,6 +99,13 @@ public final class Metrics {
 
   public void countHttpResponse(int code) {
     (code == 200 ? httpSuccesses : httpResponses.labelValues(Integer.toString(code))).inc();
+  }
+
+  public Consumer<Status> gatewayCalls(String protocol) {
+    CounterDataPoint allowed = gatewayCalls.labelValues(protocol, label(Status.ALLOWED));
+    return status ->
+        (status == Status.ALLOWED ? allowed : gatewayCalls.labelValues(protocol, label(status)))
+            .inc();
   }
 
   public void timeLogWrite(long nanos) {

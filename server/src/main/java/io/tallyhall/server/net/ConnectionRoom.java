@@ -33,6 +33,11 @@ public final class ConnectionRoom {
 
   public ConnectionLimit newPort(int maxConnections, @Nullable SslContext tls) {
     int bytes = tls instanceof JdkSslContext ? JDK_TLS_CONNECTION_BYTES : CONNECTION_BYTES;
+    return newPortOf(maxConnections, bytes);
+  }
+
+  /** For connections that each take so much memory. */
+  public ConnectionLimit newPortOf(int maxConnections, int bytes) {
     return new ConnectionLimit(maxConnections, files.newPart(1), heap.newPart(bytes));
   }
 

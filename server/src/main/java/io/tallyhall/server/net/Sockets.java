@@ -19,6 +19,8 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ReflectiveChannelFactory;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.socket.DuplexChannel;
@@ -93,12 +95,38 @@ public final class Sockets {
             .bind(address)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
-      throw new IOException(
-          "cannot listen on %s:%d: %s"
-              .formatted(address.getHostString(), address.getPort(), bound.cause().getMessage()),
-          bound.cause());
+      throw cannotListen(address, bound.cause());
     }
     listeners.add(bound.channel());
+  }
+
+  public static IOException cannotListen(InetSocketAddress address, Throwable cause) {
+    return new IOException(
+        "cannot listen on %s:%d: %s"
+            .formatted(address.getHostString(), address.getPort(), cause.getMessage()),
+        cause);
+  }
+
+  /** For a library that binds a {@link #listener} itself. */
+  public EventLoopGroup group() {
+    return loops;
+  }
+
+  /** {@code accept} sees each new connection before that library does. */
+  public static ServerChannel listener(ConnectionLimit limit, Consumer<Channel> accept) {
+    ServerChannel listener = new ReflectiveChannelFactory<>(LISTENER_TYPE).newChannel();
+    listener
+        .pipeline()
+        .addLast(
+            gate(limit),
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object accepted) {
+                ((Channel) accepted).pipeline().addLast(initializer(null, accept));
+                context.fireChannelRead(accepted);
+              }
+            });
+    return listener;
   }
 
   /** Refuses new connections. Those that are open go on. */

@@ -1,5 +1,7 @@
 package io.tallyhall.server.security;
 
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -17,12 +19,14 @@ import java.util.List;
  *
  * @param forHttp always the JDK's, since BoringSSL cannot answer a caller that has half closed
  * @param forBinary serves the binary protocol
+ * @param forGrpc offers HTTP/2
  * @param forPeers serves the peer port, to holders of a node certificate only
  * @param toNodes dials other nodes
  */
 public record Credentials(
     SslContext forHttp,
     SslContext forBinary,
+    SslContext forGrpc,
     SslContext forPeers,
     SslContext toNodes,
     String adminTokenHash,
@@ -35,6 +39,13 @@ public record Credentials(
   static final String FORWARDING_TOKEN = "forwarding.token";
 
   private static final String PROTOCOL = "TLSv1.3";
+
+  private static final ApplicationProtocolConfig HTTP_2 =
+      new ApplicationProtocolConfig(
+          ApplicationProtocolConfig.Protocol.ALPN,
+          ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+          ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+          ApplicationProtocolNames.HTTP_2);
 
   /**
    * It exists only in memory. The default kind spends 0.1 s of each start on encrypting the key.
@@ -73,6 +84,7 @@ public record Credentials(
     return new Credentials(
         forCallers.sslProvider(SslProvider.JDK).build(),
         forCallers.sslProvider(provider).build(),
+        forCallers.applicationProtocolConfig(HTTP_2).build(),
         SslContextBuilder.forServer(key, chain)
             .sslProvider(provider)
             .keyStoreType(KEY_STORE)

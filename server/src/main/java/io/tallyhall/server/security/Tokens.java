@@ -102,6 +102,14 @@ public final class Tokens {
     return new Shown(StoredToken.hash(secret), monotonicMillis.getAsLong());
   }
 
+  /** Null unless that {@code Authorization} header has a bearer token. */
+  public @Nullable Shown shownIn(@Nullable String header) {
+    String scheme = "Bearer ";
+    return header != null && header.regionMatches(true, 0, scheme, 0, scheme.length())
+        ? shown(header.substring(scheme.length()).strip())
+        : null;
+  }
+
   public boolean isOfANode(@Nullable Shown token) {
     return token != null && forwardingHash.equals(token.hash());
   }

@@ -36,7 +36,7 @@ public final class HttpCaller implements Caller {
   private static final long SWEEP_MS = 50;
 
   /** A node answers within 2 s, so one that takes longer than this is frozen or cut off. */
-  private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+  static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   record Attempt(Request request, long timeoutAt, AttemptListener listener) {
     static Attempt of(Request request, long timeoutMs, AttemptListener listener) {
@@ -62,6 +62,7 @@ public final class HttpCaller implements Caller {
   private int opening;
   private boolean dispatchScheduled;
   private boolean closed;
+  private boolean usesGate;
 
   /**
    * @param nodes {@code host:port} of HTTP ports
@@ -74,6 +75,12 @@ public final class HttpCaller implements Caller {
 
     node = number % nodes.size();
     sweeper = loop.scheduleWithFixedDelay(dispatch, SWEEP_MS, SWEEP_MS, TimeUnit.MILLISECONDS);
+  }
+
+  /** From now on it charges as nginx does. */
+  public HttpCaller throughTheGate() {
+    usesGate = true;
+    return this;
   }
 
   @Override
@@ -93,6 +100,11 @@ public final class HttpCaller implements Caller {
     closed = true;
     sweeper.cancel(false);
     List.copyOf(connections).forEach(Link::end);
+  }
+
+  private FullHttpRequest single(Request request) {
+    FullHttpRequest gated = usesGate ? GateRequests.overHttp(request) : null;
+    return gated == null ? json.single(request) : gated;
   }
 
   private void dispatchSoon() {
@@ -138,7 +150,7 @@ public final class HttpCaller implements Caller {
       listeners = call.stream().map(Attempt::listener).toArray(AttemptListener[]::new);
       FullHttpRequest request =
           call.size() == 1
-              ? json.single(call.getFirst().request())
+              ? single(call.getFirst().request())
               : json.batch(call.stream().map(it -> (Request.Decide) it.request()).toList());
       request.headers().set(HttpHeaderNames.HOST, address);
       if (!settings.token().isEmpty()) {

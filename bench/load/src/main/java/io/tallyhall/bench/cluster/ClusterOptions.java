@@ -40,6 +40,9 @@ public final class ClusterOptions {
       description = "For each node; repeatable.")
   public List<String> nodeOptions = new ArrayList<>();
 
+  /** Whether the nodes that it starts open a gRPC port. */
+  public boolean grpc;
+
   @Option(
       names = "--launcher",
       split = " ",

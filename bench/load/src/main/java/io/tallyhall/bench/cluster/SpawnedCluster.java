@@ -18,24 +18,24 @@ import java.util.stream.Stream;
 
 /** A {@code tallyhall dev --testing} that lives as long as the run. */
 final class SpawnedCluster implements AutoCloseable {
-  private static final int PORTS_PER_NODE = 3;
-
   final Path dir;
 
   private final Process dev;
   private final boolean temporary;
+  private final int portsPerNode;
   private int nextPort;
 
   SpawnedCluster(ClusterOptions options, int nodes) throws IOException, InterruptedException {
     Path given = options.dir;
     temporary = given == null;
     dir = given == null ? Files.createTempDirectory("tallyhall-bench") : given;
+    portsPerNode = options.grpc ? 4 : 3;
     int port =
         options.port != 0
             ? options.port
             : freePorts(
-                PORTS_PER_NODE * nodes + 1, ThreadLocalRandom.current().nextInt(15_000, 28_000));
-    nextPort = port + PORTS_PER_NODE * nodes;
+                portsPerNode * nodes + 1, ThreadLocalRandom.current().nextInt(15_000, 28_000));
+    nextPort = port + portsPerNode * nodes;
     List<String> command = new ArrayList<>(options.launcher);
     command.addAll(
         tallyhall(
@@ -44,6 +44,9 @@ final class SpawnedCluster implements AutoCloseable {
             "--nodes=" + nodes,
             "--dir=" + dir.toAbsolutePath(),
             "--port=" + port));
+    if (options.grpc) {
+      command.add("--grpc-port=" + (nextPort - nodes));
+    }
     if (options.tls) {
       command.add("--credentials=" + makeCredentials().resolve("node"));
     }
@@ -59,7 +62,7 @@ final class SpawnedCluster implements AutoCloseable {
   TargetNode newNode(TargetNode model, int number) throws IOException {
     String name = "node" + number;
     Path data = dir.toAbsolutePath().resolve(name);
-    nextPort = freePorts(PORTS_PER_NODE, nextPort);
+    nextPort = freePorts(portsPerNode, nextPort);
     String host = model.http.getHost() + ":";
     String http = host + nextPort++;
     String binary = host + nextPort++;
@@ -76,6 +79,9 @@ final class SpawnedCluster implements AutoCloseable {
             "--peer",
             host + nextPort++)
         .forEach((option, value) -> command.set(command.indexOf(option) + 1, value));
+    if (command.contains("--grpc")) {
+      command.set(command.indexOf("--grpc") + 1, host + nextPort++);
+    }
     return new TargetNode(
         name,
         URI.create(model.http.getScheme() + "://" + http),

@@ -28,6 +28,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,7 @@ public final class TargetCluster implements AutoCloseable {
 
   private final Thread stopOnExit = new Thread(this::stop);
   private @Nullable SslContext tls;
+  private @Nullable Path ca;
   private String token = "";
   private Admin admin;
   private @Nullable SpawnedCluster own;
@@ -67,6 +69,7 @@ public final class TargetCluster implements AutoCloseable {
   }
 
   private void useCredentials(@Nullable Path ca, String bearerToken) throws IOException {
+    this.ca = ca;
     token = bearerToken;
     tls = ca == null ? null : LinkSettings.trusting(ca, SslContext.defaultClientProvider());
     admin =
@@ -93,6 +96,20 @@ public final class TargetCluster implements AutoCloseable {
         .withToken(token)
         .withTls(tls)
         .withMaxCalls(2_000_000);
+  }
+
+  public @Nullable Path ca() {
+    return ca;
+  }
+
+  /** Nodes do not announce these, so they are read from their commands. */
+  public List<String> grpcAddresses() {
+    return servers.stream()
+        .flatMap(node -> Stream.ofNullable(node.process))
+        .flatMap(
+            process ->
+                process.command.stream().dropWhile(word -> !word.equals("--grpc")).skip(1).limit(1))
+        .toList();
   }
 
   public List<TargetNode> running() {

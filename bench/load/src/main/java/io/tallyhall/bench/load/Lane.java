@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.tallyhall.audit.HistoryRecorder;
 import io.tallyhall.bench.caller.BatchingCaller;
 import io.tallyhall.bench.caller.Caller;
+import io.tallyhall.bench.caller.GrpcCaller;
 import io.tallyhall.bench.caller.HttpCaller;
 import io.tallyhall.bench.caller.JavaCaller;
 import io.tallyhall.bench.caller.UnpacedCaller;
@@ -178,14 +179,25 @@ public final class Lane {
           case UNPACED -> new UnpacedCaller(loop, settings.client());
           case HTTP -> newHttpCaller();
           case HTTP_BATCH -> new BatchingCaller(loop, newHttpCaller());
+          case GATE -> newHttpCaller().throughTheGate();
+          case GRPC ->
+              new GrpcCaller(
+                  loop,
+                  settings.grpcNodes(),
+                  settings.client().token(),
+                  nextCallerNumber(),
+                  newHttpCaller());
         };
     callers.add(caller);
     return caller;
   }
 
   private HttpCaller newHttpCaller() {
-    return new HttpCaller(
-        loop, settings.client(), settings.httpNodes(), plan.part.number() + index + callers.size());
+    return new HttpCaller(loop, settings.client(), settings.httpNodes(), nextCallerNumber());
+  }
+
+  private int nextCallerNumber() {
+    return plan.part.number() + index + callers.size();
   }
 
   LoopClient newClient() {

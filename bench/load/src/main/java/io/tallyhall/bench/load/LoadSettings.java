@@ -1,5 +1,6 @@
 package io.tallyhall.bench.load;
 
+import io.tallyhall.bench.caller.GrpcCaller;
 import io.tallyhall.transport.LinkSettings;
 import java.util.List;
 
@@ -13,6 +14,7 @@ import java.util.List;
 public record LoadSettings(
     LinkSettings client,
     List<String> httpNodes,
+    GrpcCaller.Nodes grpcNodes,
     int lanes,
     boolean libraryResends,
     boolean shareConnections) {}

@@ -2,6 +2,7 @@ package io.tallyhall.bench.run;
 
 import io.tallyhall.audit.Audit;
 import io.tallyhall.audit.history.AuditSettings;
+import io.tallyhall.bench.caller.GrpcCaller;
 import io.tallyhall.bench.cluster.TargetCluster;
 import io.tallyhall.bench.load.Generator;
 import io.tallyhall.bench.load.LoadSettings;
@@ -72,6 +73,10 @@ public final class Run {
     part = Part.parse(options.part);
     List<Client.Protocol> protocols =
         workload.groups().stream().map(it -> it.client().protocolUsed()).toList();
+    if (protocols.contains(Client.Protocol.GRPC) && cluster.grpcAddresses().isEmpty()) {
+      throw new IllegalArgumentException(
+          "the grpc protocol needs the cluster.json of nodes that were started with --grpc");
+    }
     if (options.libraryResends && protocols.stream().anyMatch(it -> it != Client.Protocol.JAVA)) {
       throw new IllegalArgumentException(
           "--library-resends needs the java protocol in every group");
@@ -189,6 +194,7 @@ public final class Run {
         new LoadSettings(
             cluster.clientSettings(),
             cluster.servers.stream().map(it -> it.http.getAuthority()).toList(),
+            new GrpcCaller.Nodes(cluster.grpcAddresses(), cluster.ca()),
             lanes(),
             options.libraryResends,
             options.shareConnections));

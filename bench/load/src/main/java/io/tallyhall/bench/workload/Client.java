@@ -25,11 +25,13 @@ public record Client(
     JAVA,
     UNPACED,
     HTTP,
-    HTTP_BATCH;
+    HTTP_BATCH,
+    GATE,
+    GRPC;
 
     /** A node that is called over HTTP may itself resend a request. */
     public boolean isHttp() {
-      return this == HTTP || this == HTTP_BATCH;
+      return this != JAVA && this != UNPACED;
     }
 
     public boolean hearsRetryAfter() {

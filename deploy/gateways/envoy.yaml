@@ -1,0 +1,105 @@
+# Envoy in front of your application, charging each request. Edit the addresses, the token, the
+# workspace and the way that users sign in.
+static_resources:
+  listeners:
+    - address: { socket_address: { address: 0.0.0.0, port_value: 8080 } }
+      filter_chains:
+        - filters:
+            - name: envoy.filters.network.http_connection_manager
+              typed_config:
+                "@type": type.googleapis.com/envoy.extensions.filters.network.http_connection_manager.v3.HttpConnectionManager
+                stat_prefix: application
+                route_config:
+                  virtual_hosts:
+                    - name: application
+                      domains: ["*"]
+                      routes:
+                        - match: { prefix: / }
+                          route: { cluster: application }
+                      # Envoy drops a descriptor that lacks a value, and with none left it lets the
+                      # request pass unasked. So keep the meter by itself, and the workspace with the user.
+                      rate_limits:
+                        - actions:
+                            - generic_key: { descriptor_key: meter, descriptor_value: requests }
+                        - actions:
+                            - generic_key: { descriptor_key: workspace, descriptor_value: acme }
+                            - metadata:
+                                descriptor_key: subject
+                                metadata_key:
+                                  key: envoy.filters.http.jwt_authn
+                                  path: [{ key: user }, { key: sub }]
+                http_filters:
+                  - name: envoy.filters.http.header_mutation
+                    typed_config:
+                      "@type": type.googleapis.com/envoy.extensions.filters.http.header_mutation.v3.HeaderMutation
+                      mutations:
+                        request_mutations: [{ remove: tallyhall-key }]
+                  - name: envoy.filters.http.jwt_authn
+                    typed_config:
+                      "@type": type.googleapis.com/envoy.extensions.filters.http.jwt_authn.v3.JwtAuthentication
+                      providers:
+                        users:
+                          local_jwks: { filename: /etc/tallyhall/users.jwks }
+                          payload_in_metadata: user
+                      rules:
+                        - match: { prefix: / }
+                          requires: { provider_name: users }
+                  - name: envoy.filters.http.ratelimit
+                    typed_config:
+                      "@type": type.googleapis.com/envoy.extensions.filters.http.ratelimit.v3.RateLimit
+                      domain: tallyhall
+                      # By default Envoy waits 20 ms, and then lets the request pass.
+                      timeout: 3s
+                      failure_mode_deny: true
+                      status_on_error: { code: ServiceUnavailable }
+                      rate_limit_service:
+                        transport_api_version: V3
+                        grpc_service:
+                          envoy_grpc: { cluster_name: tallyhall }
+                          initial_metadata:
+                            - { key: authorization, value: Bearer YOUR_DECIDE_TOKEN }
+                  - name: envoy.filters.http.router
+                    typed_config:
+                      "@type": type.googleapis.com/envoy.extensions.filters.http.router.v3.Router
+
+  clusters:
+    - name: application
+      load_assignment:
+        cluster_name: application
+        endpoints:
+          - lb_endpoints:
+              - endpoint:
+                  address: { socket_address: { address: 10.0.1.1, port_value: 8000 } }
+
+    - name: tallyhall
+      connect_timeout: 1s
+      load_assignment:
+        cluster_name: tallyhall
+        endpoints:
+          - lb_endpoints:
+              - endpoint:
+                  address: { socket_address: { address: 10.0.0.1, port_value: 7403 } }
+                  health_check_config: { port_value: 7400 }
+              - endpoint:
+                  address: { socket_address: { address: 10.0.0.2, port_value: 7403 } }
+                  health_check_config: { port_value: 7400 }
+              - endpoint:
+                  address: { socket_address: { address: 10.0.0.3, port_value: 7403 } }
+                  health_check_config: { port_value: 7400 }
+      health_checks:
+        - http_health_check: { path: /health/ready }
+          interval: 1s
+          timeout: 2s
+          unhealthy_threshold: 1
+          healthy_threshold: 1
+      typed_extension_protocol_options:
+        envoy.extensions.upstreams.http.v3.HttpProtocolOptions:
+          "@type": type.googleapis.com/envoy.extensions.upstreams.http.v3.HttpProtocolOptions
+          explicit_http_config: { http2_protocol_options: { max_concurrent_streams: 1024 } }
+      transport_socket:
+        name: envoy.transport_sockets.tls
+        typed_config:
+          "@type": type.googleapis.com/envoy.extensions.transport_sockets.tls.v3.UpstreamTlsContext
+          # The authority signs only this cluster's nodes.
+          common_tls_context:
+            validation_context: { trusted_ca: { filename: /etc/tallyhall/ca.pem } }

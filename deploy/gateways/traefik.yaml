@@ -1,0 +1,50 @@
+# Traefik in front of your application, charging each request. Give it to the file provider, and edit
+# the addresses, the token, the workspace and the way that users sign in.
+http:
+  routers:
+    application:
+      rule: PathPrefix(`/`)
+      middlewares: [sign-in, name-the-charge, charge, hide-the-token]
+      service: application
+
+  middlewares:
+    sign-in:
+      basicAuth:
+        usersFile: /etc/tallyhall/users
+        headerField: Tallyhall-Subject
+
+    # It overwrites each other header that the gate is sent. An empty value removes one.
+    name-the-charge:
+      headers:
+        customRequestHeaders:
+          Authorization: Bearer YOUR_DECIDE_TOKEN
+          Tallyhall-Workspace: acme
+          Tallyhall-Member: ""
+          Tallyhall-Meter: requests
+          Tallyhall-Amount: "1"
+
+    charge:
+      forwardAuth:
+        # A name for all ready nodes, such as the chart's service. It must be in their certificate.
+        address: https://tallyhall.internal:7400/v1/gate
+        tls:
+          ca: /etc/tallyhall/ca.pem
+        authRequestHeaders:
+          - Authorization
+          - Tallyhall-Workspace
+          - Tallyhall-Subject
+          - Tallyhall-Member
+          - Tallyhall-Meter
+          - Tallyhall-Amount
+        authResponseHeaders: [Tallyhall-Key]
+
+    hide-the-token:
+      headers:
+        customRequestHeaders:
+          Authorization: ""
+
+  services:
+    application:
+      loadBalancer:
+        servers:
+          - url: http://10.0.1.1:8000

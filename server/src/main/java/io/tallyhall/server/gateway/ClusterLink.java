@@ -1,0 +1,20 @@
+package io.tallyhall.server.gateway;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Request;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** One I/O thread's way to the cluster, and its clock. Everything is called back on that thread. */
+public interface ClusterLink {
+  /** Answers exactly once. It resends for a while, as long as {@code wanted} holds. */
+  void send(Request request, BooleanSupplier wanted, Consumer<Answer> answered);
+
+  default void send(Request request, Consumer<Answer> answered) {
+    send(request, () -> true, answered);
+  }
+
+  void after(long delayMs, Runnable task);
+
+  long monotonicMs();
+}

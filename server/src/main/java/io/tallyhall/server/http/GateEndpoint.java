@@ -1,0 +1,127 @@
+package io.tallyhall.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.AsciiString;
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Rules;
+import io.tallyhall.api.Status;
+import io.tallyhall.server.gateway.GateCall;
+import io.tallyhall.server.metrics.Metrics;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A charge that is given in headers, for a proxy that asks before it passes each request on. */
+final class GateEndpoint {
+  private static final AsciiString PREFIX = AsciiString.cached("Tallyhall-");
+  private static final AsciiString WORKSPACE = AsciiString.cached("Tallyhall-Workspace");
+  private static final AsciiString SUBJECT = AsciiString.cached("Tallyhall-Subject");
+  private static final AsciiString MEMBER = AsciiString.cached("Tallyhall-Member");
+  private static final AsciiString METER = AsciiString.cached("Tallyhall-Meter");
+  private static final AsciiString AMOUNT = AsciiString.cached("Tallyhall-Amount");
+  private static final List<CharSequence> HEADERS =
+      List.of(WORKSPACE, METER, SUBJECT, AMOUNT, MEMBER, EpochHeader.NAME);
+
+  private GateEndpoint() {}
+
+  static void addTo(Routes routes, Gateways gateways, Metrics metrics) {
+    Consumer<Status> counter = metrics.gatewayCalls("http");
+    routes.add(
+        "GET /v1/gate?deny&key_header",
+        Routes.Guard.TOKEN,
+        call -> {
+          HttpResponseStatus denial = denialCode(call.query("deny"));
+          gateways.pass(
+              call.thread(),
+              () -> read(call),
+              call.access(),
+              call.forwarded()::callerWaits,
+              answer -> {
+                counter.accept(answer.answer().status());
+                call.reply(respond(answer, denial));
+              });
+        });
+  }
+
+  private static HttpResponseStatus denialCode(@Nullable String deny) {
+    return switch (deny == null ? "429" : deny) {
+      case "429" -> HttpResponseStatus.TOO_MANY_REQUESTS;
+      case "403" -> HttpResponseStatus.FORBIDDEN;
+      default -> throw new InvalidRequestException("deny must be 403 or 429");
+    };
+  }
+
+  private static GateCall read(HttpCall call) {
+    HttpHeaders headers = call.headers();
+    headers.iteratorCharSequence().forEachRemaining(header -> checkKnown(header.getKey()));
+    String meter = required(headers, METER);
+    Rules.checkName(METER.toString(), meter);
+    String written = optional(headers, AMOUNT);
+    long amount = written == null ? 1 : TextForms.parseWhole(AMOUNT.toString(), written);
+    Rules.checkAmount(AMOUNT.toString(), amount);
+    String keyHeader = call.query("key_header");
+    if (keyHeader != null) {
+      Rules.checkText("key_header", keyHeader);
+    }
+    return new GateCall(
+        Op.CHARGE,
+        required(headers, WORKSPACE),
+        Party.of(optional(headers, SUBJECT), optional(headers, MEMBER)),
+        Amounts.of(meter, amount),
+        keyHeader == null ? null : required(headers, keyHeader));
+  }
+
+  /** A misspelt amount would charge 1. */
+  private static void checkKnown(CharSequence name) {
+    if (!AsciiString.regionMatches(name, true, 0, PREFIX, 0, PREFIX.length())) {
+      return;
+    }
+    for (CharSequence known : HEADERS) {
+      if (AsciiString.contentEqualsIgnoreCase(known, name)) {
+        return;
+      }
+    }
+    throw new InvalidRequestException(
+        JsonFields.shorten(name.toString()) + " is not a header of this call");
+  }
+
+  private static String required(HttpHeaders headers, CharSequence name) {
+    String value = optional(headers, name);
+    if (value == null) {
+      throw new InvalidRequestException("the header " + name + " is required");
+    }
+    return value;
+  }
+
+  /** A second value may be a user's, which the proxy has failed to take out. */
+  private static @Nullable String optional(HttpHeaders headers, CharSequence name) {
+    Iterator<String> values = headers.valueStringIterator(name);
+    if (!values.hasNext()) {
+      return null;
+    }
+    String value = TextForms.strictUtf8(name.toString(), values.next());
+    if (values.hasNext()) {
+      throw new InvalidRequestException(name + " must be given only once");
+    }
+    Rules.checkText(name.toString(), value);
+    return value;
+  }
+
+  private static FullHttpResponse respond(GateAnswer told, HttpResponseStatus denial) {
+    FullHttpResponse response = told.echo().reply(told.answer());
+    HttpHeaders headers = response.headers().add(GateAnswer.STATUS_HEADER, told.status());
+    told.forUser(headers::add);
+    if (!told.key().isEmpty()) {
+      headers.add(GateAnswer.KEY_HEADER, new AsciiString(told.key().getBytes(UTF_8), false));
+    }
+    return told.answer().status() == Status.DENIED ? response.setStatus(denial) : response;
+  }
+}

@@ -1,0 +1,94 @@
+"""`GET /v1/gate`, called directly."""
+
+from __future__ import annotations
+
+import re
+
+import pytest
+
+from rig import Cluster, Headers, Response, send, until
+
+ANN = [("Tallyhall-Subject", "ann"), ("Tallyhall-Meter", "requests")]
+
+
+def gate(cluster: Cluster, workspace: str, headers: Headers, query: str = "") -> Response:
+    own = [("Authorization", f"Bearer {cluster.token}"), ("Tallyhall-Workspace", workspace)]
+    return send(cluster.connect(), "GET", "/v1/gate" + query, [*own, *headers])
+
+
+def test_each_call_is_a_new_charge_whatever_ids_it_repeats(
+    cluster: Cluster, workspace: str
+) -> None:
+    headers = [*ANN, ("X-Request-Id", "same"), ("Idempotency-Key", "same")]
+    denials = cluster.metric('gateway_calls_total{protocol="http",status="denied"}')
+    answers = [gate(cluster, workspace, headers) for _ in range(4)]
+
+    assert [answer.code for answer in answers] == [200, 200, 200, 429]
+    assert answers[3].json()["limit"] == "each"
+    assert int(answers[3].headers["Retry-After"]) > 0
+    assert gate(cluster, workspace, headers, "?deny=403").code == 403
+    assert cluster.usage(workspace)["requests"]["used"] == 3
+    assert cluster.metric('gateway_calls_total{protocol="http",status="denied"}') == denials + 2
+    key = answers[0].headers["Tallyhall-Key"]
+    assert (
+        cluster.call("POST", "/v1/lookup", workspace=workspace, key=key).json()["subject"] == "ann"
+    )
+
+
+def test_a_proxys_own_id_is_charged_once(cluster: Cluster, workspace: str) -> None:
+    headers = [
+        ("Tallyhall-Subject", '"zoë"'.encode()),
+        ANN[1],
+        ("Tallyhall-Amount", "2"),
+        ("Id", "r1"),
+    ]
+    answers = [gate(cluster, workspace, headers, "?key_header=id") for _ in range(2)]
+
+    assert [answer.code for answer in answers] == [200, 200]
+    assert cluster.usage(f"{workspace}/subjects/%22zo%C3%AB%22")["each"]["in_window"] == 2
+
+
+def test_it_says_what_is_left_of_the_tightest_limit(cluster: Cluster, workspace: str) -> None:
+    gate(cluster, workspace, ANN)
+    nothing = [*ANN, ("Tallyhall-Amount", "0")]
+    until(
+        lambda: re.fullmatch(
+            r'"each";r=2;t=8\d{4}', gate(cluster, workspace, nothing).headers.get("RateLimit", "")
+        )
+    )
+
+
+def test_bad_input_names_its_cause_and_charges_nothing(cluster: Cluster, workspace: str) -> None:
+    cases: list[tuple[Headers, str, str]] = [
+        (ANN[:1], "", "Tallyhall-Meter"),
+        (ANN[1:], "", "subject"),
+        ([*ANN, ("Tallyhall-Subject", "bob")], "", "only once"),
+        ([*ANN, ("Tallyhall-Amont", "5")], "", "Tallyhall-Amont"),
+        ([*ANN, ("Tallyhall-Amount", "-1")], "", "Tallyhall-Amount"),
+        ([*ANN, ("Tallyhall-Amount", "1.5")], "", "Tallyhall-Amount"),
+        ([*ANN, ("Tallyhall-Amount", "")], "", "Tallyhall-Amount"),
+        ([*ANN, ("Tallyhall-Member", b"\xff")], "", "UTF-8"),
+        ([*ANN, ("Tallyhall-Member", "m" * 256)], "", "Tallyhall-Member"),
+        (ANN, "?deny=200", "deny"),
+        (ANN, "?key_header=X-Id", "X-Id"),
+        (ANN, "?key_header=", "key_header"),
+    ]
+    for headers, query, cause in cases:
+        answer = gate(cluster, workspace, headers, query)
+        assert answer.code == 400
+        assert cause in answer.json()["message"]
+    assert gate(cluster, workspace, [("Tallyhall-Meter", "other")]).json()["status"] == "no_limit"
+    assert cluster.usage(workspace)["requests"]["used"] == 0
+
+
+@pytest.mark.parametrize(
+    ("name", "terms"),
+    [("reader", {"scopes": ["read"]}), ("other", {"scopes": ["decide"], "workspace": "other"})],
+)
+def test_it_needs_a_token_that_may_decide_there(
+    cluster: Cluster, workspace: str, name: str, terms: dict[str, object]
+) -> None:
+    headers = [("Tallyhall-Workspace", workspace), *ANN]
+    assert send(cluster.connect(), "GET", "/v1/gate", headers).code == 401
+    headers.append(("Authorization", f"Bearer {cluster.new_token(name, **terms)}"))
+    assert send(cluster.connect(), "GET", "/v1/gate", headers).code == 403

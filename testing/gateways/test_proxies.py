@@ -1,0 +1,156 @@
+"""Real nginx and Traefik, with the settings in deploy/gateways."""
+
+from __future__ import annotations
+
+import base64
+import hashlib
+import json
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+import pytest
+
+from rig import PORT, PROXY_PORT, ROOT, Cluster, Headers, Response, running, send, until
+
+each_proxy = pytest.mark.parametrize("name", ["nginx.conf", "traefik.yaml"])
+
+
+class Echo(BaseHTTPRequestHandler):
+    def do_POST(self) -> None:
+        body = self.rfile.read(int(self.headers["Content-Length"])).decode()
+        self.send_response(200)
+        self.end_headers()
+        keys = self.headers.get_all("Tallyhall-Key")
+        self.wfile.write(
+            json.dumps({"body": body, "keys": keys, "all": str(self.headers)}).encode()
+        )
+
+
+@contextmanager
+def application() -> Iterator[int]:
+    with ThreadingHTTPServer(("127.0.0.1", 0), Echo) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        try:
+            yield server.server_port
+        finally:
+            server.shutdown()
+
+
+def command_for(settings: Path) -> list[str]:
+    if settings.name == "traefik.yaml":
+        return [
+            "traefik",
+            f"--entryPoints.web.address=127.0.0.1:{PROXY_PORT}",
+            f"--providers.file.filename={settings}",
+            "--global.checkNewVersion=false",
+            "--global.sendAnonymousUsage=false",
+        ]
+    kinds = ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
+    paths = "".join(f"{kind}_temp_path {kind};" for kind in kinds)
+    main = settings.with_name("main.conf")
+    main.write_text(
+        f"daemon off; pid pid; events {{}} http {{ access_log off; {paths} include {settings}; }}"
+    )
+    return ["/usr/sbin/nginx", "-e", "stderr", "-p", str(settings.parent), "-c", str(main)]
+
+
+@contextmanager
+def proxy(
+    name: str, cluster: Cluster, workspace: str, edits: dict[str, str] | None = None
+) -> Iterator[None]:
+    with TemporaryDirectory() as temporary, application() as port:
+        folder = Path(temporary)
+        folder.chmod(0o755)
+        digest = base64.b64encode(hashlib.sha1(b"secret").digest()).decode()
+        (folder / "users").write_text(f"ann:{{SHA}}{digest}\nbob:{{SHA}}{digest}\n")
+        (folder / "users").chmod(0o644)
+        (folder / "ca.pem").write_bytes(cluster.ca.read_bytes())
+        settings = (ROOT / "deploy/gateways" / name).read_text()
+        for old, new in {
+            "/etc/tallyhall": temporary,
+            "acme": workspace,
+            "YOUR_DECIDE_TOKEN": cluster.token,
+            "0.0.0.0:8080": f"127.0.0.1:{PROXY_PORT}",
+            "10.0.1.1:8000": f"127.0.0.1:{port}",
+            "tallyhall.internal:7400": f"127.0.0.1:{PORT}",
+            **{f"10.0.0.{node + 1}:7400": f"127.0.0.1:{PORT + node}" for node in range(3)},
+            **(edits or {}),
+        }.items():
+            settings = settings.replace(old, new)
+        (folder / name).write_text(settings)
+        with running(*command_for(folder / name)):
+            until(lambda: ask("ann", password="wrong").code == 401)
+            yield
+
+
+def ask(user: str, headers: Headers = (), password: str = "secret", path: str = "/a") -> Response:
+    basic = base64.b64encode(f"{user}:{password}".encode()).decode()
+    connection = HTTPConnection("127.0.0.1", PROXY_PORT, timeout=60)
+    return send(connection, "POST", path, [("Authorization", f"Basic {basic}"), *headers], b"work")
+
+
+@each_proxy
+def test_each_user_gets_their_limit(cluster: Cluster, workspace: str, name: str) -> None:
+    with proxy(name, cluster, workspace):
+        answers = [ask(user) for user in ("ann", "ann", "ann", "ann", "bob")]
+
+    assert [answer.code for answer in answers] == [200, 200, 200, 429, 200]
+    assert int(answers[3].headers["Retry-After"]) > 0
+    assert cluster.usage(workspace)["requests"]["used"] == 4
+    seen = answers[4].json()
+    assert seen["body"] == "work"
+    assert cluster.token not in seen["all"]
+    found = cluster.call("POST", "/v1/lookup", workspace=workspace, key=seen["keys"][0])
+    assert found.json()["subject"] == "bob"
+
+
+@each_proxy
+def test_a_users_own_headers_change_nothing(cluster: Cluster, workspace: str, name: str) -> None:
+    headers = [
+        ("Tallyhall-Workspace", "other"),
+        ("Tallyhall-Subject", "bob"),
+        ("Tallyhall-Member", "key"),
+        ("Tallyhall-Meter", "other"),
+        ("Tallyhall-Amount", "0"),
+        ("Tallyhall-Epoch", "99"),
+        ("Tallyhall-Key", "theirs"),
+        ("X-Request-Id", "same"),
+    ]
+    hop_by_hop = [("Connection", "Tallyhall-Subject, Tallyhall-Meter")]
+    with proxy(name, cluster, workspace):
+        answers = [
+            ask("ann", sent, path="/a?key_header=X-Request-Id")
+            for sent in (headers, headers, hop_by_hop)
+        ]
+
+    assert [answer.code for answer in answers] == [200, 200, 200]
+    assert "theirs" not in answers[0].json()["all"]
+    assert cluster.usage(f"{workspace}/subjects/ann")["each"]["in_window"] == 3
+
+
+@each_proxy
+def test_a_wrong_token_lets_nobody_in(cluster: Cluster, workspace: str, name: str) -> None:
+    with proxy(name, cluster, workspace, {"YOUR_DECIDE_TOKEN": "wrong"}):
+        assert ask("ann").code in ([503] if name == "nginx.conf" else [401, 503])
+
+
+def test_nginx_keeps_its_connections(cluster: Cluster, workspace: str) -> None:
+    until(lambda: cluster.metric("http_connections") == 1)
+    with proxy("nginx.conf", cluster, workspace):
+        for _ in range(6):
+            ask("ann")
+        until(lambda: cluster.metric("http_connections") == 2)
+        until(lambda: ask("ann").headers.get("RateLimit", "").startswith('"each";r=0'))
+
+
+@each_proxy
+def test_an_outage_lets_nobody_in(cluster: Cluster, workspace: str, name: str) -> None:
+    with proxy(name, cluster, workspace):
+        with cluster.paused(1, 2):
+            assert ask("ann").code in (503, 504)
+        until(lambda: ask("bob").code in (200, 429))
