@@ -1,6 +1,6 @@
 # A starved follower costs each leader its term
 
-**Open.** **Found by** a model, with a probe in the simulation.
+**Found by** a model, with a probe in the simulation.
 
 **How it shows.** One replica of a busy range is dead, and the other follower runs for 30 ms every 2 s. On five nodes, 263 of 1,600 charges were allowed in 80 s, and then all were.
 No answer was wrong, but [the promises](../../testing/simulation/README.md#under-which-faults) say that deciding goes on after one election.
@@ -8,9 +8,9 @@ No answer was wrong, but [the promises](../../testing/simulation/README.md#under
 **Cause.** A leader whose offer goes unwitnessed for 1 s steps down, and `TimeWitnesses` remembers the slowness for 5 s. The next election takes 5 to 7 s.
 The follower then answers the first question within its waking, so the leader offers again.
 
-**Attempt.** Count the 5 s from `beginTerm`, if the last term ended with `stuckTicks` above `QUICK_WITNESS`. The probe then held one election, and allowed 200 charges in every 10 s.
-It costs such a leader one more round trip a call for 5 s. It came too late for this release.
+**Fix.** Count the 5 s from `beginTerm`, if the last term ended with `stuckTicks` above `QUICK_WITNESS`. The probe then held one election, and allowed 200 charges in every 10 s.
+It costs such a leader one more round trip a call for 5 s. It came too late for 0.5.0, and is in 0.6.0.
 
-On five real nodes of an overloaded machine it was not enough (one run each). Ten callers got no charge through in 7 of 12 spans of 5 s without it, and in 4 with it. Why was not traced.
+On five real nodes of an overloaded machine it was not enough (one run each). Ten callers got no charge through in 7 of 12 spans of 5 s without it, and in 4 with it. Why was not traced, and that run has not been repeated.
 
 **Test.** `StarvedFollowerTest`, on three nodes and on five.

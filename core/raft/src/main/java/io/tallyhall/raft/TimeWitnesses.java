@@ -81,6 +81,10 @@ final class TimeWitnesses {
 
   /** {@code quickLinks}: the last leader has just shown that an offer would be found recent. */
   void beginTerm(boolean quickLinks) {
+    if (stuckTicks > Timeouts.QUICK_WITNESS) {
+      // The election beside such a voter can outlast the memory of its slowness.
+      noteSlowness();
+    }
     askAnew();
     returningToAsk = false;
     wasQuickWhenIdle = true;

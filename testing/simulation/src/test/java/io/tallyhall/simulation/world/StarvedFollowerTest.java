@@ -8,32 +8,15 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Status;
 import io.tallyhall.replication.Groups;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A busy range needs a follower that runs only every 2 s, and is quick while it does. */
 class StarvedFollowerTest extends ShopOnThreeNodes {
-  private static final String CAUSE =
-      "each new leader finds the follower quick, and loses its term by offering";
-
-  @Test
-  @ExpectedToFail(value = CAUSE, withExceptions = AssertionError.class)
-  void theRangeGoesOnAfterOneElection() {
-    assertThat(allowedInAMinute(3)).as("of 1,200 charges").isGreaterThan(1_100);
-  }
-
-  @Test
-  @ExpectedToFail(value = CAUSE, withExceptions = AssertionError.class)
-  void soDoesOneAmongFiveNodes() {
-    assertThat(allowedInAMinute(5)).as("of 1,200 charges").isGreaterThan(1_100);
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
-  void itDecidesSomeChargesAllTheSame(int nodes) {
-    assertThat(allowedInAMinute(nodes)).as("of 1,200 charges").isGreaterThan(50);
+  void theRangeGoesOnAfterOneElection(int nodes) {
+    assertThat(allowedInAMinute(nodes)).as("of 1,200 charges").isGreaterThan(1_100);
   }
 
   private int allowedInAMinute(int nodes) {
