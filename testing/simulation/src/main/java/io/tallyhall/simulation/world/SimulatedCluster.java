@@ -38,6 +38,7 @@ public final class SimulatedCluster {
   private final Map<String, Machine> byAddress = new TreeMap<>();
   private final Map<List<String>, Machine> detours = new HashMap<>();
   private IntSupplier lanesForAStart = () -> 1;
+  private boolean hasLanes;
   private int adoptions;
   private long adoptedId;
   private BiConsumer<FaultPoint, Machine> onFaultPoint = (_, _) -> {};
@@ -97,6 +98,7 @@ public final class SimulatedCluster {
    */
   public void useLanes(IntSupplier cores) {
     lanesForAStart = cores;
+    hasLanes = true;
   }
 
   public int lanesForAStart() {
@@ -352,7 +354,9 @@ public final class SimulatedCluster {
             machine.replicaChanged(lane, replica);
             if (!machine.isFromATrial()) {
               forkCheck.check(new LaneAddress(machine.name(), lane).toString(), replica);
-              LaneCheck.check(world, machines, replica);
+              if (hasLanes) {
+                LaneCheck.check(world, machines, replica);
+              }
             }
           }
 
