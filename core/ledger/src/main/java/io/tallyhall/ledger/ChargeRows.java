@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.Prefetch;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.PlainCharge;
+import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.limits.Cost;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +85,7 @@ public final class ChargeRows {
     }
     int row = placeFor(account.slot());
     numbers[row + HASH] = account.slot().workspace();
-    numbers[row + FROM_MS] = Long.MIN_VALUE;
+    numbers[row + FROM_MS] = timeMs;
     numbers[row + BEFORE_MS] = account.limitSet().creditEnds().soonestMs();
     numbers[row + METER] = cost.meter(0);
     objects[row + FIRST_SHARE] = narrowTo(row, account.touch(limits[0], timeMs));
@@ -95,6 +97,19 @@ public final class ChargeRows {
     objects[row + NAME] =
         account.isShared() || account.limitSet().itemises() ? null : account.name();
     objects[row + METER_NAME] = account.limitSet().amountsOf(cost).meter(0);
+    if (!isAllowedBy(account, limits, row, others)) {
+      forget(account.slot());
+    }
+  }
+
+  /** Asks the account's own rules for the most that the row would allow, at its last instant. */
+  private boolean isAllowedBy(Account account, int[] limits, int row, Allotment[] others) {
+    long most = Math.min(firstShare(row).free(), Rules.MAX_AMOUNT);
+    for (Allotment other : others) {
+      most = Math.min(most, other.free());
+    }
+    Cost cost = Cost.of((int) numbers[row + METER], most);
+    return account.hasFree(Use.CHARGE, limits, cost, numbers[row + BEFORE_MS] - 1);
   }
 
   void forget(Position slot) {
@@ -139,7 +154,6 @@ public final class ChargeRows {
   }
 
   private Allotment narrowTo(int row, Allotment share) {
-    numbers[row + FROM_MS] = Math.max(numbers[row + FROM_MS], share.period().startMs());
     numbers[row + BEFORE_MS] = Math.min(numbers[row + BEFORE_MS], share.period().endMs());
     return share;
   }
