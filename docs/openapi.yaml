@@ -1053,6 +1053,22 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/Done" } } }
         4XX: { $ref: "#/components/responses/Refused" }
         5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/admin/backup/webhook:
+    post:
+      operationId: backupWebhook
+      tags: [backup]
+      summary: Put back the webhook and its secret
+      parameters:
+        - $ref: "#/components/parameters/ticket"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/BackupWebhookCall" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Webhook" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
   /v1/admin/vouch:
     post:
       operationId: vouch
@@ -1103,6 +1119,44 @@ paths:
       summary: Revoke a token
       parameters:
         - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/ticket"
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Done" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/admin/webhook:
+    put:
+      operationId: putWebhook
+      tags: [admin]
+      summary: Send alerts to a URL
+      parameters:
+        - $ref: "#/components/parameters/ticket"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/PutWebhook" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Webhook" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+    get:
+      operationId: getWebhook
+      tags: [admin]
+      summary: Read the webhook and its secret
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Webhook" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+    delete:
+      operationId: deleteWebhook
+      tags: [admin]
+      summary: Stop sending alerts
+      parameters:
         - $ref: "#/components/parameters/ticket"
       responses:
         "200":
@@ -1490,6 +1544,7 @@ components:
         every: { type: integer, minimum: 1, maximum: 1000, description: How many units one period has. }
         sliding: { type: boolean, description: "Counts the last period's work, for up to a week." }
         soft: { type: boolean, description: "Denies nothing, and counts work beyond the limit as `overage`." }
+        alert_at: { $ref: "#/components/schemas/AlertAt" }
         if_version: { $ref: "#/components/schemas/Amount" }
         replace: { type: boolean, description: "Lets the other fields change too, in one step." }
     PlanLimit:
@@ -1506,6 +1561,7 @@ components:
         every: { type: integer, minimum: 1, maximum: 1000, description: How many units one period has. }
         sliding: { type: boolean, description: "Counts the last period's work, for up to a week." }
         soft: { type: boolean, description: "Denies nothing, and counts work beyond the limit as `overage`." }
+        alert_at: { $ref: "#/components/schemas/AlertAt" }
     PutPlan:
       type: object
       additionalProperties: false
@@ -1693,6 +1749,48 @@ components:
           description: >-
             With `node`, one of the range's two voters, which goes on without the other. Without
             `range`, it is refused unless all such ranges of the node lack the same voter.
+    AlertAt:
+      type: array
+      description: The percentages of the limit at which the webhook is told. Without any, the limit raises no alerts.
+      maxItems: 16
+      items: { type: integer, minimum: 1, maximum: 1000 }
+    Alert:
+      type: object
+      description: What is posted to the webhook, with the headers of Standard Webhooks.
+      additionalProperties: false
+      required: [type, timestamp, data]
+      properties:
+        type: { type: string, enum: [threshold, first_denial, final] }
+        timestamp: { $ref: "#/components/schemas/Instant" }
+        data:
+          type: object
+          additionalProperties: false
+          required: [workspace, usage]
+          properties:
+            workspace: { type: string }
+            percent: { type: integer, description: Only for a threshold. }
+            usage: { $ref: "#/components/schemas/Usage" }
+    PutWebhook:
+      type: object
+      additionalProperties: false
+      required: [url]
+      properties:
+        url: { type: string, maxLength: 900 }
+    BackupWebhookCall:
+      type: object
+      additionalProperties: false
+      required: [url, secret]
+      properties:
+        url: { type: string }
+        secret: { type: string }
+    Webhook:
+      type: object
+      additionalProperties: false
+      required: [status, url, secret]
+      properties:
+        status: { type: string, enum: [ok] }
+        url: { type: string }
+        secret: { type: string, description: Signs each alert. It is the same for the same URL. }
     NewToken:
       type: object
       additionalProperties: false
@@ -1904,6 +2002,7 @@ components:
         every: { type: integer, minimum: 1, maximum: 1000, description: How many units one period has. }
         sliding: { type: boolean, description: "Counts the last period's work, for up to a week." }
         soft: { type: boolean, description: "Denies nothing, and counts work beyond the limit as `overage`." }
+        alert_at: { $ref: "#/components/schemas/AlertAt" }
         version: { $ref: "#/components/schemas/Amount" }
     LimitAnswer:
       type: object
@@ -1921,6 +2020,7 @@ components:
         every: { type: integer, minimum: 1, maximum: 1000, description: How many units one period has. }
         sliding: { type: boolean, description: "Counts the last period's work, for up to a week." }
         soft: { type: boolean, description: "Denies nothing, and counts work beyond the limit as `overage`." }
+        alert_at: { $ref: "#/components/schemas/AlertAt" }
         version: { $ref: "#/components/schemas/Amount" }
     Limits:
       type: object

@@ -9,6 +9,7 @@ import jsonschema
 import pytest
 import yaml
 from cluster import ROOT, Cluster, eventually
+from receiver import Receiver
 
 SPEC = yaml.safe_load((ROOT / "docs" / "openapi.yaml").read_text())
 OPERATIONS = {
@@ -196,6 +197,17 @@ def visit_admin(tour: Tour) -> None:
     tour.call("createToken", "ok", {"name": "daily", "scopes": ["read"], "workspace": "w"})
     tour.call("listTokens", "ok")
     tour.call("revokeToken", "ok")
+    with Receiver() as receiver:
+        secret = tour.call("putWebhook", "ok", {"url": receiver.url})["secret"]
+        tour.call("backupWebhook", "ok", {"url": receiver.url, "secret": secret})
+        tour.call("getWebhook", "ok")
+        tour.call("putLimit", "ok", {"limit": 5, "period": "year", "soft": True, "alert_at": [120]})
+        tour.decide("record", "committed", key="alerts", amounts={"daily": 6})
+        (post,) = receiver.wait_for(tour.workspace, 1)
+        schema = {"$ref": "#/components/schemas/Alert"}
+        validate(json.loads(post.body), {"content": {"application/json": {"schema": schema}}})
+        tour.call("deleteWebhook", "ok")
+    tour.call("getWebhook", "not_found")
 
 
 def visit_backup(tour: Tour) -> None:

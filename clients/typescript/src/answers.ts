@@ -41,6 +41,7 @@ export interface Limit {
   every?: number;
   sliding?: true;
   soft?: true;
+  alert_at?: number[];
   version: number;
 }
 

@@ -66,6 +66,7 @@ const LIMIT: Argument[] = [
   "every",
   "sliding",
   "soft",
+  "alertAt",
   "timeZone",
   "anchor",
 ];

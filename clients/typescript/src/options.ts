@@ -101,6 +101,8 @@ export interface LimitOptions {
   sliding?: boolean;
   /** Denies nothing, and counts work beyond the limit as overage. */
   soft?: boolean;
+  /** Percentages of the limit at which the webhook is told. */
+  alertAt?: readonly number[];
   timeZone?: string;
   anchor?: Date;
   ifVersion?: number;

@@ -64,6 +64,7 @@ const TYPES = {
   every: "number",
   sliding: "boolean",
   soft: "boolean",
+  alertAt: "array",
   period: "string",
   meter: "string",
   timeZone: "string",
@@ -236,6 +237,12 @@ function encode(name: Argument, value: unknown): unknown {
       refuse(`${name} must be a valid Date, not ${show(value)}`);
     }
     return (value as Date).toISOString();
+  }
+  if (type === "array") {
+    if (!Array.isArray(value) || !value.every(Number.isFinite)) {
+      refuse(`${name} must be an array of numbers, not ${show(value)}`);
+    }
+    return [...(value as number[])];
   }
   if (type === "object") {
     const each = name === "labels" ? "string" : "number";

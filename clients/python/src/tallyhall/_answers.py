@@ -70,6 +70,7 @@ class Limit:
     every: int = 1
     sliding: bool = False
     soft: bool = False
+    alert_at: list[int] | None = None
 
 
 @dataclass(frozen=True)

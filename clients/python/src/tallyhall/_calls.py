@@ -2,7 +2,7 @@
 
 import uuid
 from abc import ABC, abstractmethod
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime
 from typing import Any, Generic, Literal, TypeVar
 
@@ -245,6 +245,7 @@ class Calls(ABC, Generic[Result]):
         every: int | None = None,
         sliding: bool = False,
         soft: bool = False,
+        alert_at: Sequence[int] = (),
         time_zone: str | None = None,
         anchor: datetime | None = None,
         if_version: int | None = None,
@@ -263,6 +264,7 @@ class Calls(ABC, Generic[Result]):
             every=every,
             sliding=sliding or None,
             soft=soft or None,
+            alert_at=list(alert_at) or None,
             time_zone=time_zone,
             anchor=_instant(anchor),
             if_version=if_version,

@@ -1,5 +1,7 @@
 package io.tallyhall.api;
 
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,25 +142,6 @@ public record LimitUsage(
         soft);
   }
 
-  public LimitUsage withSoft(boolean isSoft) {
-    return new LimitUsage(
-        name,
-        meter,
-        limit,
-        used,
-        held,
-        nextLimit,
-        periodStartMs,
-        periodEndMs,
-        closed,
-        deleted,
-        overage,
-        falling,
-        refunded,
-        window,
-        isSoft);
-  }
-
   public long inWindow() {
     return window == null ? 0 : window.totalAt(0);
   }
@@ -170,5 +153,30 @@ public record LimitUsage(
   /** Negative by what holds must give back before anything fits: a cut and overage come first. */
   public long room() {
     return limit - falling - used - held - overage - inWindow();
+  }
+
+  public void write(ByteWriter out) {
+    out.string(name).string(meter).varint(limit).varint(used).varint(held).varint(nextLimit);
+    out.varint(periodStartMs).varint(periodEndMs).bool(closed).bool(deleted);
+    out.varint(overage).varint(falling).varint(refunded).optional(window, Window::write).bool(soft);
+  }
+
+  public static LimitUsage read(ByteReader in) {
+    return new LimitUsage(
+        in.string(),
+        in.string(),
+        in.varint(),
+        in.varint(),
+        in.varint(),
+        in.varint(),
+        in.varint(),
+        in.varint(),
+        in.bool(),
+        in.bool(),
+        in.varint(),
+        in.varint(),
+        in.varint(),
+        in.optional(Window::read),
+        in.bool());
   }
 }

@@ -117,7 +117,7 @@ public final class Rules {
     }
   }
 
-  static void check(boolean condition, String message) {
+  public static void check(boolean condition, String message) {
     if (!condition) {
       throw new InvalidRequestException(message);
     }

@@ -5,7 +5,6 @@ import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.UsageWindow;
-import io.tallyhall.api.Window;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -119,15 +118,7 @@ final class LimitCodec implements FeatureCodec {
     } else if (answer instanceof Answer.Usage a
         && version > Hello.OLDEST_VERSION
         && a.limits().stream().anyMatch(row -> row.window() != null || row.soft())) {
-      out.u8(USAGE_OF_ANY_KIND)
-          .list(
-              a.limits(),
-              (row, to) ->
-                  writeUsage(row.with(null), to)
-                      .varint(row.falling())
-                      .varint(row.refunded())
-                      .optional(row.window(), Window::write)
-                      .bool(row.soft()));
+      out.u8(USAGE_OF_ANY_KIND).list(a.limits(), LimitUsage::write);
     } else if (answer instanceof Answer.Usage a
         && version > Hello.OLDEST_VERSION
         && a.limits().stream().anyMatch(row -> row.refunded() > 0)) {
@@ -162,13 +153,7 @@ final class LimitCodec implements FeatureCodec {
       case GRANTED -> new Answer.Granted(in.varint(), in.varint(), in.bool());
       case USAGE, USAGE_UNDER_A_CUT, USAGE_WITH_REFUNDS ->
           new Answer.Usage(in.list(row -> readUsage(row, tag)));
-      case USAGE_OF_ANY_KIND ->
-          new Answer.Usage(
-              in.list(
-                  row ->
-                      readUsage(row, USAGE_WITH_REFUNDS)
-                          .with(row.optional(Window::read))
-                          .withSoft(row.bool())));
+      case USAGE_OF_ANY_KIND -> new Answer.Usage(in.list(LimitUsage::read));
       case LIMIT -> readLimit(in);
       case LIMITS -> new Answer.Limits(in.list(LimitCodec::readLimit));
       case TICKET -> new Answer.Ticket(in.fixed64());

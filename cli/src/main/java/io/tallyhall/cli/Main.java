@@ -17,6 +17,7 @@ import io.tallyhall.cli.remote.PlansCommand;
 import io.tallyhall.cli.remote.RestoreCommand;
 import io.tallyhall.cli.remote.SubjectsCommand;
 import io.tallyhall.cli.remote.TokensCommand;
+import io.tallyhall.cli.remote.WebhookCommand;
 import io.tallyhall.cli.remote.WorkspaceCommands;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -72,6 +73,7 @@ import picocli.CommandLine.ScopeType;
       BackupCommands.TakeBackup.class,
       RestoreCommand.class,
       TokensCommand.class,
+      WebhookCommand.class,
       DemoCommand.class,
       BenchCommand.class,
       ChaosCommand.class,

@@ -20,6 +20,7 @@ import io.tallyhall.server.binary.BinaryConnections;
 import io.tallyhall.server.envoy.GrpcPort;
 import io.tallyhall.server.http.HttpApi;
 import io.tallyhall.server.http.HttpWarmUp;
+import io.tallyhall.server.http.WebhookSender;
 import io.tallyhall.server.metrics.Metrics;
 import io.tallyhall.server.net.Address;
 import io.tallyhall.server.net.Beat;
@@ -94,6 +95,7 @@ public final class Server {
   private final FolderDisk disk;
   private final BootNote.Shelf bootNotes;
   private final Metrics metrics;
+  private final WebhookSender webhooks;
   private final Sockets clientSockets;
   private final LaneNetworks peers;
   private final RunningNode node;
@@ -130,6 +132,7 @@ public final class Server {
       warmUp.startNow();
     }
     metrics = new Metrics(disk, settings.indexMemoryBytes());
+    webhooks = new WebhookSender(metrics);
     Beat beat = new Beat(settings.turnMicros(), Runtime.getRuntime().availableProcessors());
     MachineWatch.start(bulk, beat::machineUsed);
     clientSockets = Sockets.onBeat("io", settings.ioThreads(), beat, clock);
@@ -156,7 +159,7 @@ public final class Server {
     } else {
       warmUp.startOnceCalm(node::isCalm);
     }
-    http = new HttpApi(node, tokens, metrics);
+    http = new HttpApi(node, tokens, metrics, webhooks);
     paths.addControls(http, clientSockets.loops());
   }
 
@@ -247,7 +250,8 @@ public final class Server {
                 })),
         new HugePages(),
         new JdkZones(),
-        bootNotes);
+        bootNotes,
+        webhooks.answeringOn(thread));
   }
 
   private void listen() throws IOException {
@@ -337,7 +341,11 @@ public final class Server {
     if (settings.grpc() != null) {
       listenForGrpc(settings.grpc(), room, memory);
     }
-    node.start(tokens::update);
+    node.start(
+        (shared, restoring) -> {
+          tokens.update(shared, restoring);
+          webhooks.update(shared.values());
+        });
     log.info(
         "{} serves HTTP on {}, the binary protocol on {} and peers on {}, {} TLS",
         self.name(),

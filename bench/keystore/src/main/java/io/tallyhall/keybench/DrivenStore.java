@@ -3,6 +3,7 @@ package io.tallyhall.keybench;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.platform.AgreedClock;
+import io.tallyhall.platform.AlertReceiver;
 import io.tallyhall.platform.BootNote;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.platform.Environment;
@@ -277,7 +278,8 @@ final class DrivenStore implements AutoCloseable, Clock, AgreedClock {
             this::submit,
             new HugePages(),
             Zones.UTC_ONLY,
-            BootNote.Shelf.NONE);
+            BootNote.Shelf.NONE,
+            AlertReceiver.NONE);
     RecordStore opened =
         RecordStore.open(environment, StorageSettings.DEFAULT, this, () -> Keys.DAY_MS);
     // A node's folder stays tied to its log.

@@ -137,7 +137,8 @@ public final class Backup {
             Slice.byFile(records),
             facts.tokens(),
             facts.zoneRules(),
-            facts.tokensAge());
+            facts.tokensAge(),
+            facts.webhook());
     folder.commit(manifest, before, options.keepMs());
     Set<String> silent = new TreeSet<>(map.silentNodes());
     copied.forEach(each -> silent.addAll(each.passedOver()));

@@ -4,6 +4,7 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.node.NodeSettings;
 import io.tallyhall.node.backup.BackupReply;
+import io.tallyhall.server.security.Webhook;
 import io.tallyhall.storage.records.RecordSpan;
 import io.tallyhall.storage.records.RecordStore;
 import io.tallyhall.storage.records.RecordTally;
@@ -38,7 +39,8 @@ record BackupManifest(
     List<RecordsFile> records,
     Map<String, String> tokens,
     @Nullable List<String> zoneRules,
-    @Nullable TokensAge tokensAge) {
+    @Nullable TokensAge tokensAge,
+    @Nullable Webhook webhook) {
   static final int FORMAT = 5;
 
   /**
@@ -211,7 +213,8 @@ record BackupManifest(
             .flatMap(List::stream)
             .distinct()
             .toList(),
-        newer.tokensAge);
+        newer.tokensAge,
+        newer.webhook);
   }
 
   /** With only the parts and files that those bounds need. */
@@ -230,7 +233,8 @@ record BackupManifest(
         records.stream().filter(file -> file.overlaps(share)).toList(),
         tokens,
         zoneRules,
-        tokensAge);
+        tokensAge,
+        webhook);
   }
 
   Bounds bounds() {
@@ -251,7 +255,8 @@ record BackupManifest(
         records.stream().map(RecordsFile::fromFormat1).toList(),
         tokens,
         zoneRules,
-        tokensAge);
+        tokensAge,
+        webhook);
   }
 
   /** A salvage of an earlier format took the tokens of any survivor. */

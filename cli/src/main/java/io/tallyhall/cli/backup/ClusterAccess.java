@@ -3,6 +3,7 @@ package io.tallyhall.cli.backup;
 import io.tallyhall.api.Status;
 import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupRequest;
+import io.tallyhall.server.security.Webhook;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -33,6 +34,8 @@ public interface ClusterAccess {
 
   /** Makes a token exist, unless one has its name. */
   void restoreToken(String name, String stored) throws IOException;
+
+  void restoreWebhook(Webhook webhook) throws IOException;
 
   /** Runs the tasks in any order, up to that many at once. */
   <T> void forEach(List<T> items, int atOnce, Task<T> task) throws IOException;

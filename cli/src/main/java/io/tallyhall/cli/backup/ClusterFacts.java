@@ -3,16 +3,22 @@ package io.tallyhall.cli.backup;
 import io.tallyhall.cli.backup.BackupManifest.TokensAge;
 import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.server.security.StoredToken;
+import io.tallyhall.server.security.Webhook;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What a manifest says of the cluster as a whole. */
 record ClusterFacts(
-    long retentionMs, List<String> zoneRules, Map<String, String> tokens, TokensAge tokensAge) {
+    long retentionMs,
+    List<String> zoneRules,
+    Map<String, String> tokens,
+    TokensAge tokensAge,
+    @Nullable Webhook webhook) {
   /**
    * @param completeUntilMs the nodes' tokens lack no earlier revocation
    */
@@ -22,7 +28,8 @@ record ClusterFacts(
         map.retentionMs(),
         map.zoneRules(),
         StoredToken.valuesByName(newest.settings()),
-        new TokensAge(newest.settingsVersion(), completeUntilMs));
+        new TokensAge(newest.settingsVersion(), completeUntilMs),
+        Webhook.in(newest.settings()));
   }
 
   /** For a salvage, whose nodes may all have been away since before the folder's backup. */
@@ -48,6 +55,7 @@ record ClusterFacts(
         kept,
         new TokensAge(
             Math.max(tokensAge.settingsVersion(), age == null ? 0 : age.settingsVersion()),
-            before.tokensCompleteUntilMs()));
+            before.tokensCompleteUntilMs()),
+        isBehind ? before.webhook() : webhook);
   }
 }

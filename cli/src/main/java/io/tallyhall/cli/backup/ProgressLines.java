@@ -25,6 +25,11 @@ final class ProgressLines {
     }
   }
 
+  /** However soon after the last. */
+  void print(String line) {
+    out.accept(line);
+  }
+
   static String megabytes(long bytes) {
     return String.format(Locale.ROOT, "%,.1f MB", bytes / 1e6);
   }

@@ -11,6 +11,7 @@ import io.tallyhall.node.backup.BackupService;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Zones;
 import io.tallyhall.server.security.StoredToken;
+import io.tallyhall.server.security.Webhook;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -49,12 +50,13 @@ public final class Restore {
       List<? extends LoggedChange> changes,
       long clockErrorMs,
       boolean guesses,
-      long nowMs) {
+      long nowMs,
+      boolean keepsWebhook) {
     public static final long CLOCK_ERROR_MS = 500;
 
     public Options(
         List<WorkLine> work, List<LimitRow> limits, boolean skipDamagedKeys, Zones zones) {
-      this(work, limits, skipDamagedKeys, zones, null, List.of(), CLOCK_ERROR_MS, false, 0);
+      this(work, limits, skipDamagedKeys, zones, null, List.of(), CLOCK_ERROR_MS, false, 0, true);
     }
 
     public Options withChanges(List<? extends LoggedChange> log) {
@@ -63,22 +65,49 @@ public final class Restore {
 
     public Options withChanges(List<? extends LoggedChange> log, long errorMs) {
       return new Options(
-          work, limits, skipDamagedKeys, zones, before, log, errorMs, guesses, nowMs);
+          work, limits, skipDamagedKeys, zones, before, log, errorMs, guesses, nowMs, keepsWebhook);
     }
 
     public Options endingBefore(@Nullable Instant time) {
       return new Options(
-          work, limits, skipDamagedKeys, zones, time, changes, clockErrorMs, guesses, nowMs);
+          work,
+          limits,
+          skipDamagedKeys,
+          zones,
+          time,
+          changes,
+          clockErrorMs,
+          guesses,
+          nowMs,
+          keepsWebhook);
     }
 
     public Options guessing() {
       return new Options(
-          work, limits, skipDamagedKeys, zones, before, changes, clockErrorMs, true, nowMs);
+          work,
+          limits,
+          skipDamagedKeys,
+          zones,
+          before,
+          changes,
+          clockErrorMs,
+          true,
+          nowMs,
+          keepsWebhook);
     }
 
     public Options runAt(long timeMs) {
       return new Options(
-          work, limits, skipDamagedKeys, zones, before, changes, clockErrorMs, guesses, timeMs);
+          work,
+          limits,
+          skipDamagedKeys,
+          zones,
+          before,
+          changes,
+          clockErrorMs,
+          guesses,
+          timeMs,
+          keepsWebhook);
     }
 
     <T extends LoggedChange> Stream<T> changesOf(Class<T> kind) {
@@ -240,6 +269,11 @@ public final class Restore {
       loader.loadAll(sizes, share.bounds());
       for (Map.Entry<String, String> token : tokens().entrySet()) {
         cluster.restoreToken(token.getKey(), token.getValue());
+      }
+      Webhook webhook = backup.manifest().webhook();
+      if (webhook != null && options.keepsWebhook()) {
+        cluster.restoreWebhook(webhook);
+        progress.print("alerts will go to " + webhook);
       }
     }
     List<Integer> partsLeft = loads && share.count() > 1 ? target.markLoaded(share) : List.of();

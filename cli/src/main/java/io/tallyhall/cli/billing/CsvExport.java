@@ -50,6 +50,8 @@ public final class CsvExport {
   private static Object cell(JsonNode value) {
     if (value.isNumber()) {
       return value.numberValue();
+    } else if (value.isArray()) {
+      return value.toString();
     }
     return value.isTextual() ? Cells.escape(value.asText()) : value.asText("");
   }

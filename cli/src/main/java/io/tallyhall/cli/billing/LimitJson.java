@@ -92,10 +92,9 @@ final class LimitJson {
 
   /** Only a limit may be written as 5e6: as a workspace, that has lost its spelling. */
   private static String text(String name, JsonNode value) {
-    if (value.isTextual()
-        || value.isNull()
-        || value.isIntegralNumber()
-        || (value.isBoolean() && LimitRow.FLAGS.contains(name))) {
+    if (LimitRow.isLiteral(name, value)) {
+      return value.toString();
+    } else if (value.isTextual() || value.isNull() || value.isIntegralNumber()) {
       return value.asText("");
     }
     if (name.equals("limit") && value.canConvertToLong() && value.canConvertToExactIntegral()) {

@@ -1,5 +1,6 @@
 package io.tallyhall.cli.billing;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Per;
@@ -37,14 +38,14 @@ public record LimitRow(
   public static final List<String> DEFINITION =
       Stream.concat(
               REQUIRED.stream(),
-              Stream.of("meter", "time_zone", "anchor", "per", "every", "sliding", "soft"))
+              Stream.of(
+                  "meter", "time_zone", "anchor", "per", "every", "sliding", "soft", "alert_at"))
           .toList();
 
   public static final List<String> FIELDS =
       Stream.concat(DEFINITION.stream(), Stream.of("replace")).toList();
 
-  /** Those that JSON may give as true or false. */
-  static final Set<String> FLAGS = Set.of("sliding", "soft", "replace");
+  private static final Set<String> FLAGS = Set.of("sliding", "soft", "replace");
 
   /** Fields that are ignored. Any other is refused, so that a misspelt zone cannot become UTC. */
   static final Set<String> NOTES =
@@ -80,8 +81,14 @@ public record LimitRow(
                     ? 1
                     : WrittenAmount.parse("every", field.apply("every"), thousands))
             .withSliding(flag("sliding", field.apply("sliding")))
-            .withSoft(flag("soft", field.apply("soft"))),
+            .withSoft(flag("soft", field.apply("soft")))
+            .withAlertAt(percentages(field.apply("alert_at"))),
         flag("replace", field.apply("replace")));
+  }
+
+  /** Whether it is the flag or the list that such a field has, which is read as it is written. */
+  static boolean isLiteral(String field, JsonNode value) {
+    return value.isBoolean() ? FLAGS.contains(field) : value.isArray() && field.equals("alert_at");
   }
 
   /** As a row of a JSON file. */
@@ -107,6 +114,9 @@ public record LimitRow(
     }
     if (spec.soft()) {
       fields.put("soft", true);
+    }
+    if (spec.extras().hasAlerts()) {
+      fields.put("alert_at", spec.extras().alertAt());
     }
     if (replace) {
       fields.put("replace", true);
@@ -157,6 +167,18 @@ public record LimitRow(
       case "member" -> Per.MEMBER;
       default -> throw bad("per", text, "must be workspace, subject or member");
     };
+  }
+
+  /** As in JSON, or without the brackets. */
+  private static long[] percentages(String text) {
+    List<String> each =
+        Stream.of(text.replaceAll("^\\[(.*)]$", "$1").split("[\\s,;%]+", -1))
+            .filter(it -> !it.isEmpty())
+            .toList();
+    if (!each.stream().allMatch(it -> it.matches("[0-9]{1,9}"))) {
+      throw bad("alert_at", text, "must list whole percentages, such as 80,100");
+    }
+    return each.stream().mapToLong(Long::parseLong).toArray();
   }
 
   private static boolean flag(String field, String text) {

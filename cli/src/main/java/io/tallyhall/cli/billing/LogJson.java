@@ -105,12 +105,10 @@ final class LogJson {
         && (name.equals(WorkColumns.SHORTFALL) || name.equals(WorkColumns.LABELS))) {
       return value.toString();
     } else if ((value.isContainerNode() && PlanFields.NESTED.contains(name))
-        || (value.isBoolean() && PlanFields.FLAGS.contains(name))) {
+        || (value.isBoolean() && PlanFields.FLAGS.contains(name))
+        || LimitRow.isLiteral(name, value)) {
       return value.toString();
-    } else if (value.isTextual()
-        || value.isNull()
-        || value.isIntegralNumber()
-        || (value.isBoolean() && LimitRow.FLAGS.contains(name))) {
+    } else if (value.isTextual() || value.isNull() || value.isIntegralNumber()) {
       return value.asText("");
     } else if (value.isNumber() && value.canConvertToLong() && !columns.isFreeText(name)) {
       if (value.canConvertToExactIntegral()) {

@@ -120,7 +120,8 @@ public final class PlanFields {
 
   private static Map<String, String> fieldsOf(JsonNode object) {
     Map<String, String> fields = new HashMap<>();
-    object.forEachEntry((name, value) -> fields.put(name, value.asText("")));
+    object.forEachEntry(
+        (name, value) -> fields.put(name, value.isArray() ? value.toString() : value.asText("")));
     return fields;
   }
 

@@ -14,6 +14,7 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.cli.backup.ClusterAccess;
 import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupRequest;
+import io.tallyhall.server.security.Webhook;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -210,6 +211,11 @@ final class HttpClusterAccess implements ClusterAccess {
   public void restoreToken(String name, String stored) throws IOException {
     api.send(
         "POST", "/v1/admin/backup/token", Api.body().put("name", name).put("stored", stored), true);
+  }
+
+  @Override
+  public void restoreWebhook(Webhook webhook) throws IOException {
+    api.send("POST", "/v1/admin/backup/webhook", Api.JSON.valueToTree(webhook), true);
   }
 
   @Override

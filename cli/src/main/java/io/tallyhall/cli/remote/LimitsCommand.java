@@ -50,6 +50,7 @@ public final class LimitsCommand {
         "meter",
         "time_zone",
         "anchor",
+        "alert_at",
         "version");
   }
 
@@ -126,6 +127,12 @@ public final class LimitsCommand {
     boolean soft;
 
     @Option(
+        names = "--alert-at",
+        paramLabel = "PERCENTS",
+        description = "Send alerts, with thresholds such as 80,100.")
+    String alertAt = "";
+
+    @Option(
         names = "--per",
         paramLabel = "LEVEL",
         description = "Who has a counter: workspace, subject or member (workspace).")
@@ -177,7 +184,7 @@ public final class LimitsCommand {
                   "replace",
                   Boolean.toString(replace)));
       fields.putAll(Map.of("every", every, "sliding", Boolean.toString(sliding)));
-      fields.put("soft", Boolean.toString(soft));
+      fields.putAll(Map.of("soft", Boolean.toString(soft), "alert_at", alertAt));
       return put(api, LimitRow.parse("", fields, thousands), ifVersion);
     }
 
@@ -224,7 +231,7 @@ public final class LimitsCommand {
       name = "import",
       description = {
         "Sets every limit in a CSV or JSON file, after checking the whole file.",
-        "Columns: workspace, name, limit, period, and optionally meter, time_zone, anchor, per, every, sliding, soft and replace."
+        "Columns: workspace, name, limit, period, and optionally meter, time_zone, anchor, per, every, sliding, soft, alert_at and replace."
       })
   static final class Import extends RemoteCommand {
     private static final int FAILURES_SHOWN = 20;

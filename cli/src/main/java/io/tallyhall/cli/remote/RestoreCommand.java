@@ -89,6 +89,11 @@ public final class RestoreCommand extends RemoteCommand {
   private boolean acceptGuesses;
 
   @Option(
+      names = "--without-webhook",
+      description = "Leave the webhook out, so that a rehearsal sends no alerts.")
+  private boolean withoutWebhook;
+
+  @Option(
       names = "--single",
       description = "Found a cluster of this one node, which can never admit another.")
   private boolean single;
@@ -141,7 +146,8 @@ public final class RestoreCommand extends RemoteCommand {
             .toList(),
         clockErrorMs,
         acceptGuesses,
-        System.currentTimeMillis());
+        System.currentTimeMillis(),
+        !withoutWebhook);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.tallyhall.cli.backup;
 
 import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupRequest;
+import io.tallyhall.server.security.Webhook;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -48,5 +49,10 @@ record AlteredAccess(MemoryAccess cluster, BiFunction<String, BackupReply, Backu
   @Override
   public void pause(long millis) {
     cluster.pause(millis);
+  }
+
+  @Override
+  public void restoreWebhook(Webhook webhook) {
+    cluster.restoreWebhook(webhook);
   }
 }

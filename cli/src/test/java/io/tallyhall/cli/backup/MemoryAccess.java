@@ -17,6 +17,7 @@ import io.tallyhall.node.rehearsal.SteppedCluster;
 import io.tallyhall.platform.Zones;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.replication.ReplicationSettings;
+import io.tallyhall.server.security.Webhook;
 import io.tallyhall.storage.StorageSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -219,6 +220,11 @@ final class MemoryAccess implements ClusterAccess {
   @Override
   public void restoreToken(String name, String stored) {
     tokens.put(name, stored);
+  }
+
+  @Override
+  public void restoreWebhook(Webhook webhook) {
+    throw new AssertionError("no webhook was set");
   }
 
   @Override

@@ -248,8 +248,9 @@ public sealed interface Command {
   /** Changes a workspace's limits, or opens a period of one. */
   sealed interface OnLimits extends OnAccount {}
 
-  /** Changes a whole workspace, its credit, or the plans. */
-  sealed interface OfPlans extends OnAccount permits WorkspaceCommand, CreditCommand, PlanCommand {
+  /** Changes a whole workspace, its credit or its alerts, or the plans. */
+  sealed interface OfPlans extends OnAccount
+      permits WorkspaceCommand, AlertCommand, CreditCommand, PlanCommand {
     void write(ByteWriter out);
   }
 

@@ -13,6 +13,7 @@ import io.tallyhall.ledger.budget.Credits;
 import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.ledger.budget.Pool;
 import io.tallyhall.ledger.budget.Spending;
+import io.tallyhall.ledger.budget.Standing;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import java.util.List;
@@ -64,8 +65,12 @@ final class CreditChanges {
       return begins ? Outcome.Plain.DONE : Outcome.Plain.SHORT;
     }
     account = accounts.edit(account);
+    List<Place> soft = places().stream().filter(Place::isSoft).toList();
+    soft.forEach(place -> place.allotment().noteUsed(requireNonNull(tallyOf(place)).used()));
     end(account.isShared() ? command.ended() : account.credits().endedBy(command.name(), nowMs));
     places().forEach(this::handOn);
+    // Their work has just been counted. Later work must not spend what has ended or moved on.
+    soft.forEach(place -> place.allotment().endCut(account.roomVersion()));
     Credit taken = account.credits().get(command.name(), key);
     return answer(taken == null ? 0 : taken.takenBack(), !begins);
   }
@@ -121,20 +126,27 @@ final class CreditChanges {
     if (current != null && !current.equals(old.budget()) && old.credits().soonestEndMs() > nowMs) {
       Allotment from = old.allotment();
       Credits credits = old.credits();
-      long needed = old.spending(from.taken()).beyond();
+      long needed = old.spending(taken(old)).beyond();
       account.adjust(
           old.budget(),
-          from.pool().with(credits.keeping(needed, !mayGetSomeBack(old), from.round())));
+          from.pool()
+              .with(
+                  credits.keeping(
+                      needed, !mayGetSomeBack(old), old.isSoft() ? nowMs : from.round())));
       Pool to = account.peek(current).pool();
       account.adjust(current, to.with(to.credits().plus(credits.leftAfter(needed))));
     }
+  }
+
+  private long taken(Place place) {
+    return place.allotment().taken() + (place.isSoft() ? requireNonNull(tallyOf(place)).held() : 0);
   }
 
   /** From a refund while the period lasts, or from a hold, even one that the census missed. */
   private boolean mayGetSomeBack(Place place) {
     Period period = place.allotment().period();
     return period.endMs() > nowMs
-        || (requireNonNull(tallyOf(place)).used() < place.allotment().taken()
+        || (requireNonNull(tallyOf(place)).used() < taken(place)
             && !Periods.isSettled(period, nowMs));
   }
 
@@ -151,7 +163,9 @@ final class CreditChanges {
           .orElse(null);
     }
     Allotment own = place.allotment();
-    return new CreditCommand.Tally(place.budget(), own.taken() - own.counters().held());
+    Standing standing =
+        account.kind(place.limit().id()).read(own.pool().cap(), own.counters(), own.repaid());
+    return new CreditCommand.Tally(place.budget(), standing.used(), standing.held());
   }
 
   private Outcome answer(long amount, boolean replayed) {

@@ -30,14 +30,14 @@ public record CreditCommand(
   }
 
   /** One budget's usage over all holders. */
-  public record Tally(Budget budget, long used) {
+  public record Tally(Budget budget, long used, long held) {
     private void write(ByteWriter out) {
       budget.write(out);
-      out.varint(used);
+      out.varint(used).varint(held);
     }
 
     private static Tally read(ByteReader in) {
-      return new Tally(Budget.read(in), in.varint());
+      return new Tally(Budget.read(in), in.varint(), in.varint());
     }
   }
 

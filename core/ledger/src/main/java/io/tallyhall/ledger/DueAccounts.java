@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which of a range's accounts have a change that waits for its time. It follows from the accounts.
@@ -20,6 +21,7 @@ final class DueAccounts {
   private final TreeSet<Due> byTime =
       new TreeSet<>(Comparator.comparingLong(Due::atMs).thenComparing(Due::slot));
   private final Map<Position, Due> bySlot = new HashMap<>();
+  private @Nullable Due lastVisited;
   private long soonestMs = Answer.NEVER;
 
   long soonestMs() {
@@ -62,5 +64,20 @@ final class DueAccounts {
         return;
       }
     }
+  }
+
+  /** The same, but a scan that the visitor has stopped is taken up where it stopped. */
+  void scanOnward(long timeMs, Predicate<Position> visitor) {
+    Due from = lastVisited;
+    for (Due due : from == null ? byTime : byTime.tailSet(from, false)) {
+      if (due.atMs > timeMs) {
+        break;
+      }
+      lastVisited = due;
+      if (!visitor.test(due.slot)) {
+        return;
+      }
+    }
+    lastVisited = null;
   }
 }

@@ -69,6 +69,7 @@ final class Effects {
         allotment.repay();
         noteFreedCredit(account);
       }
+      noteForAlerts(account, limit, allotment);
     }
   }
 
@@ -94,9 +95,10 @@ final class Effects {
           .kind(line.limit())
           .count(allotment, claim.use(), line.held(), line.asked(), verdict.overage(i));
       allotment.payClaim(Math.max(-paid, 0));
-      if (paid < 0) {
+      if (claim.use() == Use.END_HOLD) {
         noteFreedCredit(account);
       }
+      noteForAlerts(account, line.limit(), allotment);
     }
   }
 
@@ -139,6 +141,12 @@ final class Effects {
     LineItem item = Details.itemOf(details);
     if (item != null && work != null) {
       ledger.histories().count(key, item, work, decidedAtMs, ledger.timeMs());
+    }
+  }
+
+  private void noteForAlerts(Account account, int limit, Allotment share) {
+    if (account.hasAlerts()) {
+      AlertRules.noteCount(ledger, account, limit, share);
     }
   }
 

@@ -6,6 +6,7 @@ import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.ledger.budget.Alerts;
 import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.budget.Pool;
@@ -175,6 +176,14 @@ public sealed interface RestoreItem {
     }
   }
 
+  /** Some of a workspace's alerts, for home. */
+  record OfAlerts(String workspace, Alerts alerts) implements RestoreItem {
+    @Override
+    public Position position() {
+      return Position.home(workspace);
+    }
+  }
+
   /** For each range that has some of those positions. */
   record OfLostKeys(LostKeys keys) implements RestoreItem {
     @Override
@@ -193,7 +202,8 @@ public sealed interface RestoreItem {
     DEBT,
     HISTORY,
     SUBJECT,
-    PLAN
+    PLAN,
+    ALERTS
   }
 
   default void write(ByteWriter out) {
@@ -226,6 +236,10 @@ public sealed interface RestoreItem {
         out.varint(item.dueMs);
       }
       case OfPlan item -> item.writeFields(out.u8(Kind.PLAN.ordinal()));
+      case OfAlerts item -> {
+        out.u8(Kind.ALERTS.ordinal()).string(item.workspace);
+        item.alerts.write(() -> out);
+      }
       case OfLostKeys item -> item.keys.write(out.u8(Kind.LOST_KEYS.ordinal()));
     }
   }
@@ -250,6 +264,7 @@ public sealed interface RestoreItem {
       case RECORD -> OfRecord.of(Position.read(in), in.varint(), in);
       case SUBJECT -> new OfSubject(in.string(), SubjectRow.read(in), in.varint());
       case PLAN -> OfPlan.readFields(in);
+      case ALERTS -> new OfAlerts(in.string(), Alerts.read(() -> in));
       case LOST_KEYS -> new OfLostKeys(LostKeys.read(in));
     };
   }

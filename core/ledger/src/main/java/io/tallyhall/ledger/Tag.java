@@ -51,6 +51,8 @@ enum Tag {
   TIDY(37),
   OVERRIDE(38),
   TAKE_OVER(57),
+  LOOK_FOR_ALERTS(58),
+  FORGET_ALERTS(59),
   REFUND(56);
 
   private static final @Nullable Tag[] BY_CODE = new Tag[256];

@@ -12,7 +12,8 @@ public record Environment(
     Workers workers,
     Memory memory,
     Zones zones,
-    BootNote.Shelf bootNotes) {
+    BootNote.Shelf bootNotes,
+    AlertReceiver alerts) {
   public Environment(
       Clock clock,
       Timers timers,
@@ -29,18 +30,27 @@ public record Environment(
         workers,
         Memory.PLAIN,
         Zones.UTC_ONLY,
-        BootNote.Shelf.NONE);
+        BootNote.Shelf.NONE,
+        AlertReceiver.NONE);
   }
 
   public Environment withWorkers(Workers other) {
-    return new Environment(clock, timers, random, network, disk, other, memory, zones, bootNotes);
+    return new Environment(
+        clock, timers, random, network, disk, other, memory, zones, bootNotes, alerts);
   }
 
   public Environment withZones(Zones table) {
-    return new Environment(clock, timers, random, network, disk, workers, memory, table, bootNotes);
+    return new Environment(
+        clock, timers, random, network, disk, workers, memory, table, bootNotes, alerts);
   }
 
   public Environment withBootNotes(BootNote.Shelf shelf) {
-    return new Environment(clock, timers, random, network, disk, workers, memory, zones, shelf);
+    return new Environment(
+        clock, timers, random, network, disk, workers, memory, zones, shelf, alerts);
+  }
+
+  public Environment withAlerts(AlertReceiver receiver) {
+    return new Environment(
+        clock, timers, random, network, disk, workers, memory, zones, bootNotes, receiver);
   }
 }

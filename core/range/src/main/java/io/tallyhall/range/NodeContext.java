@@ -6,6 +6,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Route;
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Environment;
+import io.tallyhall.range.leader.AlertLine;
 import io.tallyhall.range.leader.LeaderContext;
 import io.tallyhall.range.leader.MemoryGuard;
 import io.tallyhall.range.leader.RangeAttempt;
@@ -25,6 +26,7 @@ final class NodeContext extends TurnScheduler {
   private final IntSupplier clusterFormat;
   private final LongSupplier clusterId;
   private final RangeService service;
+  private final AlertLine alerts;
   private @Nullable MemoryGuard memory;
   private int expiringAtOnce;
 
@@ -43,6 +45,7 @@ final class NodeContext extends TurnScheduler {
     this.clusterFormat = clusterFormat;
     this.clusterId = clusterId;
     this.service = service;
+    alerts = new AlertLine(environment.alerts());
   }
 
   void start(StateBudget budget, int mostExpiringAtOnce) {
@@ -103,5 +106,10 @@ final class NodeContext extends TurnScheduler {
   @Override
   public void redispatch(RangeAttempt attempt) {
     soon(() -> service.dispatch(attempt.anew(), false));
+  }
+
+  @Override
+  public AlertLine alerts() {
+    return alerts;
   }
 }

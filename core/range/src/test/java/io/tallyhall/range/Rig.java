@@ -15,6 +15,7 @@ import io.tallyhall.api.Route;
 import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.platform.AgreedClock;
+import io.tallyhall.platform.AlertReceiver;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Timers;
@@ -140,6 +141,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   Predicate<SentMessage> delivers = _ -> true;
   Function<Position, @Nullable Route> routes = _ -> null;
   Zones zones = Zones.UTC_ONLY;
+  AlertReceiver receiver = AlertReceiver.NONE;
   int clusterFormat;
   long clusterId = 1;
   int entriesLogged;
@@ -166,6 +168,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
     Environment environment =
         new Environment(this, timers, new SplittableRandom(1), null, null, null)
             .withWorkers(workers)
+            .withAlerts((alert, taken) -> receiver.send(alert, taken))
             .withZones(name -> zones.find(name));
     service =
         new RangeService(

@@ -155,6 +155,38 @@ class SoftLimitTest {
     assertRow(rig.usage(), 10, 10, 0, 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void creditIsSpentBeforeOverageAndWhatHoldsDidNotNeedMovesOn(int ways) {
+    Rig rig = withSoftLimit(ways);
+    rig.ask(new Request.Grant(SHOP, "tokens", "g", 500, Answer.NEVER));
+    long endMs = rig.usage().periodEndMs();
+    rig.skipTo(endMs - 60_000);
+    String held = rig.keyIn(ways - 1);
+    rig.charge(rig.keyIn(ways - 1), 150);
+    rig.reserve(held, 300, HOUR_MS);
+
+    rig.skipTo(endMs);
+    assertRow(rig.usage(), 250, 0, 0, 0);
+    rig.ask(Decide.commit(SHOP, held, tokens(100)));
+    rig.pass(2_000);
+    rig.charge("late", 460);
+    assertRow(rig.usage(), 450, 450, 0, 10);
+    rig.assertSound();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void workAfterCreditHasExpiredIsOverage(int ways) {
+    Rig rig = withSoftLimit(ways);
+    rig.ask(new Request.Grant(SHOP, "tokens", "g", 500, rig.millis() + HOUR_MS));
+    rig.charge(rig.keyIn(ways - 1), 150);
+    rig.skipTo(rig.millis() + HOUR_MS);
+
+    assertThat(rig.charge(rig.keyIn(ways - 1), 40).status()).isEqualTo(Status.ALLOWED);
+    assertRow(rig.usage(), 150, 150, 0, 40);
+  }
+
   @Test
   void eachSubjectMayPassItsOwn() {
     Rig rig = new Rig();

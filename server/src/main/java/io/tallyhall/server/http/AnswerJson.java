@@ -163,7 +163,7 @@ final class AnswerJson {
     }
   }
 
-  private void usage(LimitUsage usage) throws IOException {
+  void usage(LimitUsage usage) throws IOException {
     json.writeStringField("name", usage.name());
     json.writeStringField("meter", usage.meter());
     json.writeNumberField("limit", usage.limit());

@@ -19,7 +19,7 @@ public final class HttpApi {
   final Metrics metrics;
   public final Gateways gateways;
 
-  public HttpApi(RunningNode node, Tokens tokens, Metrics metrics) {
+  public HttpApi(RunningNode node, Tokens tokens, Metrics metrics, WebhookSender webhooks) {
     this.node = node;
     this.tokens = tokens;
     this.metrics = metrics;
@@ -32,6 +32,7 @@ public final class HttpApi {
     AdminEndpoints.addTo(routes, node);
     BackupEndpoints.addTo(routes, node);
     TokenEndpoints.addTo(routes, node, tokens);
+    new WebhookEndpoints(node, tokens, webhooks).addTo(routes);
     ProbeEndpoints.addTo(routes, node, tokens, metrics);
     ConsoleEndpoints.addTo(routes);
   }

@@ -17,6 +17,7 @@ import io.netty.buffer.Unpooled;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Labels;
+import io.tallyhall.api.Rules;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -209,6 +210,16 @@ final class JsonFields {
 
   JsonNode list(String name) {
     return field(name, JsonNode::isArray, "a list");
+  }
+
+  long[] wholes(String name) {
+    Rules.check(
+        list(name).valueStream().allMatch(JsonNode::isIntegralNumber),
+        name + " must list whole numbers");
+    return list(name)
+        .valueStream()
+        .mapToLong(value -> value.canConvertToLong() ? value.longValue() : Long.MAX_VALUE)
+        .toArray();
   }
 
   Amounts amounts(String name) {

@@ -13,7 +13,17 @@ import java.util.stream.Stream;
 /** What defines a limit, as the JSON of a PUT or of a plan has it. */
 final class LimitFields {
   private static final List<String> NAMES =
-      List.of("limit", "period", "meter", "time_zone", "anchor", "per", "every", "sliding", "soft");
+      List.of(
+          "limit",
+          "period",
+          "meter",
+          "time_zone",
+          "anchor",
+          "per",
+          "every",
+          "sliding",
+          "soft",
+          "alert_at");
 
   private LimitFields() {}
 
@@ -44,6 +54,11 @@ final class LimitFields {
     if (spec.soft()) {
       json.writeBooleanField("soft", true);
     }
+    if (spec.extras().hasAlerts()) {
+      int[] percentages = spec.extras().alertAt().stream().mapToInt(Integer::intValue).toArray();
+      json.writeFieldName("alert_at");
+      json.writeArray(percentages, 0, percentages.length);
+    }
   }
 
   private static LimitSpec spec(JsonFields body, String name) {
@@ -59,6 +74,7 @@ final class LimitFields {
             body.has("per") ? body.choice("per", TextForms.LEVELS) : Per.WORKSPACE)
         .withEvery(body.has("every") ? body.whole("every") : 1)
         .withSliding(body.flag("sliding"))
-        .withSoft(body.flag("soft"));
+        .withSoft(body.flag("soft"))
+        .withAlertAt(body.has("alert_at") ? body.wholes("alert_at") : new long[0]);
   }
 }

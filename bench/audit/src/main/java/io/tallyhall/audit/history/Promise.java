@@ -13,6 +13,8 @@ public enum Promise {
   P9,
   /** The feed has each bill exactly once. */
   FEED,
+  /** Each alert comes, says what is true, and keeps its id. */
+  ALERTS,
   /** An answer that the API does not allow for that request. */
   API
 }

@@ -140,7 +140,11 @@ public final class AuditedWorkspace {
         namesake.changes().delete(sentAt, acknowledgedAt);
         Long override = overrides.remove(namesake.index());
         if (override != null
-            && spec.equals(namesake.spec().withCalendar(spec.timeZone(), spec.anchorMs()))) {
+            && spec.equals(
+                namesake
+                    .spec()
+                    .withCalendar(spec.timeZone(), spec.anchorMs())
+                    .withSoft(spec.soft()))) {
           inherited.put(namesake.party(), override);
         }
       }

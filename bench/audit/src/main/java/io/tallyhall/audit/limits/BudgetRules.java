@@ -25,6 +25,11 @@ final class BudgetRules {
   }
 
   void check(int seconds) {
+    if (period.limit.soft) {
+      neverRefuses(period.evidence.denials);
+      neverRefuses(period.evidence.shortfalls);
+      return;
+    }
     neverOverLimit();
     LongArrayList fits = period.evidence.fits;
     for (int i = 0; i < fits.size(); i += 3) {
@@ -41,6 +46,17 @@ final class BudgetRules {
         denial(denials.getLong(i), denials.getLong(i + 1), denials.getLong(i + 2), asking);
       }
       countUnspent(seconds);
+    }
+  }
+
+  private void neverRefuses(LongArrayList refusals) {
+    for (int i = 0; i < refusals.size(); i += 3) {
+      tally.wrongDenials++;
+      reporter.report(
+          Promise.P8,
+          refusals.getLong(i),
+          refusals.getLong(i + 1),
+          "a soft limit refused " + refusals.getLong(i + 2));
     }
   }
 

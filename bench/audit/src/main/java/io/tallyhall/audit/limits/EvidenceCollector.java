@@ -165,6 +165,7 @@ public final class EvidenceCollector {
       ofLimit.grants.addAll(limit.grants());
       room = ofLimit.changes.stream().mapToLong(change -> change.amount).min().orElse(0);
       ofLimit.sliding = limit.spec().sliding();
+      ofLimit.soft = limit.spec().soft();
       timed = !limit.spec().keepsWork() || workspace.shared || settings.tickNanos() == 1;
     }
 

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 public final class LimitEvidence {
   public String name = "";
   public boolean sliding;
+  public boolean soft;
   public final List<SentChange> changes = new ArrayList<>();
   public final List<SentChange> grants = new ArrayList<>();
 

@@ -29,6 +29,8 @@ final class UsageRules {
       reporter.tally().readsJudged++;
       if (period.limit.sliding) {
         explainWindow(read);
+      } else if (period.limit.soft) {
+        explainSoft(read);
       } else {
         explain(read);
       }
@@ -64,6 +66,42 @@ final class UsageRules {
                 || atLeast(read, Promise.P7, "used + overage", work, period.leastWork(known)))
             && (saturated || atLeast(read, Promise.P7, "used + held + overage", all, leastAll))
             && atMost(read, Promise.P8, "overage, given the room,", read.overage(), beyond);
+  }
+
+  /** No answer tells usage from overage, so the limit alone divides the work. */
+  private void explainSoft(Reading read) {
+    long from = read.from();
+    long to = read.to();
+    long work = read.used() + read.overage();
+    long leastWork = Math.min(Rules.MAX_AMOUNT, period.leastWork(read.closed() ? endOfTime : from));
+    boolean _ =
+        atLeast(read, Promise.P7, "used + overage", work, leastWork)
+            && atMost(read, Promise.P1, "used + overage", work, period.mostWork(to))
+            && atLeast(
+                read,
+                Promise.P7,
+                "used + held + overage",
+                work + read.held(),
+                Math.min(Rules.MAX_AMOUNT, period.leastTaken(from, to)))
+            && atMost(read, Promise.P8, "held", read.held(), period.mostHeld(from, to))
+            && atLeast(read, Promise.P8, "used", read.used(), Math.min(work, read.limit()))
+            && (!read.sizeApplies()
+                || (hasASizeThatWasPut(read)
+                    && atLeast(
+                        read,
+                        Promise.P7,
+                        "used, after a cut,",
+                        read.used(),
+                        leastUsedBeforeCuts(from))));
+  }
+
+  private long leastUsedBeforeCuts(long through) {
+    return period.size.cuts.stream()
+        .mapToLong(cut -> cut.first() - 1)
+        .filter(tick -> tick < through)
+        .map(tick -> Math.min(period.leastWork(tick), period.size.least(tick, tick)))
+        .max()
+        .orElse(0);
   }
 
   private void explainWindow(Reading read) {

@@ -96,8 +96,10 @@ public final class WorkspaceEvidence {
     for (PeriodId id : shortfall.periods) {
       PeriodBounds period = requireNonNull(bounds.get(id));
       long leastRoom =
-          period.size.least(shortfall.from, shortfall.to)
-              - (period.mostTaken(shortfall.from, shortfall.to) - shortfall.amount);
+          period.limit.soft
+              ? Long.MAX_VALUE
+              : period.size.least(shortfall.from, shortfall.to)
+                  - (period.mostTaken(shortfall.from, shortfall.to) - shortfall.amount);
       if (leastRoom >= shortfall.amount) {
         determine(shortfall, id, Kind.CHARGED);
       } else {

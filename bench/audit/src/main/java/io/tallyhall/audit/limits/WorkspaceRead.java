@@ -166,7 +166,7 @@ public record WorkspaceRead(AuditedWorkspace workspace, Exchange read, boolean l
         "a figure is negative",
         findings);
     require(
-        row.used() + row.held() <= row.limit(),
+        row.used() + (limit.spec().soft() ? 0 : row.held()) <= row.limit(),
         Promise.P5,
         "used + held passes the limit",
         findings);

@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
+import io.tallyhall.api.Alert;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.HoldState;
@@ -24,6 +25,7 @@ import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.Window;
@@ -40,7 +42,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The generator's requests as HTTP calls, and their JSON answers as the audit takes them. */
-final class HttpJson {
+public final class HttpJson {
   static final String LINES = "application/x-ndjson";
 
   private static final ObjectReader READER =
@@ -84,6 +86,10 @@ final class HttpJson {
       String periodStart,
       @Nullable String periodEnd,
       @JsonProperty("final") boolean closed) {}
+
+  record Posted(String type, String timestamp, Data data) {
+    record Data(String workspace, int percent, Usage usage) {}
+  }
 
   private interface Fields {
     void write(JsonGenerator json) throws IOException;
@@ -224,7 +230,19 @@ final class HttpJson {
     }
   }
 
-  private Answer usage(List<Usage> limits) {
+  /** From a webhook's id and body. */
+  public Alert alert(String id, byte[] body) throws IOException {
+    Posted posted = READER.forType(Posted.class).readValue(body);
+    return new Alert(
+        Position.home(id),
+        Alert.Type.valueOf(posted.type().toUpperCase(Locale.ROOT)),
+        millis(posted.timestamp()),
+        posted.data().workspace(),
+        posted.data().percent(),
+        usage(List.of(posted.data().usage())).limits().getFirst());
+  }
+
+  private Answer.Usage usage(List<Usage> limits) {
     return new Answer.Usage(
         limits.stream()
             .map(

@@ -55,11 +55,18 @@ public final class Admin {
   }
 
   String post(URI node, String path, Map<String, ?> body) throws IOException, InterruptedException {
+    return change("POST", node, path, body);
+  }
+
+  String change(String method, URI node, String path, Map<String, ?> body)
+      throws IOException, InterruptedException {
     return send(
         HttpRequest.newBuilder(node.resolve(path))
             .timeout(CHANGE_TIMEOUT)
             .header("Content-Type", "application/json")
-            .POST(HttpRequest.BodyPublishers.ofString(StrictJson.MAPPER.writeValueAsString(body))));
+            .method(
+                method,
+                HttpRequest.BodyPublishers.ofString(StrictJson.MAPPER.writeValueAsString(body))));
   }
 
   private HttpResponse<String> exchange(HttpRequest.Builder builder)

@@ -185,6 +185,14 @@ public final class TargetCluster implements AutoCloseable {
     return StrictJson.MAPPER.readTree(onAnyNode(node -> admin.post(node, path, body)));
   }
 
+  /** False for a cluster that was given, whose webhook is not the run's to replace. */
+  public boolean sendAlertsTo(String url) throws IOException, InterruptedException {
+    if (own != null) {
+      var _ = onAnyNode(node -> admin.change("PUT", node, "/v1/admin/webhook", Map.of("url", url)));
+    }
+    return own != null;
+  }
+
   public void post(TargetNode server, String path, Map<String, ?> body)
       throws IOException, InterruptedException {
     var _ = admin.post(server.http, path, body);

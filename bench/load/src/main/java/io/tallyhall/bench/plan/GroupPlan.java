@@ -58,8 +58,10 @@ public final class GroupPlan {
           (limit.unit() == Group.Unit.REQUEST ? "requests" : "tokens") + (i == 0 ? "" : i);
       specs.add(
           new LimitSpec(meter, limit.period(), "UTC", plan.anchorMs(group, i), limit.level())
-              .withSliding(limit.sliding()));
-      if (limit.period() != PeriodKind.MINUTE && !specs.getLast().hasOptions()) {
+              .withSliding(limit.sliding())
+              .withSoft(limit.soft())
+              .withAlertAt(limit.percentages()));
+      if (limit.period() != PeriodKind.MINUTE && specs.getLast().takesGrants()) {
         historyMeters.put(meter, 1L);
       }
     }

@@ -223,6 +223,8 @@ public final class Run {
       threads.execute(() -> attempt(eventLog, () -> runSteps(runner, generator)));
     }
     FeedFollower follower = new FeedFollower(plan, cluster.clientSettings(), generator);
+    AlertListener alerts = new AlertListener();
+    attempt(eventLog, () -> alerts.start(plan, cluster));
     progress.print();
     out.println("arrivals are over; waiting for retries, holds and events");
     while (!generator.isDrained() || !events.isDone()) {
@@ -238,12 +240,14 @@ public final class Run {
     Thread.sleep(part.of() == 1 ? 0 : (long) Math.ceil(3 * options.clockErrorMs));
     attempt(eventLog, reconciliation::readUsage);
     attempt(eventLog, follower::finish);
+    attempt(eventLog, () -> alerts.finish(generator, out));
     attempt(eventLog, this::checkClock);
     generator.close();
     out.println("auditing");
     AuditSettings sharedSettings = auditSettings.withTick(sharedTickNanos(plan));
     Audit.AuditResult verdict = plan.audit.finish(workload.seconds(), sharedSettings);
     follower.judge(verdict.findings());
+    alerts.judge(verdict.findings());
     PartResult.Setting setting =
         new PartResult.Setting(
             workload.name(),

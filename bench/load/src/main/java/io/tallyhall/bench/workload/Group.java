@@ -86,7 +86,9 @@ public record Group(
       double used,
       @Nullable Integer shards,
       @Nullable Per per,
-      boolean sliding) {
+      boolean sliding,
+      boolean soft,
+      @Nullable List<Integer> alertAt) {
     public Limit {
       Checks.that(
           List.of(
@@ -108,7 +110,20 @@ public record Group(
           (per == null && !sliding && period != PeriodKind.CONCURRENT)
               || (cover == null && used == 0),
           "per, sliding and concurrent go with size alone");
-      var _ = LimitSpec.of("any", period).withSliding(sliding);
+      var _ =
+          LimitSpec.of("any", period)
+              .withSliding(sliding)
+              .withSoft(soft)
+              .withPer(per == null ? Per.WORKSPACE : per)
+              .withAlertAt(percentages(alertAt));
+    }
+
+    public long[] percentages() {
+      return percentages(alertAt);
+    }
+
+    private static long[] percentages(@Nullable List<Integer> given) {
+      return given == null ? new long[0] : given.stream().mapToLong(Long::valueOf).toArray();
     }
 
     public Per level() {
@@ -144,7 +159,16 @@ public record Group(
             .map(
                 it ->
                     new Limit(
-                        PeriodKind.MONTH, it.unit, Rules.MAX_AMOUNT, null, 0, null, it.per, false))
+                        PeriodKind.MONTH,
+                        it.unit,
+                        Rules.MAX_AMOUNT,
+                        null,
+                        0,
+                        null,
+                        it.per,
+                        false,
+                        false,
+                        null))
             .toList();
     return new Group(
         name,

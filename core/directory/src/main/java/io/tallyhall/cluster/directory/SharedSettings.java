@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 public record SharedSettings(
     long version, SortedMap<String, String> values, int format, long retentionMs) {
   public static final int MAX_ENTRIES = 2_048;
+
+  /** The key of the receiver of alerts. */
+  public static final String WEBHOOK = "webhook";
+
   public static final SharedSettings EMPTY = new SharedSettings(0, new TreeMap<>(), 0, 0);
 
   public SharedSettings {

@@ -10,6 +10,8 @@ import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Adjustments;
+import io.tallyhall.ledger.budget.AlertWatch;
+import io.tallyhall.ledger.budget.Alerts;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.BudgetCounters;
@@ -24,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -32,6 +35,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +50,8 @@ final class MergedBudgets {
 
   /** Keeps an item far below the size of a log entry. */
   private static final int GRANTS_PER_ITEM = 500;
+
+  private static final int ALERTS_PER_ITEM = 200;
 
   private final String workspace;
   private final MergeInput.Calendar calendar;
@@ -476,6 +482,28 @@ final class MergedBudgets {
         all.subList(Math.max(0, all.size() - Account.REMEMBERED_CHANGES), all.size());
     items.add(new RestoreItem.OfAccount(Position.home(workspace), workspace, limitSet(), changes));
     all().forEach(budget -> add(budget, items));
+    addAlertsTo(items);
+  }
+
+  /** Every period that had not been told as final is looked at again, with its logged work. */
+  private void addAlertsTo(List<RestoreItem> items) {
+    Alerts imagedAlerts = homes.isEmpty() ? Alerts.NONE : homes.getFirst().alerts();
+    Map<Budget, AlertWatch> watches = new LinkedHashMap<>();
+    imagedAlerts.watches().forEach(watch -> watches.put(watch.budget(), watch.lookingAt(0)));
+    for (MergedBudget each : all()) {
+      if (each.period.endMs() > imagedAtMs && limitSet().limit(each.limit).hasAlerts()) {
+        watches.computeIfAbsent(
+            new Budget(each.limit, each.period.startMs()), budget -> AlertWatch.of(budget, 0, 0));
+      }
+    }
+    watches.values().stream()
+        .gather(Gatherers.windowFixed(ALERTS_PER_ITEM))
+        .forEach(
+            some -> items.add(new RestoreItem.OfAlerts(workspace, new Alerts(some, List.of()))));
+    imagedAlerts.unsent().stream()
+        .gather(Gatherers.windowFixed(ALERTS_PER_ITEM))
+        .forEach(
+            some -> items.add(new RestoreItem.OfAlerts(workspace, new Alerts(List.of(), some))));
   }
 
   private void add(MergedBudget budget, List<RestoreItem> items) {

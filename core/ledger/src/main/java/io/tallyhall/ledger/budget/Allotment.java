@@ -38,6 +38,7 @@ public final class Allotment {
   private long openHolds;
   private long overage;
   private Refunded refunded;
+  private long deniedIn;
 
   /** Rises at home, and the other holders follow. Odd while the budget is gathered at home. */
   private long round;
@@ -61,6 +62,7 @@ public final class Allotment {
     openHolds = counters.openHolds();
     overage = counters.overage();
     refunded = counters.refunded();
+    deniedIn = counters.deniedIn();
   }
 
   static Allotment unspent(Period period, Pool pool, long free) {
@@ -115,7 +117,19 @@ public final class Allotment {
   }
 
   public BudgetCounters counters() {
-    return new BudgetCounters(free, used, held, openHolds, overage, refunded);
+    return new BudgetCounters(free, used, held, openHolds, overage, refunded, deniedIn);
+  }
+
+  /** This holder's, whether or not it fitted. */
+  public long work() {
+    return used + overage;
+  }
+
+  /** Returns whether it is the first in that version of the limit set. */
+  public boolean noteDenialIn(long version) {
+    boolean isFirst = version > deniedIn;
+    deniedIn = Math.max(deniedIn, version);
+    return isFirst;
   }
 
   public TransferTotals link(HolderName peer) {

@@ -10,13 +10,27 @@ import io.tallyhall.api.bytes.ByteWriter;
  * the whole workspace.
  *
  * @param overage work that was reported and did not fit; it stops at {@link Rules#MAX_AMOUNT}
+ * @param deniedIn the limit set's version at the last denial by a limit with alerts, or 0
  */
 public record BudgetCounters(
-    long free, long used, long held, long openHolds, long overage, Refunded refunded) {
+    long free,
+    long used,
+    long held,
+    long openHolds,
+    long overage,
+    Refunded refunded,
+    long deniedIn) {
   public static final BudgetCounters ZERO = new BudgetCounters(0, 0, 0, 0, 0);
 
   /** Set in a stored overage if refunds follow, so that all other counters keep their bytes. */
   private static final long REFUNDS_FOLLOW = 1L << 62;
+
+  private static final long DENIAL_FOLLOWS = 1L << 61;
+
+  public BudgetCounters(
+      long free, long used, long held, long openHolds, long overage, Refunded refunded) {
+    this(free, used, held, openHolds, overage, refunded, 0);
+  }
 
   public BudgetCounters(long free, long used, long held, long openHolds, long overage) {
     this(free, used, held, openHolds, overage, Refunded.NONE);
@@ -29,15 +43,21 @@ public record BudgetCounters(
         held + other.held,
         openHolds + other.openHolds,
         addOverage(overage, other.overage),
-        refunded.plus(other.refunded));
+        refunded.plus(other.refunded),
+        Math.max(deniedIn, other.deniedIn));
   }
 
   public void write(ByteWriter out) {
     out.varint(free).varint(used).varint(held).varint(openHolds);
-    if (refunded.amount() == 0) {
-      out.varint(overage);
-    } else {
-      refunded.write(out.varint(overage | REFUNDS_FOLLOW));
+    out.varint(
+        overage
+            | (refunded.amount() == 0 ? 0 : REFUNDS_FOLLOW)
+            | (deniedIn == 0 ? 0 : DENIAL_FOLLOWS));
+    if (refunded.amount() != 0) {
+      refunded.write(out);
+    }
+    if (deniedIn != 0) {
+      out.varint(deniedIn);
     }
   }
 
@@ -48,7 +68,14 @@ public record BudgetCounters(
     long openHolds = in.varint();
     long overage = in.varint();
     Refunded refunded = (overage & REFUNDS_FOLLOW) == 0 ? Refunded.NONE : Refunded.read(in);
-    return new BudgetCounters(free, used, held, openHolds, overage & ~REFUNDS_FOLLOW, refunded);
+    return new BudgetCounters(
+        free,
+        used,
+        held,
+        openHolds,
+        overage & ~(REFUNDS_FOLLOW | DENIAL_FOLLOWS),
+        refunded,
+        (overage & DENIAL_FOLLOWS) == 0 ? 0 : in.varint());
   }
 
   static BudgetCounters readVersion1(ByteReader in) {

@@ -16,10 +16,20 @@ import org.jspecify.annotations.Nullable;
  * in the current period of the live limit with its name and meter.
  */
 public record CreditPools(Account account) {
+  /**
+   * How often a split workspace looks whether holds on a soft limit still need an old period's
+   * credit.
+   */
+  private static final long RECOUNT_MS = 1_000;
+
   /** One period of one limit. */
   public record Place(Limit limit, Allotment allotment) {
     public Budget budget() {
       return new Budget(limit.id(), allotment.period().startMs());
+    }
+
+    public boolean isSoft() {
+      return limit.spec().soft();
     }
 
     public Credits credits() {
@@ -71,6 +81,8 @@ public record CreditPools(Account account) {
       // Charges change what is free unnoticed, so only a period that has handed on may go by that.
       if (place.credits().handedOnInRound() < 0 || mayHaveSpare(place)) {
         movesAtMs = heir.id() == place.limit.id() ? endMs : 0;
+      } else if (place.isSoft() && account.isShared() && place.allotment.free() > 0) {
+        movesAtMs = place.credits().handedOnInRound() + RECOUNT_MS;
       } else if (endMs != Answer.NEVER) {
         movesAtMs = endMs + Periods.SETTLING_MS + 1;
       }
@@ -120,6 +132,12 @@ public record CreditPools(Account account) {
   /** A hold's end tells home only for as long as the budget stays gathered. */
   private boolean mayHaveSpare(Place place) {
     Allotment pool = place.allotment;
+    if (place.isSoft()) {
+      return place.credits().shares() > 0
+          && (account.isShared()
+              ? place.credits().handedOnInRound() < 0
+              : pool.free() > pool.counters().held());
+    }
     boolean hearsOfHolds =
         !account.isShared()
             || (pool.isGathered() && place.credits().handedOnInRound() == pool.round());

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param entries by expiry, and then by age. One with no share only keeps its key known.
  * @param spent what stays in the limit of credit that has ended or moved on
  * @param handedOnInRound the pool's round when it last handed on what it did not need; -1 if it
- *     never has
+ *     never has. A soft limit has no rounds, so there it is the time.
  */
 public record Credits(List<Credit> entries, long spent, long handedOnInRound) {
   public static final Credits NONE = new Credits(List.of(), 0, -1);

@@ -12,7 +12,7 @@ public final class PlainCharge {
         return false;
       }
     }
-    return !account.limitSet().hasUnpooled() && !account.hasCredit();
+    return !account.limitSet().hasUnpooled() && !account.hasCredit() && !account.hasAlerts();
   }
 
   /** All or none. */

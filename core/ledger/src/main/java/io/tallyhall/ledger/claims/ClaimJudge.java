@@ -50,6 +50,13 @@ public final class ClaimJudge {
       if (meetsEndedCredit(account, needs, i, nowMs)) {
         free = account.freeWithoutGrants(own);
         room = Long.MAX_VALUE;
+        // Its work needs no budget, but the census would find that it had spent the credit.
+        boolean waits =
+            account.kind(needs.limit(i)).isSoft()
+                && !needs.use().holds()
+                && needs.asked(account, i) > 0;
+        unknown |= waits;
+        allFree &= !waits;
       }
 
       LimitKind kind = account.kind(needs.limit(i));

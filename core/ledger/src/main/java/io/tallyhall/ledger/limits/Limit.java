@@ -139,6 +139,10 @@ public record Limit(
     return new Limit(id, name, meter, spec, createdAtMs, size, version, live, next, sizes);
   }
 
+  public boolean hasAlerts() {
+    return spec.extras().hasAlerts();
+  }
+
   /** What a PUT would have to give to make it. */
   public PlanLimit terms() {
     return new PlanLimit(name, spec, size);

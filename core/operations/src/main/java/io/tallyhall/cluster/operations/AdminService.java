@@ -9,6 +9,7 @@ import io.tallyhall.cluster.admin.AdminReply.Done;
 import io.tallyhall.cluster.admin.AdminReply.Failed;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.directory.DirectoryProtocol.ListedNode;
+import io.tallyhall.cluster.directory.SharedSettings;
 import io.tallyhall.cluster.operations.VouchService.Scope;
 import java.util.HashMap;
 import java.util.Map;
@@ -91,6 +92,8 @@ public final class AdminService {
               remove.node(), reply, lanes -> changes.remove(lanes.getFirst(), caller, reply));
       case AdminRequest.PutSetting put when put.terms() != null && put.value() == null ->
           revocations.revoke(put, caller, reply);
+      case AdminRequest.PutSetting put when put.key().equals(SharedSettings.WEBHOOK) ->
+          revocations.putEverywhere(put, caller, reply);
       case AdminRequest.PutSetting put ->
           changes.put(put, caller, reply, _ -> reply.accept(new Done("saved")));
     }

@@ -19,6 +19,7 @@ import io.tallyhall.replication.Groups;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -65,17 +66,35 @@ public final class Revocations {
   }
 
   void revoke(AdminRequest.PutSetting removal, AdminCaller caller, Consumer<AdminReply> reply) {
-    changes.put(
+    putAndTell(
         removal,
+        caller,
+        reply,
+        (members, told) ->
+            listings.ranges(
+                Bounds.ALL, ranges -> reply.accept(verdict(members, told, ranges.stale()))));
+  }
+
+  /** Is done once every node that answers has the setting. */
+  void putEverywhere(AdminRequest.PutSetting put, AdminCaller caller, Consumer<AdminReply> reply) {
+    putAndTell(put, caller, reply, (_, _) -> reply.accept(new Done("saved")));
+  }
+
+  private void putAndTell(
+      AdminRequest.PutSetting put,
+      AdminCaller caller,
+      Consumer<AdminReply> reply,
+      BiConsumer<List<Member>, Set<Long>> then) {
+    changes.put(
+        put,
         caller,
         reply,
         version ->
             listings.nodes(
-                all ->
-                    tell(all.nodes().stream().map(ListedNode::member).toList(), version, reply)));
+                all -> tell(all.nodes().stream().map(ListedNode::member).toList(), version, then)));
   }
 
-  private void tell(List<Member> members, long version, Consumer<AdminReply> reply) {
+  private void tell(List<Member> members, long version, BiConsumer<List<Member>, Set<Long>> then) {
     book.learn(members);
     Set<Long> told = new HashSet<>();
     AsyncSteps.forAll(
@@ -92,9 +111,7 @@ public final class Revocations {
                   }
                   ended.run();
                 }),
-        () ->
-            listings.ranges(
-                Bounds.ALL, ranges -> reply.accept(verdict(members, told, ranges.stale()))));
+        () -> then.accept(members, told));
   }
 
   private AdminReply verdict(List<Member> members, Set<Long> told, boolean rangesAreStale) {

@@ -8,10 +8,9 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.UsageWindow;
 import io.tallyhall.ledger.budget.Account;
-import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Periods;
-import io.tallyhall.ledger.budget.Standing;
+import io.tallyhall.ledger.budget.UsageRows;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.range.escrow.Census;
@@ -65,44 +64,16 @@ final class UsageReader extends CensusWaiter {
     }
     List<LimitUsage> usage = new ArrayList<>();
     for (Budget budget : budgets(account, timeMs)) {
-      Allotment pool = account.peek(budget);
-      if (pool.pool().isBeingCut() || account.limitSet().hasEndedCredit(budget.limit(), timeMs)) {
-        // Half-way through a cut, the cap is neither the old limit nor the new one.
-        return null;
-      }
-      if (pool.period().contains(timeMs) && account.isAwaited(budget.limit(), pool.period())) {
+      if (!UsageRows.hasItsLimit(account, budget.limit(), account.peek(budget), timeMs)) {
         return null;
       }
       Census.Total total = requireNonNull(census.total(budget));
-      Standing standing = total.standing();
-      Limit limit = account.limitSet().limit(budget.limit());
-      long refunded = total.sum().refunded().amount();
-      if (!limit.isLiveIn(pool.period())
-          && standing.work() + refunded == 0
-          && total.sum().openHolds() == 0) {
-        continue;
+      LimitUsage row =
+          UsageRows.of(
+              account, budget, total.sum(), census.closes(account, total), term.ledger().timeMs());
+      if (row != null) {
+        usage.add(row);
       }
-      Period period = pool.period();
-      boolean closed = census.earliestMs() >= period.endMs() && total.sum().openHolds() == 0;
-      // Home knows such holds as of the same instant as the work that they became.
-      boolean sliding = limit.spec().sliding();
-      usage.add(
-          new LimitUsage(
-              limit.name(),
-              limit.spec().meter(),
-              standing.limit(),
-              standing.used(),
-              sliding ? pool.pool().cap() - pool.free() : standing.held(),
-              nextLimit(account, limit, pool, standing.limit()),
-              period.startMs(),
-              period.endMs(),
-              closed,
-              !limit.live(),
-              standing.overage(),
-              pool.pool().falls() ? pool.pool().owed() : 0,
-              refunded,
-              sliding ? pool.pool().window().at(term.ledger().timeMs()) : null,
-              limit.spec().soft()));
     }
     return new Answer.Usage(usage);
   }
@@ -140,15 +111,6 @@ final class UsageReader extends CensusWaiter {
         .filter(limit -> limit.spec().isPooled() && (includeDeleted || limit.live()))
         .sorted(Comparator.comparing(Limit::name))
         .toList();
-  }
-
-  private static long nextLimit(Account account, Limit limit, Allotment pool, long cap) {
-    if (!limit.live()) {
-      return cap;
-    }
-    return pool.period().isEndless()
-        ? Math.min(cap, pool.pool().capFor(limit.size()))
-        : account.preview(limit.id(), pool.period().endMs()).pool().capOncePaid();
   }
 
   /** Without the zone the periods cannot be counted, and any stored one in the past may be read. */

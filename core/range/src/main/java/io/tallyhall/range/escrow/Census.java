@@ -39,6 +39,11 @@ public record Census(long earliestMs, long latestMs, List<Total> totals) {
     return new Census(timeMs, timeMs, totals);
   }
 
+  /** Whether those counters can no longer change. */
+  public boolean closes(Account home, Total total) {
+    return earliestMs >= home.peek(total.budget()).period().endMs() && total.sum().openHolds() == 0;
+  }
+
   public @Nullable Total total(Budget budget) {
     for (Total total : totals) {
       if (total.budget().equals(budget)) {

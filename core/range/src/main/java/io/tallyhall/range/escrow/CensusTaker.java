@@ -40,6 +40,7 @@ final class CensusTaker {
   private static final int MAX_READERS = 50_000;
 
   final ReadPace pace;
+  final AlertCensus alerts;
 
   private final ProposalPipeline pipeline;
   private final RangeTime time;
@@ -86,6 +87,7 @@ final class CensusTaker {
     this.gathering = gathering;
     this.exactness = exactness;
     pace = new ReadPace(node.nanos());
+    alerts = new AlertCensus(term);
     // From a random start, so that no answer to another leader is taken for one to this.
     nextCensusId = node.random().nextLong(1, 1L << 62);
   }
@@ -164,6 +166,7 @@ final class CensusTaker {
         && !isResting()
         && ((!waiting.isEmpty() && pace.allowsCensus(node.nanos(), waiting.size(), holders.size()))
             || gathering.wantsCensus()
+            || alerts.isDue(account)
             || (debtsInDoubt && ledger.isUpgraded())
             || account.settledVersion() < account.limitSet().version());
   }
@@ -283,6 +286,7 @@ final class CensusTaker {
     gathering.claimed().forEach(budget -> budgets.addAll(storedAs(account, budget)));
     budgets.addAll(liveBudgets(account, nowMs));
     budgets.addAll(account.budgetsBeingCut());
+    budgets.addAll(alerts.budgets(account));
     account.uncountedTakeovers().forEach(takeover -> budgets.add(takeover.from()));
     waiting.removeIf(reader -> !reader.openPeriods(account));
     waiting.forEach(reader -> budgets.addAll(reader.budgets(account, nowMs)));

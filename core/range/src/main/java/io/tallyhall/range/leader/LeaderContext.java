@@ -48,6 +48,8 @@ public interface LeaderContext {
 
   MemoryGuard memory();
 
+  AlertLine alerts();
+
   /** How many of a range's expired holds may be on their way through its log. */
   int expiringAtOnce();
 

@@ -177,7 +177,8 @@ public final class CreditProposer {
           return null;
         }
         Census.Total total = requireNonNull(census.total(budget));
-        tallies.add(new CreditCommand.Tally(budget, total.standing().used()));
+        tallies.add(
+            new CreditCommand.Tally(budget, total.standing().used(), total.standing().held()));
       }
       term.pipeline()
           .submit(

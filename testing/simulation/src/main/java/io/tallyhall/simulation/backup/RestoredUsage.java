@@ -185,7 +185,13 @@ final class RestoredUsage {
         leastHeld <= held && held <= mostHeld, where, "its holds are", leastHeld, mostHeld, row);
     if (row != null) {
       long allowed = Math.min(row.limit(), old.largestEver(limit));
-      require(row.used() + held <= allowed, where, "the limit allows", 0, allowed, row);
+      require(
+          row.used() + (row.soft() ? 0 : held) <= allowed,
+          where,
+          "the limit allows",
+          0,
+          allowed,
+          row);
       long leastUsed = row.closed() && row.overage() > 0 ? row.limit() : 0;
       require(row.used() >= leastUsed, where, "beside overage, used is", leastUsed, allowed, row);
     }
@@ -209,7 +215,10 @@ final class RestoredUsage {
                 limit,
                 periodOf(row),
                 false,
-                key -> named && racedAny(key, changes) ? key.mostWork() : key.possibleOverage());
+                key ->
+                    row.soft() || (named && racedAny(key, changes))
+                        ? key.mostWork()
+                        : key.possibleOverage());
     require(row.overage() <= most, where, "its keys' overage is", 0, most, row);
   }
 

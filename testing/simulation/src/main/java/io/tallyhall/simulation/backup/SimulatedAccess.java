@@ -6,6 +6,7 @@ import io.tallyhall.cli.backup.ClusterAccess;
 import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupRequest;
 import io.tallyhall.platform.fake.MemoryDisk;
+import io.tallyhall.server.security.Webhook;
 import io.tallyhall.simulation.world.Alarm;
 import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.SimulatedCluster;
@@ -202,5 +203,10 @@ public final class SimulatedAccess implements ClusterAccess {
     if (end != null) {
       throw end;
     }
+  }
+
+  @Override
+  public void restoreWebhook(Webhook webhook) {
+    throw new Violation("backup", "the backup has a webhook, which nobody set");
   }
 }

@@ -24,7 +24,9 @@ public final class Customers {
   private final List<Customer> customers;
   private final CreditCustomer prepaid;
   private final TrialCustomer trial;
+  private final AlertCustomer alerted;
   private int unstarted;
+  private boolean awaitsAlerts;
 
   public Customers(World world, SimulatedCluster cluster) {
     this.world = world;
@@ -33,6 +35,9 @@ public final class Customers {
     plans = new PriceList(world, random, callers);
     prepaid = new CreditCustomer("prepaid" + random.between(0, 999), world, random, callers);
     trial = new TrialCustomer("trial" + random.between(0, 999), world, random, callers);
+    alerted =
+        new AlertCustomer(
+            "alerted" + random.between(0, 999), world, random, callers, cluster.alerts);
     customers =
         IntStream.range(0, COUNT)
             .mapToObj(
@@ -54,11 +59,12 @@ public final class Customers {
     await.accept("giving the default plan");
     prepaid.putLimit(random.between(1_500, 4_000));
     trial.putLimit();
+    alerted.putLimits(random.between(2_500, 6_000));
     await.accept("granting credit");
     return random.some(
         Stream.concat(
                 customers.stream().map(customer -> customer.name),
-                Stream.of(prepaid.name, trial.name))
+                Stream.of(prepaid.name, trial.name, alerted.name))
             .toList(),
         0.7);
   }
@@ -68,6 +74,8 @@ public final class Customers {
     spread(random.between(10, 80), durationNanos, prepaid::charge);
     spread(random.between(1, 8), durationNanos, prepaid::grant);
     spread(random.between(1, 6), durationNanos, prepaid::takeBackOrHold);
+    spread(random.between(10, 80), durationNanos, alerted::spend);
+    spread(random.between(0, 4), durationNanos, alerted::grant);
     trial.grantTrial(
         random.between(0, durationNanos / MILLI),
         () -> spread(random.between(20, 120), durationNanos, trial::charge));
@@ -95,15 +103,25 @@ public final class Customers {
     customers.forEach(Customer::readUsage);
     prepaid.check();
     trial.check();
+    alerted.read();
     await.accept("reading the customers' usage");
+    awaitsAlerts = true;
+    await.accept("receiving the alerts");
+    alerted.check();
   }
 
   public boolean isIdle() {
-    return unstarted == 0 && callers.isIdle() && plans.isIdle() && prepaid.hasNoHolds();
+    return unstarted == 0
+        && callers.isIdle()
+        && plans.isIdle()
+        && prepaid.hasNoHolds()
+        && alerted.hasNoHolds()
+        && (!awaitsAlerts || alerted.lackingAlerts().isEmpty());
   }
 
   public String describe() {
-    return callers.describe();
+    return callers.describe()
+        + (awaitsAlerts ? "\n  alerts are missing for " + alerted.lackingAlerts() : "");
   }
 
   private void spread(long times, long withinNanos, Runnable call) {

@@ -28,7 +28,7 @@ public final class AcknowledgedWork {
   public static void check(History history) {
     for (WorkspaceHistory workspace : history.workspaces()) {
       workspace.limits().keySet().stream()
-          .filter(limit -> limit.spec().keepsWork())
+          .filter(limit -> limit.spec().keepsWork() && !limit.spec().soft())
           .forEach(limit -> check(workspace, limit, history.periods()));
     }
     checkWindows(history);

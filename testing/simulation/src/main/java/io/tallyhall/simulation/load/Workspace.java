@@ -99,6 +99,7 @@ final class Workspace {
           anchorMs != null && !amidFaults && random.chance(0.5)
               ? new LimitSpec(random.pick(METERS), period, ZoneTable.withMidnightAt(anchorMs), null)
               : new LimitSpec(random.pick(METERS), period, "UTC", anchorMs);
+      spec = spec.withSoft(random.chance(0.15));
       Limit limit =
           new Limit(
               "limit" + i,
@@ -112,6 +113,9 @@ final class Workspace {
                               Per.SUBJECT,
                               Per.SUBJECT,
                               Per.MEMBER))));
+      if (limit.spec.isPooled() && random.chance(0.15)) {
+        limit.spec = limit.spec.withAlertAt(50, 100);
+      }
       limit.other = period == PeriodKind.LIFETIME ? null : shifted(limit.spec);
       limits.add(limit);
     }
@@ -325,7 +329,8 @@ final class Workspace {
     }
     return new LimitSpec(
             spec.meter(), random.pick(List.of(PeriodKind.MINUTE, PeriodKind.HOUR)), "UTC", anchorMs)
-        .withPer(spec.per());
+        .withPer(spec.per())
+        .withSoft(spec.soft() != random.chance(0.15));
   }
 
   private void put(Limit limit, @Nullable Long ifVersion) {

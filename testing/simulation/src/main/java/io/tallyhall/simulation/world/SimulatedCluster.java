@@ -2,6 +2,7 @@ package io.tallyhall.simulation.world;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.audit.AlertAudit;
 import io.tallyhall.cluster.net.LaneAddress;
 import io.tallyhall.cluster.routes.ClusterKind;
 import io.tallyhall.node.NodeSettings;
@@ -42,6 +43,14 @@ public final class SimulatedCluster {
   private int adoptions;
   private long adoptedId;
   private BiConsumer<FaultPoint, Machine> onFaultPoint = (_, _) -> {};
+
+  /** Of those that the receiver has got. */
+  public final AlertAudit alerts =
+      new AlertAudit(
+          (_, problem) -> {
+            throw new Violation("alerts", problem);
+          });
+
   Runnable beforeAProcessEnds = () -> {};
 
   /** Gives the tuning of a machine's next process, which must report to the listener. */

@@ -4,9 +4,11 @@ import static io.tallyhall.simulation.world.World.MICRO;
 import static io.tallyhall.simulation.world.World.MILLI;
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.api.Alert;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.audit.AlertAudit;
 import io.tallyhall.cluster.membership.LaneRoster;
 import io.tallyhall.node.Lanes;
 import io.tallyhall.node.Node;
@@ -24,9 +26,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +46,7 @@ public final class SimulatedProcess implements Clock {
 
   private final Queue<Runnable> whilePaused = new ArrayDeque<>();
   private final Map<Map.Entry<Long, Position>, Long> firstProbes = new HashMap<>();
+  private final Set<Position> refusedAlerts = new HashSet<>();
   private final List<Runnable> onExit = new ArrayList<>();
   private final List<Runnable> onDeath = new ArrayList<>();
   private Admission ofOtherCalls;
@@ -75,6 +80,20 @@ public final class SimulatedProcess implements Clock {
     ofOtherCalls = new Admission(nanos(), Admission.LEAST_ROOM, () -> 0);
   }
 
+  /** The receiver is sometimes slow or down, and its answer may be lost. */
+  private void post(Alert alert, Consumer<Boolean> taken, AlertAudit receiver) {
+    world.after(
+        random.scaleBetween(MILLI, 2 * World.SECOND),
+        () -> {
+          boolean arrives = alive && (random.chance(0.8) || !refusedAlerts.add(alert.id()));
+          if (arrives) {
+            world.reached("alert " + alert.type());
+            receiver.add(alert);
+          }
+          input(_ -> taken.accept(arrives && random.chance(0.9)));
+        });
+  }
+
   void open(SimulatedCluster cluster) {
     run(
         () -> {
@@ -102,6 +121,7 @@ public final class SimulatedProcess implements Clock {
                   folders.of(lane),
                   new Threads())
               .withZones(machine.zones())
+              .withAlerts((alert, taken) -> post(alert, taken, cluster.alerts))
               .withBootNotes(machine.bootNotes());
       seats.add(new Lanes.Seat(environment, cluster.tuningOf(machine, lane), Runnable::run));
     }

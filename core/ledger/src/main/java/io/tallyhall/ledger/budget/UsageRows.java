@@ -1,0 +1,63 @@
+package io.tallyhall.ledger.budget;
+
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.Period;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A budget as a read of usage or an alert shows it, from its home and its sums over all holders.
+ */
+public final class UsageRows {
+  private UsageRows() {}
+
+  /**
+   * False half-way through a cut or a move of credit, when the cap is neither the old limit nor the
+   * new one.
+   */
+  public static boolean hasItsLimit(Account account, int limit, Allotment pool, long timeMs) {
+    return !pool.pool().isBeingCut()
+        && !account.limitSet().hasEndedCredit(limit, timeMs)
+        && !(pool.period().contains(timeMs) && account.isAwaited(limit, pool.period()));
+  }
+
+  /** Null if the limit was not live in that period, and has nothing to show for it. */
+  public static @Nullable LimitUsage of(
+      Account account, Budget budget, BudgetCounters sum, boolean closed, long nowMs) {
+    Allotment pool = account.peek(budget);
+    Period period = pool.period();
+    Limit limit = account.limitSet().limit(budget.limit());
+    Standing standing = account.kind(limit.id()).read(pool.pool().cap(), sum, pool.repaid());
+    long refunded = sum.refunded().amount();
+    if (!limit.isLiveIn(period) && standing.work() + refunded == 0 && sum.openHolds() == 0) {
+      return null;
+    }
+    // Home knows such holds as of the same instant as the work that they became.
+    boolean sliding = limit.spec().sliding();
+    return new LimitUsage(
+        limit.name(),
+        limit.spec().meter(),
+        standing.limit(),
+        standing.used(),
+        sliding ? pool.pool().cap() - pool.free() : standing.held(),
+        nextLimit(account, limit, pool, standing.limit()),
+        period.startMs(),
+        period.endMs(),
+        closed,
+        !limit.live(),
+        standing.overage(),
+        pool.pool().falls() ? pool.pool().owed() : 0,
+        refunded,
+        sliding ? pool.pool().window().at(nowMs) : null,
+        limit.spec().soft());
+  }
+
+  private static long nextLimit(Account account, Limit limit, Allotment pool, long cap) {
+    if (!limit.live()) {
+      return cap;
+    }
+    return pool.period().isEndless()
+        ? Math.min(cap, pool.pool().capFor(limit.size()))
+        : account.preview(limit.id(), pool.period().endMs()).pool().capOncePaid();
+  }
+}
