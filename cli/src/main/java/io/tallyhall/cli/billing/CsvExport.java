@@ -1,5 +1,8 @@
 package io.tallyhall.cli.billing;
 
+import java.util.function.BiFunction;
+import java.util.Map;
+import java.util.HashMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -29,15 +32,20 @@ public final class CsvExport {
 
   private CsvExport() {}
 
-  /** Text is always quoted, so it stays one cell whichever separator the reader expects. */
-  public static void write(List<String> columns, Iterable<JsonNode> rows, Appendable out)
+  public static void write(List<String> columns, Iterable<JsonNode> rows, Appendable out) throws IOException { write(columns, rows, JsonNode::path, out); }
+
+/** Text is always quoted, so it stays one cell whichever separator the reader expects. */
+public static <T> void write(List<String> columns, Iterable<T> rows, BiFunction<T, String, JsonNode> field, Appendable out)
       throws IOException {
     StringBuilder text = new StringBuilder();
     CSVPrinter csv =
         CSVFormat.DEFAULT.builder().setQuoteMode(QuoteMode.NON_NUMERIC).get().print(text);
     csv.printRecord(columns);
-    for (JsonNode row : rows) {
-      csv.printRecord(columns.stream().map(column -> cell(row.path(column))).toList());
+    // Most texts come again and again, and testing one takes eight patterns.
+    Map<String, String> escaped = new HashMap<>();
+    for (T row : rows) {
+      for (String column : columns) { csv.print(cell(field.apply(row, column), escaped)); }
+      csv.println();
     }
     // Without a byte-order mark a spreadsheet assumes a local code page, in which only ASCII is
     // safe.
@@ -47,12 +55,12 @@ public final class CsvExport {
     out.append(text);
   }
 
-  private static Object cell(JsonNode value) {
+  private static Object cell(JsonNode value, Map<String, String> escaped) {
     if (value.isNumber()) {
       return value.numberValue();
     } else if (value.isArray()) {
       return value.toString();
     }
-    return value.isTextual() ? Cells.escape(value.asText()) : value.asText("");
+    return value.isTextual() ? escaped.computeIfAbsent(value.asText(), Cells::escape) : value.asText("");
   }
 }

@@ -22,23 +22,22 @@ final class Bulk {
     void run(T item) throws IOException;
   }
 
-  interface Read {
-    @Nullable JsonNode of(String workspace) throws IOException;
+  interface Read<T> { @Nullable T of(String workspace) throws IOException;
   }
 
   private Bulk() {}
 
   /** What was read of each workspace, sorted by name, leaving out those that gave null. */
-  static Map<String, JsonNode> readEach(List<String> workspaces, PrintWriter progress, Read read)
+  static <T> Map<String, T> readEach(List<String> workspaces, PrintWriter progress, Read<T> read)
       throws IOException {
-    Map<String, JsonNode> results = new ConcurrentSkipListMap<>();
+    Map<String, T> results = new ConcurrentSkipListMap<>();
     forEach(
         workspaces,
         "workspaces",
         progress,
         workspace -> {
           try {
-            JsonNode result = read.of(workspace);
+            T result = read.of(workspace);
             if (result != null) {
               results.put(workspace, result);
             }

@@ -71,6 +71,8 @@ public final class ExportCommand extends RemoteCommand {
   @Option(names = "--require-final", description = "Fail if any figure could still change.")
   boolean requireFinal;
 
+  private List<UsageRow> exported = List.of();
+
   @Override
   JsonNode ask(Api api) throws IOException {
     boolean byWindow = !endedBetween.isEmpty();
@@ -85,8 +87,8 @@ public final class ExportCommand extends RemoteCommand {
           "--set-aside and --only need --ended-between, or --at with --require-final");
     }
     SetAside setAside = new SetAside(setAsideFile, exportedTime());
-    ArrayNode rows = byWindow ? inWindow(api, setAside) : atOneTime(api, setAside);
-    return Api.body().set("usage", rows);
+    exported = byWindow ? inWindow(api, setAside) : atOneTime(api, setAside);
+    return Api.body();
   }
 
   private String exportedTime() {
@@ -115,7 +117,7 @@ public final class ExportCommand extends RemoteCommand {
     }
   }
 
-  private ArrayNode inWindow(Api api, SetAside setAside) throws IOException {
+  private List<UsageRow> inWindow(Api api, SetAside setAside) throws IOException {
     UsageWindow window =
         new UsageWindow(
             endedBetween.getFirst().toEpochMilli(),
@@ -125,7 +127,7 @@ public final class ExportCommand extends RemoteCommand {
     requirePassed(api, endedBetween.getLast());
     List<String> workspaces = workspaces(api);
     UsageReads reads = new UsageReads(api, workspaces, queryOf(window));
-    Map<String, JsonNode> read =
+    Map<String, List<UsageRow>> read =
         Bulk.readEach(
             workspaces,
             err(),
@@ -139,13 +141,13 @@ public final class ExportCommand extends RemoteCommand {
                 setAside.add(
                     workspace,
                     refusal.getMessage() + "; --name and --period pick the limits to bill");
-                return Api.JSON.createArrayNode();
+                return List.of();
               }
             });
     if (name != null && read.isEmpty() && onlyFile == null) {
       throw new IOException("--name: no workspace has a limit named " + name);
     }
-    ArrayNode rows = rows(read);
+    List<UsageRow> rows = rows(read);
     keepFinal(rows, setAside);
     err().println("rows: " + TextTable.grouped(rows.size()));
     return rows;
@@ -165,15 +167,15 @@ public final class ExportCommand extends RemoteCommand {
   }
 
   /** A workspace is exported whole or not at all, so that a later export can give just the rest. */
-  private void keepFinal(ArrayNode rows, SetAside setAside) throws IOException {
-    rows.valueStream()
+  private void keepFinal(List<UsageRow> rows, SetAside setAside) throws IOException {
+    rows.stream()
         .filter(ExportCommand::isOpen)
         .forEach(row -> setAside.add(row.path("workspace").asText(), whyOpen(row)));
     setAside.saveOrFail(err());
     rows.removeIf(row -> setAside.has(row.path("workspace").asText()));
   }
 
-  private static String whyOpen(JsonNode row) {
+  private static String whyOpen(UsageRow row) {
     String limit = row.path("name").asText();
     return row.path("period_end").isNull()
         ? limit + " is a lifetime limit, and so never final; --name picks the limits to bill"
@@ -191,7 +193,7 @@ public final class ExportCommand extends RemoteCommand {
   }
 
   /** Null if the workspace has never had the limit that is asked for. */
-  private static @Nullable JsonNode readWindow(UsageReads reads, String workspace)
+  private static @Nullable List<UsageRow> readWindow(UsageReads reads, String workspace)
       throws IOException {
     try {
       return reads.of(workspace);
@@ -209,17 +211,17 @@ public final class ExportCommand extends RemoteCommand {
         .collect(Collectors.joining(","));
   }
 
-  private ArrayNode atOneTime(Api api, SetAside setAside) throws IOException {
+  private List<UsageRow> atOneTime(Api api, SetAside setAside) throws IOException {
     List<String> workspaces = workspaces(api);
     UsageReads reads =
         new UsageReads(api, workspaces, "?include_deleted=true" + (at == null ? "" : "&at=" + at));
-    Map<String, JsonNode> read =
+    Map<String, List<UsageRow>> read =
         Bulk.readEach(workspaces, err(), workspace -> readAt(reads, workspace));
     if (read.isEmpty() && !workspaces.isEmpty()) {
       throw new IllegalArgumentException(
           "--at is in the future, or older than any limit's kept periods");
     }
-    ArrayNode rows = rows(read);
+    List<UsageRow> rows = rows(read);
     int selected = rows.size();
     if (requireFinal) {
       // One ended trial would otherwise fail every export from then on.
@@ -235,7 +237,7 @@ public final class ExportCommand extends RemoteCommand {
     if (requireFinal) {
       keepFinal(rows, setAside);
     }
-    long open = rows.valueStream().filter(ExportCommand::isOpen).count();
+    long open = rows.stream().filter(ExportCommand::isOpen).count();
     String summary =
         "rows: " + TextTable.grouped(rows.size()) + "; not final yet: " + TextTable.grouped(open);
     if (read.size() < workspaces.size()) {
@@ -263,7 +265,7 @@ public final class ExportCommand extends RemoteCommand {
   }
 
   /** Null if none of its limits reaches back that far, as with rate limits. */
-  private static @Nullable JsonNode readAt(UsageReads reads, String workspace) throws IOException {
+  private static @Nullable List<UsageRow> readAt(UsageReads reads, String workspace) throws IOException {
     try {
       return reads.of(workspace);
     } catch (Api.Refusal refusal) {
@@ -274,27 +276,22 @@ public final class ExportCommand extends RemoteCommand {
     }
   }
 
-  private ArrayNode rows(Map<String, JsonNode> byWorkspace) {
-    ArrayNode rows = Api.JSON.createArrayNode();
-    byWorkspace.forEach(
-        (workspace, usages) -> {
-          for (JsonNode usage : usages) {
-            if (name == null || usage.path("name").asText().equals(name)) {
-              ObjectNode row = rows.addObject().put("workspace", workspace);
-              row.setAll((ObjectNode) usage);
-              row.put("deleted", usage.path("deleted").asBoolean());
-            }
-          }
-        });
-    return rows;
+  private List<UsageRow> rows(Map<String, List<UsageRow>> byWorkspace) {
+    return byWorkspace.values().stream().flatMap(List::stream).filter(row -> name == null || row.path("name").asText().equals(name)).collect(Collectors.toCollection(ArrayList::new));
   }
 
-  private static boolean isOpen(JsonNode row) {
+  private static boolean isOpen(UsageRow row) {
     return !row.path("final").asBoolean();
   }
 
   @Override
   void show(JsonNode answer, PrintWriter out) throws IOException {
-    CsvExport.write(CsvExport.USAGE_COLUMNS, answer.path("usage"), out);
+    CsvExport.write(CsvExport.USAGE_COLUMNS, exported, UsageRow::path, out); }
+
+  @Override
+  void showJson(JsonNode answer, PrintWriter out) throws IOException {
+    ObjectNode all = Api.body();
+    all.putArray("usage").addAll(exported.stream().map(UsageRow::toJson).toList());
+    super.showJson(all, out);
   }
 }

@@ -16,7 +16,9 @@ final class UsageReads {
 
   private final Api api;
   private final String query;
-  private final Map<String, JsonNode> early = new ConcurrentHashMap<>();
+  private final UsageRow.Packer packer = new UsageRow.Packer();
+private final Map<String, List<UsageRow>> early = new ConcurrentHashMap<>();
+private final Map<String, JsonNode> refused = new ConcurrentHashMap<>();
 
   /** {@code query} begins with its question mark. */
   UsageReads(Api api, List<String> workspaces, String query) throws IOException {
@@ -29,13 +31,13 @@ final class UsageReads {
   }
 
   /** Its rows. One that got no final answer with the others is read by itself, with resends. */
-  JsonNode of(String workspace) throws IOException {
-    JsonNode answer = early.remove(workspace);
-    return switch (answer == null ? "" : answer.path("status").asText()) {
-      case "ok" -> requireNonNull(answer).path("usage");
-      case "invalid", "no_limit" -> throw new Api.Refusal(requireNonNull(answer));
-      default -> api.get(Api.workspacePath(workspace) + "/usage" + query).path("usage");
-    };
+  List<UsageRow> of(String workspace) throws IOException {
+    List<UsageRow> rows = early.remove(workspace);
+    JsonNode refusal = refused.remove(workspace);
+    if (refusal != null) {
+      throw new Api.Refusal(refusal);
+    }
+    return rows != null ? rows : packer.pack(workspace, api.get(Api.workspacePath(workspace) + "/usage" + query).path("usage"));
   }
 
   private void readTogether(List<String> workspaces) throws IOException {
@@ -54,7 +56,13 @@ final class UsageReads {
       throw refusal;
     }
     for (int i = 0; i < Math.min(answers.size(), workspaces.size()); i++) {
-      early.put(workspaces.get(i), answers.get(i));
+      String workspace = workspaces.get(i);
+ JsonNode answer = answers.get(i);
+ switch (answer.path("status").asText()) {
+   case "ok" -> early.put(workspace, packer.pack(workspace, answer.path("usage")));
+   case "invalid", "no_limit" -> refused.put(workspace, answer);
+   default -> {}
+ }
     }
   }
 }
