@@ -402,10 +402,17 @@ A second model read these last changes, and ran nothing.
 | The check of customers | Looser, as the guide allows. Applied plans and scheduled changes bind no charge until another change is acknowledged |
 | `StatusCheck` | The same with one lane. It misses a node whose only lane with the time has no ranges |
 | A subject's past size after its limit was deleted | **Too broad.** It should demand the override's size or the default, and does not yet |
-| The new `CreditsTest` runs a split workspace for 30 months, not 50 | **Looser.** It no longer reaches the forgetting of periods, where the rig's sum of the budget broke. Not mended yet |
+| The new `CreditsTest` runs a split workspace for 30 months, not 50 | **Looser.** It no longer reaches the forgetting of periods, where the rig's sum of the budget broke. [Mended since](#credit-and-the-console) |
 | `BalancePlanner` was changed after `HotLeaderTest` failed | A partial fix of the product. The test is untouched, and 5 of 40 other seeds fail, as before |
 | `BenchTest` and the exports' tests | They count the new event, group and column |
 
 ## A restored window
 
 `RestoredUsage` is **looser** in one place. A workspace's sliding limit may now also count, once more, the keys that were in flight during the backup. [That is the price](bugs/restored-subjects-and-windows.md) of never counting too few. Its lower bound is unchanged.
+
+## Credit and the console
+
+- `CreditsTest` runs a split workspace for 50 months again. The range rig now sums each budget whenever it skips time, and keeps the last whole sum of a period that some range may have forgotten.
+- A simulated customer whose charge ended `unknown`, and whose resend got `no_limit`, now closes the key with a finish-only resend, and accepts `voided` wherever it accepted `no_limit`. In seed 72026864 at `80a7edf2` it took that `no_limit` as final. The first attempt arrived 0.25 s later, after a new plan, and was rightly charged. With only this change the seed passes on its build.
+- The recorded bytes of the unreleased answer 50 have one more byte, for a look-up's refund.
+- The console's tests expect times in the new form, a limit's name beside a hold's percentage, and "1 range". A reservation's time is compared to the minute, no longer to the millisecond, which is **looser**; its column's title is checked as before.

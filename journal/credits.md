@@ -24,10 +24,36 @@ I first meant to store a flag for that. Storing the round instead means that any
 Moving must deny nothing, and there are two ways to deny. Home's own judgement waits while an older pool may have credit to spare.
 A holder denies alone by the usage proof, so the proof counts all the credit that older pools still have.
 
-## What is approximate
+## Ending it at an instant
 
-Home knows `used + held` of a gathered budget exactly, but `used` alone only from a census. A hold that opens between that census and a take-back counts as spent, so the answer can be too low by that hold, and its release leaves that much spendable in the period.
+At first an expiry was a cut like any other: home noticed the time, gathered the budget, and took what was left. Holders spent their allotments meanwhile.
+A model that tested it on real nodes saw charges allowed for about a second after `expires_at`, and for as long as home was cut off.
 
-## Not built
+| Option | Why it lost or won |
+|---|---|
+| Gather some seconds ahead | A holder that is cut off never hears of it, and a grant may expire sooner than that. |
+| Never give credit to holders | A prepaid customer's whole traffic would be claims on one range. |
+| Allotments that each carry an expiry | Transfers are running totals, so there would be one for each expiry and holder. |
+| **The limit set carries each limit's next expiry** | A holder gets budget only with a limit set at least as new, and a split copies both. From that instant it spends nothing of its own. A plain charge pays one comparison. |
 
-`rollover` is not built. It needs a field in every form of a limit's definition, and home must count the periods that nobody opened. Its credit could be one more entry of `Credits`, added when a period first hands on.
+Home admits only what fits without any grant until it has counted, and denies nothing. So a silent holder now blocks the other credit too, where it used to let expired credit be spent.
+Admitting against the later credit would be wrong: usage is dealt out by expiry, so it would be booked to the credit that had ended.
+
+A claim that is dated before the expiry can reach home after it. It is sent back, since its denial would carry a `decided_at` at which it fitted.
+
+The fast path for plain charges, written at the same time, asked whether the account had credit. Only home's has, so holders spent on, and replicas with and without the cached row diverged.
+The simulation's new `TrialCustomer` found that within minutes, in about 5% of all seeds.
+
+## Counting what was spent
+
+Home knows `used + held` of a gathered budget exactly, but `used` alone only from a census. The first rule took all that was admitted since the census as used.
+So a hold that raced a take-back counted as spent. Worse, a charge in the place of a hold that was released after the census counted as unspent, and was given back.
+
+Checking at apply that nothing had been admitted would starve under load. A take-back is now an expiry: one command ends the spending, and a census after it gives the amount.
+A holder answers that census only once it has copied the verdicts from before the end. The price is that a take-back which times out is `unknown` and not `busy`; home finishes it unasked.
+
+## Credit beside a new anchor
+
+A replaced limit kept only the sum of the credit that it had spent, so a refund had nowhere to return it. It now keeps the entries until its period is over.
+
+The new limit also took over usage that credit had paid for. With a size of 100, 500 of credit and 400 used, a new anchor and then a size of 1,000 left 800 of room, and 1,100 without the anchor. Only what the size paid is taken over now.

@@ -1,12 +1,12 @@
 package io.tallyhall.cli.billing;
 
-import java.util.function.BiFunction;
-import java.util.Map;
-import java.util.HashMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 import org.apache.commons.csv.QuoteMode;
@@ -32,10 +32,14 @@ public final class CsvExport {
 
   private CsvExport() {}
 
-  public static void write(List<String> columns, Iterable<JsonNode> rows, Appendable out) throws IOException { write(columns, rows, JsonNode::path, out); }
+  public static void write(List<String> columns, Iterable<JsonNode> rows, Appendable out)
+      throws IOException {
+    write(columns, rows, JsonNode::path, out);
+  }
 
-/** Text is always quoted, so it stays one cell whichever separator the reader expects. */
-public static <T> void write(List<String> columns, Iterable<T> rows, BiFunction<T, String, JsonNode> field, Appendable out)
+  /** Text is always quoted, so it stays one cell whichever separator the reader expects. */
+  public static <T> void write(
+      List<String> columns, Iterable<T> rows, BiFunction<T, String, JsonNode> field, Appendable out)
       throws IOException {
     StringBuilder text = new StringBuilder();
     CSVPrinter csv =
@@ -44,7 +48,9 @@ public static <T> void write(List<String> columns, Iterable<T> rows, BiFunction<
     // Most texts come again and again, and testing one takes eight patterns.
     Map<String, String> escaped = new HashMap<>();
     for (T row : rows) {
-      for (String column : columns) { csv.print(cell(field.apply(row, column), escaped)); }
+      for (String column : columns) {
+        csv.print(cell(field.apply(row, column), escaped));
+      }
       csv.println();
     }
     // Without a byte-order mark a spreadsheet assumes a local code page, in which only ASCII is
@@ -61,6 +67,8 @@ public static <T> void write(List<String> columns, Iterable<T> rows, BiFunction<
     } else if (value.isArray()) {
       return value.toString();
     }
-    return value.isTextual() ? escaped.computeIfAbsent(value.asText(), Cells::escape) : value.asText("");
+    return value.isTextual()
+        ? escaped.computeIfAbsent(value.asText(), Cells::escape)
+        : value.asText("");
   }
 }

@@ -1,6 +1,5 @@
 package io.tallyhall.cli.remote;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
@@ -22,7 +21,8 @@ final class Bulk {
     void run(T item) throws IOException;
   }
 
-  interface Read<T> { @Nullable T of(String workspace) throws IOException;
+  interface Read<T> {
+    @Nullable T of(String workspace) throws IOException;
   }
 
   private Bulk() {}

@@ -1,7 +1,6 @@
 package io.tallyhall.cli.remote;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.UsageWindow;
@@ -265,7 +264,8 @@ public final class ExportCommand extends RemoteCommand {
   }
 
   /** Null if none of its limits reaches back that far, as with rate limits. */
-  private static @Nullable List<UsageRow> readAt(UsageReads reads, String workspace) throws IOException {
+  private static @Nullable List<UsageRow> readAt(UsageReads reads, String workspace)
+      throws IOException {
     try {
       return reads.of(workspace);
     } catch (Api.Refusal refusal) {
@@ -277,7 +277,10 @@ public final class ExportCommand extends RemoteCommand {
   }
 
   private List<UsageRow> rows(Map<String, List<UsageRow>> byWorkspace) {
-    return byWorkspace.values().stream().flatMap(List::stream).filter(row -> name == null || row.path("name").asText().equals(name)).collect(Collectors.toCollection(ArrayList::new));
+    return byWorkspace.values().stream()
+        .flatMap(List::stream)
+        .filter(row -> name == null || row.path("name").asText().equals(name))
+        .collect(Collectors.toCollection(ArrayList::new));
   }
 
   private static boolean isOpen(UsageRow row) {
@@ -286,7 +289,8 @@ public final class ExportCommand extends RemoteCommand {
 
   @Override
   void show(JsonNode answer, PrintWriter out) throws IOException {
-    CsvExport.write(CsvExport.USAGE_COLUMNS, exported, UsageRow::path, out); }
+    CsvExport.write(CsvExport.USAGE_COLUMNS, exported, UsageRow::path, out);
+  }
 
   @Override
   void showJson(JsonNode answer, PrintWriter out) throws IOException {

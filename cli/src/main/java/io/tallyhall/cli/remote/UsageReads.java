@@ -1,7 +1,5 @@
 package io.tallyhall.cli.remote;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
@@ -17,8 +15,8 @@ final class UsageReads {
   private final Api api;
   private final String query;
   private final UsageRow.Packer packer = new UsageRow.Packer();
-private final Map<String, List<UsageRow>> early = new ConcurrentHashMap<>();
-private final Map<String, JsonNode> refused = new ConcurrentHashMap<>();
+  private final Map<String, List<UsageRow>> early = new ConcurrentHashMap<>();
+  private final Map<String, JsonNode> refused = new ConcurrentHashMap<>();
 
   /** {@code query} begins with its question mark. */
   UsageReads(Api api, List<String> workspaces, String query) throws IOException {
@@ -37,7 +35,10 @@ private final Map<String, JsonNode> refused = new ConcurrentHashMap<>();
     if (refusal != null) {
       throw new Api.Refusal(refusal);
     }
-    return rows != null ? rows : packer.pack(workspace, api.get(Api.workspacePath(workspace) + "/usage" + query).path("usage"));
+    return rows != null
+        ? rows
+        : packer.pack(
+            workspace, api.get(Api.workspacePath(workspace) + "/usage" + query).path("usage"));
   }
 
   private void readTogether(List<String> workspaces) throws IOException {
@@ -57,12 +58,12 @@ private final Map<String, JsonNode> refused = new ConcurrentHashMap<>();
     }
     for (int i = 0; i < Math.min(answers.size(), workspaces.size()); i++) {
       String workspace = workspaces.get(i);
- JsonNode answer = answers.get(i);
- switch (answer.path("status").asText()) {
-   case "ok" -> early.put(workspace, packer.pack(workspace, answer.path("usage")));
-   case "invalid", "no_limit" -> refused.put(workspace, answer);
-   default -> {}
- }
+      JsonNode answer = answers.get(i);
+      switch (answer.path("status").asText()) {
+        case "ok" -> early.put(workspace, packer.pack(workspace, answer.path("usage")));
+        case "invalid", "no_limit" -> refused.put(workspace, answer);
+        default -> {}
+      }
     }
   }
 }

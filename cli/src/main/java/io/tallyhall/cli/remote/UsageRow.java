@@ -1,13 +1,13 @@
 package io.tallyhall.cli.remote;
 
-import java.util.concurrent.ConcurrentHashMap;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.ArrayList;
 import java.util.List;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Map;
-import com.fasterxml.jackson.databind.node.TextNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * One row of an export. As trees of JSON, 300,000 of them took 700 MB, so rows share their fields'
@@ -32,7 +32,8 @@ final class UsageRow {
       values[0] = workspace;
       row.forEachEntry(
           (field, value) -> {
-            values[fields.size()] = value.isTextual() ? texts.computeIfAbsent(value, it -> it) : value;
+            values[fields.size()] =
+                value.isTextual() ? texts.computeIfAbsent(value, it -> it) : value;
             fields.add(field);
           });
       return new UsageRow(layouts.computeIfAbsent(fields, it -> it), values);
