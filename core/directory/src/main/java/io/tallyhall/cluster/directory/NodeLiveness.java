@@ -14,6 +14,7 @@ import io.tallyhall.replication.Groups;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -55,6 +56,10 @@ final class NodeLiveness {
   private final Clock clock;
   private final RandomGenerator random;
   private final Map<Long, Received> reports = new LinkedHashMap<>();
+
+  /** Those that a peer has called silent since their own last report. */
+  private final Set<Long> missedByAPeer = new HashSet<>();
+
   private final Map<Long, Named> lastNamed = new HashMap<>();
   private final Map<Long, List<Member>> relaysGiven = new HashMap<>();
   private final List<Member> absent = new ArrayList<>();
@@ -88,6 +93,7 @@ final class NodeLiveness {
   /** Forgets everything, because the reports have been going to another replica. */
   void restart() {
     reports.clear();
+    missedByAPeer.clear();
     lastNamed.clear();
     sinceMillis = clock.monotonicMillis();
     lastReportMillis = sinceMillis;
@@ -108,6 +114,8 @@ final class NodeLiveness {
     boolean drains = listed != null && listed.draining();
     boolean knows = drains && before != null && before.toldToDrain();
     reports.put(node, new Received(report.spelledOut(), now, drains, knows));
+    missedByAPeer.addAll(report.silent());
+    missedByAPeer.remove(node);
     if (now - surveyedMillis >= SURVEY_MILLIS || (before == null && members <= NODES_PER_RELAY)) {
       surveyedMillis = now;
       survey(state);
@@ -117,7 +125,7 @@ final class NodeLiveness {
   /** Null if it is overdue. */
   @Nullable Report report(long node) {
     Received received = reports.get(node);
-    return received == null || clock.monotonicMillis() - received.atMillis() > overdueMillis()
+    return received == null || clock.monotonicMillis() - received.atMillis() > overdueMillis(node)
         ? null
         : received.report();
   }
@@ -229,11 +237,17 @@ final class NodeLiveness {
     return 2 * reportIntervalMillis() + 1_000;
   }
 
+  /** One report may get lost. A large cluster waits for a second only if no peer misses the node. */
+  private long overdueMillis(long node) {
+    return missedByAPeer.contains(node) ? reportIntervalMillis() + 2_000 : overdueMillis();
+  }
+
   private void survey(DirectoryState state) {
     members = state.members().size();
     nodes = state.names().size();
     reports.keySet().removeIf(node -> state.listed(node) == null);
     relaysGiven.keySet().retainAll(reports.keySet());
+    missedByAPeer.retainAll(reports.keySet());
     RangeDescriptor directory = state.ranges().get(Groups.DIRECTORY);
     List<Long> replicas = directory == null ? List.of() : directory.nodes();
     relays =
