@@ -237,7 +237,9 @@ final class NodeLiveness {
     return 2 * reportIntervalMillis() + 1_000;
   }
 
-  /** One report may get lost. A large cluster waits for a second only if no peer misses the node. */
+  /**
+   * One report may get lost. A large cluster waits for a second only if no peer misses the node.
+   */
   private long overdueMillis(long node) {
     return missedByAPeer.contains(node) ? reportIntervalMillis() + 2_000 : overdueMillis();
   }

@@ -193,7 +193,7 @@ public final class LocalReplica implements Replica, RaftHost {
 
   /** Says nothing of a seat here, since the asker may have had long outdated voters in mind. */
   public boolean isOnlyAskedAbout() {
-    return wasMadeByAQuestion && state() == null && raft().leader() == Raft.NOBODY;
+    return wasMadeByAQuestion && raft().term() == 0;
   }
 
   public boolean isRetired() {
