@@ -883,6 +883,20 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/BackupBarrier" } } }
         4XX: { $ref: "#/components/responses/Refused" }
         5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/admin/backup/hold:
+    post:
+      operationId: backupHold
+      tags: [backup]
+      summary: Merge nothing into the range led here for a minute
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/BackupBarrierCall" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Done" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
   /v1/admin/backup/open:
     post:
       operationId: backupOpen
@@ -1695,7 +1709,7 @@ components:
       required: [workspace, ways]
       properties:
         workspace: { $ref: "#/components/schemas/Text" }
-        ways: { type: integer, minimum: 1, maximum: 1024 }
+        ways: { type: integer, minimum: 1, maximum: 1024, description: "Above 1, the ranges are kept. 1 lets them merge again once they are cold." }
         pin: { type: boolean }
         stall_ms: { type: integer, description: Only on a node started with --testing. }
     Move:
@@ -2193,7 +2207,7 @@ components:
     Range:
       type: object
       additionalProperties: false
-      required: [id, leader, replicas, learners, first, last, generation, requests_per_s, bytes, pinned]
+      required: [id, leader, replicas, learners, first, last, generation, requests_per_s, bytes, pinned, kept]
       properties:
         id: { $ref: "#/components/schemas/Amount" }
         leader: { type: [string, "null"] }
@@ -2205,6 +2219,7 @@ components:
         requests_per_s: { type: number }
         bytes: { type: integer }
         pinned: { type: boolean }
+        kept: { type: boolean, description: "An operator has split or pinned its workspace, so it is not merged." }
     Ranges:
       type: object
       additionalProperties: false
@@ -2274,7 +2289,7 @@ components:
     Health:
       type: object
       additionalProperties: false
-      required: [status, state, stale, partial, nodes, nodes_up, ranges, under_replicated, directory_under_replicated, moving, unavailable_ranges, directory_leader, unavailable, recovering, slow, full, expired]
+      required: [status, state, stale, partial, nodes, nodes_up, ranges, under_replicated, directory_under_replicated, moving, merging, unavailable_ranges, directory_leader, unavailable, recovering, slow, full, expired]
       properties:
         status: { enum: [ok] }
         state: { enum: [healthy, degraded, restoring, partly_unavailable, unavailable] }
@@ -2287,6 +2302,7 @@ components:
         under_replicated: { type: integer, description: "How many of the `ranges` are short of live replicas, or have most of them in one zone or on one host though the cluster has three." }
         directory_under_replicated: { type: boolean }
         moving: { type: integer, description: "Ranges that are being copied to a node, and the directory if it is." }
+        merging: { type: integer, description: Cold ranges that are being merged into their neighbours. }
         directory_leader: { type: [string, "null"] }
         unavailable: { type: array, items: { $ref: "#/components/schemas/Wait" } }
         recovering:
@@ -2453,13 +2469,14 @@ components:
     BackupReplica:
       type: object
       additionalProperties: false
-      required: [range, bounds, leads, last_term, last_index, damaged, lost_keys]
+      required: [range, bounds, leads, last_term, last_index, damaged, lost_keys, merged_at]
       properties:
         range: { $ref: "#/components/schemas/Long" }
         bounds: { $ref: "#/components/schemas/RawBounds" }
         leads: { type: boolean }
         damaged: { type: boolean }
         lost_keys: { type: boolean }
+        merged_at: { $ref: "#/components/schemas/Long" }
         last_term: { $ref: "#/components/schemas/Long" }
         last_index: { $ref: "#/components/schemas/Long" }
     BackupInventory:
@@ -2517,7 +2534,7 @@ components:
     BackupOpened:
       type: object
       additionalProperties: false
-      required: [status, bounds, time_ms, next_since_ms, scans, lost_keys]
+      required: [status, bounds, time_ms, next_since_ms, scans, lost_keys, merged_at]
       properties:
         status: { enum: [ok] }
         bounds: { $ref: "#/components/schemas/RawBounds" }
@@ -2525,6 +2542,7 @@ components:
         next_since_ms: { $ref: "#/components/schemas/Long" }
         scans: { type: boolean }
         lost_keys: { type: boolean }
+        merged_at: { $ref: "#/components/schemas/Long" }
     BackupPage:
       type: object
       additionalProperties: false

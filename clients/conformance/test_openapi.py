@@ -215,6 +215,7 @@ def visit_backup(tour: Tour) -> None:
     follower = next(each for each in replicas if not each["leads"])
     bounds = follower["bounds"]
     tour.call("backupBarrier", "moving", {"position": bounds["first"]})
+    tour.call("backupHold", "moving", {"position": bounds["first"]})
     replica = {"range": follower["range"], "bounds": bounds, "index": 0, "since_ms": 0}
     tour.call("backupOpen", "ok", replica | {"export": 1, "salvage": False})
     assert tour.call("backupRead", "ok", {"export": 1, "page": 0})["image"]

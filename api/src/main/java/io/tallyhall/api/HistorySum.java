@@ -5,11 +5,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Adds up usage by its start and labels. A sum stops at {@link Rules#MAX_AMOUNT}. */
 public final class HistorySum {
   private final TreeMap<Long, Map<Labels, Map<String, Long>>> byStart = new TreeMap<>();
   private long sinceMs;
+  private long merges;
 
   public void add(long startMs, Labels labels, String meter, long amount) {
     byStart
@@ -18,12 +20,24 @@ public final class HistorySum {
         .merge(meter, amount, (one, other) -> Math.min(one + other, Rules.MAX_AMOUNT));
   }
 
-  /** Ranges are read in turn, so a later one may have dropped an hour that an earlier one gave. */
-  public void add(HistoryPage page) {
+  /** Adds the answer to a read, and returns the next read, or null if the sum is whole. */
+  public @Nullable ReadHistory add(ReadHistory read, HistoryPage page) {
+    Position home = read.position().firstOfWorkspace();
+    if (read.position().equals(home)) {
+      byStart.clear();
+      merges = page.merges();
+    } else if (page.merges() > merges) {
+      // Usage has moved to home since that was read.
+      return read.from(home);
+    }
+    // Ranges are read in turn, so a later one may have dropped an hour that an earlier one gave.
+
     sinceMs = Math.max(sinceMs, page.sinceMs());
     for (HistoryPage.Row row : page.rows()) {
       row.amounts().forEach((meter, amount) -> add(row.startMs(), row.labels(), meter, amount));
     }
+    Position next = page.next();
+    return next == null ? null : read.from(next);
   }
 
   /** Oldest first, and then by labels. */
@@ -39,6 +53,6 @@ public final class HistorySum {
                         each ->
                             rows.add(
                                 new HistoryPage.Row(startMs, each.getKey(), each.getValue()))));
-    return new HistoryPage(rows, sinceMs, null);
+    return new HistoryPage(rows, sinceMs, null, 0);
   }
 }

@@ -124,6 +124,7 @@ final class LineItemCodec implements FeatureCodec {
     out.list(labels.keySet(), Labels::write).list(meters.keySet(), Fields::writeString);
     out.raw(rows.array(), 0, rows.size()).varint(page.sinceMs());
     Fields.writeOptional(page.next(), out, Position::write);
+    out.varint(page.merges());
   }
 
   private static <T> int indexOf(T value, Map<T, Integer> indexes) {
@@ -136,7 +137,8 @@ final class LineItemCodec implements FeatureCodec {
     return new HistoryPage(
         in.list(row -> new HistoryPage.Row(row.varint(), row.oneOf(labels), readSums(meters, row))),
         in.varint(),
-        Fields.readOptional(in, Position::read));
+        Fields.readOptional(in, Position::read),
+        in.varint());
   }
 
   private static Map<String, Long> readSums(String[] meters, ByteReader in) {

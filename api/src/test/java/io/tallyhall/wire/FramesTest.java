@@ -184,7 +184,7 @@ class FramesTest {
               2,
               true),
           new HistoryPage(
-              List.of(new HistoryPage.Row(1, LABELS, Map.of("tokens", 2L))), 3, POSITION),
+              List.of(new HistoryPage.Row(1, LABELS, Map.of("tokens", 2L))), 3, POSITION, 4),
           new WorkspaceView(
               1,
               "pro",

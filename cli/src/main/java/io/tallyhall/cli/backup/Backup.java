@@ -218,8 +218,12 @@ public final class Backup {
       }
       cluster.forEach(copiers, streams, StretchCopier::copy);
     }
-    cluster.forEach(List.copyOf(copied.values()), streams, StretchCopier::copyHomesAgain);
-    return copied.values();
+    List<StretchCopier> whole =
+        TornWorkspaces.mend(
+            copied.values(),
+            stretch -> new StretchCopier(run, stretch, new SplittableRandom(random.nextLong())));
+    cluster.forEach(whole, streams, StretchCopier::copyHomesAgain);
+    return whole;
   }
 
   private void showProgress() {

@@ -115,8 +115,10 @@ record BackupManifest(
 
     /** Times cannot tell, since a deposed leader goes on stamping entries that never commit. */
     boolean isAheadOf(BackupReply.ReplicaInfo replica) {
-      if (image == null || !image.bounds().equals(replica.bounds())) {
-        // Ranges only split, so the one with the wider bounds is the older.
+      if (image != null && image.mergedAt() != replica.mergedAt()) {
+        return image.mergedAt() > replica.mergedAt();
+      } else if (image == null || !image.bounds().equals(replica.bounds())) {
+        // No merge lies between them, so the one with the wider bounds is the older.
         return image != null && replica.bounds().covers(image.bounds());
       }
       return reached != null
@@ -131,8 +133,11 @@ record BackupManifest(
 
   record LogEntry(long term, long index) {}
 
-  /** Its {@code bounds} may be wider than those of the part that uses it. */
-  record Image(String file, Bounds bounds) {}
+  /**
+   * @param bounds may be wider than those of the part that uses it
+   * @param mergedAt as in {@link BackupReply.ReplicaInfo}
+   */
+  record Image(String file, Bounds bounds, long mergedAt) {}
 
   /**
    * Only the records in its spans are part of the backup.

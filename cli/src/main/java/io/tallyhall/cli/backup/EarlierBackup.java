@@ -6,6 +6,7 @@ import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.cli.backup.BackupManifest.Image;
 import io.tallyhall.cli.backup.BackupManifest.Part;
 import io.tallyhall.cli.backup.BackupManifest.RecordsFile;
+import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.storage.DamagedException;
 import io.tallyhall.storage.records.RecordSpan;
 import java.io.IOException;
@@ -128,9 +129,13 @@ final class EarlierBackup {
         : entry.getValue();
   }
 
-  /** The beginning of those bounds, as far as one part reaches. */
-  Bounds withinOnePart(Bounds bounds) {
+  /** The beginning of those bounds, as far as one part reaches, or the range that has merged it. */
+  Bounds withinOnePart(Bounds bounds, BackupReply.@Nullable ReplicaInfo survivor) {
     Map.Entry<Position, Part> entry = parts.floorEntry(bounds.first());
+    Image image = entry == null ? null : entry.getValue().image();
+    if (image != null && survivor != null && survivor.mergedAt() > image.mergedAt()) {
+      return ReplicaCopier.upTo(bounds, survivor.bounds());
+    }
     return entry == null ? bounds : ReplicaCopier.upTo(bounds, entry.getValue().bounds());
   }
 

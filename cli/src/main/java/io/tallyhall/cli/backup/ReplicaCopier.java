@@ -52,7 +52,8 @@ final class ReplicaCopier {
         open,
         (export, opened) ->
             new LaterImage(
-                new Image(folder.write("image", export.readImage()), opened.bounds()),
+                new Image(
+                    folder.write("image", export.readImage()), opened.bounds(), opened.mergedAt()),
                 opened.timeMs()));
   }
 
@@ -84,7 +85,7 @@ final class ReplicaCopier {
             : VerifiedRecords.copyAll(export, earlier, bounds);
     return new Copy(
         bounds,
-        new Image(folder.write("image", export.image()), opened.bounds()),
+        new Image(folder.write("image", export.image()), opened.bounds(), opened.mergedAt()),
         opened.timeMs(),
         opened.nextSinceMs(),
         export.forgottenThroughMs(),

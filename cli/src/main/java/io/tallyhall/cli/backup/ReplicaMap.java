@@ -94,7 +94,7 @@ final class ReplicaMap {
     return inventories.size();
   }
 
-  /** Where the ranges that have a leader begin. A split that its leader knows of is for good. */
+  /** Where the ranges that have a leader begin. */
   synchronized List<Position> ledFirsts() {
     return byFirst.keySet().stream()
         .filter(
@@ -232,10 +232,39 @@ final class ReplicaMap {
     for (Map.Entry<String, BackupReply.Inventory> answer : answers.entrySet()) {
       add(answer.getKey(), answer.getValue());
     }
+    forgetAbsorbed();
     if (inventories.isEmpty()) {
       String problem = problems.values().stream().findFirst().orElse("the cluster lists no node");
       throw new IOException("no node answers at its own http address: " + problem);
     }
+  }
+
+  /** A node may keep its replica of a range for a while after a merge has ended that. */
+  private void forgetAbsorbed() {
+    List<BackupReply.ReplicaInfo> merged =
+        byFirst.values().stream()
+            .flatMap(List::stream)
+            .map(Replica::info)
+            .filter(info -> info.mergedAt() > 0)
+            .toList();
+    for (BackupReply.ReplicaInfo later : merged) {
+      for (List<Replica> replicas :
+          byFirst.subMap(later.bounds().first(), true, later.bounds().last(), true).values()) {
+        // A range that has a leader may have been merged only in a copy of the cluster.
+        List<Long> led =
+            replicas.stream()
+                .map(Replica::info)
+                .filter(info -> info.leads() && !later.leads())
+                .map(BackupReply.ReplicaInfo::range)
+                .toList();
+        replicas.removeIf(
+            each ->
+                each.info().range() != later.range()
+                    && each.info().mergedAt() < later.mergedAt()
+                    && !led.contains(each.info().range()));
+      }
+    }
+    byFirst.values().removeIf(List::isEmpty);
   }
 
   private void add(String node, BackupReply.Inventory inventory) throws IOException {

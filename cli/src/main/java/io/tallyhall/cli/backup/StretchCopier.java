@@ -27,8 +27,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the ranges of one stretch in order of position, each from where the one before ended.
- * Ranges never merge, so the copies tile however many split meanwhile. Used by one thread.
+ * Copies the ranges of one stretch in order of position, each from where the one before ended. So
+ * the copies tile however many split or merge meanwhile. Used by one thread.
  */
 final class StretchCopier {
   /** What the stretches of one run share. */
@@ -91,10 +91,24 @@ final class StretchCopier {
       Position last = part.bounds().last();
       if (last.equals(stretch.last())) {
         return;
-      } else if (!stretch.contains(last)) {
-        throw new IOException("the range at " + first + " overlaps one that another node leads");
       }
       first = last.next();
+    }
+  }
+
+  Bounds stretch() {
+    return stretch;
+  }
+
+  /** Keeps that home from absorbing its slices for a while. */
+  void holdMerges(Position home) throws IOException {
+    try {
+      map.retrying(
+          _ ->
+              cluster.call(
+                  map.leader(home).node(), new BackupRequest.Hold(home), BackupReply.Done.class));
+    } catch (ClusterAccess.Unavailable e) {
+      throw cannotCopy(home, e);
     }
   }
 
@@ -201,7 +215,7 @@ final class StretchCopier {
     BackupReply.Barrier barrier = barrierAt(leader.node(), first);
     boolean alone = map.replicasAt(first).size() == 1;
     String node = takeSource(first, leader, turn, attempt);
-    Bounds rest = new Bounds(first, run.share().last());
+    Bounds rest = new Bounds(first, stretch.last());
     var open =
         new BackupRequest.Open(random.nextLong(), barrier.range(), rest, barrier.index(), 0, false);
     ReplicaCopier.Copy copy;
@@ -284,10 +298,13 @@ final class StretchCopier {
   /** A survivor may have missed a split, so it is used only up to the next range that is known. */
   private Part bestLeftAt(Position first) throws IOException {
     Part old = earlier.partAt(first);
+    List<Replica> survivors = withLongestLog(map.replicasAt(first));
     Bounds wanted =
-        earlier.withinOnePart(ReplicaCopier.upTo(map.untilNextRange(first), run.share()));
+        earlier.withinOnePart(
+            ReplicaCopier.upTo(map.untilNextRange(first), run.share()),
+            survivors.isEmpty() ? null : survivors.getFirst().info());
     ClusterAccess.Unavailable failure = null;
-    for (Replica survivor : withLongestLog(map.replicasAt(first))) {
+    for (Replica survivor : survivors) {
       if (old != null && old.isAheadOf(survivor.info())) {
         continue;
       }

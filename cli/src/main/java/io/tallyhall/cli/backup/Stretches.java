@@ -9,8 +9,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Cuts the keyspace where ranges are known to begin. Ranges never merge, so each stretch stays a
- * whole number of them, and can be copied by itself.
+ * Cuts the keyspace where ranges are known to begin. Each stretch can be copied by itself, and
+ * {@link TornWorkspaces} mends what merges do meanwhile.
  */
 final class Stretches {
   private Stretches() {}

@@ -74,11 +74,12 @@ public final class ClusterCommands {
             full.path("node").asText(), full.path("lacks").asText());
       }
       out.printf(
-          "ranges:     %s (%s unavailable, %s short of replicas, %s moving)%n",
+          "ranges:     %s (%s unavailable, %s short of replicas, %s moving%s)%n",
           health.path("ranges"),
           health.path("unavailable_ranges"),
           health.path("under_replicated"),
-          health.path("moving"));
+          health.path("moving"),
+          health.path("merging").asInt() == 0 ? "" : ", " + health.path("merging") + " merging");
       out.printf(
           "directory:  %s%s%n",
           health.hasNonNull("directory_leader")
@@ -179,7 +180,8 @@ public final class ClusterCommands {
           "learners",
           "requests_per_s",
           "bytes",
-          "pinned");
+          "pinned",
+          "kept");
       if (answer.path("stale").asBoolean()) {
         out.println("The directory did not confirm this list, so it may be out of date.");
       }
@@ -201,7 +203,10 @@ public final class ClusterCommands {
     }
   }
 
-  @Command(name = "split", description = "Spreads a workspace over at least WAYS ranges.")
+  @Command(
+      name = "split",
+      description =
+          "Spreads a workspace over at least WAYS ranges, which are kept. 1 lets them merge again.")
   public static final class Split extends ShowsRanges {
     @Parameters(index = "0", paramLabel = "WORKSPACE")
     String workspace = "";

@@ -75,7 +75,12 @@ class BackupCompletenessTest extends LoadedCluster {
             (_, reply) ->
                 reply instanceof BackupReply.Opened opened
                     ? new BackupReply.Opened(
-                        opened.bounds(), opened.timeMs(), opened.nextSinceMs() + 3_000, true, false)
+                        opened.bounds(),
+                        opened.timeMs(),
+                        opened.nextSinceMs() + 3_000,
+                        true,
+                        false,
+                        0)
                     : reply));
     runLoad(300);
     backUp(source);

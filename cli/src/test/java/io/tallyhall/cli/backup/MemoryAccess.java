@@ -45,13 +45,15 @@ final class MemoryAccess implements ClusterAccess {
   private static final int LOSS_PERCENT = 1;
 
   /** Ranges are split for their size, so they also split under a restore. */
-  private static final Tuning SMALL =
-      new Tuning(
-          new StorageSettings(16 << 10, 64 << 10, 256, 256, Long.MAX_VALUE, 0),
-          new ReplicationSettings(64 << 10, 64 << 10, 64 << 20, 2),
-          new PlacementSettings(2, Double.MAX_VALUE, 24 << 10, 600_000, true),
-          UnaryOperator.identity(),
-          Tuning.NO_OBSERVER);
+  private static Tuning small(long mergeAfterMs) {
+    return new Tuning(
+        new StorageSettings(16 << 10, 64 << 10, 256, 256, Long.MAX_VALUE, 0),
+        new ReplicationSettings(64 << 10, 64 << 10, 64 << 20, 2),
+        new PlacementSettings(2, Double.MAX_VALUE, 24 << 10, 600_000, true)
+            .mergingAfter(mergeAfterMs),
+        UnaryOperator.identity(),
+        Tuning.NO_OBSERVER);
+  }
 
   final SteppedCluster cluster;
   final List<String> names;
@@ -66,14 +68,24 @@ final class MemoryAccess implements ClusterAccess {
   }
 
   MemoryAccess(int nodes, long seed, long startMs, Zones zones) throws IOException {
-    this(nodes, seed, startMs, zones, Map.of());
+    this(nodes, seed, startMs, zones, Map.of(), 0);
+  }
+
+  /** Three nodes whose ranges merge as soon as they may. */
+  static MemoryAccess merging() {
+    return new MemoryAccess(3, 1, 0, Zones.UTC_ONLY, Map.of(), 200);
   }
 
   private MemoryAccess(
-      int nodes, long seed, long startMs, Zones zones, Map<String, MemoryDisk> originals) {
+      int nodes,
+      long seed,
+      long startMs,
+      Zones zones,
+      Map<String, MemoryDisk> originals,
+      long mergeAfterMs) {
     random = new SplittableRandom(seed);
     names = IntStream.range(0, nodes).mapToObj(i -> "n" + i).toList();
-    cluster = new SteppedCluster(names, SMALL, zones);
+    cluster = new SteppedCluster(names, small(mergeAfterMs), zones);
     cluster.clock().advanceMillis(startMs);
     for (String name : names) {
       MemoryDisk original = originals.get(name);
@@ -84,7 +96,7 @@ final class MemoryAccess implements ClusterAccess {
   }
 
   MemoryAccess copyForATrial(long seed) {
-    return new MemoryAccess(names.size(), seed, millis(), Zones.UTC_ONLY, disks);
+    return new MemoryAccess(names.size(), seed, millis(), Zones.UTC_ONLY, disks, 0);
   }
 
   void start(String name) {

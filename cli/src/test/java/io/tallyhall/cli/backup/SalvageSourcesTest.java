@@ -125,7 +125,7 @@ class SalvageSourcesTest extends LoadedCluster {
             (_, reply) ->
                 reply instanceof BackupReply.Opened it && source.millis() < readableAtMs
                     ? new BackupReply.Opened(
-                        it.bounds(), it.timeMs(), it.nextSinceMs(), false, true)
+                        it.bounds(), it.timeMs(), it.nextSinceMs(), false, true, 0)
                     : reply);
     assertThat(Backup.take(failing, folder, SALVAGE, source.random, _ -> {}).backup().salvaged())
         .extracting(BackupSummary.Salvaged::source)
@@ -220,7 +220,7 @@ class SalvageSourcesTest extends LoadedCluster {
             .map(
                 it ->
                     new BackupReply.ReplicaInfo(
-                        it.range(), it.bounds(), false, 1, lastIndex, damaged, false))
+                        it.range(), it.bounds(), false, 1, lastIndex, damaged, false, 0))
             .toList(),
         node.self());
   }
@@ -243,7 +243,8 @@ class SalvageSourcesTest extends LoadedCluster {
                         opened.timeMs() + 10_000,
                         opened.nextSinceMs(),
                         false,
-                        false)
+                        false,
+                        0)
                     : reply);
     Backup.take(later, folder, SALVAGE, source.random, _ -> {});
     assertRestores();

@@ -343,13 +343,12 @@ public final class TallyhallClient implements AutoCloseable {
   public Answer history(String workspace, ReadHistory.Step by, String... group) {
     ReadHistory read = new ReadHistory(workspace, by, List.of(group));
     HistorySum sum = new HistorySum();
-    for (Position next = read.position(); next != null; ) {
-      Answer answer = send(read.from(next));
+    while (read != null) {
+      Answer answer = send(read);
       if (!(answer instanceof HistoryPage page)) {
         return answer;
       }
-      sum.add(page);
-      next = page.next();
+      read = sum.add(read, page);
     }
     return sum.total();
   }

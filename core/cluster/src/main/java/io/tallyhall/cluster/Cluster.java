@@ -347,6 +347,10 @@ public final class Cluster implements ReplicaListener {
     return member != null && member.isOverloaded();
   }
 
+  public long merges() {
+    return member == null ? 0 : member.merges();
+  }
+
   public Load load() {
     return member == null ? Load.NONE : member.load();
   }

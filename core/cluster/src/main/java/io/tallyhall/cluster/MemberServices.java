@@ -259,7 +259,7 @@ final class MemberServices {
     directory.changed(view);
     addressDiscovery.changed(view);
     publisher.changed(view);
-    placing.placement.changed();
+    placing.placement.changed(view);
     if (view.learners().contains(base.book.selfId())) {
       // A machine that has just woken must learn that before it becomes a witness.
       base.agreedClock.recheck();
@@ -268,6 +268,11 @@ final class MemberServices {
 
   void dropped(long group) {
     meter.dropped(group);
+    placing.placement.dropped(group);
+  }
+
+  long merges() {
+    return placing.merger.merged();
   }
 
   void admin(AdminRequest request, Consumer<AdminReply> reply) {

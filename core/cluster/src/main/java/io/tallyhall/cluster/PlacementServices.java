@@ -9,11 +9,13 @@ import io.tallyhall.cluster.placement.FailureDetector;
 import io.tallyhall.cluster.placement.HandoffHook;
 import io.tallyhall.cluster.placement.LanePairer;
 import io.tallyhall.cluster.placement.LeadershipTransfer;
+import io.tallyhall.cluster.placement.MergePolicy;
 import io.tallyhall.cluster.placement.MoveExecutor;
 import io.tallyhall.cluster.placement.MoveRequester;
 import io.tallyhall.cluster.placement.Offers;
 import io.tallyhall.cluster.placement.Placement;
 import io.tallyhall.cluster.placement.PlacementSettings;
+import io.tallyhall.cluster.placement.RangeMerger;
 import io.tallyhall.cluster.placement.Regrouper;
 import io.tallyhall.cluster.placement.Relocations;
 import io.tallyhall.cluster.placement.Repairer;
@@ -30,6 +32,7 @@ final class PlacementServices {
   final FailureDetector failureDetector;
   final MoveRequester moveRequester;
 
+  final RangeMerger merger;
   final Placement placement;
 
   PlacementServices(
@@ -77,6 +80,14 @@ final class PlacementServices {
             site, offers, handover, moveRequester, relocations, regrouper, tolerance, planner);
     splitter.spreadBy(balancer);
     var splitPolicy = new SplitPolicy(site, base.settings, splitter, tolerance, settings);
+    merger =
+        new RangeMerger(
+            site,
+            new MergePolicy(site, base.settings, splitPolicy, settings),
+            relocations,
+            moveRequester,
+            base.finder,
+            base.random);
     placement =
         new Placement(
             site,
@@ -87,6 +98,7 @@ final class PlacementServices {
             regrouper,
             new LanePairer(site, offers, moveRequester, relocations, regrouper),
             balancer,
-            splitPolicy);
+            splitPolicy,
+            merger);
   }
 }

@@ -35,7 +35,7 @@ final class Readiness {
   private final DescriptorPublisher publisher;
   private final Availability availability;
   private final MissingReplicas missingReplicas;
-  private final int foundingRanges;
+
   private final boolean returns;
   private List<Long> missing = List.of();
   private boolean founded;
@@ -69,7 +69,7 @@ final class Readiness {
     this.publisher = publisher;
     this.availability = availability;
     this.missingReplicas = missingReplicas;
-    this.foundingRanges = foundingRanges;
+
     // An old disk may be from before the node was first ready.
     this.returns = !file.isNewIdentity();
     this.founded = foundingRanges == 0;
@@ -121,7 +121,7 @@ final class Readiness {
    */
   boolean checkStarted() {
     ReportReply lastReply = reporter.lastReply();
-    founded |= lastReply != null && lastReply.whole() && lastReply.ranges() >= foundingRanges;
+    founded |= lastReply != null && lastReply.whole();
     if (started) {
       return false;
     }

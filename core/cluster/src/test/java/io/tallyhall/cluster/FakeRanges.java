@@ -68,6 +68,16 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
     }
 
     @Override
+    public boolean mayAbsorb(StateMachine right) {
+      return true;
+    }
+
+    @Override
+    public void absorb(Bounds right, Iterator<byte[]> image) {
+      bounds = new Bounds(bounds.first(), right.last());
+    }
+
+    @Override
     public Image freeze() {
       return pieces -> pieces.accept(new byte[1]);
     }

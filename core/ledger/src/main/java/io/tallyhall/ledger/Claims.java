@@ -115,6 +115,21 @@ public final class Claims implements LedgerPart<Claims> {
     return upper;
   }
 
+  /** For a holder that is about to be absorbed. It has no claim pending. */
+  void forgetNumbering(Account holder) {
+    pending.remove(holder.slot());
+  }
+
+  /** At its home, likewise. */
+  void forgetVerdicts(Account holder) {
+    verdicts.computeIfPresent(
+        holder.slot(),
+        (_, byHolder) -> {
+          byHolder.remove(holder.holder());
+          return byHolder.isEmpty() ? null : byHolder;
+        });
+  }
+
   /** Not counted, since each holder's are bounded. */
   @Override
   public long heapBytes() {

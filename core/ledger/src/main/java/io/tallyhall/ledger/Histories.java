@@ -102,7 +102,15 @@ public final class Histories implements LedgerPart<Histories> {
 
   @Override
   public void join(LedgerImage.Item item, LedgerImage.Reader image) {
-    put(LabelTotals.read(image));
+    LabelTotals read = LabelTotals.read(image);
+    if (bySlot.get(read.slot) == null) {
+      put(read);
+      return;
+    }
+    LabelTotals totals = edit(read.slot);
+    heapBytes -= totals.heapBytes();
+    read.cells().forEach(totals::add);
+    heapBytes += totals.heapBytes();
   }
 
   @Override

@@ -85,8 +85,8 @@ public final class LedgerImage {
   }
 
   /**
-   * Adds the image of the range at the ledger's upper end. The two must share no workspace, and be
-   * of one format.
+   * Adds the image of the range at the ledger's upper end. The two must be of one format, and share
+   * no workspace unless {@link LedgerMerge} has prepared them.
    */
   static void join(Ledger ledger, Bounds upper, Version1 version1, Iterator<byte[]> pieces) {
     ByteReader head = new ByteReader(pieces.hasNext() ? pieces.next() : new byte[0]);

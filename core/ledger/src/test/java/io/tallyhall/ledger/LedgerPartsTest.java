@@ -67,12 +67,14 @@ class LedgerPartsTest {
   }
 
   @Test
-  void twoHoldersOfOneWorkspaceAreNotJoined() {
+  void twoHoldersAwayFromHomeAreNotJoined() {
     Position cut = new Position(Position.home("w0").workspace(), 5, 0);
-    Ledger upper = ledger.split(List.of(new Bounds(cut, Position.MAX))).getFirst();
+    Ledger lower = ledger.split(List.of(new Bounds(cut, Position.MAX))).getFirst();
+    Position next = new Position(cut.workspace(), 9, 0);
+    Ledger upper = lower.split(List.of(new Bounds(next, Position.MAX))).getFirst();
 
     assertThatThrownBy(
-            () -> LedgerImage.join(ledger, upper.bounds(), UNUSED, piecesOf(upper).iterator()))
+            () -> LedgerImage.join(lower, upper.bounds(), UNUSED, piecesOf(upper).iterator()))
         .isInstanceOf(MalformedException.class);
   }
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param sleeping replicas here that are idle, and so cost no work
  * @param leaderless replicas here that know of no leader
  * @param recovering replicas here that may not vote yet
+ * @param merges ranges that those led here have absorbed
  * @param clockErrorMs how far this machine's clock is ahead of the agreed time
  * @param price see {@link io.tallyhall.cluster.load.Load}
  * @param slow null unless this node is much slower than its peers
@@ -21,6 +22,7 @@ public record NodeStats(
     int leaderless,
     int recovering,
     int peers,
+    long merges,
     boolean clockKnown,
     long clockErrorMs,
     double price,
@@ -38,6 +40,7 @@ public record NodeStats(
         leaderless + lane.leaderless,
         recovering + lane.recovering,
         Math.max(peers, lane.peers),
+        merges + lane.merges,
         clockKnown && (lane.clockKnown || lane.replicas == 0),
         clockErrorMs,
         Math.max(price, lane.price),

@@ -180,6 +180,11 @@ final class LeaderState {
         && follower.countedIndex() >= needed;
   }
 
+  boolean hasWholeLog(long node) {
+    Progress follower = find(node);
+    return node == self || (follower != null && follower.countedIndex() == log.lastIndex());
+  }
+
   boolean hasAvailableQuorum(Membership membership) {
     return membership.isQuorum(voter -> voter == self || requireNonNull(find(voter)).isAvailable());
   }

@@ -64,7 +64,7 @@ public record Membership(
     return new Membership(LogId.FIRST, voters, List.of(), swapping, fullSize);
   }
 
-  boolean isQuorum(LongPredicate nodes) {
+  public boolean isQuorum(LongPredicate nodes) {
     int all = 0;
     int staying = 0;
     for (int i = 0; i < voters.size(); i++) {

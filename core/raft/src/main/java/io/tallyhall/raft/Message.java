@@ -60,7 +60,7 @@ public sealed interface Message {
   /** Asks what the receiver knows of the group. */
   record Question(long incarnation, long round) implements Message {
     /** Matches no incarnation, for a report that is only to tell a replica of its removal. */
-    static final Question IDLE = new Question(0, 0);
+    public static final Question IDLE = new Question(0, 0);
   }
 
   /**

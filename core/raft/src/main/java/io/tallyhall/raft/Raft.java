@@ -155,6 +155,11 @@ public interface Raft {
    */
   boolean isCaughtUp(long node);
 
+  /**
+   * On a leader: {@code node} is this one, or counts towards quorums and has synced every entry.
+   */
+  boolean hasWholeLog(long node);
+
   /** On a leader: the voters that have lacked a committed entry for two seconds. */
   List<Long> votersBehind();
 

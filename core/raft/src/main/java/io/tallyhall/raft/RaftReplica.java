@@ -208,6 +208,12 @@ final class RaftReplica implements Raft {
   }
 
   @Override
+  public boolean hasWholeLog(long node) {
+    LeaderState leadership = role.leadership();
+    return leadership != null && leadership.hasWholeLog(node);
+  }
+
+  @Override
   public List<Long> votersBehind() {
     LeaderState leadership = role.leadership();
     return leadership == null ? List.of() : leadership.votersBehind();

@@ -18,7 +18,6 @@ import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.PeriodKind;
-import io.tallyhall.api.Position;
 import io.tallyhall.api.ReadFeed;
 import io.tallyhall.api.ReadHistory;
 import io.tallyhall.api.Request;
@@ -334,10 +333,8 @@ class LineItemsTest {
   private List<HistoryPage.Row> history(ReadHistory.Step by, String... group) {
     HistorySum sum = new HistorySum();
     ReadHistory read = new ReadHistory(SHOP, by, List.of(group));
-    for (Position next = read.position(); next != null; ) {
-      HistoryPage page = (HistoryPage) rig.ask(read.from(next));
-      sum.add(page);
-      next = page.next();
+    while (read != null) {
+      read = sum.add(read, (HistoryPage) rig.ask(read));
     }
     return sum.total().rows();
   }

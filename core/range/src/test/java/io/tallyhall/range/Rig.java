@@ -51,7 +51,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
 
   /** One range, with a follower that applies only the encoded entries, and knows no zone. */
   final class Range implements Replica {
-    final long id = ranges.size() + 1;
+    final long id = ++rangesMade;
     final ArrayDeque<Runnable> log = new ArrayDeque<>();
     StateMachine follower;
     StateMachine machine;
@@ -158,6 +158,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   private long elapsedMs;
   private long skippedMs;
   private int keys;
+  private int rangesMade;
 
   Rig() {
     this(6);
@@ -293,6 +294,22 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
             new Range(children.get(i), machines.get(i), followers.get(i));
           }
         });
+  }
+
+  /** The first range absorbs the second. Neither may have an entry on its way. */
+  void merge() {
+    Range left = ranges.getFirst();
+    Range right = ranges.remove(1);
+    assertThat(left.log).isEmpty();
+    assertThat(right.log).isEmpty();
+    assertThat(right.machine.mayLogSplit() && left.machine.mayAbsorb(right.machine)).isTrue();
+    right.machine.follow();
+    left.machine.follow();
+    List<byte[]> image = imageOf(right.machine);
+    left.machine.absorb(right.bounds, image.iterator());
+    withoutZones(() -> left.follower.absorb(right.bounds, image.iterator()));
+    left.bounds = new Bounds(left.bounds.first(), right.bounds.last());
+    left.machine.lead(left);
   }
 
   /** Commits one entry of each range and delivers the mail; false if there was none. */

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param bounds null while the replica is empty and awaits a snapshot; {@link Bounds#ALL} for the
  *     directory, where they mean nothing
- * @param generation rises with every applied split and membership change; founding groups have 1
+ * @param generation rises with every applied split, merge and membership change; founding groups
+ *     have 1
  * @param leader {@link Peers#NOBODY} if none is known
  * @param successor who is about to take over, if that is this node or its choice; else {@link
  *     Peers#NOBODY}
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param serving this replica leads and {@link StateMachine#lead} has been called
  * @param unheard the members whose answers or logs it waits for
  * @param damaged the disk was found damaged or old, and this replica has not recovered since
+ * @param mergedAt the generation of the last merge into it or an ancestor; 0 if there was none
+ * @param seal null unless the range waits to be absorbed, and serves nothing meanwhile
  */
 public record ReplicaView(
     long group,
@@ -32,7 +35,9 @@ public record ReplicaView(
     boolean serving,
     Wait waitsFor,
     List<Long> unheard,
-    boolean damaged) {
+    boolean damaged,
+    long mergedAt,
+    @Nullable Seal seal) {
 
   /** Until its peers have answered, nothing shows that it has the cluster's history. */
   public boolean mayBeFromATrial() {
@@ -51,6 +56,12 @@ public record ReplicaView(
     /** No leader is known, or none that can commit. */
     LEADER,
     /** It waits for something, and the folders of those unheard have another history. */
-    RIVALS
+    RIVALS,
+    /** It is sealed, and waits for its neighbour to absorb it or call the merge off. */
+    MERGE;
+
+    public boolean isRecovery() {
+      return this != NOTHING && this != LEADER && this != MERGE;
+    }
   }
 }

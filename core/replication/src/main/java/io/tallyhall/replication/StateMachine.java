@@ -54,7 +54,20 @@ public interface StateMachine {
    */
   List<StateMachine> split(List<Bounds> children);
 
-  /** Asked on the leader just before it logs a split. False puts the split off. */
+  /** Whether {@link #absorb} can take the state of the range that follows this one. */
+  default boolean mayAbsorb(StateMachine right) {
+    return false;
+  }
+
+  /**
+   * Applies a merge: takes in the image of the range that follows. This replica does not lead
+   * meanwhile.
+   */
+  default void absorb(Bounds right, Iterator<byte[]> image) {
+    throw new AssertionError("this machine absorbs no other");
+  }
+
+  /** Asked on the leader just before it logs a split or a seal. False puts that off. */
   default boolean mayLogSplit() {
     return true;
   }

@@ -6,7 +6,6 @@ import io.tallyhall.api.FeedRow;
 import io.tallyhall.api.FeedSelection;
 import io.tallyhall.api.HistoryPage;
 import io.tallyhall.api.HistorySum;
-import io.tallyhall.api.Position;
 import io.tallyhall.api.ReadFeed;
 import io.tallyhall.api.ReadHistory;
 import java.util.ArrayList;
@@ -93,10 +92,9 @@ final class LineItemEndpoints {
 
   private static void addPage(
       HttpCall call, ReadHistory request, HistorySum sum, HistoryPage page) {
-    sum.add(page);
-    Position next = page.next();
+    ReadHistory next = sum.add(request, page);
     if (next != null) {
-      call.thread().execute(() -> addHistory(call, request.from(next), sum));
+      call.thread().execute(() -> addHistory(call, next, sum));
     } else {
       reply(call, sum.total());
     }

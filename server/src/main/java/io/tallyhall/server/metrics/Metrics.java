@@ -151,6 +151,10 @@ public final class Metrics {
         "recovering_replicas",
         "Replicas that may not vote yet",
         () -> state().stats().recovering());
+    counter(
+        "tallyhall_range_merges_total",
+        "Cold ranges that this node has merged into their neighbours",
+        () -> state().stats().merges());
     gauge("peers", "Nodes that this one talks to", () -> state().stats().peers());
     gauge(
         "clock_known",

@@ -42,7 +42,7 @@ final class SmallSizes implements SimulatedCluster.Tuner {
             random.pickInt(2, 8, 256, 256),
             random.pickInt(1, 256, 64 << 10, 64 << 10),
             random.pickInt(0, 0, 4_000));
-    placement =
+    var withoutMerges =
         new PlacementSettings(
             random.pickInt(1, 1, 2),
             random.chance(0.2) ? 20 : PlacementSettings.DEFAULTS.minSplitRate(),
@@ -52,6 +52,7 @@ final class SmallSizes implements SimulatedCluster.Tuner {
                 : random.scaleBetween(1_000, 12_000),
             random.chance(0.7));
     expiringAtOnce = random.pickInt(1, 4, Tuning.DEFAULTS.expiringAtOnce());
+    placement = withoutMerges.mergingAfter(random.pickInt(0, 100, 400, 2_000));
   }
 
   @Override

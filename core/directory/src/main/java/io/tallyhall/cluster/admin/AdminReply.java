@@ -44,6 +44,7 @@ public sealed interface AdminReply {
    * @param underReplicated how many of the {@code ranges} have fewer live replicas than they
    *     should, or would stop with one zone or host
    * @param moving ranges that are being copied to a node, and the directory if it is
+   * @param merging cold ranges that are being merged into their neighbours
    * @param unavailableRanges how many of the {@code ranges} cannot decide
    * @param unavailable the first hundred of them, and the directory (range 0)
    * @param recovering up to a hundred ranges that decide, but have a replica waiting for a dead
@@ -62,6 +63,7 @@ public sealed interface AdminReply {
       int underReplicated,
       boolean directoryUnderReplicated,
       int moving,
+      int merging,
       int unavailableRanges,
       @Nullable String directoryLeader,
       List<Wait> unavailable,
@@ -77,6 +79,7 @@ public sealed interface AdminReply {
         int underReplicated,
         boolean directoryUnderReplicated,
         int moving,
+        int merging,
         int unavailableRanges,
         @Nullable String directoryLeader,
         List<Wait> unavailable,
@@ -100,6 +103,7 @@ public sealed interface AdminReply {
           underReplicated,
           directoryUnderReplicated,
           moving,
+          merging,
           unavailableRanges,
           directoryLeader,
           unavailable,
@@ -122,6 +126,7 @@ public sealed interface AdminReply {
           underReplicated,
           directoryUnderReplicated,
           moving,
+          merging,
           unavailableRanges,
           directoryLeader,
           unavailable,
@@ -173,6 +178,7 @@ public sealed interface AdminReply {
           underReplicated,
           directoryUnderReplicated,
           moving,
+          merging,
           unavailableRanges,
           directoryLeader,
           unavailable,
@@ -206,10 +212,21 @@ public sealed interface AdminReply {
       long generation,
       double requestsPerS,
       long bytes,
-      boolean pinned) {
+      boolean pinned,
+      boolean kept) {
     public RangeInfo ledBy(@Nullable String leader, double requestsPerS, long bytes) {
       return new RangeInfo(
-          id, leader, replicas, learners, first, last, generation, requestsPerS, bytes, pinned);
+          id,
+          leader,
+          replicas,
+          learners,
+          first,
+          last,
+          generation,
+          requestsPerS,
+          bytes,
+          pinned,
+          kept);
     }
   }
 

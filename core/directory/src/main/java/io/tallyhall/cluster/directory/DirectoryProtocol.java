@@ -63,6 +63,7 @@ public final class DirectoryProtocol {
    * @param arrears of the groups that it leads
    * @param expired its certificate does not hold, so nobody can make a new connection to it
    * @param expiredPeers those that it cannot connect to for that reason
+   * @param merging a range that it leads is about to absorb another
    */
   public record Report(
       Member member,
@@ -76,7 +77,8 @@ public final class DirectoryProtocol {
       List<Long> lackingRecords,
       Arrears arrears,
       boolean expired,
-      List<Long> expiredPeers) {
+      List<Long> expiredPeers,
+      boolean merging) {
 
     /** The same, with every stuck replica in {@code stuck}. */
     Report spelledOut() {
@@ -96,7 +98,8 @@ public final class DirectoryProtocol {
           lackingRecords,
           arrears,
           expired,
-          expiredPeers);
+          expiredPeers,
+          merging);
     }
   }
 

@@ -126,7 +126,9 @@ record DirectoryQueries(
     AdminReply.Health health =
         healthCheck.health(
             state.names().size(),
-            healthCheck.withReported(ranges),
+            healthCheck.withReported(ranges).stream()
+                .filter(range -> !state.ranges().isAbsorbed(range))
+                .toList(),
             policy.wanted(state.names().size()),
             leaderName());
     health = roomCheck.addTo(health, ranges);

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -229,6 +230,7 @@ public final class DirectoryService {
       report.stuck().forEach(stuck -> groups.add(stuck.group()));
     }
     groups.removeAll(unprovenRemovals(state, report));
+    groups.addAll(heirsOfStuckReplicas(state, report));
     wasWhole = wasWhole || state.ranges().isWhole();
     return new ReportReply(
         status(state, report.member()),
@@ -240,6 +242,19 @@ public final class DirectoryService {
         listed == null ? null : liveness.relaysFor(node),
         state.settings().version(),
         liveness.reportIntervalMillis());
+  }
+
+  /** The ranges which show that some of the node's replicas are left over from merges. */
+  private List<Long> heirsOfStuckReplicas(DirectoryState state, Report report) {
+    if (withholdsRanges() || requireNonNull(host.view(Groups.DIRECTORY)).mayBeFromATrial()) {
+      return List.of();
+    }
+    return report.stuck().stream()
+        .map(StuckReplica::descriptor)
+        .filter(Objects::nonNull)
+        .filter(state.ranges()::isAbsorbed)
+        .map(range -> requireNonNull(state.ranges().owner(range.bounds().first())).group())
+        .toList();
   }
 
   /** The node would drop its replicas of those groups, though only a trial may have moved them. */

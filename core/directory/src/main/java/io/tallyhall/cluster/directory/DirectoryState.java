@@ -335,16 +335,22 @@ public final class DirectoryState implements StateMachine {
 
   private void publish(RangeDescriptor range) {
     RangeDescriptor before = ranges.get(range.group());
-    if (range.isNewerThan(before)) {
+    if (range.isNewerThan(before) && !ranges.isAbsorbed(range)) {
       if (before != null) {
         before.nodes().forEach(node -> replicaCounts.merge(node, -1, Integer::sum));
       }
       range.nodes().forEach(node -> replicaCounts.merge(node, 1, Integer::sum));
-      ranges.put(range);
+      ranges.put(range).forEach(this::forget);
       feed.changed(range.group());
       goingAlone.computeIfPresent(
           range.group(), (_, claim) -> hasMovedOn(range, claim) ? null : claim);
     }
+  }
+
+  private void forget(RangeDescriptor absorbed) {
+    absorbed.nodes().forEach(node -> replicaCounts.merge(node, -1, Integer::sum));
+    feed.forget(absorbed.group());
+    goingAlone.remove(absorbed.group());
   }
 
   /** Both voters have elected a leader since the claim, or the claimant has gone on alone. */

@@ -58,6 +58,7 @@ public final class HealthCheck {
 
   private final Map<Long, List<Long>> behindByGroup = new TreeMap<>();
   private final Map<Long, Long> stalledLeaders = new TreeMap<>();
+  private int merging;
 
   /** The one of the directory's two voters that may go on alone if they have no learner. */
   public static long tieBreaker(List<Long> pair) {
@@ -78,6 +79,7 @@ public final class HealthCheck {
     if (report == null) {
       return;
     }
+    merging += report.merging() ? 1 : 0;
     rangesLedByReporter.put(node, report.load().leaders());
     report.led().forEach(range -> namedAsLed.add(range.group()));
     if (report.led().size() >= report.load().leaders()) {
@@ -192,6 +194,7 @@ public final class HealthCheck {
         underReplicated,
         directoryUnderReplicated,
         moving,
+        merging,
         unavailable,
         directoryLeader,
         waits,
@@ -257,7 +260,13 @@ public final class HealthCheck {
   private @Nullable Supplier<AdminReply.Wait> whyUnavailable(
       RangeDescriptor group, Set<Long> withoutMajority) {
     List<Long> lacking = votersLackingRecords(group);
-    if (withoutMajority.contains(group.group())) {
+    if (isSealed(group)) {
+      return () ->
+          waitOf(
+              group,
+              group.voters(),
+              "the range before it, to finish or call off their merge on %s");
+    } else if (withoutMajority.contains(group.group())) {
       boolean isDirectoryDown = withoutMajority.contains(Groups.DIRECTORY);
       List<StuckOn> stuck = stuckAmong(group, group.voters());
       return () ->
@@ -281,6 +290,20 @@ public final class HealthCheck {
       return () -> waitOf(group, group.voters(), "an election or a copy of its data, on %s");
     }
     return null;
+  }
+
+  /** By the word of its leader. */
+  private boolean isSealed(RangeDescriptor group) {
+    for (StuckOn each : stuckAmong(group, group.voters())) {
+      RangeDescriptor known = each.stuck().descriptor();
+      if (each.stuck().waitsFor() == ReplicaView.Wait.MERGE
+          && known != null
+          && known.leader() == each.node()
+          && known.generation() >= group.generation()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Voters that have no replica report no trouble, and elect nobody. */
@@ -363,7 +386,7 @@ public final class HealthCheck {
   }
 
   private static boolean isRecovering(StuckReplica stuck) {
-    return stuck.waitsFor() != ReplicaView.Wait.LEADER;
+    return stuck.waitsFor().isRecovery();
   }
 
   /** A report that names any other node is out of date: a leader has since told of its removal. */

@@ -23,11 +23,17 @@ final class RangeFeed {
   private long edition;
 
   void changed(long group) {
-    Long before = lastChanges.put(group, ++changes);
+    forget(group);
+    lastChanges.put(group, ++changes);
+    groupsByChange.put(changes, group);
+  }
+
+  /** A reader learns of a merge from the range that has grown. */
+  void forget(long group) {
+    Long before = lastChanges.remove(group);
     if (before != null) {
       groupsByChange.remove(before);
     }
-    groupsByChange.put(changes, group);
   }
 
   RangeChanges after(

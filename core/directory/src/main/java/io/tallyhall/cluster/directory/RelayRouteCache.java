@@ -27,8 +27,8 @@ final class RelayRouteCache {
           member.id(), member, (known, told) -> told.revision() > known.revision() ? told : known);
     }
     for (RangeDescriptor range : page.ranges()) {
-      if (range.isNewerThan(ranges.get(range.group()))) {
-        ranges.put(range);
+      if (range.isNewerThan(ranges.get(range.group())) && !ranges.isAbsorbed(range)) {
+        ranges.put(range).forEach(absorbed -> feed.forget(absorbed.group()));
         feed.changed(range.group());
       }
     }

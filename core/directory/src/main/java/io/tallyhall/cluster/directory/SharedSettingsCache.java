@@ -19,6 +19,7 @@ public final class SharedSettingsCache {
   private static final RpcMethod<RpcMethod.Nothing, SharedSettings> FETCH =
       new RpcMethod<>("settings", RpcMethod.Nothing.class, SharedSettings.class);
   private static final String PIN = "pin/";
+  private static final String KEPT = "split/";
   private static final long TIMEOUT_MILLIS = 1_000;
 
   private final RpcEndpoint rpc;
@@ -37,6 +38,11 @@ public final class SharedSettingsCache {
   /** The key whose presence stops automatic splits of the position's workspace. */
   public static String pinKey(Position position) {
     return PIN + HexFormat.of().toHexDigits(position.workspace());
+  }
+
+  /** The key whose presence shows that an operator has split the position's workspace. */
+  public static String keptKey(Position position) {
+    return KEPT + HexFormat.of().toHexDigits(position.workspace());
   }
 
   public SharedSettings current() {
@@ -63,6 +69,12 @@ public final class SharedSettingsCache {
   public boolean isPinned(Bounds bounds) {
     return bounds.first().workspace() == bounds.last().workspace()
         && current.values().containsKey(pinKey(bounds.first()));
+  }
+
+  /** Whether no merge may undo the cuts in and around the position's workspace. */
+  public boolean keepsItsCuts(Position position) {
+    return current.values().containsKey(keptKey(position))
+        || current.values().containsKey(pinKey(position));
   }
 
   /** The listener runs after every change. */

@@ -30,6 +30,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -215,7 +216,8 @@ public final class NodeReporter {
         host.groupsLackingRecords(),
         host.arrears(),
         meter.isExpired(),
-        book.seenExpired());
+        book.seenExpired(),
+        meter.isMerging());
   }
 
   private void receive(@Nullable ReportReply reply) {
@@ -256,9 +258,19 @@ public final class NodeReporter {
     finder.keepHintsFor(reply.reportIntervalMillis());
     peerLoads.hear(reply.overview());
     sharedSettings.hear(reply.settingsVersion(), directory.firstHop());
+    List<RangeDescriptor> stuck =
+        replicas.waiting().stream()
+            .limit(STUCK_IN_FULL)
+            .map(RangeDescriptor::of)
+            .filter(Objects::nonNull)
+            .toList();
     for (RangeDescriptor range : reply.page().ranges()) {
       if (replicas.view(range.group()) != null && !range.nodes().contains(book.selfId())) {
         host.dropIfOlder(range.group(), range.generation(), range.voters());
+      }
+      if (stuck.stream().anyMatch(range::supersedes)) {
+        host.merges()
+            .dropAbsorbedBy(range.group(), range.bounds(), range.generation(), range.voters());
       }
     }
     if (reply.ranges() <= SWEPT_RANGES

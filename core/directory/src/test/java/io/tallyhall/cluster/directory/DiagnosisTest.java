@@ -324,7 +324,8 @@ class DiagnosisTest {
             List.of(),
             arrears,
             false,
-            List.of()));
+            List.of(),
+            false));
   }
 
   private void missing(long node, long silent, List<RangeLoad> led) {
@@ -342,7 +343,8 @@ class DiagnosisTest {
             List.of(),
             NO_ARREARS,
             false,
-            List.of()));
+            List.of(),
+            false));
   }
 
   private Health healthLedBy2() {
@@ -384,7 +386,8 @@ class DiagnosisTest {
         lackingRecords,
         NO_ARREARS,
         false,
-        List.of());
+        List.of(),
+        false);
   }
 
   private Health health(List<Long> voters, List<Long> learners) {

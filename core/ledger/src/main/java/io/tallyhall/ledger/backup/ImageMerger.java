@@ -14,6 +14,7 @@ import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.RestoreState;
 import io.tallyhall.ledger.Subjects;
 import io.tallyhall.ledger.Version1;
+import io.tallyhall.ledger.budget.AbsorbedHolders;
 import io.tallyhall.ledger.budget.Account;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -55,6 +56,7 @@ public final class ImageMerger {
 
   private final Map<String, WorkspaceMerger> open = new LinkedHashMap<>();
   private final Map<String, StoredVerdicts> verdicts = new HashMap<>();
+  private final Map<String, AbsorbedHolders> absorbed = new HashMap<>();
   private final List<RestoreItem.OfRecord> copied = new ArrayList<>();
   private final List<Behind> behind = new ArrayList<>();
   private final NavigableMap<Position, Long> imageTimes = new TreeMap<>();
@@ -100,10 +102,11 @@ public final class ImageMerger {
     Ledger image = LedgerImage.restore(bounds, sink, NO_CALENDAR, pieces.iterator());
     imageTimes.put(used.first(), image.timeMs());
     cutsFall = image.timeMs() == 0 ? cutsFall : image.usesFormat6();
-    if (!bounds.equals(used)) {
+    boolean wasAbsorbed = noteMergesAtHome(image, used);
+    if (!bounds.equals(used) || wasAbsorbed) {
       behind.add(new Behind(used, image.timeMs(), image.timeMs() != 0 || used.equals(current)));
     }
-    boolean handedOver = !bounds.first().equals(used.first());
+    boolean handedOver = wasAbsorbed || !bounds.first().equals(used.first());
     if (handedOver) {
       noteKeysCountedEarlier(used, image.timeMs());
     }
@@ -165,6 +168,27 @@ public final class ImageMerger {
     return report;
   }
 
+  /**
+   * In a salvage, a merge may lie between a holder's image and its home's. True if home's is the
+   * later.
+   */
+  private boolean noteMergesAtHome(Ledger image, Bounds used) {
+    List<Account> holders = image.accounts().sharingHash(used.first());
+    for (Account holder : holders) {
+      AbsorbedHolders atHome = absorbed.get(holder.name());
+      if (atHome != null && holder.absorbed().count() > atHome.count()) {
+        // Neither image has what the absorbed holders had used, since whenever they were made.
+        behind.add(new Behind(used, 0, true));
+      }
+    }
+    return holders.stream().anyMatch(this::isCountedAtHome);
+  }
+
+  private boolean isCountedAtHome(Account holder) {
+    AbsorbedHolders atHome = absorbed.get(holder.name());
+    return atHome != null && atHome.include(holder.holder());
+  }
+
   /** A split hands over keys, and leaves their usage with the parent, which is added earlier. */
   private void noteKeysCountedEarlier(Bounds used, long imageTimeMs) {
     for (WorkspaceMerger workspace : open.values()) {
@@ -211,7 +235,7 @@ public final class ImageMerger {
               if (within && account.hasHadLimits()) {
                 WorkspaceMerger workspace = workspace(account.name());
                 // An image from before a split may be used twice, but its counters count once.
-                boolean counts = used.contains(account.first());
+                boolean counts = used.contains(account.first()) && !isCountedAtHome(account);
                 workspace.add(account, counts, image.timeMs());
                 if (counts) {
                   workspace.history.add(image.histories().snapshot(account));
@@ -219,6 +243,7 @@ public final class ImageMerger {
                 bySlot.put(account.slot(), workspace);
                 if (counts && account.isHome() && account.isShared()) {
                   verdicts.put(account.name(), new StoredVerdicts(image, account));
+                  absorbed.put(account.name(), account.absorbed());
                 }
               }
               return within;
@@ -275,6 +300,7 @@ public final class ImageMerger {
       if (bounds.last().compareTo(used.last()) <= 0) {
         open.remove(name);
         verdicts.remove(name);
+        absorbed.remove(name);
         items.addAll(
             workspace.finish(
                 changes.getOrDefault(name, List.of()),

@@ -376,6 +376,25 @@ public final class Allotment {
     return child;
   }
 
+  /** At home. It has both ends of the link now, so whatever was in transit arrives. */
+  void absorb(HolderName holder, Allotment share) {
+    TransferTotals own = link(holder);
+    TransferTotals theirs = share.link(holder.home());
+    free += share.free + own.dueFrom(theirs.given()) + theirs.dueFrom(own.given());
+    used += share.used;
+    held += share.held;
+    openHolds += share.openHolds;
+    claimsPaid += share.claimsPaid;
+    addOverage(share.overage);
+    count(share.refunded);
+    deniedIn = Math.max(deniedIn, share.deniedIn);
+    if (!links.isEmpty()) {
+      links.remove(holder);
+    }
+    raiseDebtTo(overage);
+    payCut();
+  }
+
   Allotment copyAs(Period newPeriod) {
     Allotment copy = new Allotment(newPeriod, pool, counters());
     links.forEach(copy::setLink);

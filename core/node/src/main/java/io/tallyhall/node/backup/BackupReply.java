@@ -44,6 +44,7 @@ public sealed interface BackupReply {
   /**
    * @param damaged its disk was found damaged, so its log may end before its records do
    * @param lostKeys some of its records are lost, or cannot be read
+   * @param mergedAt of two ranges that overlap, the one with the higher is from after a merge
    */
   record ReplicaInfo(
       long range,
@@ -52,7 +53,8 @@ public sealed interface BackupReply {
       long lastTerm,
       long lastIndex,
       boolean damaged,
-      boolean lostKeys) {}
+      boolean lostKeys,
+      long mergedAt) {}
 
   /**
    * Where a node is, and the ranges that it leads.
@@ -76,8 +78,10 @@ public sealed interface BackupReply {
    * @param nextSinceMs the range's later decisions are recorded under this time or a later one
    * @param scans whether {@link BackupRequest.Scan} is answered: not in a salvage
    * @param lostKeys only in a salvage: the disk is damaged, so some records will be left out
+   * @param mergedAt as in {@link ReplicaInfo}
    */
-  record Opened(Bounds bounds, long timeMs, long nextSinceMs, boolean scans, boolean lostKeys)
+  record Opened(
+      Bounds bounds, long timeMs, long nextSinceMs, boolean scans, boolean lostKeys, long mergedAt)
       implements BackupReply {}
 
   /**

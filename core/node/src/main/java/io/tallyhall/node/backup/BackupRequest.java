@@ -22,6 +22,12 @@ public sealed interface BackupRequest {
   record Barrier(Position position) implements BackupRequest {}
 
   /**
+   * For the leader of that position, which then merges nothing for a minute; answered by {@link
+   * BackupReply.Done}.
+   */
+  record Hold(Position position) implements BackupRequest {}
+
+  /**
    * Freezes a replica's image and its records in one instant; answered by {@link
    * BackupReply.Opened}.
    *

@@ -49,6 +49,7 @@ public final class BackupService {
 
   private static final int MAX_EXPORTS = 4;
   private static final int MAX_COMMAND_BYTES = Replica.MAX_COMMAND_BYTES / 2;
+  private static final long HOLD_MERGES_MS = 60_000;
   private static final long IDLE_EXPORT_MS = 30_000;
   private static final String NO_TIME = "this node and its peers have not agreed on the time";
 
@@ -82,6 +83,7 @@ public final class BackupService {
     switch (request) {
       case BackupRequest.Inventory _ -> reply.accept(inventory());
       case BackupRequest.Barrier barrier -> barrier(barrier.position(), reply);
+      case BackupRequest.Hold hold -> reply.accept(holdMerges(hold.position()));
       case BackupRequest.Open open -> open(open, reply);
       case BackupRequest.Read read ->
           read(read.export(), reply, export -> export.read(read.page(), reply));
@@ -118,7 +120,8 @@ public final class BackupService {
                 log.lastTerm(),
                 log.lastIndex(),
                 view.damaged(),
-                records.isDamaged(bounds)));
+                records.isDamaged(bounds),
+                view.mergedAt()));
       }
     }
     AgreedClock clock = cluster.agreedClock();
@@ -166,6 +169,14 @@ public final class BackupService {
     }
   }
 
+  private BackupReply holdMerges(Position position) {
+    if (ranges.termAt(position) == null) {
+      return notLeader();
+    }
+    host.merges().putOff(HOLD_MERGES_MS);
+    return new BackupReply.Done();
+  }
+
   private BackupReply applied(LeaderTerm leader) {
     return new BackupReply.Barrier(leader.range(), host.progress(leader.range()).applied());
   }
@@ -192,7 +203,9 @@ public final class BackupService {
     } else if (exports.size() == MAX_EXPORTS) {
       reply.accept(busy("this node serves " + MAX_EXPORTS + " backups already"));
     } else {
-      ReplicaExport export = new ReplicaExport(request, ledger, records);
+      ReplicaExport export =
+          new ReplicaExport(
+              request, ledger, requireNonNull(host.view(request.range())).mergedAt(), records);
       exports.put(request.export(), export);
       closeOnceIdle(request.export(), export);
       List<byte[]> tail = request.salvage() ? log.unapplied() : List.of();

@@ -39,6 +39,7 @@ final class ReplicaExport {
   private final BackupRequest.Open request;
   private final Bounds bounds;
   private final long timeMs;
+  private final long mergedAt;
   private final boolean lostKeys;
   private final RecordStore store;
   private final RecordExport stored;
@@ -52,7 +53,8 @@ final class ReplicaExport {
   private long nextPage;
   private @Nullable Consumer<BackupReply> waiting;
 
-  ReplicaExport(BackupRequest.Open request, Ledger ledger, RecordStore records) {
+  ReplicaExport(BackupRequest.Open request, Ledger ledger, long mergedAt, RecordStore records) {
+    this.mergedAt = mergedAt;
     this.request = request;
     store = records;
     bounds = ledger.bounds();
@@ -84,7 +86,7 @@ final class ReplicaExport {
           encoded = done;
           reply(
               new BackupReply.Opened(
-                  bounds, done.timeMs(), nextSinceMs, !request.salvage(), lostKeys));
+                  bounds, done.timeMs(), nextSinceMs, !request.salvage(), lostKeys, mergedAt));
         },
         this::failed);
   }

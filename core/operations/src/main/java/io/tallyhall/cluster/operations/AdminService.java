@@ -83,7 +83,8 @@ public final class AdminService {
       case AdminRequest.VouchAlone alone ->
           vouch(alone.node(), new Scope(alone.range(), true), caller, reply);
       case AdminRequest.Split split ->
-          changes.pin(split, caller, reply, () -> splits.run(split, reply));
+          changes.pin(
+              split, caller, reply, () -> splits.run(split, changes.keepCuts(split, reply)));
       case AdminRequest.Drain drain ->
           listings.named(
               drain.node(), reply, lanes -> changes.drain(lanes, !drain.undo(), caller, reply));

@@ -176,7 +176,8 @@ public final class ClusterListings {
         range.generation(),
         led ? rate : 0,
         load == null ? 0 : load.bytes(),
-        sharedSettings.isPinned(range.bounds()));
+        sharedSettings.isPinned(range.bounds()),
+        range.bounds().withinOneWorkspace() && sharedSettings.keepsItsCuts(range.bounds().first()));
   }
 
   private void rangesFrom(

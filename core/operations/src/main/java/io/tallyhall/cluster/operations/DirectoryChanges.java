@@ -8,6 +8,7 @@ import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.directory.DirectoryClient;
 import io.tallyhall.cluster.directory.DirectoryCommand;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
+import io.tallyhall.cluster.directory.SharedSettings;
 import io.tallyhall.cluster.directory.SharedSettingsCache;
 import io.tallyhall.cluster.gossip.NodeReporter;
 import io.tallyhall.cluster.net.Member;
@@ -16,11 +17,20 @@ import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.platform.Timers;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Makes an operator's changes to the directory: drains, removals, pins and settings. */
 public final class DirectoryChanges {
+  private static final Logger LOG = LoggerFactory.getLogger(DirectoryChanges.class);
+
+  /** The rest is left for tokens and pins. */
+  private static final int MOST_SETTINGS_TO_KEEP = SharedSettings.MAX_ENTRIES / 2;
+
   private static final long REPORT_TIMEOUT_MILLIS = 5_000;
   private static final Retry.Policy SETTINGS_POLL = Retry.Policy.every(10);
   private static final long SETTINGS_TIMEOUT_MILLIS = 1_000;
@@ -75,6 +85,38 @@ public final class DirectoryChanges {
           reply,
           then);
     }
+  }
+
+  /**
+   * Begins to note that no merge may undo the split, or with one way that any may. A split needs no
+   * directory, so it goes on meanwhile.
+   *
+   * @return what passes the split's answer on, once this has been made or given up
+   */
+  Consumer<AdminReply> keepCuts(AdminRequest.Split split, Consumer<AdminReply> reply) {
+    var ended = new CompletableFuture<Boolean>();
+    Consumer<Object> failed =
+        why -> {
+          LOG.warn(
+              "Cannot note whether the ranges of {} may merge, so repeat the split: {}",
+              split.workspace(),
+              why);
+          ended.complete(false);
+        };
+    String key = SharedSettingsCache.keptKey(Position.home(split.workspace()));
+    Map<String, String> known = sharedSettings.current().values();
+    if (split.ways() > 1 && known.size() >= MOST_SETTINGS_TO_KEEP && !known.containsKey(key)) {
+      failed.accept("the cluster already has " + known.size() + " tokens, pins and settings");
+    } else {
+      change(
+          new DirectoryCommand.SetSetting(key, split.ways() > 1 ? split.workspace() : null),
+          AdminCaller.LOCAL,
+          failed::accept,
+          () -> ended.complete(true));
+    }
+    return answer -> {
+      var _ = ended.thenRun(() -> reply.accept(answer));
+    };
   }
 
   void remove(Member member, AdminCaller caller, Consumer<AdminReply> reply) {

@@ -244,6 +244,7 @@ public final class SurveyedListings {
         Math.max(listed.underReplicated(), near.underReplicated()),
         listed.directoryUnderReplicated() || near.directoryUnderReplicated(),
         listed.moving(),
+        listed.merging(),
         Math.max(listed.unavailableRanges(), near.unavailableRanges()),
         listed.directoryLeader(),
         List.copyOf(waits.values()),

@@ -228,8 +228,7 @@ public final class VouchService {
   }
 
   private static boolean isRecovering(ReplicaView view) {
-    return view.waitsFor() != ReplicaView.Wait.NOTHING
-        && view.waitsFor() != ReplicaView.Wait.LEADER;
+    return view.waitsFor().isRecovery();
   }
 
   private Stream<Long> others(ReplicaView view) {

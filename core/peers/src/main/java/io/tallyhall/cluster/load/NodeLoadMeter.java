@@ -63,6 +63,7 @@ public final class NodeLoadMeter {
   private long roomyMillis;
   private boolean overloaded;
   private boolean draining;
+  private boolean merging;
   private boolean expired;
 
   /** A mean node's. A range that alone is as much work is too hot to share a node. */
@@ -108,6 +109,14 @@ public final class NodeLoadMeter {
 
   public boolean isDraining() {
     return draining;
+  }
+
+  public void setMerging(boolean isMerging) {
+    merging = isMerging;
+  }
+
+  public boolean isMerging() {
+    return merging;
   }
 
   public void changed(ReplicaView view) {

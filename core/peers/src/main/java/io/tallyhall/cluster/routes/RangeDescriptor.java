@@ -3,13 +3,14 @@ package io.tallyhall.cluster.routes;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.platform.Peers;
+import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Where one range was at some moment. Ranges only split, so its first position never changes. */
+/** Where one range was at some moment. Its first position never changes. */
 public record RangeDescriptor(
     long group,
     Bounds bounds,
@@ -44,6 +45,18 @@ public record RangeDescriptor(
     return term != other.term
         ? term > other.term
         : leader != Peers.NOBODY && other.leader == Peers.NOBODY;
+  }
+
+  /**
+   * Whether this shows that a merge has ended the other range, since it has that one's first
+   * position.
+   */
+  public boolean supersedes(RangeDescriptor other) {
+    return group != other.group
+        && group != Groups.DIRECTORY
+        && other.group != Groups.DIRECTORY
+        && generation > other.generation
+        && bounds.contains(other.bounds.first());
   }
 
   /** Voters, then learners. */

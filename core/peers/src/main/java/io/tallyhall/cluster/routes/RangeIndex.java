@@ -29,18 +29,36 @@ public final class RangeIndex {
     return byGroup.get(group);
   }
 
-  /** The directory's descriptor is kept too, but owns no position. */
-  public void put(RangeDescriptor range) {
+  /** Whether a descriptor here shows that a merge has ended that range. */
+  public boolean isAbsorbed(RangeDescriptor range) {
+    RangeDescriptor owner = nearest(range.bounds().first());
+    return owner != null && owner.supersedes(range);
+  }
+
+  /**
+   * For a range that is not {@link #isAbsorbed}. The directory's descriptor is kept too, but owns
+   * no position.
+   *
+   * @return those that it supersedes, which are removed
+   */
+  public List<RangeDescriptor> put(RangeDescriptor range) {
     byGroup.put(range.group(), range);
-    if (range.group() != Groups.DIRECTORY) {
-      byFirst.put(range.bounds().first(), range);
+    if (range.group() == Groups.DIRECTORY) {
+      return List.of();
     }
+    List<RangeDescriptor> absorbed =
+        new ArrayList<>(
+            byFirst.subMap(range.bounds().first(), true, range.bounds().last(), true).values());
+    absorbed.removeIf(other -> !range.supersedes(other));
+    absorbed.forEach(other -> remove(other.group()));
+    byFirst.put(range.bounds().first(), range);
+    return absorbed;
   }
 
   public void remove(long group) {
     RangeDescriptor range = byGroup.remove(group);
     if (range != null && group != Groups.DIRECTORY) {
-      byFirst.remove(range.bounds().first());
+      byFirst.remove(range.bounds().first(), range);
     }
   }
 

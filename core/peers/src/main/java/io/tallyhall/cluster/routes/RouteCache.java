@@ -174,10 +174,13 @@ public final class RouteCache {
   }
 
   private void confirm(RangeDescriptor range, boolean replace) {
+    if (index.isAbsorbed(range)) {
+      return;
+    }
     Hint hint = hints.computeIfAbsent(range.group(), _ -> new Hint());
     hint.confirmedMillis = clock.monotonicMillis();
     if (replace) {
-      index.put(range);
+      index.put(range).forEach(this::forgetAbsorbed);
       hint.route = null;
     }
     queueForForgetting(range.group());
@@ -192,6 +195,11 @@ public final class RouteCache {
     if (forgettable.size() > CAPACITY) {
       forget(forgettable.removeFirst());
     }
+  }
+
+  private void forgetAbsorbed(RangeDescriptor range) {
+    hints.remove(range.group());
+    forgettable.remove(range.group());
   }
 
   private void forget(long group) {

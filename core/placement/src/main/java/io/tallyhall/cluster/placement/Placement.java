@@ -1,6 +1,8 @@
 package io.tallyhall.cluster.placement;
 
-/** Runs repair, splitting and balancing in turn, and less often on an idle node. */
+import io.tallyhall.replication.ReplicaView;
+
+/** Runs repair, splitting, merging and balancing in turn, and less often on an idle node. */
 public final class Placement {
   /** After this long without load or change, a node looks for work less often. */
   private static final long IDLE_AFTER_MILLIS = 5_000;
@@ -19,6 +21,7 @@ public final class Placement {
   private final LanePairer pairer;
   private final Balancer balancer;
   private final SplitPolicy splitPolicy;
+  private final RangeMerger merger;
   private long activeMillis;
   private long lookedMillis;
 
@@ -31,7 +34,8 @@ public final class Placement {
       Regrouper regrouper,
       LanePairer pairer,
       Balancer balancer,
-      SplitPolicy splitPolicy) {
+      SplitPolicy splitPolicy,
+      RangeMerger merger) {
     this.site = site;
     this.relocations = relocations;
     this.handover = handover;
@@ -44,11 +48,17 @@ public final class Placement {
     this.pairer = pairer;
     this.balancer = balancer;
     this.splitPolicy = splitPolicy;
+    this.merger = merger;
     this.activeMillis = site.nowMillis();
   }
 
-  public void changed() {
+  public void changed(ReplicaView view) {
     activeMillis = site.nowMillis();
+    merger.changed(view);
+  }
+
+  public void dropped(long group) {
+    merger.dropped(group);
   }
 
   /** Call a few times a second. Returns whether this node needs more places for its replicas. */
@@ -78,6 +88,7 @@ public final class Placement {
     if (!stopping && !leaving && !restoring) {
       pairer.tick();
     }
+    merger.tick(!stopping && !leaving && !restoring);
     // A restore has placed the ranges by keys that are still to come.
     boolean balancing = settings.balance() && !leaving && !stopping && !restoring;
 

@@ -7,13 +7,30 @@ package io.tallyhall.cluster.placement;
  * @param maxRangeBytes records above which a range is split, for each day of retention
  * @param deadAfterMillis silence after which a node's replicas are rebuilt elsewhere
  * @param balance false to leave leaders and replicas where they are, short of repairs and drains
+ * @param mergeAfterMillis how long neighbours must have been cold to merge; 0 merges none
  */
 public record PlacementSettings(
     int rangesPerFounder,
     double minSplitRate,
     long maxRangeBytes,
     long deadAfterMillis,
-    boolean balance) {
+    boolean balance,
+    long mergeAfterMillis) {
   public static final PlacementSettings DEFAULTS =
       new PlacementSettings(4, 200, 2L << 30, 30_000, true);
+
+  /** With no merges. */
+  public PlacementSettings(
+      int rangesPerFounder,
+      double minSplitRate,
+      long maxRangeBytes,
+      long deadAfterMillis,
+      boolean balance) {
+    this(rangesPerFounder, minSplitRate, maxRangeBytes, deadAfterMillis, balance, 0);
+  }
+
+  public PlacementSettings mergingAfter(long millis) {
+    return new PlacementSettings(
+        rangesPerFounder, minSplitRate, maxRangeBytes, deadAfterMillis, balance, millis);
+  }
 }

@@ -3,6 +3,8 @@ package io.tallyhall.cluster.placement;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.routes.ReplicationPolicy;
 import io.tallyhall.replication.ReplicaView;
+import java.util.HashSet;
+import java.util.Set;
 
 /** The offers, moves and splits under way on this node, as repair and balancing both see them. */
 public final class Relocations {
@@ -13,6 +15,7 @@ public final class Relocations {
   private final MoveRequester moveRequester;
   private final MoveExecutor moveExecutor;
   private final Splitter splitter;
+  private final Set<Long> reserved = new HashSet<>();
 
   public Relocations(
       Site site,
@@ -32,8 +35,18 @@ public final class Relocations {
     return offers.count() + moveRequester.count();
   }
 
+  /** Keeps repair and balancing away from a range that is being brought to a merge. */
+  void reserve(long group) {
+    reserved.add(group);
+  }
+
+  void release(long group) {
+    reserved.remove(group);
+  }
+
   boolean isBusy(long group) {
-    return offers.isOffered(group)
+    return reserved.contains(group)
+        || offers.isOffered(group)
         || moveRequester.isMoving(group)
         || moveExecutor.isLeased(group)
         || splitter.isSplitting(group);

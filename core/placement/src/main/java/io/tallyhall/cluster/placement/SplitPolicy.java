@@ -19,8 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides when a led range is split automatically. A range may carry about a third of a mean node's
- * load, which is fine enough to balance with and no finer, since ranges never merge. A hot
- * workspace gets ranges of its own.
+ * load, which is fine enough to balance with and no finer. A hot workspace gets ranges of its own.
  */
 public final class SplitPolicy {
   private static final Logger LOG = LoggerFactory.getLogger(SplitPolicy.class);
@@ -33,7 +32,7 @@ public final class SplitPolicy {
   /** A range this many times over the limit is split at once, and coarsely. */
   private static final double CLEAR_EXCESS = 3;
 
-  /** Or a burst of a second would cut a workspace of an idle cluster into 64 ranges for good. */
+  /** Or a burst of a second would cut a workspace of an idle cluster into 64 ranges. */
   private static final double LEAST_CLEAR_LIMIT = 2_500;
 
   /** How many times its median range a node's mean range may be, with none of them hot. */
@@ -45,7 +44,7 @@ public final class SplitPolicy {
   /** Without it, noise would sooner or later split a resting range that is just under the limit. */
   private static final double MARGIN_AT_REST = 1.25;
 
-  /** Callers that resend inflate a rate for a second or two, and a split cannot be undone. */
+  /** Callers that resend inflate a rate for a second or two, and a split lasts an hour. */
   private static final long PATIENCE_MILLIS = 3_000;
 
   private static final long CLEAR_PATIENCE_MILLIS = 750;
@@ -126,8 +125,21 @@ public final class SplitPolicy {
     }
   }
 
+  /** No range is split for its load while it has fewer requests a second. */
+  double mostRate() {
+    return Math.max(
+        settings.minSplitRate(),
+        SHARE_OF_MEAN * site.peerLoads().mean(site.meter().actual()).led());
+  }
+
+  /** No range is split for its state while that takes less. */
+  long mostHeapBytes() {
+    return Math.min(
+        site.host().memory().use().budgetBytes() / RANGES_PER_STATE_BUDGET, MOST_SUBJECT_BYTES);
+  }
+
   /** A range on a nearly full node must be small enough to even out the room that others have. */
-  private long mostBytes(ReplicaView view, Load own) {
+  long mostBytes(ReplicaView view, Load own) {
     double days = (double) sharedSettings.current().retentionMs() / TimeUnit.DAYS.toMillis(1);
     long most = (long) (settings.maxRangeBytes() * Math.clamp(days, 1, MOST_DAYS_IN_A_RANGE));
     Storage fullest = own.storage();

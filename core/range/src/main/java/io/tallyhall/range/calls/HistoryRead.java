@@ -36,13 +36,14 @@ public final class HistoryRead {
     if (account == null) {
       return position.equals(position.firstOfWorkspace())
           ? HomeCalls.noSuchWorkspace()
-          : new HistoryPage(List.of(), sinceMs, next);
+          : new HistoryPage(List.of(), sinceMs, next, 0);
     }
     LabelTotals totals = ledger.histories().snapshot(account);
     List<String> meters = account.limitSet().meters();
+    long merges = account.absorbed().count();
     term.node()
         .inWorker(
-            () -> new HistoryPage(rows(request, totals, meters, sinceMs), sinceMs, next),
+            () -> new HistoryPage(rows(request, totals, meters, sinceMs), sinceMs, next, merges),
             attempt::reply);
     return null;
   }

@@ -131,8 +131,8 @@ final class RefundAttempt extends KeyAttempt {
         Refunds.limitsOf(
             account.limitSet(),
             cost,
-            account.obeyedAt(billedAtMs - 1),
-            account.obeyedAt(billedAtMs));
+            account.obeyedAt(attempt.position(), billedAtMs - 1),
+            account.obeyedAt(attempt.position(), billedAtMs));
     if (account.isHome()) {
       for (int limit : limits) {
         String unknownZone = term.periods().openCurrent(account, limit, PeriodOpener.AHEAD_MS);

@@ -194,8 +194,9 @@ final class CensusTaker {
     Position next = CensusRound.successor(report.bounds());
     while (next != null && current.ask(next)) {
       question(account, current, next);
-      // Answers alone would show unknown holders one after the other. Ranges never merge, so even a
-      // stale route ends where a holder begins.
+      // Answers alone would show unknown holders one after the other. A stale route may end where
+      // none
+      // begins, but the tiling needs no answer from there.
       Route route = node.route(next);
       next = route == null ? null : CensusRound.successor(new Bounds(next, route.bounds().last()));
     }

@@ -100,7 +100,7 @@ public final class Checkpointer {
   }
 
   private long oldDataRead() {
-    return host.machines().ranges().oldDataRead();
+    return host.machines().ranges().oldDataRead() + replicas.absorbed().mergesWithoutRecords();
   }
 
   private List<String> files() {

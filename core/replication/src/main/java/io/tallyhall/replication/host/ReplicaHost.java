@@ -89,6 +89,7 @@ public final class ReplicaHost {
   private final StateMemory memory;
   private final LoggedLives lives;
   private final VouchHandler vouches;
+  private final Merges merges;
   private long clockTicks;
   private long ticksToHearLeaders;
 
@@ -111,6 +112,7 @@ public final class ReplicaHost {
     receiver = new SnapshotReceiver(host, replicas, snapshotFiles, repair, memory);
     maintenance = new ReplicaMaintenance(host, replicas, repair, handovers);
     vouches = new VouchHandler(host, replicas, replay.testimony().promises());
+    merges = new Merges(host, replicas);
   }
 
   /** Recovers every replica from the disk, blocking. The caller has opened the record store. */
@@ -136,11 +138,11 @@ public final class ReplicaHost {
         new HostContext(
             environment, peers, records, replicaLog, room, machines, settings, raftClock);
     ReplicaHost replicaHost = new ReplicaHost(host, log, replay, snapshotFiles);
-    replicaHost.start();
+    replicaHost.start(replay);
     return replicaHost;
   }
 
-  private void start() {
+  private void start(StartupReplay replay) {
     host.replicaLog().write(new ReplicaLogRecord.StoreSaved(host.records().version()));
     if (log.note().contradictsTheLog()) {
       LOG.warn("The data folder is an old copy: it lacks what the node's boot note knows of");
@@ -150,6 +152,7 @@ public final class ReplicaHost {
     replicas.markRecoveredOncePossible();
     replicas.applyCommitted();
     host.records().endReplay();
+    replicas.absorbed().endReplay(replay.absorbedWithoutRecords());
     new RecordKeeping(host, replicas, receiver, this::isCaughtUp).start();
     host.peers().listen(Peers.Topic.RAFT, new RaftInbox(host, replicas, checkpointer::logHasGap));
     listenUnlessLogHasGap(
@@ -351,6 +354,10 @@ public final class ReplicaHost {
     return host.room();
   }
 
+  public Merges merges() {
+    return merges;
+  }
+
   public StateMemory memory() {
     return memory;
   }
@@ -402,10 +409,10 @@ public final class ReplicaHost {
     return ifServing(group, replica -> handovers.begin(replica, suits));
   }
 
-  /** See {@link Raft#isAboutToLead}. */
+  /** See {@link LocalReplica#isAboutToServe}. */
   public boolean isAboutToLead(long group) {
     LocalReplica replica = replicas.get(group);
-    return replica != null && replica.raft().isAboutToLead();
+    return replica != null && replica.isAboutToServe();
   }
 
   /** An operator states that these nodes are lost for good; see {@link Raft#giveUpOn}. */

@@ -17,6 +17,7 @@ import io.tallyhall.raft.Vote;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.Replica;
 import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.replication.Seal;
 import io.tallyhall.replication.persistence.ReplicaLogRecord;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Appended;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Committed;
@@ -24,12 +25,15 @@ import io.tallyhall.replication.persistence.ReplicaLogRecord.Started;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.StoreSaved;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Voted;
 import io.tallyhall.replication.persistence.SavedReplica;
+import io.tallyhall.replication.state.Absorption;
 import io.tallyhall.replication.state.AppliedState;
 import io.tallyhall.replication.state.SnapshotHeader;
 import io.tallyhall.replication.state.Split;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +50,8 @@ public final class LocalReplica implements Replica, RaftHost {
 
     void splitApplied(LocalReplica parent, Entry split, List<AppliedState.Child> children);
 
+    AbsorbedGroups absorbed();
+
     void snapshotNeeded(long group, long node);
 
     void leaderContradicts(long node);
@@ -55,7 +61,7 @@ public final class LocalReplica implements Replica, RaftHost {
      *
      * @param areNew all were made since the node started
      */
-    void splitsSkipped(long group, Bounds taken, boolean areNew);
+    void splitsSkipped(LocalReplica parent, Bounds taken, boolean areNew);
   }
 
   private record Proposal(long index, Object token) {}
@@ -80,6 +86,12 @@ public final class LocalReplica implements Replica, RaftHost {
   private @Nullable Runnable onHandingOver;
 
   private long lastReshapingIndex;
+
+  /** The last step of a merge that it proposed. Nothing may follow one until it is applied. */
+  private LogId proposedAlone = LogId.NONE;
+
+  private long widenedIndex;
+  private Set<Long> goneFrom = Set.of();
   private long lastTicket;
   private boolean awaitsSync;
   private boolean isAheadOfTheDisk;
@@ -167,6 +179,35 @@ public final class LocalReplica implements Replica, RaftHost {
     return bounds != null && bounds.overlaps(other);
   }
 
+  public @Nullable Seal seal() {
+    return state == null ? null : state.config().merges().seal();
+  }
+
+  /** Applied or not. */
+  @Nullable Seal lastLoggedSeal() {
+    return raft.entriesAfter(raft.applied().index()).reversed().stream()
+        .filter(entry -> entry.kind() == AppliedState.SEAL)
+        .findFirst()
+        .map(entry -> Seal.decode(entry.command()))
+        .orElse(seal());
+  }
+
+  long mergedAt() {
+    return state == null ? 0 : state.config().merges().mergedAt();
+  }
+
+  /** The last merge that it has applied in this run, or 0. */
+  public long widenedIndex() {
+    return widenedIndex;
+  }
+
+  /** That node says that the group is absorbed. Returns whether a quorum has. */
+  boolean calledGoneBy(long node) {
+    goneFrom = new HashSet<>(goneFrom);
+    goneFrom.add(node);
+    return state != null && raft.membership().isQuorum(goneFrom::contains);
+  }
+
   public RecordMarks recordMarks() {
     return recordMarks;
   }
@@ -211,7 +252,27 @@ public final class LocalReplica implements Replica, RaftHost {
 
   @Override
   public boolean canPropose() {
-    return isServing() && raft.canPropose() && host.replicaLog().hasRoom();
+    return isServing() && takesEntries();
+  }
+
+  private boolean takesEntries() {
+    return raft.canPropose()
+        && host.replicaLog().hasRoom()
+        && (proposedAlone.index() <= raft.applied().index() || proposedAlone.term() != raft.term());
+  }
+
+  /** For the steps of a merge. */
+  public boolean proposeAlone(int kind, byte[] command) {
+    if (!takesEntries()) {
+      return false;
+    }
+    proposedAlone = new LogId(raft.term(), drive().propose(kind, command));
+    return true;
+  }
+
+  /** Whether calls should wait here: for an election, or for a merge. */
+  public boolean isAboutToServe() {
+    return raft.isAboutToLead() || (raft.servingTerm() != 0 && !isServing());
   }
 
   @Override
@@ -314,7 +375,7 @@ public final class LocalReplica implements Replica, RaftHost {
   }
 
   /** One split or change at a time, so each is proposed for the bounds and members it will meet. */
-  private boolean mayReshape() {
+  public boolean mayReshape() {
     return canPropose() && lastReshapingIndex <= raft.applied().index();
   }
 
@@ -353,6 +414,12 @@ public final class LocalReplica implements Replica, RaftHost {
     return false;
   }
 
+  void applyAll() {
+    while (!retired && hasUnapplied()) {
+      applySome();
+    }
+  }
+
   void previewUnapplied() {
     raft.entriesAfter(raft.applied().index()).forEach(this::preview);
   }
@@ -367,6 +434,16 @@ public final class LocalReplica implements Replica, RaftHost {
     // A deposed leader may still answer for the commands of its own term.
     if (entry.term() != leadingTerm || (entry.kind() == AppliedState.SPLIT && !isServing())) {
       follow();
+    }
+    if (entry.kind() == AppliedState.SEAL || entry.kind() == AppliedState.ABSORB) {
+      // Whatever the machine knew as leader, such as a census under way, was for other bounds.
+      follow();
+    }
+    if (entry.kind() == AppliedState.ABSORB) {
+      owner.absorbed().merging(this, entry.index(), Absorption.decode(entry.command()));
+      // Whoever is behind the merge needs all the records that came with it.
+      recordMarks.clear();
+      widenedIndex = entry.index();
     }
     Proposal next = proposals.peek();
     Object token =
@@ -390,7 +467,7 @@ public final class LocalReplica implements Replica, RaftHost {
   }
 
   private void leadIfServing() {
-    leadingTerm = raft.servingTerm();
+    leadingTerm = seal() == null ? raft.servingTerm() : 0;
     if (leadingTerm != 0) {
       lastReshapingIndex = 0;
       requireNonNull(state).machine().lead(this);
@@ -430,9 +507,8 @@ public final class LocalReplica implements Replica, RaftHost {
     if (!drive().install(header.last(), header.membership(), header.history())) {
       return false;
     }
-    if (before != null && !before.equals(restored.bounds())) {
-      owner.splitsSkipped(
-          group, new Bounds(restored.bounds().last().next(), before.last()), areNew);
+    if (before != null && !restored.bounds().covers(before)) {
+      owner.splitsSkipped(this, new Bounds(restored.bounds().last().next(), before.last()), areNew);
     }
     follow();
     state = restored;
@@ -488,7 +564,8 @@ public final class LocalReplica implements Replica, RaftHost {
 
   private void transmit(long node, Message message) {
     Bounds bounds = positions();
-    owner.send(node, new RaftEnvelope(group, bounds == null ? null : bounds.first(), message));
+    owner.send(
+        node, new RaftEnvelope(group, bounds == null ? null : bounds.first(), mergedAt(), message));
   }
 
   @Override

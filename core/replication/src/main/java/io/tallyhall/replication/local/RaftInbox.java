@@ -37,6 +37,9 @@ public final class RaftInbox implements Peers.Listener {
     if (message instanceof Message.Question) {
       replicas.witness().askedBy(from);
     }
+    if (replicas.absorbed().hears(from, envelope)) {
+      return;
+    }
     if ((message instanceof Message.Question || message instanceof Message.Report)
         && !replicas.witness().mayRecoverWith(from)) {
       return;
@@ -49,7 +52,7 @@ public final class RaftInbox implements Peers.Listener {
     }
     if (replica != null) {
       deliver(replica, from, envelope);
-    } else {
+    } else if (!replicas.absorbed().answers(from, envelope)) {
       receiveForNoReplica(envelope, new EarlyMessages.Held(from, message, length));
     }
   }
@@ -63,7 +66,7 @@ public final class RaftInbox implements Peers.Listener {
       }
     } else if (held.message() instanceof Message.Question question) {
       Message report = Message.Report.ofDropped(question, removedBy);
-      replicas.send(held.from(), new RaftEnvelope(group, null, report));
+      replicas.send(held.from(), new RaftEnvelope(group, null, 0, report));
       return;
     } else if (held.message() instanceof Message.VoteRequest request
         && removedBy.since().isBefore(request.last())) {
@@ -87,7 +90,7 @@ public final class RaftInbox implements Peers.Listener {
     Position first = envelope.first();
     if (replica.state() == null && first != null) {
       replicas.inheritRepair(replica, first);
-      if (replicas.isNew(replica.group(), first)) {
+      if (replicas.isNew(replica.group(), first, envelope.mergedAt())) {
         replica.drive().skipRecovery();
       }
     }

@@ -44,15 +44,18 @@ import org.slf4j.LoggerFactory;
 /**
  * The replicas of one node: how they come and go, and which have work in this turn.
  *
- * <p>Two of them may overlap for a while, when one lags behind a split or has not yet learned of
- * its removal. That does no harm: the stale one can commit nothing, and records are only ever
- * added.
+ * <p>Two of them may overlap for a while, when one lags behind a split or a merge, or has not yet
+ * learned of its removal. That does no harm: the stale one can commit nothing, and records are only
+ * ever added.
  */
 public final class ReplicaRegistry implements LocalReplica.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaRegistry.class);
 
   /** The children of older ones recover as after a restart. */
   private static final int MAX_SKIPPED_SPLITS = 1_024;
+
+  /** A group there with a lower {@code mergedAt} is older than those splits. */
+  private record Taken(Bounds bounds, long mergedAt) {}
 
   private final HostContext host;
   private final ReplicaViews views;
@@ -62,7 +65,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   private final ReplicaQueue unfinished = new ReplicaQueue(ReplicaQueue.Purpose.FINISH);
   private final ReplicaQueue changed = new ReplicaQueue(ReplicaQueue.Purpose.RECOUNT);
   private final ReplicaTicks ticks;
-  private final Queue<Bounds> takenByNewSplits = new ArrayDeque<>();
+  private final Queue<Taken> takenByNewSplits = new ArrayDeque<>();
   private final EarlyMessages earlyMessages;
   private final ByteWriter scratch = new ByteWriter();
   private final SnapshotRequests snapshotRequests;
@@ -72,6 +75,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   private final DiskWitness witness;
   private final CommitNotes commitNotes;
   private final RecoveryMarks marks;
+  private final AbsorbedGroups absorbed;
   private long lastOwner;
 
   public ReplicaRegistry(
@@ -92,6 +96,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     this.commitNotes = new CommitNotes(host);
     views.findRivalsBy(histories::rivalsOf);
     this.marks = new RecoveryMarks(host);
+    this.absorbed = new AbsorbedGroups(host, this);
     long lineage = host.replicaLog().lineage();
     int resumed = 0;
     for (RecoveredReplica replica : replay.replicas()) {
@@ -184,6 +189,12 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     histories.tick();
     witness.tick();
     commitNotes.tick();
+    absorbed.tick();
+  }
+
+  @Override
+  public AbsorbedGroups absorbed() {
+    return absorbed;
   }
 
   public DiskWitness witness() {
@@ -207,9 +218,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   /** At start-up, before anything is heard: applies all that the log shows to be committed. */
   public void applyCommitted() {
     for (LocalReplica replica : all()) {
-      while (replica.hasUnapplied()) {
-        replica.applySome();
-      }
+      replica.applyAll();
       replica.previewUnapplied();
     }
     noteStart();
@@ -330,8 +339,11 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     return start(group, RaftStart.empty(Vote.NONE, removedBy(group)), null);
   }
 
-  public void installed(long group) {
+  public void installed(long group, GroupConfig config) {
     tombstones.remove(group);
+    if (config.merges().mergedAt() > 0) {
+      absorbed.supersededBy(group, config.bounds(), config.generation());
+    }
   }
 
   public void drop(LocalReplica replica, Membership removedBy) {
@@ -383,22 +395,24 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
    * Whether the group that begins at {@code first} came from a split since this node started, and
    * its replica here was never dropped. That replica cannot have forgotten anything.
    */
-  boolean isNew(long group, Position first) {
+  boolean isNew(long group, Position first, long mergedAt) {
     return !tombstones.containsKey(group)
-        && (takenByNewSplits.stream().anyMatch(bounds -> bounds.contains(first))
-            || hasOwner(first, LocalReplica::hasAppliedAllOlderSplits));
+        && (takenByNewSplits.stream()
+                .anyMatch(taken -> taken.bounds().contains(first) && taken.mergedAt() <= mergedAt)
+            || hasOwner(
+                first, owner -> owner.mergedAt() == mergedAt && owner.hasAppliedAllOlderSplits()));
   }
 
   @Override
-  public void splitsSkipped(long group, Bounds taken, boolean areNew) {
-    damage.gaveUp(group, taken);
+  public void splitsSkipped(LocalReplica parent, Bounds taken, boolean areNew) {
+    damage.gaveUp(parent.group(), taken);
     if (!areNew) {
       return;
     }
     if (takenByNewSplits.size() == MAX_SKIPPED_SPLITS) {
       takenByNewSplits.remove();
     }
-    takenByNewSplits.add(taken);
+    takenByNewSplits.add(new Taken(taken, parent.mergedAt()));
   }
 
   /** A split never replaces what a snapshot has built, nor revives what has been removed. */

@@ -48,9 +48,11 @@ public final class ReplicaViews {
         members.learners(),
         (state != null && raft.leader() == Raft.NOBODY ? raft.membership() : members).voters(),
         replica.isServing(),
-        rivals.isEmpty() ? waitsFor(wait, replica.hasUsableLeader()) : ReplicaView.Wait.RIVALS,
+        rivals.isEmpty() ? waitsFor(wait, replica) : ReplicaView.Wait.RIVALS,
         rivals.isEmpty() ? awaited : rivals,
-        damage.affects(replica.group()) || raft.lacksCommits());
+        damage.affects(replica.group()) || raft.lacksCommits(),
+        replica.mergedAt(),
+        replica.seal());
   }
 
   void report(LocalReplica replica) {
@@ -72,9 +74,11 @@ public final class ReplicaViews {
     }
   }
 
-  private static ReplicaView.Wait waitsFor(@Nullable RecoveryWait wait, boolean isLed) {
-    if (wait == null) {
-      return isLed ? ReplicaView.Wait.NOTHING : ReplicaView.Wait.LEADER;
+  private static ReplicaView.Wait waitsFor(@Nullable RecoveryWait wait, LocalReplica replica) {
+    if (wait == null && !replica.hasUsableLeader()) {
+      return ReplicaView.Wait.LEADER;
+    } else if (wait == null) {
+      return replica.seal() == null ? ReplicaView.Wait.NOTHING : ReplicaView.Wait.MERGE;
     }
     return switch (wait.reason()) {
       case SNAPSHOT -> ReplicaView.Wait.SNAPSHOT;

@@ -1,5 +1,6 @@
 package io.tallyhall.replication.persistence;
 
+import io.tallyhall.api.Bounds;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
@@ -27,6 +28,14 @@ public sealed interface ReplicaLogRecord {
 
   /** The split at {@code index} was applied, and made these children on this node. */
   record SplitApplied(long group, long index, List<Long> children) implements ReplicaLogRecord {}
+
+  /**
+   * The merge at {@code index} was applied, and the absorbed group is gone.
+   *
+   * @param sealedIndex how far that group's replica here had come; 0 unless it had all its records
+   */
+  record MergeApplied(long group, long index, long absorbed, long sealedIndex, Bounds taken)
+      implements ReplicaLogRecord {}
 
   /** The replica starts over from a snapshot's file, or with {@link #FOUNDED} from nothing. */
   record Started(SavedReplica replica, long snapshot) implements ReplicaLogRecord {
@@ -93,6 +102,14 @@ public sealed interface ReplicaLogRecord {
       case Committed r -> out.u8(2).fixed64(group()).varint(r.index());
       case SplitApplied r ->
           out.u8(3).fixed64(group()).varint(r.index()).list(r.children(), (c, o) -> o.fixed64(c));
+      case MergeApplied r ->
+          r.taken()
+              .write(
+                  out.u8(27)
+                      .fixed64(group())
+                      .varint(r.index())
+                      .fixed64(r.absorbed())
+                      .varint(r.sealedIndex()));
       case Started r -> r.replica().write(out.u8(4).fixed64(r.snapshot()));
       case Dropped r -> r.removedBy().write(out.u8(5).fixed64(group()));
       case Repaired _ -> out.u8(6).fixed64(group());
@@ -136,6 +153,7 @@ public sealed interface ReplicaLogRecord {
       case 20 -> new Recovered(id, in.fixed64());
       case 26 ->
           new LifeKnown(id, new Life(in.fixed64(), in.fixed64(), in.fixed64()), in.fixed64());
+      case 27 -> new MergeApplied(id, in.varint(), in.fixed64(), in.varint(), Bounds.read(in));
       default -> throw new MalformedException("no log record has the tag " + tag);
     };
   }

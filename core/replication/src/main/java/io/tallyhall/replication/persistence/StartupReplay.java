@@ -17,6 +17,7 @@ import io.tallyhall.replication.persistence.ReplicaLogRecord.Dropped;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.FoundForked;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.FoundOld;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.LifeKnown;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.MergeApplied;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Obsolete;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Promised;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Recovered;
@@ -26,6 +27,7 @@ import io.tallyhall.replication.persistence.ReplicaLogRecord.Started;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.StoreSaved;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Voted;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Witnessed;
+import io.tallyhall.replication.state.Absorption;
 import io.tallyhall.replication.state.AppliedState;
 import io.tallyhall.replication.state.GroupConfig;
 import io.tallyhall.replication.state.StateMachineFactories;
@@ -73,6 +75,7 @@ public final class StartupReplay {
   /** The damage found in this start. */
   private final List<String> findings = new ArrayList<>();
 
+  private final List<Bounds> absorbedWithoutRecords = new ArrayList<>();
   private @Nullable Long forkedGroup;
   private boolean lostState;
   private boolean hasCheckpoint;
@@ -156,6 +159,11 @@ public final class StartupReplay {
 
   public Collection<LifeKnown> lives() {
     return lives.values();
+  }
+
+  /** Where merges have widened replicas by records that the store may never have had. */
+  public List<Bounds> absorbedWithoutRecords() {
+    return absorbedWithoutRecords;
   }
 
   public DamagedGroups damage() {
@@ -267,6 +275,7 @@ public final class StartupReplay {
       case Voted r -> replica(group).vote(r.vote());
       case Committed r -> replica(group).commit(r.index());
       case SplitApplied r -> split(replica(group), r);
+      case MergeApplied r -> merge(r);
       case LifeKnown r -> lives.put(r.node(), r);
       case Obsolete _ -> {}
       case Recovered r -> replica(group).recoveredIn = r.lineage();
@@ -296,6 +305,16 @@ public final class StartupReplay {
         put(child.group(), start.filling(replica(child.group()).vote()), child.state());
       }
     }
+  }
+
+  private void merge(MergeApplied merge) {
+    RecoveredReplica absorbed = replica(merge.absorbed());
+    if (merge.sealedIndex() == 0 || absorbed.state() == null) {
+      absorbedWithoutRecords.add(merge.taken());
+    }
+    absorbed.applyThrough(merge.sealedIndex());
+    replay(new Dropped(merge.absorbed(), Absorption.GONE));
+    replica(merge.group()).applyThrough(merge.index());
   }
 
   private void start(Started started) {

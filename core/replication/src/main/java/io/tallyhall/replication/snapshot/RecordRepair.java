@@ -62,8 +62,13 @@ public final class RecordRepair {
 
   /** Whether the records of a snapshot at that index include all that the replica has lost. */
   boolean isRepairedBy(LocalReplica replica, long index) {
-    return isNeededBy(replica)
-        && index >= lostThrough.getOrDefault(replica.group(), Long.MAX_VALUE);
+    return isNeededBy(replica) && index >= lostThrough(replica);
+  }
+
+  /** What was lost of an absorbed range counts as of its merge. */
+  private long lostThrough(LocalReplica replica) {
+    return Math.max(
+        lostThrough.getOrDefault(replica.group(), Long.MAX_VALUE), replica.widenedIndex());
   }
 
   public boolean isNeeded() {
@@ -126,7 +131,7 @@ public final class RecordRepair {
       return Optional.empty();
     }
     long peer = peers.get(Math.floorMod(mendsBegun++, peers.size()));
-    long index = requireNonNull(lostThrough.get(replica.group()));
+    long index = lostThrough(replica);
     return Optional.of(new Mend(host, replica, lost, index, peer, this::mendNext));
   }
 

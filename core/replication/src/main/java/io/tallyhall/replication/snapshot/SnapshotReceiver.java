@@ -234,7 +234,7 @@ public final class SnapshotReceiver implements IncomingSnapshot.Destination {
       return false;
     }
     LOG.info("Installed a snapshot of group {} at entry {}", group, header.last().index());
-    replicas.installed(group);
+    replicas.installed(group, header.config());
     importedThrough.remove(group);
     copies.remove(group);
     return true;

@@ -3,6 +3,7 @@ package io.tallyhall.replication.state;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.raft.Entry;
 import io.tallyhall.raft.LogId;
+import io.tallyhall.replication.Seal;
 import io.tallyhall.replication.StateMachine;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +13,15 @@ import org.jspecify.annotations.Nullable;
 public final class AppliedState {
   public static final int COMMAND = Entry.FIRST_HOST_KIND;
   public static final int SPLIT = Entry.FIRST_HOST_KIND + 1;
+
+  // From cluster format 6.
+  public static final int SEAL = Entry.FIRST_HOST_KIND + 2;
+  public static final int ABSORB = Entry.FIRST_HOST_KIND + 3;
+
+  /**
+   * Begins a generation, which voids any seal that names the last, and ends the group's own seal.
+   */
+  public static final int CALL_OFF = Entry.FIRST_HOST_KIND + 4;
 
   /** A group that a split has just made. */
   public record Child(long group, long firstLeader, AppliedState state) {}
@@ -43,6 +53,9 @@ public final class AppliedState {
       case SPLIT -> {
         return split(entry.id(), Split.decode(entry.command()));
       }
+      case SEAL -> config = config.with(Seal.decode(entry.command()));
+      case ABSORB -> absorb(entry.id(), Absorption.decode(entry.command()));
+      case CALL_OFF -> config = config.with(null);
       case Entry.MEMBERSHIP -> config = config.nextGeneration();
       case Entry.NO_OP -> {}
       default -> throw new IllegalStateException("unknown kind of entry: " + entry.kind());
@@ -50,11 +63,21 @@ public final class AppliedState {
     return List.of();
   }
 
+  private void absorb(LogId entry, Absorption right) {
+    Seal seal = right.config().merges().seal();
+    if (seal == null || seal.generation() != config.generation()) {
+      throw new IllegalStateException("merge " + entry + " was made for another generation");
+    }
+    config = config.widened(right.config());
+    machine.absorb(right.config().bounds(), right.image().iterator());
+  }
+
   private List<Child> split(LogId entry, Split split) {
     List<Bounds> bounds = split.children().stream().map(Split.Child::bounds).toList();
     if (!bounds.getLast().last().equals(bounds().last())) {
       throw new IllegalStateException("split " + entry + " was made for other bounds");
     }
+    GroupConfig parent = config;
     config = config.narrowed(entry, bounds.getFirst().first());
     if (split.format() == 1) {
       machine.prepareVersion1Split(bounds);
@@ -62,8 +85,7 @@ public final class AppliedState {
     List<StateMachine> machines = machine.split(bounds);
     List<Child> children = new ArrayList<>();
     for (int i = 0; i < bounds.size(); i++) {
-      var born = new GroupConfig(bounds.get(i), config.generation(), List.of());
-      var state = new AppliedState(born, machines.get(i));
+      var state = new AppliedState(parent.ofChild(bounds.get(i)), machines.get(i));
       children.add(new Child(split.children().get(i).group(), split.firstLeader(), state));
     }
     return children;

@@ -4,7 +4,6 @@ import static io.tallyhall.simulation.world.World.MICRO;
 import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
 
-import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.simulation.world.FaultPoint;
 import io.tallyhall.simulation.world.Machine;
@@ -181,7 +180,7 @@ public final class Nemesis {
   }
 
   public void splitInTwo(String workspace) {
-    operator.ask(anyMachine(), new AdminRequest.Split(workspace, 2, null, 0), _ -> {});
+    operator.split(workspace, 2, 0);
   }
 
   /** Has some machine lead every range that it can. */
@@ -237,7 +236,9 @@ public final class Nemesis {
     if (active && CLAIM_POINTS.contains(point) && aimedAtClaimsLeft > 0 && random.chance(0.05)) {
       strikeAtClaims(point, machine);
     }
-    if (active && aimedLeft > 0 && aims.contains(point) && random.chance(0.1)) {
+    // A run has few merges, and each is over in milliseconds.
+    double chance = point == FaultPoint.SEAL || point == FaultPoint.MERGE ? 0.3 : 0.1;
+    if (active && aimedLeft > 0 && aims.contains(point) && random.chance(chance)) {
       aimedLeft--;
       world.reached("fault aimed at " + point);
       Machine target = random.chance(0.6) ? machine : anyMachine();

@@ -35,9 +35,17 @@ final class SimulatedOperator {
   }
 
   void split() {
-    ask(
-        new AdminRequest.Split(
-            random.pick(workspaces), random.pickInt(2, 2, 3, 4, 8), null, stallMs()));
+    split(random.pick(workspaces), random.pickInt(2, 2, 3, 4, 8), stallMs());
+  }
+
+  /** Most often it soon lets the ranges merge again. */
+  void split(String workspace, int ways, long stallMs) {
+    ask(new AdminRequest.Split(workspace, ways, null, stallMs));
+    if (random.chance(0.7)) {
+      world.after(
+          random.scaleBetween(50 * MILLI, 4_000 * MILLI),
+          () -> ask(new AdminRequest.Split(workspace, 1, null, 0)));
+    }
   }
 
   void move() {

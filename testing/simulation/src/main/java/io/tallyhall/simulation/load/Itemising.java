@@ -4,7 +4,6 @@ import io.tallyhall.api.FeedSelection;
 import io.tallyhall.api.HistoryPage;
 import io.tallyhall.api.HistorySum;
 import io.tallyhall.api.Labels;
-import io.tallyhall.api.Position;
 import io.tallyhall.api.ReadHistory;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
@@ -106,10 +105,9 @@ final class Itemising {
           if (!(answer instanceof HistoryPage page)) {
             throw new Violation("feed", read + " gave " + answer);
           }
-          sum.add(page);
-          Position next = page.next();
+          ReadHistory next = sum.add(read, page);
           if (next != null) {
-            readHistory(callers, read.from(next), sum, done);
+            readHistory(callers, next, sum, done);
           } else {
             done.accept(sum.total());
           }

@@ -27,6 +27,7 @@ public final class ReplicaWatch {
     final List<Integer> digests = new ArrayList<>();
     List<Balance> balances = List.of();
     long openHolds;
+    boolean absorbed;
   }
 
   final World world;
@@ -83,7 +84,10 @@ public final class ReplicaWatch {
       return false;
     }
     List<Integer> digests = lineage(lineage).digests;
-    if (step == digests.size()) {
+    if (step == digests.size() && lineage(lineage).absorbed) {
+      throw new Violation(
+          "agreement", host.name() + " goes on with " + lineage + " after its merge");
+    } else if (step == digests.size()) {
       return digests.add(digest);
     }
     if (digests.get(step) != digest) {
@@ -113,6 +117,15 @@ public final class ReplicaWatch {
       }
       lineage.balances = balances;
     }
+  }
+
+  /** Its neighbour has taken in its image, which was of that many steps. */
+  void absorbed(Machine host, String name, int steps) {
+    if (steps != lineage(name).digests.size()) {
+      throw new Violation("agreement", host.name() + " merged an old state of " + name);
+    }
+    lineage(name).absorbed = true;
+    account(host, name, List.of(), 0);
   }
 
   void checkConservation() {

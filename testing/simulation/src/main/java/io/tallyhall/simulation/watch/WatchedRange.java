@@ -2,6 +2,7 @@ package io.tallyhall.simulation.watch;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.range.RangeMachine;
 import io.tallyhall.range.RangeMachine.Balance;
@@ -11,6 +12,7 @@ import io.tallyhall.simulation.world.FaultPoint;
 import io.tallyhall.simulation.world.Machine;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +67,26 @@ final class WatchedRange implements StateMachine {
     watch.checkConservation();
     host.reached(FaultPoint.SPLIT);
     return List.copyOf(children);
+  }
+
+  @Override
+  public boolean mayAbsorb(StateMachine right) {
+    return range.mayAbsorb(right);
+  }
+
+  @Override
+  public void absorb(Bounds right, Iterator<byte[]> image) {
+    ByteReader label = new ByteReader(image.next());
+    range.absorb(right, image);
+    if (step(right.hashCode())) {
+      watch.absorbed(host, label.string(), (int) label.varint());
+      watch.checkConservation();
+      watch.world.reached(
+          right.first().equals(right.first().firstOfWorkspace())
+              ? "ranges merged"
+              : "a home absorbed a slice");
+    }
+    host.reached(FaultPoint.MERGE);
   }
 
   @Override

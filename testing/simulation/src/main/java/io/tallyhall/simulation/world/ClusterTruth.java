@@ -1,10 +1,16 @@
 package io.tallyhall.simulation.world;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.node.Node;
 import io.tallyhall.replication.ReplicaProgress;
 import io.tallyhall.replication.ReplicaView;
 import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +38,7 @@ final class ClusterTruth {
       SimulatedProcess process, long member, ReplicaView view, ReplicaProgress progress) {}
 
   private final Map<Long, Group> groups = new TreeMap<>();
+  private final Set<Long> absorbed = new HashSet<>();
   private final Map<Long, Map<Long, Replica>> replicasByGroup = new TreeMap<>();
 
   void look(Collection<Machine> machines) {
@@ -45,6 +52,23 @@ final class ClusterTruth {
         machine.replicasIn(lane).values().forEach(view -> note(process, node, view));
       }
     }
+    List<RangeDescriptor> merged =
+        groups.values().stream()
+            .map(Group::view)
+            .filter(view -> view.mergedAt() > 0)
+            .map(view -> requireNonNull(RangeDescriptor.of(view)))
+            .toList();
+    for (Group group : groups.values()) {
+      RangeDescriptor range = requireNonNull(RangeDescriptor.of(group.view()));
+      if (merged.stream().anyMatch(later -> later.supersedes(range))) {
+        absorbed.add(group.id());
+      }
+    }
+    groups.keySet().removeAll(absorbed);
+  }
+
+  boolean isAbsorbed(long group) {
+    return absorbed.contains(group);
   }
 
   Collection<Group> groups() {

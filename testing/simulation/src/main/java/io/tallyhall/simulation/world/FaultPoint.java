@@ -14,5 +14,7 @@ public enum FaultPoint {
   VERDICT,
   RESTART,
   FALLING_ASLEEP,
-  WAKING
+  WAKING,
+  SEAL,
+  MERGE
 }

@@ -386,6 +386,11 @@ public final class Machine {
     if (before == null || now.waitsFor() != before.waitsFor()) {
       world.reached("replica waits for " + now.waitsFor());
     }
+    if (before != null && before.seal() == null && now.seal() != null) {
+      reached(FaultPoint.SEAL);
+    } else if (before != null && before.seal() != null && now.seal() == null) {
+      world.reached("a merge was called off");
+    }
     if (before != null && now.term() > before.term()) {
       boolean handedOver = before.serving() && now.leader() != Peers.NOBODY;
       reached(handedOver ? FaultPoint.HANDOVER : FaultPoint.ELECTION);

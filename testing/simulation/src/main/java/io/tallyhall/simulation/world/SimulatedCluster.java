@@ -33,6 +33,7 @@ public final class SimulatedCluster {
   private final int founders;
   private final int replicas;
   private final Tuner tuner;
+  final ClusterTruth truth = new ClusterTruth();
   private final ForkCheck forkCheck = new ForkCheck();
   private final RangeMessages rangeMessages;
   private final List<Machine> machines = new ArrayList<>();
@@ -286,6 +287,7 @@ public final class SimulatedCluster {
   /** How many of these groups lack a leader that has committed an entry in its term. */
   public long unserved(Set<Long> groups) {
     Set<Long> lacking = new TreeSet<>(groups);
+    lacking.removeIf(truth::isAbsorbed);
     machines.stream()
         .flatMap(machine -> machine.replicas().stream())
         .filter(ReplicaView::serving)

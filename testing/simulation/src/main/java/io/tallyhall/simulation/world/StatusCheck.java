@@ -54,7 +54,7 @@ public final class StatusCheck {
   private final World world;
   private final SimulatedCluster cluster;
   private final SeededRandom random;
-  private final ClusterTruth truth = new ClusterTruth();
+  private final ClusterTruth truth;
   private final Map<SimulatedProcess, Map<Long, Long>> owedAtStart = new HashMap<>();
   private final Map<SimulatedProcess, Set<Long>> knownWhenUnready = new HashMap<>();
   private final Map<SimulatedProcess, Map<Long, Long>> straySince = new HashMap<>();
@@ -64,6 +64,7 @@ public final class StatusCheck {
   private StatusCheck(World world, SimulatedCluster cluster) {
     this.world = world;
     this.cluster = cluster;
+    this.truth = cluster.truth;
     this.random = world.newRandom();
   }
 

@@ -1,0 +1,32 @@
+package io.tallyhall.replication.state;
+
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.replication.Seal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What merges have left in a group's {@link GroupConfig}. From cluster format 6.
+ *
+ * @param mergedAt the generation of the last merge into this range or an ancestor; 0 if none
+ * @param endMergedAt the same, as it was when the cut at the range's end was made
+ */
+public record MergeMarks(long mergedAt, long endMergedAt, @Nullable Seal seal) {
+  static final MergeMarks NONE = new MergeMarks(0, 0, null);
+
+  /** For a piece of a split that ends at a new cut. */
+  MergeMarks cutAnew() {
+    return new MergeMarks(mergedAt, mergedAt, null);
+  }
+
+  void write(ByteWriter out) {
+    out.varint(mergedAt).varint(endMergedAt).bool(seal != null);
+    if (seal != null) {
+      out.bytes(seal.encode());
+    }
+  }
+
+  static MergeMarks read(ByteReader in) {
+    return new MergeMarks(in.varint(), in.varint(), in.bool() ? Seal.decode(in.bytes()) : null);
+  }
+}
