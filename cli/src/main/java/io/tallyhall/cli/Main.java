@@ -19,6 +19,7 @@ import io.tallyhall.cli.remote.SubjectsCommand;
 import io.tallyhall.cli.remote.TokensCommand;
 import io.tallyhall.cli.remote.WebhookCommand;
 import io.tallyhall.cli.remote.WorkspaceCommands;
+import io.tallyhall.server.runtime.DiskCore;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -89,6 +90,10 @@ public final class Main {
 
   public static void main(String[] arguments) {
     boolean isNode = arguments.length > 0 && arguments[0].equals("node");
+    if (arguments.length > 0 && arguments[0].equals("bench")) {
+      // The generator's own delays count as the nodes'.
+      DiskCore.avoidFromNowOn();
+    }
     System.exit(
         (isNode ? configured(new CommandLine(new NodeOnly())) : commandLine()).execute(arguments));
   }

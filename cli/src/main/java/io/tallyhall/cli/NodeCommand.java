@@ -9,6 +9,7 @@ import io.tallyhall.server.http.HttpWarmUp;
 import io.tallyhall.server.net.Address;
 import io.tallyhall.server.net.Beat;
 import io.tallyhall.server.runtime.BackgroundThreads;
+import io.tallyhall.server.runtime.DiskCore;
 import io.tallyhall.server.runtime.Halt;
 import io.tallyhall.server.runtime.HeapTarget;
 import io.tallyhall.server.runtime.IndexMemory;
@@ -231,6 +232,7 @@ final class NodeCommand implements Callable<Integer> {
     HeapTarget heap = HeapTarget.start(warmUp::allocatedBytes);
     Server server = Server.start(settings, warmUp);
     heap.startedServing();
+    DiskCore.avoidFromNowOn();
     warmUp.firstRound().thenRun(BackgroundThreads::giveWayFromNowOn);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server), "stop"));
     Thread.currentThread().join();

@@ -10,20 +10,35 @@ import java.lang.invoke.MethodHandle;
 import org.jspecify.annotations.Nullable;
 
 /** The C functions that a node calls. All are linked when the first is used. */
-enum Libc {
-  MMAP(
-      "mmap",
-      FunctionDescriptor.of(ADDRESS, ADDRESS, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG)),
-  MUNMAP("munmap", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG)),
-  MADVISE("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT)),
-  STATFS("statfs", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS)),
-  GETPRIORITY("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT)),
-  SETPRIORITY("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+final class Libc {
+  static final Libc MMAP =
+      new Libc(
+          "mmap",
+          FunctionDescriptor.of(
+              ADDRESS, ADDRESS, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
+  static final Libc MUNMAP =
+      new Libc("munmap", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG));
+  static final Libc MADVISE =
+      new Libc("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
+  static final Libc STATFS = new Libc("statfs", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS));
+  static final Libc GETPRIORITY =
+      new Libc("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+  static final Libc SETPRIORITY =
+      new Libc("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
 
-  @SuppressWarnings("ImmutableEnumChecker") // It is immutable, but not marked so.
+  /** Linked apart, since other systems lack them. */
+  static final class Linux {
+    private static final FunctionDescriptor AFFINITY =
+        FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
+    static final Libc GET_AFFINITY = new Libc("sched_getaffinity", AFFINITY);
+    static final Libc SET_AFFINITY = new Libc("sched_setaffinity", AFFINITY);
+
+    private Linux() {}
+  }
+
   private final MethodHandle function;
 
-  Libc(String symbol, FunctionDescriptor type) {
+  private Libc(String symbol, FunctionDescriptor type) {
     Linker linker = Linker.nativeLinker();
     MethodHandle typed = linker.downcallHandle(linker.defaultLookup().findOrThrow(symbol), type);
     // Adapted once, because invokeWithArguments would make a class for every call.

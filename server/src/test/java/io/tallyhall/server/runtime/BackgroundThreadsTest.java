@@ -35,6 +35,6 @@ class BackgroundThreadsTest {
 
   private static int niceness(ExecutorService thread) throws Exception {
     Path own = thread.submit(() -> Files.readSymbolicLink(Path.of("/proc/thread-self"))).get();
-    return BackgroundThreads.nicenessOf(Integer.parseInt(own.getFileName().toString()));
+    return OwnThread.at(own).niceness();
   }
 }
