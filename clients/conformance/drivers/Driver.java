@@ -94,6 +94,7 @@ final class Driver {
         LimitSpec spec =
             LimitSpec.of(
                 name, PeriodKind.valueOf(fields.path("period").asText().toUpperCase(Locale.ROOT))).withPer(Per.valueOf(fields.path("per").asText("workspace").toUpperCase(Locale.ROOT)));
+        spec = spec.withEvery(fields.path("every").asInt(1)).withSliding(fields.has("sliding"));
         long size = fields.path("limit").asLong();
         yield json(
             fields.has("replace")
@@ -281,7 +282,8 @@ case "grant" -> {
     } else if (answer instanceof Answer.Found found) {
       json.put("decision", word(found.decision())).putPOJO("amounts", found.amounts().toMap());
     } else if (answer instanceof Answer.Usage usage) {
-      json.putPOJO("usage", usage.limits());
+      ArrayNode rows = json.putArray("usage");
+      usage.limits().forEach(row -> rows.add(JSON.<ObjectNode>valueToTree(row).put("in_window", row.inWindow())));
     } else if (answer instanceof FeedPage page) {
 ArrayNode rows = json.put("next_cursor", page.nextCursor()).putArray("rows");
 page.rows().forEach(row -> rows.addObject().put("key", row.key()).putPOJO("amounts", row.amounts().toMap()).putPOJO("labels", row.labels().toMap()));

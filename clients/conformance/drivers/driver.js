@@ -118,7 +118,10 @@ for await (const line of createInterface({ input: process.stdin })) {
     check: () => client.check(workspace, amounts, party),
     lookup: () => client.lookup(workspace, key),
     usage: () => client.usage(workspace, { includeDeleted: fields.include_deleted }),
-    put_limit: () => client.putLimit(workspace, name, { limit, period, replace, per: fields.per }),
+    put_limit: () => {
+      const { per, every, sliding } = fields;
+      return client.putLimit(workspace, name, { limit, period, replace, per, every, sliding });
+    },
     override_limit: () => client.overrideLimit(workspace, party, name, limit),
     subject_usage: () => client.subjectUsage(workspace, party),
     subjects: () => client.subjects(workspace),

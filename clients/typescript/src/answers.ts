@@ -12,7 +12,7 @@ export interface Usage {
   name: string;
   meter: string;
   limit: number;
-  /** A sliding limit has `in_window` in its place. */
+  /** 0 for a sliding limit, which has `in_window`. */
   used: number;
   in_window?: number;
   /** The limit admits work for which it has no room. */

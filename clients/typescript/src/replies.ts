@@ -149,10 +149,16 @@ export function undecided(status: Undecided["status"], message: string): Undecid
 
 export function parse(text: string): Body {
   try {
-    return Object(JSON.parse(text));
+    return Object(JSON.parse(text, text.includes('"in_window"') ? fillInUsed : undefined));
   } catch {
     return {};
   }
+}
+
+/** A node leaves `used` out of a sliding limit's row. */
+function fillInUsed(name: string, value: unknown): unknown {
+  const isUsage = name === "usage" && Array.isArray(value);
+  return isUsage ? value.map((row) => ({ used: 0, ...row })) : value;
 }
 
 /** A call may be turned away unread, and `invalid` echoes only what it could read. */

@@ -38,6 +38,7 @@ import io.tallyhall.api.Rules;
 import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.UsageWindow;
+import io.tallyhall.api.Window;
 import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.api.WorkspaceEdit;
 import io.tallyhall.api.WorkspaceView;
@@ -135,6 +136,14 @@ class FramesTest {
           Request.Decide.refund("w", "k", AMOUNTS),
           new Request.Grant("w", "monthly", "k", 4, Answer.NEVER),
           new Request.ListGrants("w", "monthly"),
+          new Request.PutLimit(
+              "w",
+              "rate",
+              LimitSpec.of("t", PeriodKind.SECOND).withSliding(true).withEvery(10),
+              5,
+              null,
+              8),
+          new Request.PutLimit("w", "open", LimitSpec.of("t", PeriodKind.CONCURRENT), 5, null, 8),
           new Request.TakeBack("w", "monthly", "k"));
 
   private static final List<Answer> ANSWERS =
@@ -203,6 +212,10 @@ class FramesTest {
           new Answer.Usage(
               List.of(new LimitUsage("a", "b", 1, 2, 3, 4, 5, 6, false, true, 7, 8, 9))),
           new Answer.Balances(List.of(new Answer.Balance("k", 4, 5, 3))),
+          new Answer.Usage(
+              List.of(
+                  new LimitUsage("a", "b", 1, 0, 3, 4, 5, 6, false)
+                      .with(new Window(90, 7, new Window(70, 8, Window.EMPTY))))),
           new Answer.TakenBack(3, true));
 
   /** Requests, and answers to the invalid ones, by id. */

@@ -61,6 +61,22 @@ class BillingCommandsTest {
   }
 
   @Test
+  void slidingAndConcurrentLimitsAreSetAndRead() {
+    assertThat(run("limits set rated rate 5 --period hour --every 5 --sliding").ok())
+        .containsPattern("hour +5 +yes");
+    assertThat(run("limits set rated long 5 --period month --sliding").err())
+        .contains("up to a week");
+    run("limits set rated streams 1 --period concurrent").ok();
+    run("reserve rated a rate=3 streams=1 --ttl-ms 3600000").ok();
+    assertThat(run("reserve rated b streams=1").err()).contains("limit=streams");
+    run("commit rated a rate=2 streams=1").ok();
+
+    assertThat(run("usage rated").ok())
+        .containsPattern("rate +5 +- +2 +0 +3 ")
+        .containsPattern("streams +1 +0 +- +0 +1 ");
+  }
+
+  @Test
   void onlyTheOwnerOfAnOpenHoldMayGoOn() {
     run("limits set shared gpu 100 --period lifetime").ok();
     String reserve = "reserve shared job gpu=60 --ttl-ms 3600000 --owner ";

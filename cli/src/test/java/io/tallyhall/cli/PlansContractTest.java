@@ -61,6 +61,27 @@ class PlansContractTest {
   }
 
   @Test
+  void aWindowAndOpenStreamsOutlastANewPlanAndANewAnchor() {
+    String limits =
+        "{'limits':{'rate':{'limit':%d,'period':'day','sliding':true},'each':{'limit':%<d,'period':'day','sliding':true,'per':'subject'},'streams':{'limit':%<d,'period':'concurrent'}}}";
+    http.send("PUT", plan + "-5", limits.formatted(5)).expect(200, "ok");
+    http.send("PUT", plan + "-6", limits.formatted(6)).expect(200, "ok");
+    http.send("PUT", workspace, "{'plan':'%s-5'}".formatted(name)).expect(200, "ok");
+    http.post("/v1/charge", charge("a", "{'rate':4,'each':4}")).expect(200, "allowed");
+    http.decide("reserve", name, "b", ",'amounts':{'streams':4},'ttl_ms':3600000")
+        .expect(200, "allowed");
+
+    String change = "{'plan':'%s-6','anchor':'2020-01-31T05:00:00Z','time_zone':'Asia/Tokyo'}";
+    http.send("PUT", workspace, change.formatted(name)).expect(200, "ok");
+    for (String meter : List.of("rate", "each", "streams")) {
+      http.post("/v1/reserve", charge(meter + 3, "{'%s':3}".formatted(meter)))
+          .expect(429, "denied");
+      http.post("/v1/reserve", charge(meter + 2, "{'%s':2}".formatted(meter)))
+          .expect(200, "allowed");
+    }
+  }
+
+  @Test
   void creditIsListedAndTakenBack() {
     String grants = workspace + "/limits/tokens/grants";
     http.send("POST", grants, "{'key':'a/b','amount':50,'expires_at':'never'}")
