@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** A primary and two quorum standbys; one function call and one commit decide a batch. */
-final class Postgres extends Peer {
+final class Postgres extends Servers {
   private static final boolean AS_ROOT = System.getProperty("user.name").equals("root");
   private static final int SEGMENT_BYTES = 16 << 20;
   private static final int SPARE_SEGMENTS = 64;
@@ -135,8 +135,8 @@ final class Postgres extends Peer {
     }
 
     @Override
-    public long keys() throws SQLException {
-      return column("select count(*) from decisions")[0];
+    public boolean hasKeys(long count) throws SQLException {
+      return column("select count(*) from decisions")[0] == count;
     }
 
     @Override

@@ -8,7 +8,6 @@ import java.util.Locale;
  *
  * @param offeredPerS 0 for a closed loop
  * @param connections of Tallyhall, its clients
- * @param generatorLagP99Ms 0 for a peer
  */
 record Trial(
     String system,
@@ -18,8 +17,7 @@ record Trial(
     long decisionsPerS,
     double p50Ms,
     double p99Ms,
-    double cpuUsPerDecision,
-    double generatorLagP99Ms) {
+    double cpuUsPerDecision) {
   static final double HELD_P99_MS = 10;
 
   /** What each connection has under way in a closed loop. */
@@ -33,12 +31,13 @@ record Trial(
   public String toString() {
     return String.format(
         Locale.ROOT,
-        "%-9s %-5s %11s %14s %,10d/s  p99 %9s ms %7.1f us",
+        "%-9s %-5s %11s %14s %,10d/s  p50 %6s  p99 %7s ms %7.1f us",
         system,
         load,
         offeredPerS == 0 ? "closed loop" : Report.count(offeredPerS) + "/s",
         connections + " connections",
         decisionsPerS,
+        Report.millis(p50Ms),
         Report.millis(p99Ms),
         cpuUsPerDecision);
   }

@@ -16,7 +16,7 @@ import redis.clients.jedis.Response;
 /**
  * A primary and two replicas with {@code appendfsync always}; one function call decides a batch.
  */
-final class Valkey extends Peer {
+final class Valkey extends Servers {
   private static final int TIMEOUT_MS = 60_000;
 
   Valkey(int port) throws IOException {
@@ -118,8 +118,8 @@ final class Valkey extends Peer {
     }
 
     @Override
-    public long keys() {
-      return jedis.keys("day:*").stream().mapToLong(jedis::hlen).sum();
+    public boolean hasKeys(long count) {
+      return jedis.keys("day:*").stream().mapToLong(jedis::hlen).sum() == count;
     }
 
     @Override

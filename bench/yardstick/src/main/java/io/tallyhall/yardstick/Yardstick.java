@@ -27,7 +27,11 @@ public final class Yardstick implements Callable<Integer> {
 
   static final int PROBES = 9;
 
-  private static final int PEER_WARMUP_S = 2;
+  private static final int WARMUP_S = 2;
+
+  /** The compilers need about this long, and so does placement to spread a new load. */
+  private static final int TALLYHALL_WARMUP_S = 15;
+
   private static final double HEADROOM = 1.5;
 
   enum Contender {
@@ -39,6 +43,11 @@ public final class Yardstick implements Callable<Integer> {
     public String toString() {
       return name().toLowerCase(Locale.ROOT);
     }
+  }
+
+  /** A rate of 0 is a closed loop. */
+  private interface Runner {
+    Trial run(int connections, long rate) throws Exception;
   }
 
   @Option(names = "--systems", split = ",", description = "Of ${COMPLETION-CANDIDATES}.")
@@ -56,7 +65,7 @@ public final class Yardstick implements Callable<Integer> {
   @Option(names = "--connections", split = ",", description = "Each system gets the best of these.")
   private List<Integer> connections = List.of(1, 4, 8, 16, 32);
 
-  @Option(names = "--port", description = "The first of a peer's three ports.")
+  @Option(names = "--port", description = "The first of nine ports.")
   private int port = 23_100;
 
   @Option(names = "--valkey-setting", description = "A line for valkey.conf; repeatable.")
@@ -65,8 +74,8 @@ public final class Yardstick implements Callable<Integer> {
   @Option(names = "--postgres-setting", description = "A line for postgresql.conf; repeatable.")
   private List<String> postgresSettings = new ArrayList<>();
 
-  @Parameters(paramLabel = "BENCH_OPTION", description = "After --, for tallyhall bench.")
-  private List<String> benchOptions = new ArrayList<>();
+  @Parameters(paramLabel = "DEV_OPTION", description = "After --, for tallyhall dev.")
+  private List<String> devOptions = new ArrayList<>();
 
   @Option(names = "--report", description = "Write every run as JSON.")
   private @Nullable Path report;
@@ -95,16 +104,48 @@ public final class Yardstick implements Callable<Integer> {
     return 0;
   }
 
-  /** Its peak in a closed loop, then the rate that it holds. */
   private void measure(Contender system, TrafficKind load) throws Exception {
+    if (system == Contender.TALLYHALL) {
+      measureTallyhall(load);
+    } else {
+      search((count, rate) -> runPeer(system, load, count, rate));
+    }
+  }
+
+  /** All its runs share one warm cluster, whose stores therefore grow. */
+  private void measureTallyhall(TrafficKind load) throws Exception {
+    String name = Contender.TALLYHALL.toString();
+    try (Tallyhall nodes = new Tallyhall(port, load)) {
+      nodes.start(devOptions);
+      new Driver(nodes, load, Collections.max(connections), 0, 0, TALLYHALL_WARMUP_S).run(name);
+      search(
+          (count, rate) -> {
+            nodes.beginAnotherRun();
+            return note(new Driver(nodes, load, count, rate, WARMUP_S, seconds).run(name));
+          });
+    }
+  }
+
+  private Trial runPeer(Contender system, TrafficKind load, int count, long rate) throws Exception {
+    boolean valkey = system == Contender.VALKEY;
+    try (Servers peer = valkey ? new Valkey(port) : new Postgres(port)) {
+      peer.start(valkey ? valkeySettings : postgresSettings);
+      return note(new Driver(peer, load, count, rate, WARMUP_S, seconds).run(system.toString()));
+    }
+  }
+
+  /** The peak in a closed loop, then the rate that is held. */
+  private void search(Runner runner) throws Exception {
     List<Trial> closedLoops = new ArrayList<>();
     for (int count : connections) {
-      closedLoops.add(run(system, load, count, 0));
+      closedLoops.add(runner.run(count, 0));
     }
     Trial peak = Collections.max(closedLoops, Comparator.comparingLong(Trial::decisionsPerS));
-    new RateSearch()
+    RateSearch search = new RateSearch();
+    search.note(peak.decisionsPerS(), false);
+    search
         .highest(
-            peak.decisionsPerS() / 3,
+            peak.decisionsPerS() / 2,
             probes,
             rate -> {
               // More connections mean more frames and more waits for locks, so the fewest that
@@ -115,20 +156,8 @@ public final class Yardstick implements Callable<Integer> {
                       .mapToInt(Trial::connections)
                       .min()
                       .orElse(peak.connections());
-              return run(system, load, count, rate).held();
+              return runner.run(count, rate).held();
             });
-  }
-
-  private Trial run(Contender system, TrafficKind load, int count, long rate) throws Exception {
-    if (system == Contender.TALLYHALL) {
-      return note(TallyhallDriver.run(load, count, rate, seconds, benchOptions));
-    }
-    boolean valkey = system == Contender.VALKEY;
-    try (Peer peer = valkey ? new Valkey(port) : new Postgres(port)) {
-      peer.start(valkey ? valkeySettings : postgresSettings);
-      return note(
-          new PeerDriver(peer, load, count, rate, PEER_WARMUP_S, seconds).run(system.toString()));
-    }
   }
 
   private Trial note(Trial trial) {

@@ -1,5 +1,6 @@
 package io.tallyhall.yardstick;
 
+import java.util.concurrent.CountDownLatch;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.bench.stats.Waits;
@@ -20,24 +21,28 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run against a peer. Each connection sends all that is due as one batch, which is a peer's
- * fastest form. Waits run from intended start. Resends count as decisions, in the peer's favour.
+ * One run against any system. Each connection sends all that is due as one batch, which is a peer's
+ * fastest form. Waits run from intended start. Resends do not count as decisions.
  */
-final class PeerDriver {
+final class Driver {
   private static final long IDLE_NANOS = 50_000;
 
-  private final Peer peer;
+  private final Servers servers;
   private final TrafficKind load;
   private final int connections;
   private final long rate;
   private final long warmupNanos;
   private final long endNanos;
+
+  /** Connections stay open until then, since each may have a server process. */
+  private final CountDownLatch cpuIsRead = new CountDownLatch(1);
+
   private final AtomicInteger sharedNext = new AtomicInteger();
-  private final long origin = System.nanoTime() + TimeUnit.SECONDS.toNanos(1);
+  private final long origin = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(500);
 
   /** A rate of 0 is a closed loop. */
-  PeerDriver(Peer peer, TrafficKind load, int connections, long rate, int warmupS, int seconds) {
-    this.peer = peer;
+  Driver(Servers servers, TrafficKind load, int connections, long rate, int warmupS, int seconds) {
+    this.servers = servers;
     this.load = load;
     this.connections = connections;
     this.rate = rate;
@@ -54,15 +59,15 @@ final class PeerDriver {
     try (ExecutorService threads = Executors.newFixedThreadPool(connections)) {
       List<Future<Caller>> running = callers.stream().map(threads::submit).toList();
       TimeUnit.NANOSECONDS.sleep(warmupNanos - now());
-      cpuNanos = -peer.cpuNanos();
+      cpuNanos = -servers.cpuNanos();
       TimeUnit.NANOSECONDS.sleep(endNanos - now());
-      cpuNanos += peer.cpuNanos();
+      cpuNanos += servers.cpuNanos();
+      cpuIsRead.countDown();
       for (Future<Caller> future : running) {
         Caller caller = future.get();
         waits.add(caller.waits);
         charged.or(caller.charged);
         decisions += caller.decisions;
-        requireNonNull(caller.session).close();
       }
     }
     verify(charged);
@@ -74,21 +79,20 @@ final class PeerDriver {
         decisions * 1_000_000_000 / (endNanos - warmupNanos),
         waits.percentileMs(50),
         waits.percentileMs(99),
-        cpuNanos / 1e3 / decisions,
-        0);
+        cpuNanos / 1e3 / decisions);
   }
 
   /** On every replica, each counter must be the sum of its distinct keys. */
   private void verify(BitSet charged) throws Exception {
     long[] expected = new long[load.limits];
     charged.stream().mapToObj(load::charge).forEach(it -> expected[it.limit()] += it.amount());
-    for (int node = 0; node < Peer.NODES; node++) {
-      try (Peer.Session session = peer.connect(node)) {
-        Peer.await(
+    for (int node = 0; node < servers.readableNodes(); node++) {
+      try (Servers.Session session = servers.connect(node)) {
+        Servers.await(
             "the counters and keys of node " + node + " to match the answers",
             () ->
                 Arrays.equals(session.used(load.limits), expected)
-                    && session.keys() == charged.cardinality());
+                    && session.hasKeys(charged.cardinality()));
       }
     }
   }
@@ -102,13 +106,12 @@ final class PeerDriver {
     final BitSet charged = new BitSet();
     long decisions;
 
-    /** Stays open until the CPU time of its server process has been read. */
-    Peer.@Nullable Session session;
-
     private final int index;
-    private final AtomicInteger next = peer.needsRouting() ? new AtomicInteger() : sharedNext;
+    private final AtomicInteger next = servers.needsRouting() ? new AtomicInteger() : sharedNext;
     private final List<TrafficKind.Charge> batch = new ArrayList<>();
     private final LongArrayList starts = new LongArrayList();
+
+    private int newKeys;
 
     Caller(int index) {
       this.index = index;
@@ -116,7 +119,14 @@ final class PeerDriver {
 
     @Override
     public Caller call() throws Exception {
-      session = peer.connect(0);
+      try (Servers.Session session = servers.connect(0)) {
+        chargeUntilTheEnd(session);
+        var _ = cpuIsRead.await(1, TimeUnit.MINUTES);
+      }
+      return this;
+    }
+
+    private void chargeUntilTheEnd(Servers.Session session) throws Exception {
       while (now() < endNanos || next.get() < due(endNanos)) {
         gather(now());
         if (batch.isEmpty()) {
@@ -127,7 +137,6 @@ final class PeerDriver {
           throw new IOException("a batch was refused, or not synced on a majority");
         }
       }
-      return this;
     }
 
     private long due(long time) {
@@ -136,17 +145,23 @@ final class PeerDriver {
 
     private void gather(long now) {
       long due = rate == 0 && now >= 0 ? Integer.MAX_VALUE : due(now);
-      for (int number = next.get();
-          number < due && batch.size() < Trial.LARGEST_BATCH;
-          number = next.get()) {
-        if (next.compareAndSet(number, number + 1)) {
-          TrafficKind.Charge charge = load.charge(number);
-          int route = load == TrafficKind.HOT ? charge.id() : charge.limit();
-          if (!peer.needsRouting() || route % connections == index) {
-            batch.add(charge);
-            starts.add(rate == 0 ? now : number * 1_000_000_000L / rate);
+      for (int from; (from = next.get()) < due && batch.size() < Trial.LARGEST_BATCH; ) {
+        int to = (int) Math.min(due, from + Trial.LARGEST_BATCH - batch.size());
+        if (next.compareAndSet(from, to)) {
+          for (int number = from; number < to; number++) {
+            add(number, now);
           }
         }
+      }
+    }
+
+    private void add(int number, long now) {
+      TrafficKind.Charge charge = load.charge(number);
+      int route = load == TrafficKind.HOT ? charge.id() : charge.limit();
+      if (!servers.needsRouting() || route % connections == index) {
+        batch.add(charge);
+        starts.add(rate == 0 ? now : number * 1_000_000_000L / rate);
+        newKeys += charge.id() == number ? 1 : 0;
       }
     }
 
@@ -157,7 +172,8 @@ final class PeerDriver {
           waits.record(now - starts.getLong(i));
         }
       }
-      decisions += now >= warmupNanos && now < endNanos ? batch.size() : 0;
+      decisions += now >= warmupNanos && now < endNanos ? newKeys : 0;
+      newKeys = 0;
       batch.clear();
       starts.clear();
     }

@@ -13,8 +13,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.apache.commons.io.IOUtils;
 
-/** Three servers of another system, on fresh data; the first is the primary. */
-abstract class Peer implements AutoCloseable {
+/** Three servers of one system, on fresh data. A peer's first is its primary. */
+abstract class Servers implements AutoCloseable {
   static final int NODES = 3;
 
   /** One connection. */
@@ -24,7 +24,8 @@ abstract class Peer implements AutoCloseable {
 
     long[] used(int limits) throws SQLException;
 
-    long keys() throws SQLException;
+    /** Whether it has decided exactly that many keys. */
+    boolean hasKeys(long count) throws SQLException;
 
     @Override
     void close() throws SQLException;
@@ -33,18 +34,23 @@ abstract class Peer implements AutoCloseable {
   final Path data = Files.createTempDirectory("yardstick");
   final int port;
 
-  private final List<Process> servers = new CopyOnWriteArrayList<>();
+  private final List<Process> processes = new CopyOnWriteArrayList<>();
   private final Thread stopOnExit = new Thread(this::stop);
 
-  Peer(int port) throws IOException {
+  Servers(int port) throws IOException {
     this.port = port;
     Runtime.getRuntime().addShutdownHook(stopOnExit);
   }
 
-  /** {@code settings} are further lines for each server's configuration file. */
+  /** {@code settings} are further options, or lines for each server's configuration file. */
   abstract void start(List<String> settings) throws Exception;
 
   abstract Session connect(int node) throws SQLException;
+
+  /** How many of them answer reads from a copy of their own. */
+  int readableNodes() {
+    return NODES;
+  }
 
   /** Whether concurrent batches must share no key, and at most one limit. */
   abstract boolean needsRouting();
@@ -53,16 +59,16 @@ abstract class Peer implements AutoCloseable {
   abstract void stop(Process server) throws IOException, InterruptedException;
 
   final long cpuNanos() {
-    return servers.stream()
+    return processes.stream()
         .flatMap(server -> Stream.concat(Stream.of(server.toHandle()), server.descendants()))
         .mapToLong(process -> process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos())
         .sum();
   }
 
   final void startServer(List<String> command, String readyText) throws Exception {
-    Path log = data.resolve(servers.size() + ".log");
+    Path log = data.resolve(processes.size() + ".log");
     Process server = launch(command, log);
-    servers.add(server);
+    processes.add(server);
     await(
         command.toString(),
         () -> {
@@ -113,7 +119,7 @@ abstract class Peer implements AutoCloseable {
 
   private synchronized void stop() {
     try {
-      for (Process server : servers) {
+      for (Process server : processes) {
         stop(server);
         server.waitFor();
       }
