@@ -1,5 +1,6 @@
 package io.tallyhall.server.http;
 
+import io.tallyhall.server.net.IoThread;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -162,6 +163,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     unanswered.add(exchange);
     takesRequests = HttpUtil.isKeepAlive(head);
     api.underWay.increment();
+    if (channel.eventLoop() instanceof IoThread thread) {
+      thread.httpRequestRead();
+    }
     readIfThereIsRoom();
     if (!admitted) {
       endRequests(Responses.busy("this node has too many connections"));

@@ -111,6 +111,11 @@ public final class Beat {
     pacedMicros.addAndGet((long) requests * paceMicros);
   }
 
+  /** From an I/O thread. */
+  void httpRequestRead() {
+    ioThreads.countHttpRequest();
+  }
+
   /** From the thread that made it. */
   public void syncTook(long nanos) {
     long usual = usualSyncNanos;
@@ -160,7 +165,10 @@ public final class Beat {
     decisionShare = decisionThread.measure(elapsedNanos);
     // Each thread's figure takes system calls, which an idle node should not pay for.
     boolean mayWait = overlapping > 0 || decisionShare > ROOMY_THREAD;
-    double occupiedCores = mayWait ? ioThreads.cores(nowNanos, WINDOW_NANOS) : 0;
+    ioThreads.countCalls(overlapping);
+    // A single HTTP call takes its own packets however long the beat is, and its caller waits.
+    double occupiedCores =
+        mayWait ? ioThreads.cores(nowNanos, WINDOW_NANOS) * (1 - ioThreads.singleShare()) : 0;
     for (Beat lane : lanes) {
       occupiedCores += lane.decisionShare;
     }

@@ -50,6 +50,11 @@ final class IoLoop extends SingleThreadIoEventLoop implements IoThread {
   }
 
   @Override
+  public void httpRequestRead() {
+    beat.httpRequestRead();
+  }
+
+  @Override
   public long occupiedNanos() {
     return occupancy.nanos();
   }

@@ -1,5 +1,6 @@
 package io.tallyhall.server.net;
 
+import java.util.concurrent.atomic.LongAdder;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.ReentrantLock;
@@ -9,7 +10,10 @@ import java.util.function.LongSupplier;
 final class IoShares {
   private final List<ThreadShare> threads = new CopyOnWriteArrayList<>();
   private final ReentrantLock measuring = new ReentrantLock();
+  private final LongAdder calls = new LongAdder();
+  private final LongAdder httpRequests = new LongAdder();
   private volatile double cores;
+  private volatile double singleShare;
   private long measuredNanos;
 
   void watch(LongSupplier occupiedNanos) {
@@ -22,6 +26,9 @@ final class IoShares {
         long elapsedNanos = nowNanos - measuredNanos;
         if (elapsedNanos >= windowNanos) {
           cores = threads.stream().mapToDouble(thread -> thread.measure(elapsedNanos)).sum();
+          double single = Math.min(1, httpRequests.sumThenReset() / (calls.sumThenReset() + 1.0));
+          double before = singleShare;
+          singleShare = before + ThreadShare.SMOOTHING * (single - before);
           measuredNanos = nowNanos;
         }
       } finally {
@@ -29,5 +36,18 @@ final class IoShares {
       }
     }
     return cores;
+  }
+
+  void countCalls(long count) {
+    calls.add(count);
+  }
+
+  void countHttpRequest() {
+    httpRequests.increment();
+  }
+
+  /** The share of the node's calls that have an HTTP request to themselves. */
+  double singleShare() {
+    return singleShare;
   }
 }

@@ -13,6 +13,8 @@ public interface IoThread {
   /** On this thread: a socket has more than a round may read, so the next follows at once. */
   void fellBehind();
 
+  default void httpRequestRead() {}
+
   /** See {@link Occupancy}. */
   long occupiedNanos();
 }
