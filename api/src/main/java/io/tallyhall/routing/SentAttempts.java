@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SentAttempts {
   private static final int LEAST_PLACES = 8;
+  private static final int NEAR_PLACES = 32;
 
   private long[] ids = new long[LEAST_PLACES];
   private @Nullable Attempt[] attempts = new Attempt[LEAST_PLACES];
@@ -32,8 +33,7 @@ final class SentAttempts {
   }
 
   @Nullable Attempt remove(long id) {
-    int place =
-        expected < end && ids[expected] == id ? expected : Arrays.binarySearch(ids, 0, end, id);
+    int place = placeOf(id);
     Attempt attempt = place < 0 ? null : attempts[place];
     if (attempt != null) {
       attempts[place] = null;
@@ -51,6 +51,16 @@ final class SentAttempts {
         size--;
       }
     }
+  }
+
+  /** One range's answers come together, and pass over the other ranges' attempts. */
+  private int placeOf(long id) {
+    for (int place = expected; place < Math.min(end, expected + NEAR_PLACES); place++) {
+      if (ids[place] == id) {
+        return place;
+      }
+    }
+    return Arrays.binarySearch(ids, 0, end, id);
   }
 
   private void closeGaps() {

@@ -115,7 +115,8 @@ final class Tallyhall extends Servers {
             new UUID(key.getMostSignificantBits() + run, key.getLeastSignificantBits()).toString();
         Amounts amounts = Amounts.of(METER, charge.amount());
         send(
-            new Request.Decide(Op.CHARGE, workspaces[charge.limit()], text, amounts, 0, false, nowMs),
+            new Request.Decide(
+                Op.CHARGE, workspaces[charge.limit()], text, amounts, 0, false, nowMs),
             this);
       }
       awaitAnswers();

@@ -143,21 +143,20 @@ public final class Yardstick implements Callable<Integer> {
     Trial peak = Collections.max(closedLoops, Comparator.comparingLong(Trial::decisionsPerS));
     RateSearch search = new RateSearch();
     search.note(peak.decisionsPerS(), false);
-    search
-        .highest(
-            peak.decisionsPerS() / 2,
-            probes,
-            rate -> {
-              // More connections mean more frames and more waits for locks, so the fewest that
-              // suffice wait least.
-              int count =
-                  closedLoops.stream()
-                      .filter(it -> it.decisionsPerS() >= HEADROOM * rate)
-                      .mapToInt(Trial::connections)
-                      .min()
-                      .orElse(peak.connections());
-              return runner.run(count, rate).held();
-            });
+    search.highest(
+        peak.decisionsPerS() / 2,
+        probes,
+        rate -> {
+          // More connections mean more frames and more waits for locks, so the fewest that
+          // suffice wait least.
+          int count =
+              closedLoops.stream()
+                  .filter(it -> it.decisionsPerS() >= HEADROOM * rate)
+                  .mapToInt(Trial::connections)
+                  .min()
+                  .orElse(peak.connections());
+          return runner.run(count, rate).held();
+        });
   }
 
   private Trial note(Trial trial) {

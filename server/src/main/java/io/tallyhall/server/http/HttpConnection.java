@@ -1,6 +1,5 @@
 package io.tallyhall.server.http;
 
-import io.tallyhall.server.net.IoThread;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -21,6 +20,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.tallyhall.api.Status;
 import io.tallyhall.server.net.CallerMemory;
+import io.tallyhall.server.net.IoThread;
 import io.tallyhall.server.net.Sockets;
 import io.tallyhall.server.security.Tokens;
 import java.util.ArrayDeque;

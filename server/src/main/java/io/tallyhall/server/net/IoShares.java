@@ -1,8 +1,8 @@
 package io.tallyhall.server.net;
 
-import java.util.concurrent.atomic.LongAdder;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 
