@@ -9,6 +9,9 @@ public record MachineShare(int cores, int nodes, long heapBytes) {
   /** Each has its own part of the heap for requests, which must still hold a large batch. */
   private static final long HEAP_BYTES_PER_IO_THREAD = 64 << 20;
 
+  /** With the kernel's work for its packets, and the deciding of its calls. */
+  private static final int CORES_PER_FULL_IO_THREAD = 4;
+
   /** Its decision thread, and its part of the I/O, the files and the collector. */
   private static final int CORES_PER_LANE = 3;
 
@@ -31,6 +34,11 @@ public record MachineShare(int cores, int nodes, long heapBytes) {
     }
     long wanted = Math.min(cores / nodes / CORES_PER_LANE, heapBytes / HEAP_BYTES_PER_LANE);
     return Math.clamp(wanted, 1, LaneAddress.MOST_LANES);
+  }
+
+  /** How many of those I/O threads the machine's cores could keep at full work. */
+  public double carried(int ioThreads) {
+    return Math.min(ioThreads, Math.max(1, (double) cores / CORES_PER_FULL_IO_THREAD));
   }
 
   /** Callers favour some nodes, so one that has neighbours may fill its whole share. */

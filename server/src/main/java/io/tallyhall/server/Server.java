@@ -321,7 +321,7 @@ public final class Server {
         });
     node.watchRoutes(routes -> binary.values().forEach(each -> each.announce(routes)));
     int threads = binary.size();
-    node.shareIoThreads(threads);
+    node.shareIoThreads(MachineShare.ofThisProcess(1).carried(threads));
     node.watchComingTraffic(
         coming ->
             binary.forEach(

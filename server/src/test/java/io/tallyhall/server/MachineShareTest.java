@@ -16,4 +16,11 @@ class MachineShareTest {
     assertThat(new MachineShare(32, 1, GB / 4).lanes()).isOne();
     assertThat(new MachineShare(256, 1, 64 * GB).lanes()).isEqualTo(16);
   }
+
+  @Test
+  void aSecondIoThreadGivesFourCoresNoMoreRoom() {
+    assertThat(new MachineShare(1, 1, GB).carried(1)).isOne();
+    assertThat(new MachineShare(4, 1, 8 * GB).carried(2)).isOne();
+    assertThat(new MachineShare(32, 8, 8 * GB).carried(4)).isEqualTo(4);
+  }
 }

@@ -102,8 +102,8 @@ public final class RunningNode {
         });
   }
 
-  public void shareIoThreads(int threads) {
-    double each = (double) threads / lanes().size();
+  public void shareIoThreads(double threads) {
+    double each = threads / lanes().size();
     lanes().forEach(lane -> lane.execute(logic -> logic.resources().setIoThreads(each)));
   }
 
