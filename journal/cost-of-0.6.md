@@ -78,3 +78,25 @@ The figures are nanoseconds a command.
 
 The digests of images and records are equal in all 12 runs of each mix. The ranges of the times overlap in all four, so the [loss of up to 10%](limit-kinds.md) seen on a crowded machine is not confirmed.
 Denials may be 5% slower, which is 7 ns. Their 34 more bytes match the `Ask` that a request becomes when the budget is not free. We changed nothing.
+
+## With the last features
+
+`hot-split` again, three times in turn, after lanes, subjects, rates, plans and the new admission. Every run was complete and clean.
+
+| | 62d9cf90 | 029e36fe |
+|---|---|---|
+| CPU a decision, µs | 112.9, 109.0, 105.6 | 121.0, 117.2, 118.9 |
+| The hot limit's p50, ms | 4.3, 4.0, 3.8 | 4.5, 6.2, 4.1 |
+| Its p99, ms | 44.8, 25.3, 15.0 | 58.1, 23.6, 41.5 |
+| Its p99 in the worst second, ms | 158, 135, 39 | 287, 62, 191 |
+| Which second that was | 19, 27, 12 | 25, 10, 22 |
+| The other limits' worst second, ms | 29, 14, 21 | 21, 34, 27 |
+| Held up, s (with the runs below) | 29, 12, 2 | 32, 195, 21 |
+
+The CPU rose by 9%, and the ranges do not overlap. [The disk's core](disk-core.md) has what was then traced.
+
+| On 029e36fe alone | |
+|---|---|
+| `bench/sign-ups`: ms; bytes of heap a workspace; the export, s | 4,067, 4,190, 3,896; 3,227, 3,339, 3,186; 15.3, 16.9, 14.6 |
+| `experiments/lanes/measure.py http`: calls a second; p50, ms; CPU, µs | 78,103, 81,347, 76,451; 3.04, 2.90, 3.12; 134, 134, 135 |
+| `median,lanes=1`, two runs: p50; p99, ms; CPU, µs | 1.47, 1.44; 4.6, 5.0; 164, 163 |

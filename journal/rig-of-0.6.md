@@ -7,3 +7,32 @@ One machine cannot answer these, since its packets cost a fifth as much and its 
 
 1. A server of four cores now has two I/O threads, and no beat while its cores are idle. Does that raise the CPU a decision over 0.5.0's 63 µs?
 2. What do the slow calls of the split's seconds wait for?
+
+## The first visit
+
+One run each, in this order, with TLS. Every audit was complete and clean, and nothing of the two groups below was undecided. The build was 8add8789.
+It was a slow day: two bare round trips took 7 to 9 ms, where they had taken 4 to 5, and four servers lost 0.6 to 1.9 of their four cores to their hosts.
+Traffic passes through tunnels that use the servers' cores.
+
+| | CPU a decision, µs | The fleet's median; two bare round trips, ms | The hot workspace's worst second; the bare tail, ms |
+|---|--:|--:|--:|
+| 0.5.0 | 71.3 | 20.1; 7.2 | 510; 31 |
+| 0.6.0 | 80.0 | 22.3; 7.6 | 2,540; 32 |
+| ...traced | 82.9 | 23.2; 8.0 | 295; 32 |
+| ...with one I/O thread | 77.5 | 28.7; 8.8 | 293; 36 |
+| ...and traced, with a rehearsal of 55 s and huge pages for the code | 75.9 | 26.8; 8.3 | 610; 33 |
+
+**The second I/O thread costs CPU, and the beat does not.** A mean node's I/O threads took 43.8% of a core, against 37.9 with one and 35.8 in 0.5.0. Its decision thread took 31.4 against 30.0.
+Every node that led anything kept a beat of 1.1 to 2 ms. We kept the second thread, since the median was 6 ms shorter with it.
+
+**The slow calls wait for a core on one or two servers.** `experiments/tail` traced two runs.
+
+- In the split's second to fourth seconds that is the hot leader. Its decision thread, or its only I/O thread, ran for 54 to 66% of the time and waited for 29 to 39%. It still had most of its calls, beside the slices' entries, a flush and a merge.
+- Five to ten seconds later it is a slow server that has been given slices. One had shed its load to 4,000 calls a second, was given 21,000, took 464 ms a call, and was then found slow and emptied.
+- All the while a usual server's threads wait for 0.6 to 1.0 of the time that they run, though almost half of its cores' time is idle. An I/O thread loses its core about 1,900 times a second.
+- We had expected compilation. Of 206 turns over 30 ms, 22 met a deoptimization and 14 loaded a class, while 133 were on the four slowest servers. A rehearsal of 55 s made 10 to 16 rounds on most servers, where 16 s made 1 to 7.
+  It took the compiler from 7.7% of a core to 4.3, and did nothing that showed for the worst second. It stays at 16 s.
+
+Placement lets prices differ by 30% unheeded [while nodes have room](sudden-load.md#what-the-prices-allowance-costs), and it measured room by the work of each I/O thread.
+So the second thread made a full server seem half empty. Both runs with two threads had a slow server collapse after the split, and neither with one did.
+Room now counts at most one I/O thread for every four cores.

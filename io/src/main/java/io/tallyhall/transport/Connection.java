@@ -13,6 +13,7 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.FlowControl;
 import io.tallyhall.api.Request;
 import io.tallyhall.routing.Router;
+import io.tallyhall.transport.socket.DelayedAcks;
 import io.tallyhall.transport.socket.DirectSocket;
 import io.tallyhall.transport.socket.FrameSplitter;
 import io.tallyhall.transport.socket.PacedFlush;
@@ -67,6 +68,7 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
   private byte[] hello = {};
   private @Nullable Channel channel;
   private @Nullable DirectSocket socket;
+  private @Nullable DelayedAcks acks;
   private @Nullable Future<?> timeout;
   private @Nullable ClusterName cluster;
   private long heardNanos;
@@ -248,6 +250,7 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
             tls == null
                 ? null
                 : tls.newEngine(made.alloc(), remote.getHostString(), remote.getPort());
+        acks = new DelayedAcks(made);
         socket = new DirectSocket(made, engine, MAX_READ_BYTES, Connection.this);
       }
     };
@@ -260,6 +263,7 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
     if (socket.queuedBytes() > MAX_UNSENT_BYTES) {
       end("it is not reading");
     } else {
+      requireNonNull(acks).sendingAfter(loop.ticker().nanoTime() - heardNanos);
       requests.drainTo(socket);
     }
   }
