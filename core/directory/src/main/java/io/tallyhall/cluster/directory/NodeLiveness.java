@@ -149,7 +149,7 @@ final class NodeLiveness {
   }
 
   boolean isUp(long node) {
-    return report(node) != null || isStarting();
+    return reports.containsKey(node) ? report(node) != null : isStarting();
   }
 
   /** Whether some of that many members count as up only because their report is not due yet. */
