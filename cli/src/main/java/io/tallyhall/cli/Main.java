@@ -1,5 +1,6 @@
 package io.tallyhall.cli;
 
+import io.tallyhall.server.runtime.Preload;
 import io.tallyhall.bench.BenchCommand;
 import io.tallyhall.bench.ChaosCommand;
 import io.tallyhall.bench.DemoCommand;
@@ -93,6 +94,9 @@ public final class Main {
     if (arguments.length > 0 && arguments[0].equals("bench")) {
       // The generator's own delays count as the nodes'.
       DiskCore.avoidFromNowOn();
+}
+    if (isNode) {
+      Preload.begin();
     }
     System.exit(
         (isNode ? configured(new CommandLine(new NodeOnly())) : commandLine()).execute(arguments));

@@ -89,13 +89,16 @@ public final class Server {
   private final @Nullable Credentials credentials;
   private final @Nullable CertificateWatch certificate;
   private final SystemClock clock = new SystemClock();
-  private final EventLoop bulk = Sockets.onThreads("bulk", 1).loops().getFirst();
   private final TrafficPaths paths;
   private final Tokens tokens;
   private final FolderDisk disk;
   private final BootNote.Shelf bootNotes;
   private final Metrics metrics;
   private final WebhookSender webhooks;
+
+  /** Sends snapshots, and accepts peers, who must not wait behind a crowd of returning callers. */
+  private final Sockets bulkSockets;
+
   private final Sockets clientSockets;
   private final LaneNetworks peers;
   private final RunningNode node;
@@ -117,7 +120,7 @@ public final class Server {
     this.settings = settings;
     checkExposure(settings);
     Meanwhile<Optional<Credentials>> tls = Meanwhile.begin("read-tls", this::readCredentials);
-    var _ = Meanwhile.begin("load-json", () -> RecordJson.write(settings.node()));
+    Meanwhile<Sockets> sockets = Meanwhile.begin("load-sockets", () -> Sockets.onThreads("bulk", 1));
     if (!Files.isDirectory(settings.data())) {
       // Bad credentials must not leave a new folder behind.
       tls.await();
@@ -134,6 +137,8 @@ public final class Server {
     metrics = new Metrics(disk, settings.indexMemoryBytes());
     webhooks = new WebhookSender(metrics);
     Beat beat = new Beat(settings.turnMicros(), Runtime.getRuntime().availableProcessors());
+    bulkSockets = sockets.await();
+    EventLoop bulk = bulkSockets.loops().getFirst();
     MachineWatch.start(bulk, beat::machineUsed);
     clientSockets = Sockets.onBeat("io", settings.ioThreads(), beat, clock);
     List<DecisionThread> threads =
@@ -172,6 +177,7 @@ public final class Server {
     if (grpc != null) {
       grpc.stopListening();
     }
+    bulkSockets.stopListening();
     do {
       Thread.sleep(STOP_POLL_MS);
     } while (http.callsUnderWay() > 0 && clock.nanos() < deadline);
@@ -277,8 +283,7 @@ public final class Server {
     CallerMemory memory = callerMemory();
     ConnectionRoom room = connectionRoom();
     listen(
-        "peer",
-        self.peer(),
+bulkSockets, "peer",        self.peer(),
         room.newPort(MAX_PEER_CONNECTIONS, tls(Credentials::forPeers)),
         (channel, admitted) -> {
           if (admitted) {
@@ -288,8 +293,7 @@ public final class Server {
           }
         });
     listen(
-        "binary",
-        self.binary(),
+clientSockets, "binary",        self.binary(),
         room.newPort(settings.maxConnections(), tls(Credentials::forBinary)),
         (channel, admitted) -> {
           paths.opened(channel);
@@ -307,8 +311,7 @@ public final class Server {
           requireNonNull(binary.get(channel.eventLoop())).add(channel, connection);
         });
     listen(
-        "http",
-        self.http(),
+clientSockets, "http",        self.http(),
         room.newPort(settings.maxConnections(), tls(Credentials::forHttp)),
         (channel, admitted) -> {
           paths.opened(channel);
@@ -370,13 +373,13 @@ public final class Server {
   }
 
   private void listen(
-      String port,
+Sockets sockets, String port,
       String advertised,
       ConnectionLimit connections,
       BiConsumer<Channel, Boolean> serve)
       throws IOException {
     metrics.gauge(port + "_connections", "Open connections to this port", connections::open);
-    clientSockets.listen(
+    sockets.listen(
         bindAddress(settings, advertised),
         connections,
         channel -> serve.accept(channel, ConnectionLimit.isAdmitted(channel)));
