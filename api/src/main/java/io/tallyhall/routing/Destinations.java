@@ -17,6 +17,7 @@ final class Destinations {
   private static final int SWEEPS_BEFORE_PING = 6;
 
   private static final int SWEEPS_BEFORE_SILENT = 20;
+  private static final int SWEEPS_BEFORE_REPLACED = 4;
   private static final long PING_GAP_NANOS = MILLISECONDS.toNanos(50);
 
   /** Spreads the handshakes of many clients that are told of a node at once. */
@@ -138,6 +139,19 @@ final class Destinations {
   void unreachable(Destination node, String reason) {
     suspect(node, node.address + ": " + reason);
     node.nextPingNanos = scheduler.nanos() + PING_GAP_NANOS;
+  }
+
+  /** A quiet leader that has been replaced was silent to its followers too. */
+  void routeChanged(@Nullable Route former, Route route) {
+    String leader = former == null ? null : former.leader();
+    Destination node = leader == null ? null : byAddress.get(leader);
+    if (node != null
+        && route.leader() != null
+        && !route.leader().equals(leader)
+        && !node.heard
+        && node.silentSweeps >= SWEEPS_BEFORE_REPLACED) {
+      suspect(node, node.address + " does not answer");
+    }
   }
 
   /** Once in each sweep. Silence is counted in sweeps, so that our own pause is not theirs. */

@@ -179,7 +179,11 @@ public final class Router {
     timesLearned++;
     boolean changed = false;
     for (Route route : heard) {
-      changed |= routes.put(route);
+      Route former = routes.get(route.bounds().first());
+      if (routes.put(route)) {
+        changed = true;
+        nodes.routeChanged(former, route);
+      }
     }
     if (changed) {
       for (Destination node : nodes.all()) {

@@ -13,6 +13,8 @@ import io.tallyhall.api.Route;
 import io.tallyhall.api.Status;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RouterTest {
   private final RoutingFixture stage = RoutingFixture.ledByA();
@@ -204,6 +206,20 @@ class RouterTest {
     stage.answerNext(ALLOWED);
     stage.attempt("third", 5_000);
     assertThat(stage.sent.getLast().address()).isEqualTo("a");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, true", "180, false"})
+  void aLeaderThatIsReplacedWhileQuietIsAvoidedAtOnce(int quietMs, boolean isAsked) {
+    stage.responsive.remove("a");
+    stage.attempt("first", 5_000);
+    stage.pass(quietMs);
+
+    stage.router.learn(route(2, "b"));
+    stage.router.learn(route(3, "a"));
+    stage.attempt("second", 5_000);
+
+    assertThat(stage.sent.getLast().address().equals("a")).isEqualTo(isAsked);
   }
 
   @Test

@@ -7,7 +7,6 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.tallyhall.cluster.membership.IdentityLostException;
 import io.tallyhall.cluster.membership.LaneRoster;
-import io.tallyhall.cluster.net.RecordJson;
 import io.tallyhall.node.Lanes;
 import io.tallyhall.node.NodeSettings;
 import io.tallyhall.node.Tuning;
@@ -120,7 +119,8 @@ public final class Server {
     this.settings = settings;
     checkExposure(settings);
     Meanwhile<Optional<Credentials>> tls = Meanwhile.begin("read-tls", this::readCredentials);
-    Meanwhile<Sockets> sockets = Meanwhile.begin("load-sockets", () -> Sockets.onThreads("bulk", 1));
+    Meanwhile<Sockets> sockets =
+        Meanwhile.begin("load-sockets", () -> Sockets.onThreads("bulk", 1));
     if (!Files.isDirectory(settings.data())) {
       // Bad credentials must not leave a new folder behind.
       tls.await();
@@ -283,7 +283,9 @@ public final class Server {
     CallerMemory memory = callerMemory();
     ConnectionRoom room = connectionRoom();
     listen(
-bulkSockets, "peer",        self.peer(),
+        bulkSockets,
+        "peer",
+        self.peer(),
         room.newPort(MAX_PEER_CONNECTIONS, tls(Credentials::forPeers)),
         (channel, admitted) -> {
           if (admitted) {
@@ -293,7 +295,9 @@ bulkSockets, "peer",        self.peer(),
           }
         });
     listen(
-clientSockets, "binary",        self.binary(),
+        clientSockets,
+        "binary",
+        self.binary(),
         room.newPort(settings.maxConnections(), tls(Credentials::forBinary)),
         (channel, admitted) -> {
           paths.opened(channel);
@@ -311,7 +315,9 @@ clientSockets, "binary",        self.binary(),
           requireNonNull(binary.get(channel.eventLoop())).add(channel, connection);
         });
     listen(
-clientSockets, "http",        self.http(),
+        clientSockets,
+        "http",
+        self.http(),
         room.newPort(settings.maxConnections(), tls(Credentials::forHttp)),
         (channel, admitted) -> {
           paths.opened(channel);
@@ -373,7 +379,8 @@ clientSockets, "http",        self.http(),
   }
 
   private void listen(
-Sockets sockets, String port,
+      Sockets sockets,
+      String port,
       String advertised,
       ConnectionLimit connections,
       BiConsumer<Channel, Boolean> serve)

@@ -97,6 +97,18 @@ class RouteAnnouncementTest {
   }
 
   @Test
+  void anElectedLeaderTellsItsCallers() {
+    TestNode leader = leaderOfHotRange(80_000, false);
+    RangeInfo range = cluster.ranges("hot").getFirst();
+
+    leader.kill();
+
+    cluster.await("it is announced", 1_500, () -> byAnyNode.containsKey(range.id()));
+    TestNode next = cluster.leaderOf(Position.home("hot")).orElseThrow();
+    assertThat(byAnyNode.get(range.id()).leader()).isEqualTo(next.name + ":2");
+  }
+
+  @Test
   void aQuietNodeAnnouncesNothing() {
     TestNode leader = leaderOfHotRange(100, false);
     cluster.admin(leader, new AdminRequest.Split("hot", 32, true, 0), AdminReply.Ranges.class);

@@ -100,9 +100,14 @@ public final class Pulses<R> implements PeerNodes {
             link.relying.forEach(host::wake);
           }
           if (number % Timeouts.HEARTBEAT == 0) {
-            host.send(node, new Pulse(ownRun, !link.relying.isEmpty(), tick, link.heardTick));
+            sendTo(node);
           }
         });
+  }
+
+  public void sendTo(long node) {
+    Link<R> link = links.getOrDefault(node, noLink);
+    host.send(node, new Pulse(ownRun, !link.relying.isEmpty(), tick, link.heardTick));
   }
 
   public void hear(long from, Pulse pulse) {

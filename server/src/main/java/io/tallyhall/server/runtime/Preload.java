@@ -1,8 +1,8 @@
 package io.tallyhall.server.runtime;
 
 import io.tallyhall.cluster.directory.DirectoryState;
-import io.tallyhall.cluster.net.RecordJson;
 import io.tallyhall.cluster.membership.NodeFile;
+import io.tallyhall.cluster.net.RecordJson;
 
 /**
  * Loads the libraries that every start needs on other cores, while the command line is read. A

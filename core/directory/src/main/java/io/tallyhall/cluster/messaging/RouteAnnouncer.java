@@ -5,6 +5,7 @@ import io.tallyhall.cluster.directory.DirectoryProtocol;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.Timers;
+import io.tallyhall.raft.Terms;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import java.util.HashMap;
@@ -18,7 +19,8 @@ import java.util.function.LongToDoubleFunction;
 
 /**
  * Tells a node's callers of changes to the busy ranges that it leads: a split's children, a replica
- * on its way, a successor. They then need no redirect, and can connect to a node before it leads.
+ * on its way, a successor, its own election. They then need no redirect, and can connect to a node
+ * before it leads.
  */
 public final class RouteAnnouncer {
   /** While the changed ranges get fewer requests a second, redirects cost less than telling all. */
@@ -60,7 +62,7 @@ public final class RouteAnnouncer {
     // A range that was handed over has been announced by its former leader, as a rule beforehand.
     boolean isNews =
         named == null
-            ? view.serving() && view.term() == 1
+            ? view.serving() && (view.term() == 1 || Terms.isElected(view.term()))
             : view.serving() || named != view.leader();
     if (isNews && changed.size() < DirectoryProtocol.PAGE) {
       changed.add(view.group());

@@ -156,8 +156,7 @@ public final class ReplicaHost {
     new RecordKeeping(host, replicas, receiver, this::isCaughtUp).start();
     host.peers().listen(Peers.Topic.RAFT, new RaftInbox(host, replicas, checkpointer::logHasGap));
     listenUnlessLogHasGap(
-        Peers.Topic.PULSE,
-        (from, bytes) -> replicas.ticks().pulses().hear(from, Pulse.decode(bytes)));
+        Peers.Topic.PULSE, (from, bytes) -> replicas.ticks().hear(from, Pulse.decode(bytes)));
     listenUnlessLogHasGap(Peers.Topic.HISTORY, replicas.histories()::receive);
     listenUnlessLogHasGap(Peers.Topic.DISK_WORD, replicas.witness()::receive);
     listenUnlessLogHasGap(Peers.Topic.SNAPSHOT, this::receiveSnapshot);

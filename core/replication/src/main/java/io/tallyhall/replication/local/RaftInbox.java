@@ -33,7 +33,7 @@ public final class RaftInbox implements Peers.Listener {
     }
     RaftEnvelope envelope = RaftEnvelope.read(new ByteReader(frame, offset, length));
     Message message = envelope.message();
-    replicas.ticks().pulses().hear(from, message);
+    replicas.ticks().hear(from, message);
     if (message instanceof Message.Question) {
       replicas.witness().askedBy(from);
     }

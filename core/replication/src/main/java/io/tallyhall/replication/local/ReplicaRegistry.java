@@ -491,6 +491,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   public void send(long node, RaftEnvelope envelope) {
     scratch.clear();
     envelope.write(scratch);
+    ticks.sentTo(node);
     host.peers().send(node, Peers.Topic.RAFT, scratch.array(), scratch.size());
   }
 

@@ -1,6 +1,7 @@
 package io.tallyhall.replication.local;
 
 import io.tallyhall.platform.Peers;
+import io.tallyhall.raft.Message;
 import io.tallyhall.raft.Pulse;
 import io.tallyhall.raft.Pulses;
 import io.tallyhall.raft.Raft;
@@ -26,6 +27,7 @@ public final class ReplicaTicks implements Pulses.Host<LocalReplica> {
   private final Pulses<LocalReplica> pulses;
   private final LeaderSearches searches;
   private final WakeQueue toWake;
+  private final SteadyPeers steady;
   private final Set<LocalReplica> awake = new LinkedHashSet<>();
   private final SequencedMap<LocalReplica, Long> asleepSinceTick = new LinkedHashMap<>();
   private long ticks;
@@ -35,6 +37,7 @@ public final class ReplicaTicks implements Pulses.Host<LocalReplica> {
 
   ReplicaTicks(HostContext host) {
     this.host = host;
+    steady = new SteadyPeers(host);
     pulses = new Pulses<>(host.environment().random().nextLong(), this);
     searches = new LeaderSearches(host.settings().leaderSearchesAtOnce());
     toWake = new WakeQueue(host.settings().leaderSearchesAtOnce());
@@ -42,6 +45,21 @@ public final class ReplicaTicks implements Pulses.Host<LocalReplica> {
 
   public Pulses<LocalReplica> pulses() {
     return pulses;
+  }
+
+  public void hear(long from, Pulse pulse) {
+    pulses.hear(from, pulse);
+    steady.heard(from, true);
+  }
+
+  /** For every message, before its replica gets it. */
+  void hear(long from, Message message) {
+    pulses.hear(from, message);
+    steady.heard(from, false);
+  }
+
+  void sentTo(long node) {
+    steady.sentTo(node);
   }
 
   /** A copy, which has every replica that is leaderless, recovering, or has lately had work. */
@@ -66,6 +84,7 @@ public final class ReplicaTicks implements Pulses.Host<LocalReplica> {
 
   public void tick() {
     pulses.tick(++ticks);
+    steady.tick(pulses::sendTo, this::peerLost);
     wakeAllIfClockLeapt();
     callRoll();
     toWake.beginTick();
@@ -122,7 +141,7 @@ public final class ReplicaTicks implements Pulses.Host<LocalReplica> {
     }
   }
 
-  /** The connection to that node was reset or refused. */
+  /** The connection to that node was reset or refused, or the node has suddenly fallen silent. */
   public void peerLost(long node) {
     List.copyOf(awake).forEach(replica -> replica.drive().peerLost(node));
     pulses.relyingOnLive(node).stream()
