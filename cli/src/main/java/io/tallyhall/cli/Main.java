@@ -1,6 +1,5 @@
 package io.tallyhall.cli;
 
-import io.tallyhall.server.runtime.Preload;
 import io.tallyhall.bench.BenchCommand;
 import io.tallyhall.bench.ChaosCommand;
 import io.tallyhall.bench.DemoCommand;
@@ -21,6 +20,7 @@ import io.tallyhall.cli.remote.TokensCommand;
 import io.tallyhall.cli.remote.WebhookCommand;
 import io.tallyhall.cli.remote.WorkspaceCommands;
 import io.tallyhall.server.runtime.DiskCore;
+import io.tallyhall.server.runtime.Preload;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -94,7 +94,7 @@ public final class Main {
     if (arguments.length > 0 && arguments[0].equals("bench")) {
       // The generator's own delays count as the nodes'.
       DiskCore.avoidFromNowOn();
-}
+    }
     if (isNode) {
       Preload.begin();
     }

@@ -19,6 +19,6 @@ public final class Preload {
               RecordJson.prepare(NodeFile.Content.class);
               return DirectoryState.factory();
             });
-    var _ = Meanwhile.begin("load-libc", Libc::values);
+    var _ = Meanwhile.begin("load-libc", () -> Libc.STATFS);
   }
 }
