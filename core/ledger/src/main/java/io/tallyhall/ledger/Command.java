@@ -250,7 +250,7 @@ public sealed interface Command {
 
   /** Changes a whole workspace, its credit or its alerts, or the plans. */
   sealed interface OfPlans extends OnAccount
-      permits WorkspaceCommand, AlertCommand, CreditCommand, PlanCommand {
+      permits WorkspaceCommand, PurgeCommand, AlertCommand, CreditCommand, PlanCommand {
     void write(ByteWriter out);
   }
 

@@ -1,5 +1,6 @@
 package io.tallyhall.ledger;
 
+import static java.util.Objects.requireNonNull;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Per;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class Subjects extends TablePart<Subjects> {
   /** Encoded, for one limit's current and last period. */
   private static final int BYTES_PER_LIMIT = 20;
+
+private static final int PURGED_AT_ONCE = 1_000;
 
   Subjects() {
     this(new SegmentedTable());
@@ -112,15 +115,18 @@ public final class Subjects extends TablePart<Subjects> {
     return account != null && row.isReadableBy(account.limitSet()) ? account.limitSet() : null;
   }
 
-  /** For a workspace that has been purged. */
-  void dropAllOf(Account account) {
-    List<Position> rows = new ArrayList<>();
+  /** One step of dropping the workspace's rows from before its purge. */
+  void purgeSome(Account account) {
+    List<SubjectRow> rows = new ArrayList<>();
     scan(
-        account.slot().firstOfWorkspace(),
-        row ->
-            row.position().workspace() == account.slot().workspace()
-                && (row.rank() != account.rank() || rows.add(row.position())));
-    rows.forEach(table::remove);
+        requireNonNull(account.unpurgedFrom()),
+        row -> row.position().workspace() == account.slot().workspace() && rows.add(row) && rows.size() <= PURGED_AT_ONCE);
+    account.setUnpurgedFrom(rows.size() > PURGED_AT_ONCE ? rows.removeLast().position() : null);
+    for (SubjectRow row : rows) {
+      if (row.rank() == account.rank() && !row.isRememberedBy(account.limitSet())) {
+        drop(row);
+      }
+    }
   }
 
   void drop(SubjectRow row) {

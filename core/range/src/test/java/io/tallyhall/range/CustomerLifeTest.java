@@ -1,5 +1,12 @@
 package io.tallyhall.range;
 
+import io.tallyhall.api.Party;
+import io.tallyhall.api.PeriodKind;
+import java.util.function.IntSupplier;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Per;
+import java.util.stream.IntStream;
 import static io.tallyhall.range.PlansTest.EDIT;
 import static io.tallyhall.range.PlansTest.HOUR_MS;
 import static io.tallyhall.range.PlansTest.onFree;
@@ -125,6 +132,42 @@ class CustomerLifeTest {
     Request whole = Request.Decide.charge(SHOP, rig.keyIn(ways - 1), tokens(100));
     assertThat(PlansTest.decided(rig, whole).status()).isEqualTo(Status.ALLOWED);
     rig.assertSound();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aPurgeDropsSubjectsInBoundedStepsThroughANewLeaderAndANewLife(int ways) {
+    Rig rig = onFree(ways);
+    var each = LimitSpec.of("calls", PeriodKind.LIFETIME).withPer(Per.SUBJECT);
+    rig.ask(new Request.PutLimit(SHOP, "calls", each, 1, null, 0));
+    IntStream.range(0, 6_000).forEach(i -> rig.ask(callOf("c" + i, "user" + i)));
+    rig.ask(WorkspaceChange.delete(SHOP, true, 0));
+    passHours(rig, 49);
+    Rig.Range last = rig.ranges.getLast();
+    IntSupplier rows = () -> ((RangeMachine) last.machine).ledger().subjects().size();
+    int before = rows.getAsInt();
+
+    rig.skipTo(rig.millis() + 3 * HOUR_MS);
+    rig.send(ALL_USAGE);
+    for (int ms = 0; rows.getAsInt() == before; ms++) {
+      assertThat(ms).isLessThan(2_000);
+      last.frozen = true;
+      rig.pass(1);
+      last.frozen = false;
+      rig.step();
+    }
+    assertThat(rows.getAsInt()).isEqualTo(before - 1_000);
+    last.changeLeader(false);
+    rig.send(new Request.PutLimit(SHOP, "calls", each, 1, null, 0));
+    rig.pass(1_000);
+
+    assertThat(rows.getAsInt()).isZero();
+    assertThat(PlansTest.decided(rig, callOf("new", "user1")).status()).isEqualTo(Status.ALLOWED);
+    rig.assertSound();
+  }
+
+  private static Request callOf(String key, String subject) {
+    return Request.Decide.charge(SHOP, key, Amounts.of("calls", 1)).by(Party.of(subject));
   }
 
   @Test

@@ -343,6 +343,15 @@ public final class SubjectRow {
     return endMs == Answer.NEVER ? endMs : endMs + limit.spec().longestPeriodMs();
   }
 
+  /** False if all that it has is from before a purge of its workspace. */
+  public boolean isRememberedBy(LimitSet limitSet) {
+    int forgotten = limitSet.forgottenLimits();
+    return isReadableBy(limitSet)
+        && (forgotten == 0
+            || counters.stream().anyMatch(counter -> counter.limit >= forgotten)
+            || limitSet.remembered().stream().anyMatch(limit -> !limit.spec().isPooled() && overrideOf(limit, Answer.NEVER) != null));
+  }
+
   public boolean isReadableBy(LimitSet limitSet) {
     for (Counter counter : counters) {
       if (counter.limit >= limitSet.limits().size()

@@ -216,7 +216,7 @@ public final class SubjectCalls {
                 return false;
               } else if (row.subject() != null
                   && row.rank() == account.rank()
-                  && row.isReadableBy(account.limitSet())) {
+                  && row.isRememberedBy(account.limitSet())) {
                 listed.add(row);
               }
               return visited.add(row)

@@ -1,5 +1,6 @@
 package io.tallyhall.range.plans;
 
+import io.tallyhall.ledger.PurgeCommand;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Accounts;
 import io.tallyhall.ledger.Outcome;
@@ -77,7 +78,10 @@ final class DueChanges {
               .filter(place -> account.credits().dueAtMs(place) <= term.time().nowMs())
               .findFirst()
               .orElse(null);
-      if (dueCredit != null) {
+      if (account.unpurgedFrom() != null) {
+        var purge = new PurgeCommand(slot.firstOfWorkspace(), account.name());
+        term.pipeline().submit(purge, outcome -> ended(slot, outcome == Outcome.Plain.DONE));
+      } else if (dueCredit != null) {
         credits.settle(account, dueCredit.limit().name(), step, () -> ended(slot, false));
       } else if (proposer.submit(
               account.first(), account.name(), WorkspaceCommand.Cause.DUE, null, step)
