@@ -1545,7 +1545,7 @@ components:
       type: object
       description: >-
         The meter defaults to the name, and the zone to the anchor's offset or else UTC. Without
-        `replace`, only `limit` can change.
+        `replace`, only `limit`, `rollover` and `alert_at` can change.
       additionalProperties: false
       required: [limit, period]
       properties:
@@ -1559,6 +1559,7 @@ components:
         sliding: { type: boolean, description: "Counts the last period's work, for up to a week." }
         soft: { type: boolean, description: "Denies nothing, and counts work beyond the limit as `overage`." }
         alert_at: { $ref: "#/components/schemas/AlertAt" }
+        rollover: { $ref: "#/components/schemas/Amount", description: "A period's unspent size becomes credit, up to this balance." }
         if_version: { $ref: "#/components/schemas/Amount" }
         replace: { type: boolean, description: "Lets the other fields change too, in one step." }
     PlanLimit:
@@ -1576,6 +1577,7 @@ components:
         sliding: { type: boolean, description: "Counts the last period's work, for up to a week." }
         soft: { type: boolean, description: "Denies nothing, and counts work beyond the limit as `overage`." }
         alert_at: { $ref: "#/components/schemas/AlertAt" }
+        rollover: { $ref: "#/components/schemas/Amount", description: "A period's unspent size becomes credit, up to this balance." }
     PutPlan:
       type: object
       additionalProperties: false
@@ -2017,6 +2019,7 @@ components:
         sliding: { type: boolean, description: "Counts the last period's work, for up to a week." }
         soft: { type: boolean, description: "Denies nothing, and counts work beyond the limit as `overage`." }
         alert_at: { $ref: "#/components/schemas/AlertAt" }
+        rollover: { $ref: "#/components/schemas/Amount", description: "A period's unspent size becomes credit, up to this balance." }
         version: { $ref: "#/components/schemas/Amount" }
     LimitAnswer:
       type: object
@@ -2035,6 +2038,7 @@ components:
         sliding: { type: boolean, description: "Counts the last period's work, for up to a week." }
         soft: { type: boolean, description: "Denies nothing, and counts work beyond the limit as `overage`." }
         alert_at: { $ref: "#/components/schemas/AlertAt" }
+        rollover: { $ref: "#/components/schemas/Amount", description: "A period's unspent size becomes credit, up to this balance." }
         version: { $ref: "#/components/schemas/Amount" }
     Limits:
       type: object

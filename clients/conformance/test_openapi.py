@@ -201,7 +201,8 @@ def visit_admin(tour: Tour) -> None:
         secret = tour.call("putWebhook", "ok", {"url": receiver.url})["secret"]
         tour.call("backupWebhook", "ok", {"url": receiver.url, "secret": secret})
         tour.call("getWebhook", "ok")
-        tour.call("putLimit", "ok", {"limit": 5, "period": "year", "soft": True, "alert_at": [120]})
+        extras = {"soft": True, "alert_at": [120], "rollover": 9}
+        tour.call("putLimit", "ok", {"limit": 5, "period": "year", **extras})
         tour.decide("record", "committed", key="alerts", amounts={"daily": 6})
         (post,) = receiver.wait_for(tour.workspace, 1)
         schema = {"$ref": "#/components/schemas/Alert"}

@@ -35,3 +35,11 @@ def test_a_grant_is_listed_and_taken_back(client: Driver, workspace: str) -> Non
     assert client("check", workspace, amounts={"tokens": 150})["status"] == "allowed"
     assert client("take_back", workspace, **grant)["status"] == "taken_back"
     assert client("check", workspace, amounts={"tokens": 101})["status"] == "denied"
+
+
+def test_rollover_reaches_the_server(client: Driver, workspace: str) -> None:
+    def put(period: str) -> object:
+        limit = {"name": "saved", "limit": 5, "period": period, "rollover": 9}
+        return client("put_limit", workspace, **limit)["status"]
+
+    assert (put("lifetime"), put("month")) == ("invalid", "ok")

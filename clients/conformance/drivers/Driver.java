@@ -95,6 +95,7 @@ final class Driver {
             LimitSpec.of(
                 name, PeriodKind.valueOf(fields.path("period").asText().toUpperCase(Locale.ROOT))).withPer(Per.valueOf(fields.path("per").asText("workspace").toUpperCase(Locale.ROOT)));
         spec = spec.withEvery(fields.path("every").asInt(1)).withSliding(fields.has("sliding"));
+        spec = spec.withRollover(fields.path("rollover").asLong());
         long size = fields.path("limit").asLong();
         yield json(
             fields.has("replace")

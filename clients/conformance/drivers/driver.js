@@ -119,8 +119,9 @@ for await (const line of createInterface({ input: process.stdin })) {
     lookup: () => client.lookup(workspace, key),
     usage: () => client.usage(workspace, { includeDeleted: fields.include_deleted }),
     put_limit: () => {
-      const { per, every, sliding } = fields;
-      return client.putLimit(workspace, name, { limit, period, replace, per, every, sliding });
+      const { per, every, sliding, rollover } = fields;
+      const terms = { limit, period, replace, per, every, sliding, rollover };
+      return client.putLimit(workspace, name, terms);
     },
     override_limit: () => client.overrideLimit(workspace, party, name, limit),
     subject_usage: () => client.subjectUsage(workspace, party),

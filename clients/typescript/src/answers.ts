@@ -42,6 +42,7 @@ export interface Limit {
   sliding?: true;
   soft?: true;
   alert_at?: number[];
+  rollover?: number;
   version: number;
 }
 

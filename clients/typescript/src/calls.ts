@@ -67,6 +67,7 @@ const LIMIT: Argument[] = [
   "sliding",
   "soft",
   "alertAt",
+  "rollover",
   "timeZone",
   "anchor",
 ];

@@ -103,6 +103,8 @@ export interface LimitOptions {
   soft?: boolean;
   /** Percentages of the limit at which the webhook is told. */
   alertAt?: readonly number[];
+  /** A period's unspent size becomes credit, up to this balance. */
+  rollover?: number;
   timeZone?: string;
   anchor?: Date;
   ifVersion?: number;

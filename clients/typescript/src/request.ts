@@ -65,6 +65,7 @@ const TYPES = {
   sliding: "boolean",
   soft: "boolean",
   alertAt: "array",
+  rollover: "number",
   period: "string",
   meter: "string",
   timeZone: "string",

@@ -71,6 +71,7 @@ class Limit:
     sliding: bool = False
     soft: bool = False
     alert_at: list[int] | None = None
+    rollover: int = 0
 
 
 @dataclass(frozen=True)

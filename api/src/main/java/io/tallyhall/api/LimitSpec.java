@@ -35,6 +35,7 @@ public record LimitSpec(
   private static final int EXTRAS_FOLLOW = 32;
 
   private static final int MOST_UNITS = 1_000;
+  private static final double MEAN_YEAR_MS = 365.2425 * 86_400_000;
   private static final long WEEK_MS = 7 * 86_400_000L;
 
   /** The longest gap between leap years, as from 2096 to 2104. */
@@ -52,6 +53,9 @@ public record LimitSpec(
         "sliding needs a period of up to a week");
     boolean keepsWork = !sliding && period != PeriodKind.CONCURRENT;
     Rules.check(!soft || keepsWork, "soft is not for a sliding or concurrent limit");
+    Rules.check(
+        period != PeriodKind.LIFETIME || extras.rollover() == 0,
+        "rollover needs a period that ends");
     if (!keepsWork || per != Per.WORKSPACE) {
       extras.checkAbsent();
     }
@@ -95,6 +99,23 @@ public record LimitSpec(
 
   public LimitSpec withSoft(boolean isSoft) {
     return new LimitSpec(meter, period, timeZone, anchorMs, per, every, sliding, isSoft, extras);
+  }
+
+  public LimitSpec withRollover(long upTo) {
+    return with(extras.withRollover(upTo));
+  }
+
+  /**
+   * How many periods lie between two of their boundaries. None strays half a period from the mean.
+   */
+  public long periodsIn(long spanMs) {
+    double meanMs =
+        switch (period) {
+          case MONTH -> MEAN_YEAR_MS / 12;
+          case YEAR -> MEAN_YEAR_MS;
+          default -> (double) unitMs(period);
+        };
+    return Math.round(spanMs / (meanMs * every));
   }
 
   public LimitSpec withAlertAt(long... percentages) {

@@ -39,7 +39,15 @@ public record LimitRow(
       Stream.concat(
               REQUIRED.stream(),
               Stream.of(
-                  "meter", "time_zone", "anchor", "per", "every", "sliding", "soft", "alert_at"))
+                  "meter",
+                  "time_zone",
+                  "anchor",
+                  "per",
+                  "every",
+                  "sliding",
+                  "soft",
+                  "alert_at",
+                  "rollover"))
           .toList();
 
   public static final List<String> FIELDS =
@@ -82,6 +90,10 @@ public record LimitRow(
                     : WrittenAmount.parse("every", field.apply("every"), thousands))
             .withSliding(flag("sliding", field.apply("sliding")))
             .withSoft(flag("soft", field.apply("soft")))
+            .withRollover(
+                field.apply("rollover").isEmpty()
+                    ? 0
+                    : WrittenAmount.parse("rollover", field.apply("rollover"), thousands))
             .withAlertAt(percentages(field.apply("alert_at"))),
         flag("replace", field.apply("replace")));
   }
@@ -114,6 +126,9 @@ public record LimitRow(
     }
     if (spec.soft()) {
       fields.put("soft", true);
+    }
+    if (spec.extras().rollover() > 0) {
+      fields.put("rollover", spec.extras().rollover());
     }
     if (spec.extras().hasAlerts()) {
       fields.put("alert_at", spec.extras().alertAt());

@@ -50,6 +50,7 @@ public final class LimitsCommand {
         "meter",
         "time_zone",
         "anchor",
+        "rollover",
         "alert_at",
         "version");
   }
@@ -133,6 +134,12 @@ public final class LimitsCommand {
     String alertAt = "";
 
     @Option(
+        names = "--rollover",
+        paramLabel = "AMOUNT",
+        description = "Make a period's unspent size credit, up to this balance.")
+    String rollover = "";
+
+    @Option(
         names = "--per",
         paramLabel = "LEVEL",
         description = "Who has a counter: workspace, subject or member (workspace).")
@@ -184,7 +191,8 @@ public final class LimitsCommand {
                   "replace",
                   Boolean.toString(replace)));
       fields.putAll(Map.of("every", every, "sliding", Boolean.toString(sliding)));
-      fields.putAll(Map.of("soft", Boolean.toString(soft), "alert_at", alertAt));
+      fields.putAll(
+          Map.of("soft", Boolean.toString(soft), "alert_at", alertAt, "rollover", rollover));
       return put(api, LimitRow.parse("", fields, thousands), ifVersion);
     }
 
@@ -231,7 +239,7 @@ public final class LimitsCommand {
       name = "import",
       description = {
         "Sets every limit in a CSV or JSON file, after checking the whole file.",
-        "Columns: workspace, name, limit, period, and optionally meter, time_zone, anchor, per, every, sliding, soft, alert_at and replace."
+        "Columns: workspace, name, limit, period, and optionally meter, time_zone, anchor, per, every, sliding, soft, alert_at, rollover and replace."
       })
   static final class Import extends RemoteCommand {
     private static final int FAILURES_SHOWN = 20;

@@ -13,7 +13,11 @@ import io.tallyhall.ledger.backup.TakeBackLine;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Credit through a backup and the logs since. */
 class RestoreCreditsTest extends LoggedCluster {
@@ -21,6 +25,50 @@ class RestoreCreditsTest extends LoggedCluster {
   private static final Request LIST = new Request.ListGrants("acme", NAME);
 
   RestoreCreditsTest() throws IOException {}
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void rolloverComesOutTheSameAfterARandomHistory(int seed) throws IOException {
+    Random random = new Random(seed);
+    var minutely = new LimitSpec(NAME, PeriodKind.MINUTE, "UTC", rig.nowMs() - 5_000);
+    change(new Request.PutLimit("acme", NAME, minutely.withRollover(450), 100, null, 0));
+    int backUpAt = random.nextInt(6);
+    for (int step = 0; step < 12; step++) {
+      if (step == backUpAt) {
+        rig.backUp(false);
+      }
+      switch (random.nextInt(10)) {
+        case 0 ->
+            changeCalmly(
+                new Request.PutLimit(
+                    "acme",
+                    NAME,
+                    minutely.withRollover(random.nextInt(3) * 200L),
+                    100 + 10L * step,
+                    null,
+                    0));
+        case 1 -> changeCalmly(new Request.Grant("acme", NAME, "g" + step, 70, Answer.NEVER));
+        case 2 -> {
+          changeCalmly(DELETE);
+          source.pause(60_000L * random.nextInt(2));
+          changeCalmly(
+              new Request.PutLimit(
+                  "acme", NAME, minutely.withRollover(900), 100 + 10L * step, null, 0));
+        }
+        case 3, 4 -> source.pause(60_000L * (1 + random.nextInt(2)));
+        default -> spend(Op.CHARGE, random.nextInt(160));
+      }
+    }
+
+    MemoryAccess copy = restore(billing(work).withChanges(changes));
+    assertThat(copy.ask(LIST)).isEqualTo(source.ask(LIST));
+    instants.add(rig.nowMs());
+    instants.forEach(atMs -> assertThat(bills(copy, atMs)).isEqualTo(bills(source, atMs)));
+  }
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("seeds", 6));
+  }
 
   @Test
   void creditIsGrantedMovedExpiredAndTakenBackAgain() throws IOException {

@@ -200,7 +200,7 @@ public final class AlertRules {
   /** That will lower the period's limit. */
   private boolean hasCreditToHandOn(Limit limit, Budget budget) {
     var place = new CreditPools.Place(limit, home.peek(budget));
-    return place.credits().shares() > 0 && home.credits().heirOf(place) != null;
+    return place.credits().outlastsItsPeriod() && home.credits().heirOf(place) != null;
   }
 
   /** The id follows from the cause, so a restored cluster gives it again. */

@@ -41,7 +41,7 @@ public final class CommandCodec {
       case CHANGE_PLAN -> new PlanCommand.Asked(PlanChange.read(in));
       case PLAN_APPLIED -> new PlanCommand.Applied(in.string(), in.varint(), in.varint());
       case PURGE_ROWS -> new PurgeCommand(at, in.string());
-case SETTLE_CREDIT -> CreditCommand.read(at, in);
+      case SETTLE_CREDIT -> CreditCommand.read(at, in);
       case LOOK_FOR_ALERTS -> AlertCommand.Look.read(at, in);
       case FORGET_ALERTS -> AlertCommand.Forget.read(at, in);
       case RESTORE -> Command.Restore.read(in);

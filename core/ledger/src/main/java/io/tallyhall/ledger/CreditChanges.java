@@ -9,9 +9,8 @@ import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Credit;
 import io.tallyhall.ledger.budget.CreditPools.Place;
-import io.tallyhall.ledger.budget.Credits;
+import io.tallyhall.ledger.budget.Handover;
 import io.tallyhall.ledger.budget.Periods;
-import io.tallyhall.ledger.budget.Pool;
 import io.tallyhall.ledger.budget.Spending;
 import io.tallyhall.ledger.budget.Standing;
 import io.tallyhall.ledger.limits.Limit;
@@ -44,12 +43,16 @@ final class CreditChanges {
     Credit known = account.credits().get(command.name(), key);
     if (known != null && known.isTakenBack()) {
       return answer(known.takenBack(), true);
+    } else if (known != null && known.isRollover()) {
+      return new Outcome.Changed(
+          new Answer.Refused(Status.INVALID, "key: what has rolled over cannot be taken back"), 0);
     } else if (!key.isEmpty() && having(key).isEmpty()) {
       return new Outcome.Changed(
           new Answer.Refused(
               Status.NOT_FOUND, "the limit " + command.name() + " has no grant under this key"),
           0);
-    } else if (!places().stream().allMatch(this::hasHeirsPeriod)) {
+    } else if (!account.credits().withGrants(command.name()).stream()
+        .allMatch(this::hasHeirsPeriod)) {
       return Outcome.Plain.NO_PERIOD;
     }
     boolean begins = !key.isEmpty() && (known == null || !known.isBeingTakenBack());
@@ -76,7 +79,7 @@ final class CreditChanges {
   }
 
   private List<Place> places() {
-    return account.credits().of(command.name());
+    return account.credits().toSettle(command.name(), nowMs);
   }
 
   private List<Place> having(String grant) {
@@ -121,21 +124,26 @@ final class CreditChanges {
 
   /** Credit that has ended since the census must be counted first, or it could pay overage. */
   private void handOn(Place old) {
-    Limit heir = account.credits().heirOf(old);
-    Budget current = heir == null ? null : account.budgetAt(heir.id(), nowMs);
-    if (current != null && !current.equals(old.budget()) && old.credits().soonestEndMs() > nowMs) {
-      Allotment from = old.allotment();
-      Credits credits = old.credits();
-      long needed = old.spending(taken(old)).beyond();
-      account.adjust(
-          old.budget(),
-          from.pool()
-              .with(
-                  credits.keeping(
-                      needed, !mayGetSomeBack(old), old.isSoft() ? nowMs : from.round())));
-      Pool to = account.peek(current).pool();
-      account.adjust(current, to.with(to.credits().plus(credits.leftAfter(needed))));
+    if (account.credits().isSuperseded(old, nowMs) && old.credits().soonestEndMs() > nowMs) {
+      Budget current = account.budgetAt(requireNonNull(account.credits().heirOf(old)).id(), nowMs);
+      Handover handover =
+          Handover.of(
+              old.spending(taken(old)),
+              idlePeriodsAfter(old),
+              account.peek(current).pool(),
+              !mayGetSomeBack(old),
+              old.isSoft() ? nowMs : old.allotment().round());
+      account.adjust(old.budget(), handover.from());
+      account.adjust(current, handover.to());
     }
+  }
+
+  private long idlePeriodsAfter(Place old) {
+    Periods periods = account.periods(old.limit().id());
+    long endMs = old.allotment().period().endMs();
+    return endMs > nowMs || periods.find(endMs) != null
+        ? 0
+        : old.limit().spec().periodsIn(Math.min(nowMs, periods.gapAround(endMs).endMs()) - endMs);
   }
 
   private long taken(Place place) {

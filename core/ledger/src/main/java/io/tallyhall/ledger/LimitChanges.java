@@ -68,7 +68,7 @@ final class LimitChanges {
       return conflict;
     } else if (replaced != null && !put.replace()) {
       return new Answer.Conflict(
-          "a PUT changes only the size; to change the meter, period, every, sliding, soft, per, time_zone or anchor, add \"replace\": true",
+          "a PUT changes only the size, rollover and alert_at; to change the meter, period, every, sliding, soft, per, time_zone or anchor, add \"replace\": true",
           null);
     } else if (live != null && live.terms().equals(put.terms()) && !resumesCut(live)) {
       return live.view();
@@ -108,7 +108,10 @@ final class LimitChanges {
 
   private @Nullable Answer grant(Request.Grant grant) {
     Credit known = account.credits().get(grant.name(), grant.key());
-    if (known != null) {
+    if (grant.key().equals(Credit.ROLLOVER_KEY)
+        && (grant.expiresAtMs() != null || !account.credits().of(grant.name()).isEmpty())) {
+      return invalid("key: \"rollover\" is kept for the credit that rolls over");
+    } else if (known != null) {
       return PastChange.repeatGrant(grant, known.amount(), known.grantedInMs());
     }
     for (Limit namesake : account.limitSet().namesakes(grant.name())) {

@@ -39,6 +39,7 @@ record LimitEditor(Ledger ledger, Account account, ResizeRule rule) {
     Limit live = requireNonNull(account.limitSet().live(name));
     Limit deleted = live.changed(live.size(), false);
     account.define(stamped(deleted));
+    account.stopRollover(deleted, ledger.timeMs());
     return deleted;
   }
 

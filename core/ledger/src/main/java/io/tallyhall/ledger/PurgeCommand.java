@@ -1,7 +1,7 @@
 package io.tallyhall.ledger;
 
-import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.ByteWriter;
 
 /** Drops the next of the subjects' rows that this range has from before a workspace's purge. */
 public record PurgeCommand(Position home, String workspace) implements Command.OfPlans {

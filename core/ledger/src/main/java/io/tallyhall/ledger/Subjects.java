@@ -1,6 +1,7 @@
 package io.tallyhall.ledger;
 
 import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Per;
@@ -23,7 +24,7 @@ public final class Subjects extends TablePart<Subjects> {
   /** Encoded, for one limit's current and last period. */
   private static final int BYTES_PER_LIMIT = 20;
 
-private static final int PURGED_AT_ONCE = 1_000;
+  private static final int PURGED_AT_ONCE = 1_000;
 
   Subjects() {
     this(new SegmentedTable());
@@ -120,7 +121,10 @@ private static final int PURGED_AT_ONCE = 1_000;
     List<SubjectRow> rows = new ArrayList<>();
     scan(
         requireNonNull(account.unpurgedFrom()),
-        row -> row.position().workspace() == account.slot().workspace() && rows.add(row) && rows.size() <= PURGED_AT_ONCE);
+        row ->
+            row.position().workspace() == account.slot().workspace()
+                && rows.add(row)
+                && rows.size() <= PURGED_AT_ONCE);
     account.setUnpurgedFrom(rows.size() > PURGED_AT_ONCE ? rows.removeLast().position() : null);
     for (SubjectRow row : rows) {
       if (row.rank() == account.rank() && !row.isRememberedBy(account.limitSet())) {

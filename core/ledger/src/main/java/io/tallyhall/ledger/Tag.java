@@ -41,7 +41,8 @@ enum Tag {
   EXTEND_UNTIL(33),
   CHANGE_WORKSPACE(46),
   CHANGE_PLAN(47),
-  PLAN_APPLIED(48), PURGE_ROWS(49),
+  PLAN_APPLIED(48),
+  PURGE_ROWS(49),
   GRANT_CREDIT(52),
   SETTLE_CREDIT(53),
   /** A prefix to a command on a new key. */

@@ -44,7 +44,9 @@ final class WorkspaceChanges {
   private Outcome.@Nullable Changed makeUnasked() {
     WorkspaceSettings settings = account.limitSet().settings();
     boolean due = command.cause() == WorkspaceCommand.Cause.DUE && settings.dueAtMs() <= nowMs;
-    if (due && account.unpurgedFrom() != null) { return null; } else if (due && settings.life().isForgotten() && !account.isShared()) {
+    if (due && account.unpurgedFrom() != null) {
+      return null;
+    } else if (due && settings.life().isForgotten() && !account.isShared()) {
       ledger.accounts().remove(account);
       return new Outcome.Changed(settings.view(), 0);
     }

@@ -1,12 +1,5 @@
 package io.tallyhall.range;
 
-import io.tallyhall.api.Party;
-import io.tallyhall.api.PeriodKind;
-import java.util.function.IntSupplier;
-import io.tallyhall.api.LimitSpec;
-import io.tallyhall.api.Amounts;
-import io.tallyhall.api.Per;
-import java.util.stream.IntStream;
 import static io.tallyhall.range.PlansTest.EDIT;
 import static io.tallyhall.range.PlansTest.HOUR_MS;
 import static io.tallyhall.range.PlansTest.onFree;
@@ -15,13 +8,20 @@ import static io.tallyhall.range.Rig.SHOP;
 import static io.tallyhall.range.Rig.tokens;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Per;
+import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.WorkspaceChange;
 import java.util.List;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -23,6 +23,7 @@ final class LimitFields {
           "every",
           "sliding",
           "soft",
+          "rollover",
           "alert_at");
 
   private LimitFields() {}
@@ -54,6 +55,9 @@ final class LimitFields {
     if (spec.soft()) {
       json.writeBooleanField("soft", true);
     }
+    if (spec.extras().rollover() > 0) {
+      json.writeNumberField("rollover", spec.extras().rollover());
+    }
     if (spec.extras().hasAlerts()) {
       int[] percentages = spec.extras().alertAt().stream().mapToInt(Integer::intValue).toArray();
       json.writeFieldName("alert_at");
@@ -75,6 +79,7 @@ final class LimitFields {
         .withEvery(body.has("every") ? body.whole("every") : 1)
         .withSliding(body.flag("sliding"))
         .withSoft(body.flag("soft"))
+        .withRollover(body.has("rollover") ? body.whole("rollover") : 0)
         .withAlertAt(body.has("alert_at") ? body.wholes("alert_at") : new long[0]);
   }
 }

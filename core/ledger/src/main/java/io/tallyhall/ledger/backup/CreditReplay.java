@@ -7,7 +7,9 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.ledger.budget.Credit;
 import io.tallyhall.ledger.budget.Credits;
+import io.tallyhall.ledger.budget.Handover;
 import io.tallyhall.ledger.budget.Pool;
+import io.tallyhall.ledger.budget.Rollover;
 import io.tallyhall.ledger.budget.Spending;
 import io.tallyhall.ledger.limits.Limit;
 import java.util.ArrayList;
@@ -18,8 +20,8 @@ import java.util.Map;
 import java.util.function.Function;
 
 /**
- * Follows the credit of one limit's name from the backup on: it is granted, moves on, expires and
- * is taken back. Each period is left with the credit that it had at the end.
+ * Follows the credit of one limit's name from the backup on: it is granted or rolls over, moves on,
+ * expires and is taken back. Each period is left with the credit that it had at the end.
  */
 final class CreditReplay {
 
@@ -41,8 +43,11 @@ final class CreditReplay {
 
   /** Once all work and holds are noted. Gives the grants and credit of each period that has any. */
   Map<MergedBudget, Pool> run(List<LoggedChange> log, MergeReport report) {
-    List<MergedBudget> periods =
-        budgets.all().stream().filter(budget -> limitOf(budget).name().equals(name)).toList();
+    boolean rolls = budgets.rollsOver(name);
+    if (rolls) {
+      openPeriodsOfDeletions();
+    }
+    List<MergedBudget> periods = budgets.of(name);
     for (MergedBudget budget : periods) {
       budgets.imagedAdjustmentsOf(budget).credits().entries().forEach(this::expireInTime);
       budgets.grantsMadeAgainIn(budget).forEach(grant -> grant(budget, grant));
@@ -57,15 +62,20 @@ final class CreditReplay {
       } else if (each instanceof WorkspaceLine line
           && line.request().action() instanceof WorkspaceChange.Delete
           && line.version() > budgets.imagedLimits().settings().version()
-          && !events.isEmpty()) {
+          && (rolls || !events.isEmpty())) {
         events.add(new Event(line.timeMs(), () -> endAll(line)));
       }
     }
-    if (events.isEmpty()) {
+    if (events.isEmpty() && !rolls) {
       return Map.of();
     }
     for (MergedBudget budget : periods) {
       pools.put(budget, budgets.poolWithoutNewCredit(budget));
+      if (rolls
+          && budget.period.endMs() > budgets.homeTimeMs()
+          && !limitOf(budget).wasLiveAt(budget.period.endMs() - 1)) {
+        stopRollover(budget);
+      }
       if (budget.hasAddedWork()) {
         long beganMs =
             Math.max(budgets.homeTimeMs(), limitOf(budget).mayBeLiveFrom(budget.period.startMs()));
@@ -77,6 +87,19 @@ final class CreditReplay {
         .sorted(Comparator.comparingLong(Event::timeMs))
         .forEach(event -> event.action.run());
     return pools;
+  }
+
+  /** They end the gaps whose periods roll over. */
+  private void openPeriodsOfDeletions() {
+    for (Limit limit : budgets.limitSet().namesakes(name)) {
+      limit.pauses().spans().stream()
+          .filter(pause -> pause.startMs() > budgets.homeTimeMs())
+          .forEach(pause -> budgets.at(limit.id(), pause.startMs()));
+    }
+  }
+
+  private void stopRollover(MergedBudget budget) {
+    pools.put(budget, poolOf(budget).with(poolOf(budget).credits().with(Rollover.NONE)));
   }
 
   private void grant(MergedBudget budget, TimedChange change) {
@@ -114,6 +137,9 @@ final class CreditReplay {
           deletion.timeMs() + input.clockErrorMs(),
           spending -> spending.afterEnding(_ -> true),
           "at " + deletion.place());
+      if (budget.period.endMs() <= deletion.timeMs()) {
+        stopRollover(budget);
+      }
     }
   }
 
@@ -175,20 +201,23 @@ final class CreditReplay {
               ? old.period.endMs() <= timeMs
               : !limitOf(old).wasLiveAt(timeMs);
       if (isOver
-          && credits.shares() > 0
+          && credits.outlastsItsPeriod()
           && limitOf(old).meter() == limitOf(current).meter()
           && limitOf(current).wasLiveAt(timeMs)
           && current.period.contains(timeMs)
           && limitOf(current).spec().takesGrants()) {
-        long needed = spending(old, old.takenAt(timeMs)).beyond();
-        if (needed > 0 && old.workEndedBefore(timeMs) < old.work() && old.fitted() < old.work()) {
+        Spending taken = spending(old, old.takenAt(timeMs));
+        Handover handover =
+            Handover.of(taken, budgets.idlePeriodsAfter(old), poolOf(current), false, -1);
+        boolean leavesNoRoom = handover.from().capFor(handover.from().size()) <= taken.used();
+        if (leavesNoRoom && old.workEndedBefore(timeMs) < old.work() && old.fitted() < old.work()) {
           doubts.add(
               old.limit,
               old.period,
               "the shortfall of each commit, since work beyond a hold may have come after the credit had moved on");
         }
-        pools.put(old, poolOf(old).with(credits.keeping(needed, false, -1)));
-        add(current, credits.leftAfter(needed));
+        pools.put(old, handover.from());
+        pools.put(current, handover.to());
       }
     }
   }

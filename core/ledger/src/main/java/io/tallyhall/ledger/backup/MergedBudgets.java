@@ -15,6 +15,7 @@ import io.tallyhall.ledger.budget.Alerts;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.BudgetCounters;
+import io.tallyhall.ledger.budget.Credits;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.ledger.budget.Pool;
@@ -36,6 +37,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,6 +123,40 @@ final class MergedBudgets {
         credited.putAll(new CreditReplay(name, this, input, doubts).run(log, report));
       }
     }
+  }
+
+  List<MergedBudget> of(String name) {
+    return all().stream()
+        .filter(budget -> limitSet().limit(budget.limit).name().equals(name))
+        .toList();
+  }
+
+  /** Whether a limit of that name has had a rollover at any time since the backup. */
+  boolean rollsOver(String name) {
+    return of(name).stream().anyMatch(it -> imagedAdjustmentsOf(it).credits().rollover().upTo() > 0)
+        || changesOf(name)
+            .anyMatch(
+                it -> it instanceof Request.PutLimit put && put.spec().extras().rollover() > 0);
+  }
+
+  boolean mayHaveCredit(String name) {
+    return rollsOver(name)
+        || of(name).stream().anyMatch(it -> !imagedAdjustmentsOf(it).credits().equals(Credits.NONE))
+        || changesOf(name)
+            .anyMatch(it -> it instanceof Request.Grant grant && grant.expiresAtMs() != null);
+  }
+
+  private Stream<Request> changesOf(String name) {
+    return limitSet().namesakes(name).stream()
+        .flatMap(limit -> replaysOf(limit.id()).stream())
+        .map(each -> each.change.line().request());
+  }
+
+  long idlePeriodsAfter(MergedBudget budget) {
+    Long nextMs = periodsOf(budget.limit).higherKey(budget.period.startMs());
+    return nextMs == null
+        ? 0
+        : limitSet().limit(budget.limit).spec().periodsIn(nextMs - budget.period.endMs());
   }
 
   Takeovers takeovers() {

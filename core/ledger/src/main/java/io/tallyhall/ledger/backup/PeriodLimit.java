@@ -5,6 +5,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.budget.Adjustments;
 import io.tallyhall.ledger.budget.Pool;
+import io.tallyhall.ledger.budget.Rollover;
 import io.tallyhall.ledger.limits.Period;
 import java.util.List;
 import java.util.Map;
@@ -126,6 +127,7 @@ final class PeriodLimit {
   /** For a PUT within the period. No change but a cut lowers the cap. */
   void resize(TimedChange change, @Nullable Long takenOver, MergedBudget budget) {
     adjustments = takenOver == null ? adjustments : adjustments.takingOver(takenOver);
+    takeRolloverOf(change);
     long newSize = sizeOf(change);
     long target = capFor(newSize);
     long leastBefore = least;
@@ -222,6 +224,7 @@ final class PeriodLimit {
 
   /** For a PUT before the period began. */
   void beginWith(TimedChange change) {
+    takeRolloverOf(change);
     size = sizeOf(change);
     uncut = capFor(size);
     aim = uncut;
@@ -321,6 +324,11 @@ final class PeriodLimit {
     return cut.least() == cut.most() || Math.min(most, cut.most() + held) <= aim
         ? null
         : cut.lacking();
+  }
+
+  private void takeRolloverOf(TimedChange put) {
+    Rollover rollover = Rollover.of(((Request.PutLimit) put.line().request()).spec());
+    adjustments = adjustments.with(adjustments.credits().with(rollover));
   }
 
   static long sizeOf(TimedChange put) {

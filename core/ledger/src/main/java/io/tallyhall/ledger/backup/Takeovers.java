@@ -3,6 +3,7 @@ package io.tallyhall.ledger.backup;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Request;
 import io.tallyhall.ledger.budget.Adjustments;
+import io.tallyhall.ledger.budget.Pool;
 import io.tallyhall.ledger.limits.Limit;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -53,15 +54,31 @@ final class Takeovers {
           long toBefore = takenOver.getOrDefault(to, budgets.imagedAdjustmentsOf(to).takenOver());
           long least =
               Adjustments.takenOver(
-                  from.lessRefundsBy(change, leastTaken(budgets, from, change)),
+                  ofSize(
+                      budgets,
+                      from,
+                      fromBefore,
+                      from.lessRefundsBy(change, leastTaken(budgets, from, change))),
                   fromBefore,
-                  to.lessRefundsBy(change, mostTaken(budgets, to, change)),
+                  ofSize(
+                      budgets,
+                      to,
+                      toBefore,
+                      to.lessRefundsBy(change, mostTaken(budgets, to, change))),
                   toBefore);
           long most =
               Adjustments.takenOver(
-                  from.lessRefundsBy(change, mostTaken(budgets, from, change)),
+                  ofSize(
+                      budgets,
+                      from,
+                      fromBefore,
+                      from.lessRefundsBy(change, mostTaken(budgets, from, change))),
                   fromBefore,
-                  to.lessRefundsBy(change, leastTaken(budgets, to, change)),
+                  ofSize(
+                      budgets,
+                      to,
+                      toBefore,
+                      to.lessRefundsBy(change, leastTaken(budgets, to, change))),
                   toBefore);
           Long read = line.periodLimit();
           if (read != null && (read > to.mostTakenAt(change) || read == 0)) {
@@ -76,6 +93,16 @@ final class Takeovers {
           takenOver.put(to, least);
           amounts.put(line, least);
         });
+  }
+
+  /** What fitted beyond the size and the plain grants was paid by credit. */
+  private static long ofSize(
+      MergedBudgets budgets, MergedBudget budget, long takenOver, long taken) {
+    if (!budgets.mayHaveCredit(budgets.limitSet().limit(budget.limit).name())) {
+      return taken;
+    }
+    Pool pool = budgets.poolWithoutNewCredit(budget);
+    return Math.min(taken, pool.with(Adjustments.NONE.takingOver(takenOver)).capFor(pool.size()));
   }
 
   private static long leastTaken(MergedBudgets budgets, MergedBudget budget, TimedChange change) {

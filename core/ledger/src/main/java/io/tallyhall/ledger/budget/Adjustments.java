@@ -7,7 +7,8 @@ import io.tallyhall.api.bytes.ByteWriter;
 /**
  * What a period's limit is made of, beside its size and its grants.
  *
- * @param takenOver usage of the limit that this one replaced, which comes off the size
+ * @param takenOver usage of the limit that this one replaced, which comes off the size. Once the
+ *     period is over, so does what has rolled over.
  * @param refunded the room that refunds have given back
  */
 public record Adjustments(long takenOver, long refunded, Credits credits) {
@@ -15,6 +16,10 @@ public record Adjustments(long takenOver, long refunded, Credits credits) {
 
   public Adjustments takingOver(long amount) {
     return new Adjustments(amount, refunded, credits);
+  }
+
+  public Adjustments with(Credits others) {
+    return new Adjustments(takenOver, refunded, others);
   }
 
   public Adjustments refunding(long room) {

@@ -7,7 +7,6 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.limits.Period;
 import java.math.BigInteger;
 import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -290,10 +289,11 @@ public final class Allotment {
     payCut();
   }
 
-  /** At home, for a limit that is put: it may have handed its credit on while it was replaced. */
-  void resume() {
-    if (pool.credits().handedOnInRound() >= 0) {
-      setPool(pool.with(pool.credits().plus(List.of())));
+  /** At home, for a limit that is put. It may have handed its credit on while it was replaced. */
+  void resume(Rollover rollover) {
+    Credits resumed = pool.credits().resumed().with(rollover);
+    if (!resumed.equals(pool.credits())) {
+      setPool(pool.with(resumed));
     }
   }
 

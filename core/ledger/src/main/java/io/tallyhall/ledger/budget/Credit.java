@@ -13,6 +13,9 @@ import io.tallyhall.api.bytes.ByteWriter;
  */
 public record Credit(
     String key, long amount, long expiresAtMs, long grantedInMs, long share, long takenBack) {
+  /** Of the credit that a limit's unspent size has become. */
+  public static final String ROLLOVER_KEY = "rollover";
+
   private static final long NOT_TAKEN_BACK = -1;
 
   /** It can no longer be spent, but what has been spent of it is yet to be counted. */
@@ -21,6 +24,10 @@ public record Credit(
   /** {@code grantedInMs} is the start of the period that gets it. */
   public static Credit of(String key, long amount, long expiresAtMs, long grantedInMs) {
     return new Credit(key, amount, expiresAtMs, grantedInMs, amount, NOT_TAKEN_BACK);
+  }
+
+  public boolean isRollover() {
+    return key.equals(ROLLOVER_KEY) && takenBack == NOT_TAKEN_BACK;
   }
 
   public boolean isTakenBack() {

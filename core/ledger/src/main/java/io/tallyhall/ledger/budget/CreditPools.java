@@ -72,12 +72,29 @@ public record CreditPools(Account account) {
         : null;
   }
 
+  /** Whether its credit belongs in another period by then. */
+  public boolean isSuperseded(Place place, long timeMs) {
+    Limit heir = heirOf(place);
+    return heir != null
+        && (heir.id() != place.limit.id() || place.allotment.period().endMs() <= timeMs);
+  }
+
+  /**
+   * Those of that name whose credit must end or move on by then, and whose usage must be known for
+   * that.
+   */
+  public List<Place> toSettle(String name, long timeMs) {
+    return of(name).stream()
+        .filter(place -> place.credits().soonestEndMs() <= timeMs || isSuperseded(place, timeMs))
+        .toList();
+  }
+
   /** When some of it ends or must move on, or the period can give no more of it back. */
   public long dueAtMs(Place place) {
     Limit heir = heirOf(place);
     long endMs = place.allotment.period().endMs();
     long movesAtMs = Answer.NEVER;
-    if (heir != null && place.credits().shares() > 0) {
+    if (heir != null && place.credits().outlastsItsPeriod()) {
       // Charges change what is free unnoticed, so only a period that has handed on may go by that.
       if (place.credits().handedOnInRound() < 0 || mayHaveSpare(place)) {
         movesAtMs = heir.id() == place.limit.id() ? endMs : 0;
@@ -125,23 +142,25 @@ public record CreditPools(Account account) {
   /** The most that older periods can still hand on to this one. */
   public long mostToCome(int limit, Period period) {
     return account.hasCredit()
-        ? sources(limit, period).mapToLong(place -> place.credits().shares()).sum()
+        ? sources(limit, period)
+            .mapToLong(place -> place.credits().shares() + place.credits().rollover().upTo())
+            .sum()
         : 0;
   }
 
   /** A hold's end tells home only for as long as the budget stays gathered. */
   private boolean mayHaveSpare(Place place) {
     Allotment pool = place.allotment;
-    if (place.isSoft()) {
-      return place.credits().shares() > 0
-          && (account.isShared()
-              ? place.credits().handedOnInRound() < 0
-              : pool.free() > pool.counters().held());
+    Credits credits = place.credits();
+    if (!credits.outlastsItsPeriod() || credits.handedOnInRound() < 0) {
+      return credits.outlastsItsPeriod();
+    } else if (account.isShared()
+        && (place.isSoft() || !pool.isGathered() || credits.handedOnInRound() != pool.round())) {
+      return !place.isSoft();
     }
-    boolean hearsOfHolds =
-        !account.isShared()
-            || (pool.isGathered() && place.credits().handedOnInRound() == pool.round());
-    return place.credits().shares() > 0 && (pool.free() > 0 || !hearsOfHolds);
+    long taken = pool.taken() + (place.isSoft() ? pool.counters().held() : 0);
+    return (credits.shares() > 0 && taken < pool.pool().cap())
+        || (credits.rollover().upTo() > 0 && place.spending(taken).unspentSize() > 0);
   }
 
   private Stream<Place> sources(int limit, Period period) {

@@ -19,19 +19,51 @@ import org.jspecify.annotations.Nullable;
  * The credit in one period's limit. Nothing notes what spends it: the usage <i>beyond</i> the rest
  * of the limit has, in the order of the entries.
  *
- * @param entries by expiry, and then by age. One with no share only keeps its key known.
+ * @param entries by expiry, then what has rolled over, and then by age. One with no share only
+ *     keeps its key known.
  * @param spent what stays in the limit of credit that has ended or moved on
  * @param handedOnInRound the pool's round when it last handed on what it did not need; -1 if it
  *     never has. A soft limit has no rounds, so there it is the time.
  */
-public record Credits(List<Credit> entries, long spent, long handedOnInRound) {
-  public static final Credits NONE = new Credits(List.of(), 0, -1);
+public record Credits(List<Credit> entries, long spent, long handedOnInRound, Rollover rollover) {
+  public static final Credits NONE = new Credits(List.of(), 0, -1, Rollover.NONE);
 
   /** That have something left. As many keys of others stay known. */
   public static final int MAX_ENTRIES = 1_000;
 
+  public Credits {
+    entries = entries.stream().filter(it -> it.share() > 0 || !it.isRollover()).toList();
+  }
+
   public boolean isEmpty() {
-    return entries.isEmpty();
+    return entries.isEmpty() && rollover.upTo() == 0;
+  }
+
+  /** Whether it may have something to hand on when its period is over. */
+  public boolean outlastsItsPeriod() {
+    return rollover.upTo() > 0 || shares() > 0;
+  }
+
+  public Credits with(Rollover other) {
+    return new Credits(entries, spent, handedOnInRound, other);
+  }
+
+  /** As if it had never handed any on. */
+  Credits resumed() {
+    return new Credits(entries, spent, -1, rollover);
+  }
+
+  long rolledOver() {
+    return entries.stream().filter(Credit::isRollover).mapToLong(Credit::share).sum();
+  }
+
+  Credits withRolledOver(long balance) {
+    return new Credits(
+            entries.stream().filter(it -> !it.key().equals(Credit.ROLLOVER_KEY)).toList(),
+            spent,
+            -1,
+            rollover)
+        .plus(List.of(Credit.of(Credit.ROLLOVER_KEY, 0, Answer.NEVER, 0).withShare(balance)));
   }
 
   public long shares() {
@@ -78,16 +110,15 @@ public record Credits(List<Credit> entries, long spent, long handedOnInRound) {
             .sorted(Comparator.comparingLong(Credit::grantedInMs))
             .toList();
     sum.removeAll(exhausted.subList(0, Math.max(0, exhausted.size() - MAX_ENTRIES)));
-    sum.sort(Comparator.comparingLong(Credit::expiresAtMs));
-    return new Credits(List.copyOf(sum), spent, -1);
+    sum.sort(
+        Comparator.comparingLong(Credit::expiresAtMs)
+            .thenComparing(it -> !it.isRollover())
+            .thenComparingLong(Credit::grantedInMs));
+    return new Credits(List.copyOf(sum), spent, -1, rollover);
   }
 
-  /**
-   * What an old period keeps when it hands on {@link #leftAfter} the same amount.
-   *
-   * @param forGood whether no hold or refund could still give some back
-   */
-  public Credits keeping(long beyond, boolean forGood, long round) {
+  /** What an old period keeps when it hands on {@link #leftAfter} the same amount. */
+  Credits keeping(long beyond, boolean forGood, long round, Rollover rest) {
     List<Credit> left = leftAfter(beyond);
     Credits kept =
         new Credits(
@@ -97,8 +128,11 @@ public record Credits(List<Credit> entries, long spent, long handedOnInRound) {
                 .filter(credit -> credit.share() > 0)
                 .toList(),
             spent,
-            round);
-    return forGood || kept.isEmpty() ? new Credits(List.of(), spent + kept.shares(), -1) : kept;
+            round,
+            rest);
+    return forGood || kept.isEmpty()
+        ? new Credits(List.of(), spent + kept.shares(), -1, Rollover.NONE)
+        : kept;
   }
 
   /** The chosen entries lose what they have left. */
@@ -112,7 +146,7 @@ public record Credits(List<Credit> entries, long spent, long handedOnInRound) {
   }
 
   Credits spending(long more) {
-    return new Credits(entries, spent + more, handedOnInRound);
+    return new Credits(entries, spent + more, handedOnInRound, rollover);
   }
 
   public Credits notingTakenBack(String key, long unspent) {
@@ -120,15 +154,17 @@ public record Credits(List<Credit> entries, long spent, long handedOnInRound) {
   }
 
   Credits changing(UnaryOperator<Credit> change) {
-    return new Credits(entries.stream().map(change).toList(), spent, handedOnInRound);
+    return new Credits(entries.stream().map(change).toList(), spent, handedOnInRound, rollover);
   }
 
   void write(ByteWriter out) {
     out.list(entries, Credit::write).varint(spent).varint(handedOnInRound + 1);
+    rollover.write(out);
   }
 
   static Credits read(ByteReader in) {
-    Credits read = new Credits(in.list(Credit::read), in.varint(), in.varint() - 1);
+    Credits read =
+        new Credits(in.list(Credit::read), in.varint(), in.varint() - 1, Rollover.read(in));
     return read.equals(NONE) ? NONE : read;
   }
 }

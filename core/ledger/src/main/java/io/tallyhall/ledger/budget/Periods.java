@@ -134,10 +134,14 @@ public final class Periods {
   }
 
   /** At home. Every change opens its own period, so a gap has the size of the period before it. */
-  long sizeAt(Limit limit, long timeMs) {
+  Pool poolAt(Limit limit, long timeMs) {
     Period before = lastStartedBy(timeMs);
-    Period nearest = before == null ? firstStartedAfter(timeMs) : before;
-    return nearest == null ? limit.size() : get(nearest).pool().size();
+    Period after = firstStartedAfter(timeMs);
+    Period nearest = before == null ? after : before;
+    Pool pool = Pool.of(nearest == null ? limit.size() : get(nearest).pool().size());
+    Rollover rollover = before == null ? Rollover.NONE : get(before).pool().credits().rollover();
+    rollover = after == null && limit.live() ? Rollover.of(limit.spec()) : rollover;
+    return rollover.withGap() ? pool.with(Credits.NONE.with(rollover)) : pool;
   }
 
   /**

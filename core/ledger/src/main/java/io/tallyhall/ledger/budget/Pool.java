@@ -114,7 +114,7 @@ public record Pool(
   }
 
   public Pool with(Credits others) {
-    return with(new Adjustments(adjustments.takenOver(), adjustments.refunded(), others));
+    return with(adjustments.with(others));
   }
 
   public Pool with(Adjustments others) {

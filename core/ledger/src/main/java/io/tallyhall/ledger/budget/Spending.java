@@ -18,13 +18,23 @@ public record Spending(Pool pool, Period period, long used) {
         - pool.with(pool.credits().changing(credit -> credit.withShare(0))).capFor(pool.size());
   }
 
+  long unspentSize() {
+    Adjustments adjusted = pool.adjustments();
+    long size = Math.max(0, pool.size() - adjusted.takenOver());
+    return Math.clamp(size + adjusted.refunded() + pool.credits().spent() - used, 0, size);
+  }
+
   /** Every grant and credit, with what it has left as its share. */
   public List<Credit> left() {
     List<Credit> own =
         new TreeMap<>(pool.grants())
             .entrySet().stream().map(grant -> asCredit(grant.getKey(), grant.getValue())).toList();
     Credits all =
-        new Credits(Stream.concat(own.stream(), pool.credits().entries().stream()).toList(), 0, -1);
+        new Credits(
+            Stream.concat(own.stream(), pool.credits().entries().stream()).toList(),
+            0,
+            -1,
+            Rollover.NONE);
     return all.leftAfter(new Spending(pool.withGrants(Map.of()), period, used).beyond());
   }
 

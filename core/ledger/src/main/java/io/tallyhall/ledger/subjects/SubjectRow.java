@@ -349,7 +349,9 @@ public final class SubjectRow {
     return isReadableBy(limitSet)
         && (forgotten == 0
             || counters.stream().anyMatch(counter -> counter.limit >= forgotten)
-            || limitSet.remembered().stream().anyMatch(limit -> !limit.spec().isPooled() && overrideOf(limit, Answer.NEVER) != null));
+            || limitSet.remembered().stream()
+                .anyMatch(
+                    limit -> !limit.spec().isPooled() && overrideOf(limit, Answer.NEVER) != null));
   }
 
   public boolean isReadableBy(LimitSet limitSet) {

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Answers what is left of each of a limit's grants, from a census. */
 final class GrantsReader extends CensusWaiter {
@@ -34,9 +35,14 @@ final class GrantsReader extends CensusWaiter {
   }
 
   @Override
-  protected Answer answer(Account account, Census census, long timeMs) {
+  protected @Nullable Answer answer(Account account, Census census, long timeMs) {
     if (account.limitSet().live(name) == null) {
       return new Answer.Refused(Status.NOT_FOUND, "the workspace has no limit named " + name);
+    }
+    if (account.credits().of(name).stream()
+        .anyMatch(
+            it -> it.credits().rollover().upTo() > 0 && account.credits().dueAtMs(it) <= sinceMs)) {
+      return null;
     }
     Map<String, Answer.Balance> byKey = new LinkedHashMap<>();
     for (Place place : places(account, timeMs).toList()) {
@@ -46,13 +52,11 @@ final class GrantsReader extends CensusWaiter {
             && left.share() > 0
             && (place.limit().live() || place.credits().get(left.key()) != null)) {
           Answer.Balance earlier = byKey.get(left.key());
+          long sum = left.share() + (earlier == null ? 0 : earlier.left());
           byKey.put(
               left.key(),
               new Answer.Balance(
-                  left.key(),
-                  left.amount(),
-                  left.expiresAtMs(),
-                  left.share() + (earlier == null ? 0 : earlier.left())));
+                  left.key(), Math.max(left.amount(), sum), left.expiresAtMs(), sum));
         }
       }
     }

@@ -180,7 +180,7 @@ public final class HomeCalls {
     }
     for (CreditPools.Place place : account.credits().all()) {
       Credit credit = place.credits().get(key);
-      if (credit != null) {
+      if (credit != null && !credit.isRollover()) {
         grants.add(
             new Answer.Grant(place.limit().name(), key, credit.amount(), credit.grantedInMs()));
       }

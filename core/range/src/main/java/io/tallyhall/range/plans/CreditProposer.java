@@ -158,7 +158,7 @@ public final class CreditProposer {
 
     @Override
     protected List<PeriodRef> periodRefs(Account account, long timeMs) {
-      return account.credits().of(command.name()).stream()
+      return account.credits().toSettle(command.name(), Math.max(timeMs, sinceMs)).stream()
           .map(place -> new PeriodRef(place.limit().id(), place.budget().periodStartMs()))
           .toList();
     }

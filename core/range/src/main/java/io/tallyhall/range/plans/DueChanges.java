@@ -1,9 +1,9 @@
 package io.tallyhall.range.plans;
 
-import io.tallyhall.ledger.PurgeCommand;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Accounts;
 import io.tallyhall.ledger.Outcome;
+import io.tallyhall.ledger.PurgeCommand;
 import io.tallyhall.ledger.WorkspaceCommand;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.CreditPools;

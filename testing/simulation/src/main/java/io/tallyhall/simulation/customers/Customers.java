@@ -25,6 +25,7 @@ public final class Customers {
   private final CreditCustomer prepaid;
   private final TrialCustomer trial;
   private final AlertCustomer alerted;
+  private final SavingCustomer saver;
   private int unstarted;
   private boolean awaitsAlerts;
 
@@ -38,6 +39,7 @@ public final class Customers {
     alerted =
         new AlertCustomer(
             "alerted" + random.between(0, 999), world, random, callers, cluster.alerts);
+    saver = new SavingCustomer("saver" + random.between(0, 999), world, random, callers);
     customers =
         IntStream.range(0, COUNT)
             .mapToObj(
@@ -59,12 +61,13 @@ public final class Customers {
     await.accept("giving the default plan");
     prepaid.putLimit(random.between(1_500, 4_000));
     trial.putLimit();
+    saver.putLimit(random.between(1_500, 4_000));
     alerted.putLimits(random.between(2_500, 6_000));
     await.accept("granting credit");
     return random.some(
         Stream.concat(
                 customers.stream().map(customer -> customer.name),
-                Stream.of(prepaid.name, trial.name, alerted.name))
+                Stream.of(prepaid.name, trial.name, saver.name, alerted.name))
             .toList(),
         0.7);
   }
@@ -74,6 +77,8 @@ public final class Customers {
     spread(random.between(10, 80), durationNanos, prepaid::charge);
     spread(random.between(1, 8), durationNanos, prepaid::grant);
     spread(random.between(1, 6), durationNanos, prepaid::takeBackOrHold);
+    spread(random.between(5, 40), durationNanos, saver::charge);
+    spread(random.between(0, 8), durationNanos, saver::hold);
     spread(random.between(10, 80), durationNanos, alerted::spend);
     spread(random.between(0, 4), durationNanos, alerted::grant);
     trial.grantTrial(
@@ -103,6 +108,7 @@ public final class Customers {
     customers.forEach(Customer::readUsage);
     prepaid.check();
     trial.check();
+    saver.check();
     alerted.read();
     await.accept("reading the customers' usage");
     awaitsAlerts = true;
@@ -115,6 +121,7 @@ public final class Customers {
         && callers.isIdle()
         && plans.isIdle()
         && prepaid.hasNoHolds()
+        && saver.hasNoHolds()
         && alerted.hasNoHolds()
         && (!awaitsAlerts || alerted.lackingAlerts().isEmpty());
   }
