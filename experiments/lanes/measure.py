@@ -27,7 +27,7 @@ def command(kind: str, given: dict[str, str]) -> list[str]:
     if "rate" in given:
         words += [f"--scale={int(given['rate']) / 1e6}"]
     else:
-        words += ["--scale=0.3", f"{group}.client.in_flight={given.get('flight', 2048 * callers)}"]
+        words += [f"{group}.client.in_flight={given.get('flight', 2048 * callers)}"]
     words += ["--protocol=http"] if kind == "http" else []
     words += [f"{group}.count={given['count']}"] if "count" in given else []
     words += [f"--launcher=taskset -c 0-{int(given['cores']) - 1}"] if "cores" in given else []
