@@ -44,3 +44,6 @@ The first guess was a commit that its holder had answered before home knew of it
 
 Widening the audit would have been one line, but it would have allowed final denials for work that had left by the documented rule. So a hold's work now enters at its expiry at the latest, and a claim that ends a hold on a sliding limit carries that time.
 The first two seeds make the same read with the fix, and pass. The third no longer replays, since claims grew.
+
+That mended one case, and not its kind. In seed 72031046 at `c84d66dd`, a record was answered from home's verdict, and its holder lost its leader before copying that. The subject's window counted it from the copy, 6 s later.
+A subject's work now enters at the time of its claim, which is also when its room was judged. A claim that ends a hold carries the earlier of its own time and the expiry.

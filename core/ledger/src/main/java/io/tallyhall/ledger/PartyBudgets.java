@@ -132,6 +132,8 @@ public final class PartyBudgets {
    */
   void count(Needs needs, @Nullable Cost fitted) {
     LimitSet limitSet = account.limitSet();
+    // A verdict is answered before it is copied, which an outage may put off.
+    long decidedAtMs = needs.use() == Use.END_HOLD ? needs.endsByMs() : needs.timeMs();
     for (int line = 0; !party.isNone() && line < needs.lineCount(); line++) {
       Limit limit = limitSet.limit(needs.limit(line));
       if (applies(limit.spec(), party)) {
@@ -144,7 +146,7 @@ public final class PartyBudgets {
                 needs.held(account, line),
                 asked,
                 fitted == null ? asked : fitted.on(limit.meter()),
-                Math.min(ledger.timeMs(), needs.endsByMs()));
+                Math.min(ledger.timeMs(), decidedAtMs));
       }
     }
     if (ofSubject != null) {

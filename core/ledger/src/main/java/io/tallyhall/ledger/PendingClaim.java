@@ -79,7 +79,7 @@ public record PendingClaim(
     Cost asked = wanted instanceof KeyRecord.Committed committed ? committed.asked() : null;
     return new PendingClaim(
         hold.position(),
-        hold.askToEnd(asked).toClaim(account, 0),
+        hold.askToEnd(asked).endingAt(timeMs).toClaim(account, 0),
         wanted,
         hold.details(),
         isRow(wanted, hold.details()) ? timeMs : AT_ITS_COPY);

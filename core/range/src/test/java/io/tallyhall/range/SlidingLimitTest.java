@@ -12,11 +12,13 @@ import io.tallyhall.api.ReadSubject;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
+import io.tallyhall.api.SubjectKey;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sliding windows, for a workspace in one range or several, and for each subject. */
 class SlidingLimitTest {
@@ -135,6 +137,31 @@ class SlidingLimitTest {
     for (int range = 0; range < 4; range++) {
       assertThat(rig.charge(rig.keyIn(range), 1).status()).isEqualTo(Status.INVALID);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSubjectsWorkCountsFromItsClaimHoweverLateTheVerdictIsCopied(boolean endsAHold) {
+    start(Per.SUBJECT, 4, 10);
+    // With this limit, every request is a claim.
+    LimitSpec daily = LimitSpec.of("tokens", PeriodKind.DAY).withSliding(true);
+    rig.ask(new Request.PutLimit(Rig.SHOP, "whole", daily, 100, null, 0));
+    String key = SubjectKey.of(ANN, "k");
+    if (endsAHold) {
+      rig.ask(Request.Decide.reserve(Rig.SHOP, key, Rig.tokens(5), 60_000).by(ANN));
+    }
+    rig.delivers = _ -> false;
+    List<Answer> slow =
+        rig.send(
+            endsAHold
+                ? Request.Decide.commit(Rig.SHOP, key, Rig.tokens(4))
+                : Request.Decide.charge(Rig.SHOP, key, Rig.tokens(4)).by(ANN));
+    rig.pass(400);
+    rig.delivers = _ -> true;
+    assertThat(rig.await(slow).status()).isIn(Status.ALLOWED, Status.COMMITTED);
+    rig.pass(700);
+
+    assertThat(usage(Per.SUBJECT).remaining()).isEqualTo(10);
   }
 
   @Test

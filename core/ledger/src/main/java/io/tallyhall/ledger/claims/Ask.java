@@ -29,6 +29,11 @@ public record Ask(
     return new Ask(use, account.limitSet().limitsOn(cost), timeMs, null, cost);
   }
 
+  /** For a hold that ends at that instant, unless it has expired. */
+  public Ask endingAt(long nowMs) {
+    return new Ask(use, limits, timeMs, held, asked, Math.min(endsByMs, nowMs));
+  }
+
   @Override
   public int lineCount() {
     return limits.length;
