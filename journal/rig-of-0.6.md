@@ -29,7 +29,7 @@ Every node that led anything kept a beat of 1.1 to 2 ms. We kept the second thre
 
 - In the split's second to fourth seconds that is the hot leader. Its decision thread, or its only I/O thread, ran for 54 to 66% of the time and waited for 29 to 39%. It still had most of its calls, beside the slices' entries, a flush and a merge.
 - Five to ten seconds later it is a slow server that has been given slices. One had shed its load to 4,000 calls a second, was given 21,000, took 464 ms a call, and was then found slow and emptied.
-- All the while a usual server's threads wait for 0.6 to 1.0 of the time that they run, though almost half of its cores' time is idle. An I/O thread loses its core about 1,900 times a second.
+- All the while a usual server's threads wait for 0.6 to 1.0 of the time that they run, though almost half of its cores' time is idle.
 - We had expected compilation. Of 206 turns over 30 ms, 22 met a deoptimization and 14 loaded a class, while 133 were on the four slowest servers. A rehearsal of 55 s made 10 to 16 rounds on most servers, where 16 s made 1 to 7.
   It took the compiler from 7.7% of a core to 4.3, and did nothing that showed for the worst second. It stays at 16 s.
 

@@ -11,6 +11,11 @@ public sealed interface Answer {
 
   Status status();
 
+  /** Whether it repeats an earlier answer. */
+  default boolean replayed() {
+    return false;
+  }
+
   /** A reservation as it stands now. */
   record HoldView(HoldState state, long expiresAtMs) {}
 

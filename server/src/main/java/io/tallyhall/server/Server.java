@@ -328,7 +328,8 @@ public final class Server {
               admitted);
           paths.httpOpened(channel);
         });
-    node.watchRoutes(routes -> binary.values().forEach(each -> each.announce(routes)));
+    node.watchRoutes(
+        routes -> binary.values().forEach(each -> each.announce(routes, self.binary())));
     int threads = binary.size();
     node.shareIoThreads(MachineShare.ofThisProcess(1).carried(threads));
     node.watchComingTraffic(

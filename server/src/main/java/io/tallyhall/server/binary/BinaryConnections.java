@@ -35,8 +35,10 @@ public final class BinaryConnections {
   }
 
   /** From any thread. */
-  public void announce(List<Route> routes) {
+  public void announce(List<Route> routes, String ownAddress) {
+    boolean leadAway = routes.stream().anyMatch(route -> !ownAddress.equals(route.leader()));
     Answer.Routes answer = new Answer.Routes(routes);
-    ioThread.execute(() -> List.copyOf(open).forEach(connection -> connection.announce(answer)));
+    ioThread.execute(
+        () -> List.copyOf(open).forEach(connection -> connection.announce(answer, leadAway)));
   }
 }

@@ -6,19 +6,35 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has one I/O thread's connections send their answers when its round ends. A round costs one task
- * and at most one timer, however many connections it answers.
+ * and at most one timer for each kind of hold, however many connections it answers.
  */
 public final class AnswerRounds {
-  /** The longest beat. A call that needs the disk is as a rule answered one turn after the rest. */
-  static final long HOLD_NANOS = 2_000_000;
+  /** How long answers may wait for others to share their packet, the shortest first. */
+  public enum Hold {
+    /** The longest beat. A call that needs the disk is as a rule answered a turn after the rest. */
+    FOR_A_TURN(2),
+    /** The longest pace. A replay is answered a whole commit before the rest of its frame. */
+    FOR_A_COMMIT(16),
+    /** For news that no call waits for. */
+    FOR_ANY_ANSWER(100);
+
+    final long nanos;
+
+    Hold(long millis) {
+      nanos = TimeUnit.MILLISECONDS.toNanos(millis);
+    }
+  }
+
+  private static final Hold[] HOLDS = Hold.values();
 
   private final EventLoop thread;
   private final Queue<Outbox> due = new ArrayDeque<>();
   private final Runnable endRound = this::endRound;
-  private List<Outbox> held = new ArrayList<>();
+  private final List<Outbox> newlyHeld = new ArrayList<>();
   private boolean endsRound;
 
   AnswerRounds(EventLoop thread) {
@@ -39,36 +55,51 @@ public final class AnswerRounds {
 
   private void endRound() {
     endsRound = false;
-    held.removeIf(outbox -> outbox.state != State.HELD);
-    if (!held.isEmpty()) {
-      List<Outbox> batch = held;
-      held = new ArrayList<>();
-      var _ = thread.schedule(() -> endHold(batch), HOLD_NANOS, TimeUnit.NANOSECONDS);
+    for (Hold hold : HOLDS) {
+      setTimer(hold);
     }
+    newlyHeld.clear();
     for (Outbox outbox; (outbox = due.poll()) != null; ) {
-      outbox.state = State.EMPTY;
+      outbox.isDue = false;
       outbox.flush.run();
     }
   }
 
-  private static void endHold(List<Outbox> batch) {
-    for (Outbox outbox : batch) {
-      if (outbox.state == State.HELD) {
-        outbox.send();
+  private void setTimer(Hold hold) {
+    Timer timer = null;
+    for (int i = 0; i < newlyHeld.size(); i++) {
+      Outbox outbox = newlyHeld.get(i);
+      if (outbox.hold == hold) {
+        timer = timer == null ? new Timer() : timer;
+        timer.outboxes.add(outbox);
+        outbox.timer = timer;
       }
+    }
+    if (timer != null) {
+      var _ = thread.schedule(timer, hold.nanos, TimeUnit.NANOSECONDS);
     }
   }
 
-  private enum State {
-    EMPTY,
-    HELD,
-    DUE
+  /** Ends the holds of one kind that began in one round, unless they have ended since. */
+  private static final class Timer implements Runnable {
+    final List<Outbox> outboxes = new ArrayList<>();
+
+    @Override
+    public void run() {
+      for (Outbox outbox : outboxes) {
+        if (equals(outbox.timer)) {
+          outbox.send();
+        }
+      }
+    }
   }
 
   /** One connection's place in the rounds. */
   public final class Outbox {
     private final Runnable flush;
-    private State state = State.EMPTY;
+    private boolean isDue;
+    private @Nullable Hold hold;
+    private @Nullable Timer timer;
 
     private Outbox(Runnable flush) {
       this.flush = flush;
@@ -76,18 +107,20 @@ public final class AnswerRounds {
 
     /** When this round ends. */
     public void send() {
-      if (state != State.DUE) {
-        state = State.DUE;
+      if (!isDue) {
+        isDue = true;
+        hold = null;
+        timer = null;
         due.add(this);
         endRoundSoon();
       }
     }
 
-    /** More answers are about to come, so these wait for {@link #send}, but only a moment. */
-    public void hold() {
-      if (state == State.EMPTY) {
-        state = State.HELD;
-        held.add(this);
+    /** What has gathered waits for {@link #send}, but no longer than that, or a shorter hold. */
+    public void hold(Hold most) {
+      if (!isDue && (hold == null || most.nanos < hold.nanos)) {
+        hold = most;
+        newlyHeld.add(this);
         endRoundSoon();
       }
     }

@@ -7,7 +7,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Route;
 import io.tallyhall.server.net.CallerMemory;
 import io.tallyhall.server.net.FrameFilter;
 import io.tallyhall.server.net.IoThread;
@@ -17,23 +20,30 @@ import io.tallyhall.server.security.Tokens;
 import io.tallyhall.wire.ClusterName;
 import io.tallyhall.wire.FrameWriter;
 import io.tallyhall.wire.Hello;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** On a connection that is not admitted, whose requests are answered without a node. */
+/** With requests that are answered without a node, as on a connection that is not admitted. */
 class BinaryConnectionTest {
-  private final EmbeddedChannel channel = new EmbeddedChannel();
+  private EmbeddedChannel channel;
   private final CallerMemory memory = new CallerMemory(50_000, () -> 0);
 
+  private BinaryConnection connection;
   private int timesBehind;
 
   @BeforeEach
-  @SuppressWarnings("NullAway")
   void greet() {
+    open(false);
+  }
+
+  @SuppressWarnings("NullAway")
+  private void open(boolean admitted) {
+    channel = new EmbeddedChannel();
     DecisionBridge bridge =
         new DecisionBridge(null, new Unpaced(), 1 << 30, new SystemClock(), null);
-    var _ =
+    connection =
         new BinaryConnection(
             channel,
             null,
@@ -43,7 +53,7 @@ class BinaryConnectionTest {
             null,
             () -> ClusterName.NONE,
             new Tokens(null, () -> 0),
-            false);
+            admitted);
     receive(Unpooled.wrappedBuffer(Hello.of("").toFrame()));
   }
 
@@ -54,6 +64,29 @@ class BinaryConnectionTest {
     channel.config().setAllocator(new Exhausted());
     ask();
     assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void routesTakeAPacketOfTheirOwnOnlyIfTheyLeadAwayOrNoAnswerComes() {
+    open(true);
+    channel.freezeTime();
+    askNothing();
+    var routes = new Answer.Routes(List.of(new Route(1, Bounds.ALL, 1, 1, "a:1", List.of("a:1"))));
+    connection.announce(routes, true);
+    channel.runPendingTasks();
+    assertThat(channel.outboundMessages()).as("the hello, an answer and the routes").hasSize(3);
+
+    connection.announce(routes, false);
+    channel.runPendingTasks();
+    askNothing();
+    assertThat(channel.outboundMessages()).hasSize(4);
+
+    connection.announce(routes, false);
+    channel.runPendingTasks();
+    channel.advanceTimeBy(100, TimeUnit.MILLISECONDS);
+    channel.runScheduledPendingTasks();
+    channel.runPendingTasks();
+    assertThat(channel.outboundMessages()).hasSize(5);
   }
 
   @Test
@@ -94,6 +127,11 @@ class BinaryConnectionTest {
       channel.writeInbound(
           read.writeBytes(bytes, Math.min(read.writableBytes(), bytes.readableBytes())));
     }
+  }
+
+  /** An empty request, which is answered as invalid. */
+  private void askNothing() {
+    receive(Unpooled.buffer().writeInt(3).writeZero(3));
   }
 
   private void ask() {

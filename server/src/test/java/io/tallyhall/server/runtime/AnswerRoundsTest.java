@@ -3,6 +3,7 @@ package io.tallyhall.server.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.tallyhall.server.runtime.AnswerRounds.Hold;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -24,9 +25,9 @@ class AnswerRoundsTest {
   @Test
   void eachConnectionSendsOnceWhenTheRoundEnds() {
     a.send();
-    b.hold();
+    b.hold(Hold.FOR_A_TURN);
     a.send();
-    a.hold();
+    a.hold(Hold.FOR_A_TURN);
     b.send();
 
     assertThat(flushes).isEmpty();
@@ -36,24 +37,47 @@ class AnswerRoundsTest {
 
   @Test
   void aSlowCallHoldsTheOthersOnlyForAMoment() {
-    a.hold();
+    a.hold(Hold.FOR_A_TURN);
     assertThat(flushesAfter(0)).isEmpty();
-    assertThat(flushesAfter(AnswerRounds.HOLD_NANOS - 1)).isEmpty();
-    a.hold();
+    assertThat(flushesAfter(Hold.FOR_A_TURN.nanos - 1)).isEmpty();
+    a.hold(Hold.FOR_A_TURN);
 
     assertThat(flushesAfter(1)).containsExactly("a");
-    assertThat(flushesAfter(AnswerRounds.HOLD_NANOS)).containsExactly("a");
+    assertThat(flushesAfter(Hold.FOR_A_TURN.nanos)).containsExactly("a");
   }
 
   @Test
   void theLastAnswerEndsAHold() {
-    a.hold();
-    b.hold();
+    a.hold(Hold.FOR_A_TURN);
+    b.hold(Hold.FOR_A_TURN);
     assertThat(flushesAfter(0)).isEmpty();
     b.send();
 
     assertThat(flushesAfter(0)).containsExactly("b");
-    assertThat(flushesAfter(AnswerRounds.HOLD_NANOS)).containsExactly("b", "a");
+    assertThat(flushesAfter(Hold.FOR_A_TURN.nanos)).containsExactly("b", "a");
+  }
+
+  @Test
+  void theShortestHoldCounts() {
+    a.hold(Hold.FOR_A_COMMIT);
+    assertThat(flushesAfter(0)).isEmpty();
+    assertThat(flushesAfter(2 * Hold.FOR_A_TURN.nanos)).isEmpty();
+    a.hold(Hold.FOR_A_TURN);
+    a.hold(Hold.FOR_ANY_ANSWER);
+    assertThat(flushesAfter(0)).isEmpty();
+    assertThat(flushesAfter(Hold.FOR_A_TURN.nanos)).containsExactly("a");
+  }
+
+  @Test
+  void anEarlierHoldsTimerDoesNotEndTheNext() {
+    a.hold(Hold.FOR_A_COMMIT);
+    assertThat(flushesAfter(0)).isEmpty();
+    a.send();
+    assertThat(flushesAfter(Hold.FOR_A_COMMIT.nanos - 1)).containsExactly("a");
+    a.hold(Hold.FOR_A_COMMIT);
+    assertThat(flushesAfter(0)).containsExactly("a");
+    assertThat(flushesAfter(1)).containsExactly("a");
+    assertThat(flushesAfter(Hold.FOR_A_COMMIT.nanos)).containsExactly("a", "a");
   }
 
   private List<String> flushesAfter(long nanos) {
