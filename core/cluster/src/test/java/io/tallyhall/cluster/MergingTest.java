@@ -41,11 +41,11 @@ class MergingTest {
   void loadThatKeepsComingBackKeepsItsRanges() {
     start(3);
     heat("hot", 8_000);
-    int ranges = cluster.ranges("hot").size();
 
     for (int burst = 0; burst < 5; burst++) {
       cluster.run(COOLING_MILLIS * 3 / 4);
-      assertThat(cluster.ranges("hot")).hasSizeGreaterThan(1).hasSize(ranges);
+      assertThat(cluster.ranges("hot")).hasSizeGreaterThan(1);
+      assertThat(cluster.nodes).allMatch(node -> node.cluster.merges() == 0);
       heat("hot", 8_000);
     }
   }
@@ -95,6 +95,16 @@ class MergingTest {
     cluster.run(3 * COOLING_MILLIS);
     assertThat(cluster.ranges("shop")).hasSize(1);
     assertThat(cluster.isWhole(3)).isTrue();
+  }
+
+  @Test
+  void aSplitThatMeetsAMergeStillGivesAsManyRangesAsWereAskedFor() {
+    awaitTheFirstSeal();
+
+    split(2, null);
+
+    cluster.run(COOLING_MILLIS);
+    assertThat(cluster.ranges("shop")).hasSize(2);
   }
 
   private TestNode awaitTheFirstSeal() {

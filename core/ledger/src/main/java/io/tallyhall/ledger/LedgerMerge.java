@@ -19,20 +19,35 @@ public final class LedgerMerge {
     Position home = cut.firstOfWorkspace();
     return !left.restoreState().isLoading()
         && !right.restoreState().isLoading()
+        && (right.isUpgraded() || right.accounts().isEmpty())
         && (cut.equals(home)
             || (left.bounds().contains(home) && left.accounts().ranksLike(right.accounts(), home)));
   }
 
   /** Only if it {@link #isPossible}, and the right range has no claim pending. */
   public static void absorb(Ledger left, Bounds bounds, Version1 version1, Iterator<byte[]> image) {
-    Ledger right = LedgerImage.restore(bounds, left.records(), version1, image);
+    // It may have been idle since before format 6.
+    left.beginEntry(6, 0);
+    List<Account> homes = left.accounts().sharingHash(bounds.first());
+    Iterator<byte[]> pieces =
+        homes.isEmpty()
+            ? image
+            : prepareHolders(
+                left, homes, LedgerImage.restore(bounds, left.records(), version1, image));
+    LedgerImage.join(left, bounds, version1, pieces);
+    // A sole holder takes no census that would find what the other had caused.
+    left.accounts().sharingHash(bounds.first()).forEach(home -> AlertRules.review(left, home));
+  }
+
+  /**
+   * Returns their image, once they have their homes' limits and no claims of theirs are remembered.
+   */
+  private static Iterator<byte[]> prepareHolders(Ledger left, List<Account> homes, Ledger right) {
     if (right.claims().anyPending()) {
       throw new AssertionError("a range was sealed while claims were pending");
     }
-    // Either may have been idle since before format 6.
-    left.beginEntry(6, right.timeMs());
     right.beginEntry(6, left.timeMs());
-    for (Account home : left.accounts().sharingHash(bounds.first())) {
+    for (Account home : homes) {
       right.apply(new Command.Adopt(home.first(), home.name(), home.limitSet()));
       Account holder = right.accounts().get(home.slot(), home.rank());
       right.claims().forgetNumbering(holder);
@@ -40,8 +55,6 @@ public final class LedgerMerge {
     }
     List<byte[]> pieces = new ArrayList<>();
     right.freeze().encode(pieces::add);
-    LedgerImage.join(left, bounds, version1, pieces.iterator());
-    // A sole holder takes no census that would find what the other had caused.
-    left.accounts().sharingHash(bounds.first()).forEach(home -> AlertRules.review(left, home));
+    return pieces.iterator();
   }
 }

@@ -5,6 +5,7 @@ import static io.tallyhall.range.Rig.tokens;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.tallyhall.api.Alert;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.HistoryPage;
@@ -186,6 +187,21 @@ class MergeTest {
     assertThat(sum.total().rows())
         .extracting(HistoryPage.Row::amounts)
         .containsExactly(Map.of("tokens", 13L));
+  }
+
+  @Test
+  void aThresholdThatTheSliceHadReachedIsToldAfterTheMerge() {
+    List<Alert> told = new ArrayList<>();
+    rig.receiver = (alert, taken) -> taken.accept(told.add(alert));
+    LimitSpec spec = LimitSpec.of("tokens", PeriodKind.MONTH).withAlertAt(10);
+    rig.ask(new Request.PutLimit(SHOP, "tokens", spec, 1_000, null, 7));
+    rig.delivers = _ -> false;
+    rig.charge(rig.keyIn(1), 100);
+
+    rig.merge();
+    rig.pass(10_000);
+
+    assertThat(told).extracting(Alert::type).containsExactly(Alert.Type.THRESHOLD);
   }
 
   private void mergeSplitAndRepeatAllMessages() {

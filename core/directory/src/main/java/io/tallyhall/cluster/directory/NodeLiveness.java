@@ -247,6 +247,10 @@ final class NodeLiveness {
   private void survey(DirectoryState state) {
     members = state.members().size();
     nodes = state.names().size();
+    if (lastNamed.size() > 2 * state.ranges().size()) {
+      // Merges have ended the others.
+      lastNamed.keySet().removeIf(group -> state.ranges().get(group) == null);
+    }
     reports.keySet().removeIf(node -> state.listed(node) == null);
     relaysGiven.keySet().retainAll(reports.keySet());
     missedByAPeer.retainAll(reports.keySet());

@@ -31,6 +31,7 @@ public final class DirectoryChanges {
   /** The rest is left for tokens and pins. */
   private static final int MOST_SETTINGS_TO_KEEP = SharedSettings.MAX_ENTRIES / 2;
 
+  private static final long KEEP_PATIENCE_MILLIS = 500;
   private static final long REPORT_TIMEOUT_MILLIS = 5_000;
   private static final Retry.Policy SETTINGS_POLL = Retry.Policy.every(10);
   private static final long SETTINGS_TIMEOUT_MILLIS = 1_000;
@@ -88,13 +89,13 @@ public final class DirectoryChanges {
   }
 
   /**
-   * Begins to note that no merge may undo the split, or with one way that any may. A split needs no
-   * directory, so it goes on meanwhile.
-   *
-   * @return what passes the split's answer on, once this has been made or given up
+   * Notes that no merge may undo the split, or with one way that any may. A split needs no
+   * directory, so {@code then} runs soon even if that is down.
    */
-  Consumer<AdminReply> keepCuts(AdminRequest.Split split, Consumer<AdminReply> reply) {
+  void keepCuts(AdminRequest.Split split, Runnable then) {
     var ended = new CompletableFuture<Boolean>();
+    var _ = ended.thenRun(() -> timers.after(0, then));
+    timers.after(directory.stretch(KEEP_PATIENCE_MILLIS), () -> ended.complete(false));
     Consumer<Object> failed =
         why -> {
           LOG.warn(
@@ -114,9 +115,6 @@ public final class DirectoryChanges {
           failed::accept,
           () -> ended.complete(true));
     }
-    return answer -> {
-      var _ = ended.thenRun(() -> reply.accept(answer));
-    };
   }
 
   void remove(Member member, AdminCaller caller, Consumer<AdminReply> reply) {

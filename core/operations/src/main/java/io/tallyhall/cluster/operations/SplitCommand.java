@@ -31,6 +31,9 @@ public final class SplitCommand {
   /** With one more range's 30 s, this is within the 170 s that proxies are told to wait. */
   private static final long LONGEST_MILLIS = 130_000;
 
+  /** A range that was sealed before its leader heard of the split is, as a rule, merged by then. */
+  private static final long LAST_MERGE_MILLIS = 50;
+
   private static final long CALL_TIMEOUT_MILLIS = 500;
   private static final Retry.Policy PUBLICATION_POLL = Retry.Policy.every(10).within(200);
 
@@ -72,10 +75,14 @@ public final class SplitCommand {
             Bounds.ofWorkspace(Position.home(request.workspace())),
             timers.nowMillis(),
             reply);
+    begin(job);
+  }
+
+  private void begin(Job job) {
     listings.ranges(
         job.workspace(),
         before -> {
-          int ways = before.ranges().size() >= request.ways() ? 1 : request.ways();
+          int ways = before.ranges().size() >= job.request().ways() ? 1 : job.request().ways();
           List<Position> missing =
               new ArrayList<>(SplitPoints.spread(job.workspace().first(), ways));
           cutRest(job, missing);
@@ -102,7 +109,7 @@ public final class SplitCommand {
   private void cut(Job job, List<Position> missing, Retry retry) {
     boolean progressed = missing.removeIf(this::isBoundary);
     if (missing.isEmpty()) {
-      awaitPublication(job);
+      timers.after(directory.stretch(LAST_MERGE_MILLIS), () -> awaitPublication(job));
       return;
     } else if (progressed) {
       cutRest(job, missing);
@@ -146,7 +153,7 @@ public final class SplitCommand {
   /** So that a listing from any other node shows the split, if the directory is up. */
   private void awaitPublication(Job job) {
     Bounds workspace = job.workspace();
-    Runnable answer = () -> listings.ranges(workspace, job.reply()::accept);
+    Runnable answer = () -> listings.ranges(workspace, after -> finish(job, after));
     Retry.run(
         timers,
         PUBLICATION_POLL,
@@ -162,6 +169,15 @@ public final class SplitCommand {
                   }
                 }),
         answer);
+  }
+
+  /** A merge that was under way may have taken a cut away again. */
+  private void finish(Job job, AdminReply.Ranges after) {
+    if (after.ranges().size() < job.request().ways()) {
+      timers.after(CALL_TIMEOUT_MILLIS, () -> begin(job));
+    } else {
+      job.reply().accept(after);
+    }
   }
 
   private boolean lags(List<RangeDescriptor> listed, Bounds workspace) {

@@ -45,7 +45,7 @@ public final class MergePolicy {
   }
 
   boolean isOn() {
-    return settings.mergeAfterMillis() > 0 && site.host().merges().arePossible();
+    return settings.mergeAfterMillis() > 0;
   }
 
   long coolingMillis() {

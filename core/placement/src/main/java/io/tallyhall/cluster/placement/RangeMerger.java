@@ -35,6 +35,9 @@ public final class RangeMerger {
   /** In the time that a range takes to cool. */
   private static final int INQUIRIES = 20;
 
+  /** After a failure, so that whatever was in the way can finish. */
+  private static final long LEAST_REST_MILLIS = 2_000;
+
   private static final long CALL_TIMEOUT_MILLIS = 1_000;
   private static final long POLL_MILLIS = 1;
   private static final long MOVE_POLL_MILLIS = 20;
@@ -87,7 +90,7 @@ public final class RangeMerger {
   }
 
   void tick(boolean wanted) {
-    enabled = wanted && policy.isOn();
+    enabled = wanted && mayTakeALead() && policy.isOn() && site.host().merges().arePossible();
     if (policy.isOn()) {
       policy.tick();
     }
@@ -97,6 +100,13 @@ public final class RangeMerger {
           .min(Comparator.comparingLong(view -> asksAtMillis.getOrDefault(view.group(), 0L)))
           .ifPresent(this::inquire);
     }
+  }
+
+  private boolean mayTakeALead() {
+    return site.meter().actual().slow() == null
+        && site.ranges().hasRoom()
+        && !site.meter().isExpired()
+        && !site.meter().isOverloaded();
   }
 
   private boolean isDue(ReplicaView view) {
@@ -206,12 +216,14 @@ public final class RangeMerger {
     attempt = null;
     relocations.release(current.right);
     site.meter().setMerging(false);
+    long left = current.seal.into();
     if (outcome == MergeAttempt.Outcome.MERGED) {
-      long left = current.seal.into();
       LOG.debug("Merged range {} into range {}", current.right, left);
       merged++;
       policy.peaks.add(left, current.weight.peak());
       asksAtMillis.remove(left);
+    } else {
+      asksAtMillis.replace(left, site.nowMillis() + LEAST_REST_MILLIS + 4 * gapMillis());
     }
   }
 }

@@ -38,8 +38,11 @@ public final class Merges {
     this.replicas = replicas;
   }
 
+  /**
+   * A node that lacks records hands ranges over, and could not fetch them if it took the lead back.
+   */
   public boolean arePossible() {
-    return host.peers().allReadFormat6();
+    return host.peers().allReadFormat6() && !host.records().isDamaged(Bounds.ALL);
   }
 
   /** Seals no range here for that long, so that a backup can copy a workspace's ranges in peace. */
@@ -134,7 +137,6 @@ public final class Merges {
     Membership members = replica.raft().membership();
     return members.learners().isEmpty()
         && members.voters().size() % 2 == 1
-        && !host.records().isDamaged(stateOf(replica).bounds())
         && members.voters().stream()
             .allMatch(node -> node == host.self() || replica.raft().isCaughtUp(node));
   }

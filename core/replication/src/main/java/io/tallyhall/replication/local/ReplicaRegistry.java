@@ -393,7 +393,8 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
 
   /**
    * Whether the group that begins at {@code first} came from a split since this node started, and
-   * its replica here was never dropped. That replica cannot have forgotten anything.
+   * its replica here was never dropped. That replica cannot have forgotten anything. A merge
+   * between that group and an owner here would leave open which is the older.
    */
   boolean isNew(long group, Position first, long mergedAt) {
     return !tombstones.containsKey(group)
