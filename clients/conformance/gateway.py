@@ -7,6 +7,7 @@ import subprocess
 import threading
 import time
 from collections import Counter
+from collections.abc import Iterable
 from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -86,6 +87,7 @@ class Gateway:
     def __init__(self, cluster: Cluster, folder: Path) -> None:
         self._model = ThreadingHTTPServer(("127.0.0.1", 0), _Model)
         threading.Thread(target=self._model.serve_forever, daemon=True).start()
+        self.output: list[bytes] = []
         self.log = folder / "deliveries.jsonl"
         self._settings = {
             "TALLYHALL_URL": ",".join(node["http"] for node in cluster.nodes),
@@ -101,16 +103,29 @@ class Gateway:
         environment = os.environ | self._settings | settings
         self._process = subprocess.Popen(command, env=environment, stdout=subprocess.PIPE)
         assert self._process.stdout
-        self.chat: str = self._process.stdout.readline().split()[1].decode() + "/chat"
+        lines = self._process.stdout
+        while not (line := lines.readline()).startswith(b"ready"):
+            assert line, "the gateway did not start"
+            self.output.append(line)
+        self.url: str = line.split()[1].decode()
+        self.chat: str = self.url + "/chat"
+        self._reader = threading.Thread(target=self._keep, args=[lines], daemon=True)
+        self._reader.start()
+
+    def _keep(self, lines: Iterable[bytes]) -> None:
+        for line in lines:
+            self.output.append(line)
 
     def stop(self, signal: int) -> None:
         assert self._process.poll() is None, "the gateway died by itself"
         self._process.send_signal(signal)
+        self._reader.join()
         self._process.communicate()
 
     def close(self) -> None:
         with self._process:
             self._process.kill()
+            self._reader.join()
         self._model.shutdown()
         self._model.server_close()
 

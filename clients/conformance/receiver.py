@@ -2,10 +2,21 @@
 
 import json
 import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from cluster import eventually
+from cluster import Cluster, eventually
+
+
+@contextmanager
+def webhook(cluster: Cluster, url: str) -> Iterator[str]:
+    """Sends the cluster's alerts there meanwhile, and gives their secret."""
+    try:
+        yield cluster.ask("PUT", "/v1/admin/webhook", {"url": url})["secret"]
+    finally:
+        cluster.ask("DELETE", "/v1/admin/webhook")
 
 
 @dataclass

@@ -18,24 +18,23 @@ export class DeliveryLog {
 
   constructor(path) {
     this.#file = openSync(path, "a+");
-    for (const { workspace, key, tokens, at, billed } of entriesOf(this.#lines())) {
-      if (billed) {
-        this.#unbilled.delete(idOf(workspace, key));
+    for (const entry of entriesOf(this.#lines())) {
+      if (entry.billed) {
+        this.#unbilled.delete(idOf(entry));
       } else {
-        this.owes(workspace, key, tokens, at);
+        this.owes(entry);
       }
     }
   }
 
   /** Leaves those tokens of a stream that has ended to `recover`. `at` is when it began, in ms. */
-  owes(workspace, key, tokens, at) {
-    const stream = this.#unbilled.get(idOf(workspace, key)) ?? { workspace, key, tokens: 0, at };
-    stream.tokens += tokens;
-    this.#unbilled.set(idOf(workspace, key), stream);
+  owes(stream) {
+    const tokens = stream.tokens + (this.#unbilled.get(idOf(stream))?.tokens ?? 0);
+    this.#unbilled.set(idOf(stream), { ...stream, tokens });
   }
 
-  delivered(workspace, key, tokens, at) {
-    this.#append({ workspace, key, tokens, at });
+  delivered(stream) {
+    this.#append(stream);
   }
 
   billed(workspace, key) {
@@ -56,27 +55,24 @@ export class DeliveryLog {
     const streams = [...this.#unbilled.values()];
     this.#unbilled.clear();
     await Promise.all(
-      streams.map(async ({ workspace, key, tokens, at }) => {
+      streams.map(async (stream) => {
+        const { workspace, key, tokens, at, perStream, subject, member, labels } = stream;
+        const amounts = { ...perStream, tokens };
         const firstSentAt = at && new Date(at);
-        let answer = await tallyhall.report(
-          workspace,
-          key,
-          { tokens },
-          { final: true, firstSentAt },
-        );
+        let answer = await tallyhall.report(workspace, key, amounts, { final: true, firstSentAt });
         const { status, hold } = answer;
         const isMissing = status === "not_found" || (status === "conflict" && !hold);
         // Without a time, a missing hold may have been billed and forgotten.
         if (hold === "released" || (isMissing && firstSentAt)) {
-          const options = { key: await recordKey(key), firstSentAt };
-          answer = await tallyhall.record(workspace, { tokens }, options);
+          const options = { key: await recordKey(key), firstSentAt, subject, member, labels };
+          answer = await tallyhall.record(workspace, amounts, options);
         }
         if (answer.status === "committed") {
           this.billed(workspace, key);
         } else {
           console.error(`${tokens} tokens are still unbilled: ${JSON.stringify(answer)}`);
           if (PASSING.has(answer.status)) {
-            this.owes(workspace, key, tokens, at);
+            this.owes(stream);
           }
         }
       }),
@@ -105,7 +101,7 @@ export class DeliveryLog {
   }
 }
 
-function idOf(workspace, key) {
+function idOf({ workspace, key }) {
   return JSON.stringify([workspace, key]);
 }
 

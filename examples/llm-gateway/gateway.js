@@ -7,32 +7,41 @@ const HOLD_MS = 3_000;
 const IDLE_MS = 30_000;
 
 const CODES = {
-  denied: 429,
   invalid: 400,
   no_limit: 404,
 };
 /** Not `voided`: an outage closed that key before anything was done, so it is a 503. */
 const KEY_IS_USED = ["allowed", "conflict", "mismatch"];
 
+/** Without a shop, a caller names its own workspace, and only tokens are limited. */
+const NO_SHOP = {
+  routes: {},
+  callerOf: (_, query) => ({ workspace: query.get("workspace") }),
+};
+
 /**
- * Serves `GET /chat?workspace=&prompt=&max_tokens=`, and bills for exactly what it delivered.
+ * Serves `GET /chat?prompt=&max_tokens=`, and bills for exactly what it delivered.
  * `log` is a `DeliveryLog`, without which a crash loses each open stream's last second.
  */
-export function createGateway(tallyhall, modelUrl, log) {
+export function createGateway(tallyhall, modelUrl, log, shop = NO_SHOP) {
   return createServer(async (request, response) => {
     const [path, ...search] = request.url.split("?");
     const query = new URLSearchParams(search.join("?"));
     const maxTokens = query.get("max_tokens") ?? "100";
     response.setHeader("content-type", "text/plain; charset=utf-8");
     response.setHeader("x-content-type-options", "nosniff");
-    if (request.method !== "GET" || path !== "/chat") {
-      return refuse(response, 404, "only GET /chat is served");
+    const route = `${request.method} ${path}`;
+    if (route !== "GET /chat") {
+      return shop.routes[route]?.(request, response) ?? refuse(response, 404, "no such route");
+    }
+    const caller = shop.callerOf(request, query);
+    if (!caller) {
+      return refuse(response, 401, "the API key is missing or wrong");
     }
     if (!/^\d+$/.test(maxTokens)) {
       return refuse(response, 400, "max_tokens must be a whole number");
     }
-    // A real gateway would take the workspace from the caller's credentials.
-    const workspace = query.get("workspace");
+    const { workspace, perStream = {}, ...details } = caller;
     const question = { prompt: query.get("prompt") ?? "", max_tokens: Number(maxTokens) };
     // Watched from the start, since a caller may hang up before its reservation is made.
     const hangUp = new AbortController();
@@ -41,24 +50,27 @@ export function createGateway(tallyhall, modelUrl, log) {
     const { signal } = hangUp;
     // The prefix keeps a caller from taking a key that a bill will need.
     const given = request.headers["idempotency-key"];
-    const options = { key: given && `chat:${given}`, ttlMs: HOLD_MS, signal };
+    const options = { ...details, key: given && `chat:${given}`, ttlMs: HOLD_MS, signal };
     let stream;
-    let beganAt;
+    let line;
     let tokens = 0;
     let isWhole = false;
     try {
       await tallyhall.withStreamReservation(
         workspace,
-        { tokens: question.max_tokens },
+        { ...perStream, tokens: question.max_tokens },
         options,
         async (hold) => {
           stream = hold;
-          beganAt = Date.now();
+          line = { ...caller, key: hold.key, at: Date.now() };
+          for (const [meter, amount] of Object.entries(perStream)) {
+            hold.use(meter, amount);
+          }
           for await (const token of ask(modelUrl, question, signal)) {
             await deliver(response, `${token} `, signal);
             hold.use("tokens", 1);
             tokens++;
-            log?.delivered(workspace, hold.key, 1, beganAt);
+            log?.delivered({ ...line, tokens: 1 });
           }
           isWhole = true;
         },
@@ -66,13 +78,16 @@ export function createGateway(tallyhall, modelUrl, log) {
       response.end();
     } catch (error) {
       const refusal = await refusalOf(tallyhall, workspace, error);
+      if (refusal === "denied") {
+        return refuse(response, 429, `denied by ${error.answer.limit ?? "a suspension"}`);
+      }
       // If the whole reply was delivered, end it normally even though settling failed.
       isWhole ? response.end() : fail(response, refusal, given);
     }
     if (stream?.settlement.status === "committed") {
       log?.billed(workspace, stream.key);
     } else if (tokens > 0) {
-      log?.owes(workspace, stream.key, tokens, beganAt);
+      log?.owes({ ...line, tokens });
     }
   });
 }

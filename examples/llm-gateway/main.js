@@ -13,6 +13,8 @@ const {
   PORT = "8080",
   DELIVERY_LOG = `deliveries-${PORT}.jsonl`,
   MODEL_URL,
+  SHOP_SECRET,
+  ALERTS_SECRET,
 } = process.env;
 const tallyhall = new Client(TALLYHALL_URL.split(","), { token: TALLYHALL_TOKEN });
 
@@ -21,13 +23,18 @@ async function listen(server, port) {
   return `http://127.0.0.1:${server.address().port}`;
 }
 
-const limit = await tallyhall.putLimit("gateway-demo", "tokens", { limit: 1_000, period: "day" });
-if (limit.status !== "ok") {
-  console.error(`Is \`./tallyhall dev\` running? ${limit.message}`);
+const shop = SHOP_SECRET
+  ? (await import("./shop.js")).createShop(tallyhall, SHOP_SECRET, ALERTS_SECRET)
+  : undefined;
+const limits = await (shop?.putPlans() ??
+  tallyhall.putLimit("gateway-demo", "tokens", { limit: 1_000, period: "day" }));
+if (limits.status !== "ok") {
+  console.error(`Is \`./tallyhall dev\` running? ${limits.message}`);
   process.exit(1);
 }
 const log = new DeliveryLog(DELIVERY_LOG);
-const gateway = createGateway(tallyhall, MODEL_URL ?? (await listen(createMockModel(), 0)), log);
+const modelUrl = MODEL_URL ?? (await listen(createMockModel(), 0));
+const gateway = createGateway(tallyhall, modelUrl, log, shop);
 // Listen before recovering: this fails if another gateway owns the port and its log.
 const url = await listen(gateway, Number(PORT));
 
@@ -45,7 +52,9 @@ for (const signal of ["SIGINT", "SIGTERM"]) {
 
 await log.recover(tallyhall);
 console.log(`ready ${url}`);
-console.log(`curl -N '${url}/chat?workspace=gateway-demo&prompt=every+word+costs+one+token'`);
+if (!shop) {
+  console.log(`curl -N '${url}/chat?workspace=gateway-demo&prompt=every+word+costs+one+token'`);
+}
 
 // The client gives a bill up after an hour. The log does not.
 while (await sleep(RECOVERY_PAUSE_MS).then(() => gateway.listening)) {

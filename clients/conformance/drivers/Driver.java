@@ -96,6 +96,8 @@ final class Driver {
                 name, PeriodKind.valueOf(fields.path("period").asText().toUpperCase(Locale.ROOT))).withPer(Per.valueOf(fields.path("per").asText("workspace").toUpperCase(Locale.ROOT)));
         spec = spec.withEvery(fields.path("every").asInt(1)).withSliding(fields.has("sliding"));
         spec = spec.withRollover(fields.path("rollover").asLong());
+        long[] percentages = fields.path("alert_at").valueStream().mapToLong(JsonNode::asLong).toArray();
+        spec = spec.withSoft(fields.has("soft")).withAlertAt(percentages);
         long size = fields.path("limit").asLong();
         yield json(
             fields.has("replace")

@@ -119,9 +119,9 @@ for await (const line of createInterface({ input: process.stdin })) {
     lookup: () => client.lookup(workspace, key),
     usage: () => client.usage(workspace, { includeDeleted: fields.include_deleted }),
     put_limit: () => {
-      const { per, every, sliding, rollover } = fields;
-      const terms = { limit, period, replace, per, every, sliding, rollover };
-      return client.putLimit(workspace, name, terms);
+      const { per, every, sliding, rollover, soft, alert_at: alertAt } = fields;
+      const kind = { per, every, sliding, rollover, soft, alertAt };
+      return client.putLimit(workspace, name, { limit, period, replace, ...kind });
     },
     override_limit: () => client.overrideLimit(workspace, party, name, limit),
     subject_usage: () => client.subjectUsage(workspace, party),
