@@ -109,6 +109,7 @@ class Cluster:
         try:
             yield
         finally:
+            eventually(lambda: not any(map(_listens, nodes)))
             for node in nodes:
                 with open(self._folder / node["log"], "a") as log:
                     self._restarted.append(
@@ -129,6 +130,12 @@ class Cluster:
             process.wait()
         self._dev.terminate()
         self._dev.communicate()
+
+
+def _listens(node: Any) -> bool:
+    """A killed process keeps its ports, and the lock on its folder, for a moment."""
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", httpx.URL(node["http"]).port)) == 0
 
 
 def eventually(condition: Callable[[], object], seconds: int = 60) -> None:
