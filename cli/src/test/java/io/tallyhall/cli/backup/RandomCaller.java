@@ -69,6 +69,10 @@ final class RandomCaller {
   private final long clockErrorMs;
   private final boolean overlapsHolds;
   private final boolean hasScopes;
+
+  /** Whether some of its limits are soft. */
+  boolean softLimits;
+
   private final List<Hold> holds = new ArrayList<>();
   private final List<Unanswered> unanswered = new ArrayList<>();
 
@@ -202,7 +206,10 @@ final class RandomCaller {
     Answer.Limit live = limits.stream().filter(it -> it.name().equals(name)).findAny().orElse(null);
     boolean resizes = live != null && random.nextInt(4) > 0;
     LimitSpec spec =
-        live != null && resizes ? live.spec() : LimitSpec.of(pick("t", "t", "u"), pick(PERIODS));
+        live != null && resizes
+            ? live.spec()
+            : LimitSpec.of(pick("t", "t", "u"), pick(PERIODS))
+                .withSoft(softLimits && random.nextInt(3) > 0);
     Long ifVersion = live != null && random.nextInt(5) == 0 ? live.version() : null;
     long size = pick(0L, 100L, 300L, 1_000L, 3_000L);
     return new Request.PutLimit(workspace, name, spec, size, ifVersion, 0, !resizes, "")
@@ -258,6 +265,9 @@ final class RandomCaller {
   /** After a lost answer the limit may have changed again, so the holds must tell. */
   private void addPut(Request.PutLimit put, ObjectNode line, boolean atOnce) {
     line.put("op", "put").put("limit", put.size()).put("meter", put.spec().meter());
+    if (put.spec().soft()) {
+      line.put("soft", true);
+    }
     line.put("period", put.spec().period().name().toLowerCase(Locale.ROOT));
     line.put("replace", put.replace()).put("if_version", put.ifVersion());
     if (style.periodLimits && atOnce) {

@@ -51,6 +51,8 @@ class RestoreDifferentialTest {
   /** From this seed on, some commits are logged before they have an answer. */
   private static final int WITH_SCOPES = 10_000;
 
+  private static final int WITH_SOFT_LIMITS = 100_000;
+
   private static final long MINUTE_MS = 60_000;
 
   /** How the cluster's stamps differ from the clock that its callers read. */
@@ -68,7 +70,11 @@ class RestoreDifferentialTest {
     int first = Integer.getInteger("restore.seed", 0);
     IntStream chosen = IntStream.range(first, first + Integer.getInteger("restore.seeds", 12));
     IntStream fixed =
-        IntStream.concat(IntStream.of(ONCE_FAILED), IntStream.range(WITH_SCOPES, WITH_SCOPES + 6));
+        IntStream.concat(
+            IntStream.of(ONCE_FAILED),
+            IntStream.concat(
+                IntStream.range(WITH_SCOPES, WITH_SCOPES + 6),
+                IntStream.range(WITH_SOFT_LIMITS, WITH_SOFT_LIMITS + 4)));
     return first == 0 ? IntStream.concat(chosen, fixed) : chosen;
   }
 
@@ -87,6 +93,7 @@ class RestoreDifferentialTest {
     for (int i = 0; i < HISTORIES_A_SEED; i++) {
       callers.add(
           new RandomCaller("w" + i, old, random.split(), clockErrorMs, seed >= WITH_SCOPES));
+      callers.getLast().softLimits = seed >= WITH_SOFT_LIMITS;
     }
     for (int generation = 0; generation < 2; generation++) {
       run(old, random, 2, callers.subList(0, HISTORIES_A_SEED - 3));

@@ -112,8 +112,10 @@ final class AlertCustomer {
   }
 
   /** A period that passes wholly during an outage is never opened. */
-List<LimitUsage> lackingAlerts() {
-    return rows.stream().filter(row -> row.periodStartMs() < anchorMs || row.used() > 0 || !denialsIn(row).isEmpty())
+  List<LimitUsage> lackingAlerts() {
+    return rows.stream()
+        .filter(
+            row -> row.periodStartMs() < anchorMs || row.used() > 0 || !denialsIn(row).isEmpty())
         .filter(
             row ->
                 !alerts.isComplete(name, row, hasLostCredit(row) ? List.of() : ALERT_AT)
