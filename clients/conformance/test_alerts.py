@@ -2,8 +2,8 @@
 
 import json
 import subprocess
-from contextlib import ExitStack
-from pathlib import Path
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
 from cluster import Cluster
@@ -47,38 +47,27 @@ def test_a_soft_limit_is_passed_with_a_signed_alert(
     assert verified(Post(post.headers, post.body + " "), secret) is None
 
 
-def test_a_restore_sends_what_was_not_taken_with_the_same_id_and_secret(tmp_path: Path) -> None:
-    with ExitStack() as stack:
-        cluster = Cluster(tmp_path)
-        stack.callback(cluster.stop)
-        receiver = stack.enter_context(Receiver())
+@contextmanager
+def an_unsent_alert(cluster: Cluster) -> Iterator[None]:
+    """For around a backup and its restore, after which it must come with the same id and secret."""
+
+    def charge(key: str, tokens: int) -> None:
+        call = {"workspace": "alerted", "key": key, "amounts": {"tokens": tokens}}
+        cluster.ask("POST", "/v1/charge", call)
+
+    with Receiver() as receiver:
         receiver.status = 500
         cluster.command("webhook", "set", receiver.url)
         secret = cluster.ask("GET", "/v1/admin/webhook")["secret"]
-        cluster.command(
-            "limits",
-            "set",
-            "w",
-            "tokens",
-            "100",
-            "--period=lifetime",
-            "--soft",
-            "--alert-at=80,150",
-        )
-
-        def charge(key: str, tokens: int) -> None:
-            cluster.ask(
-                "POST", "/v1/charge", {"workspace": "w", "key": key, "amounts": {"tokens": tokens}}
-            )
-
+        kind = ["--period=lifetime", "--soft", "--alert-at=80,150"]
+        cluster.command("limits", "set", "alerted", "tokens", "100", *kind)
         charge("before", 120)
-        (refused,) = receiver.wait_for("w", 1)
-        cluster.command("backup", tmp_path / "backup")
-        cluster.start_empty()
+        (refused,) = receiver.wait_for("alerted", 1)
+        yield
         receiver.posts, receiver.status = [], 204
-        cluster.command("restore", tmp_path / "backup")
         charge("after", 30)
-
-        posts = {verified(it, secret)["data"]["percent"]: it for it in receiver.wait_for("w", 2)}
-        assert posts[80].headers["webhook-id"] == refused.headers["webhook-id"]
-        assert json.loads(posts[150].body)["data"]["usage"]["overage"] == 50
+        posts = {
+            verified(it, secret)["data"]["percent"]: it for it in receiver.wait_for("alerted", 2)
+        }
+    assert posts[80].headers["webhook-id"] == refused.headers["webhook-id"]
+    assert json.loads(posts[150].body)["data"]["usage"]["overage"] == 50

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from cluster import Cluster
 from conftest import DRIVERS, Driver
+from test_alerts import an_unsent_alert
 from test_scopes import HOLD, Gate
 
 
@@ -13,6 +14,7 @@ def test_work_is_recorded_once_its_key_is_voided_or_denied(tmp_path: Path) -> No
     with ExitStack() as stack:
         cluster = Cluster(tmp_path)
         stack.callback(cluster.stop)
+        stack.enter_context(an_unsent_alert(cluster))
         cases = {"-".join(case): case for case in product(DRIVERS, ["voided", "denied"])}
         for workspace in cases:
             cluster.put(workspace, "tokens", 100, "lifetime", "tokens")
