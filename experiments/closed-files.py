@@ -100,8 +100,8 @@ else:
             with path.open("rb") as file:
                 os.fsync(file.fileno())
         rate = int(os.environ.get("RATE", 24_000 if scenario == "split" else 30_000))
-        resends = int(os.environ.get("RESENDS", 100))
-        chosen = argparse.Namespace(keys=0, hours=0, settle=0, rate=rate, resends=resends)
+        chosen = argparse.Namespace(keys=0, hours=0, settle=0, rate=rate, resends=100)
         again = Prepared(Path(launcher), Path(copy), int(port), flags(int(hours)))
+        again.cores_per_node = int(os.environ.get("NODE_CORES", 4))
         with contextlib.closing(again):
             (expiry if scenario == "expiry" else getattr(scenarios, scenario))(again, chosen)

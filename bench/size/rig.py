@@ -33,8 +33,11 @@ class Rig:
         self.nodes: dict[int, subprocess.Popen[str]] = {}
         self._started: list[subprocess.Popen[str]] = []
 
-    def spawn(self, *words: object, cores: str = "", **options: Any) -> subprocess.Popen[str]:
-        confined = ["taskset", "-c", cores] if cores else []
+    def spawn(self, *words: object, node: int = -1, **options: Any) -> subprocess.Popen[str]:
+        """If nodes have cores of their own, other programs get those that no node has."""
+        cores, each = sorted(os.sched_getaffinity(0)), self.cores_per_node
+        own = cores[len(self.nodes) * each :] if node < 0 else cores[node * each :][:each]
+        confined = ["taskset", "-c", ",".join(map(str, own or cores))]
         command = [str(word) for word in (*confined, self.launcher, *words)]
         environment = {"TALLYHALL_JAVA_OPTS": "-Xmx2g", **os.environ}
         self._started.append(subprocess.Popen(command, env=environment, text=True, **options))
@@ -62,9 +65,7 @@ class Rig:
             with (self.root / f"node{i}.log").open("a") as log:
                 # A history is written into one store, and each lane has its own.
                 words = ["node", *own, "--lanes=1", "--warm-up-seconds=0", *self.flags, *flags]
-                first, count = i * self.cores_per_node, self.cores_per_node
-                cores = f"{first}-{first + count - 1}" if count else ""
-                self.nodes[i] = self.spawn(*words, cores=cores, stdout=log, stderr=log)
+                self.nodes[i] = self.spawn(*words, node=i, stdout=log, stderr=log)
 
     def is_ready(self, node: int) -> bool:
         if self.nodes[node].poll() is not None:
@@ -194,9 +195,11 @@ class Traffic:
     def answered(self) -> int:
         return sum(second["new"]["calls"] + second["old"]["calls"] for second in self._seconds)
 
-    def resends_since(self, began: float) -> float:
+    def replays_since(self, began: float) -> float:
         """A second."""
-        return float(statistics.mean(s["old"]["calls"] for s in self._seconds if s["at"] > began))
+        before = max((each["replayed"] for each in self._seconds if each["at"] <= began), default=0)
+        seconds = sum(each["at"] > began for each in self._seconds)
+        return float((self._seconds[-1]["replayed"] - before) / max(1, seconds))
 
     def undecided(self) -> int:
         return int(self._seconds[-1]["undecided"])

@@ -16,6 +16,7 @@ from typing import Any
 from rig import RAMP_SECONDS, Rig, Traffic, say
 
 WORKSPACES = 600
+FLOODS = (40_000, 150_000)
 
 
 def decide(rig: Rig, options: argparse.Namespace) -> None:
@@ -27,17 +28,37 @@ def decide(rig: Rig, options: argparse.Namespace) -> None:
     with Traffic(rig, history, options.rate, options.resends) as traffic:
         traffic.run_for(RAMP_SECONDS + 10)
         began, before = time.time(), rig.figures()
-        for _ in range(25):
-            rig.evict()
-            traffic.run_for(1)
+        run_uncached(rig, traffic, 25)
         after, calls = rig.figures(), (time.time() - began) * (options.rate + options.resends)
         say(rig.describe(0))
         say(
             f"{1e6 * (after['cpu'] - before['cpu']) / calls:.1f} us a call;",
             f"{(after['record_reads_total'] - before['record_reads_total']) / calls:.4f} reads;",
-            f"{traffic.resends_since(began):.0f} resends a second;",
             traffic.waits_since(began),
         )
+
+
+def flood(rig: Rig, options: argparse.Namespace) -> None:
+    """One node: new keys alone, and while another client resends old ones of their workspaces."""
+    rig.found(1)
+    rig.put_limits(WORKSPACES)
+    history = rig.add_history(options.keys, options.hours, WORKSPACES)
+    time.sleep(options.settle)
+    with Traffic(rig, history, options.rate, options.resends) as traffic:
+        run_uncached(rig, traffic, RAMP_SECONDS + 10)
+        say("alone:", traffic.waits_since(time.time() - 8))
+        for offered in FLOODS:
+            with Traffic(rig, history, 0, offered) as resends:
+                run_uncached(rig, traffic, RAMP_SECONDS + 8)
+                began = time.time() - 8
+                served = resends.replays_since(began)
+                say(f"beside {offered} resends, {served:.0f} served:", traffic.waits_since(began))
+
+
+def run_uncached(rig: Rig, traffic: Traffic, seconds: int) -> None:
+    for _ in range(seconds):
+        rig.evict()
+        traffic.run_for(1)
 
 
 def rebuild(rig: Rig, options: argparse.Namespace) -> None:
@@ -161,7 +182,7 @@ def disk_rate(root: Path) -> float:
 
 
 def main() -> None:
-    scenarios = {each.__name__: each for each in (decide, rebuild, split, backup, double)}
+    scenarios = {each.__name__: each for each in (decide, flood, rebuild, split, backup, double)}
     parser = argparse.ArgumentParser(
         description=__doc__,
         epilog=" ".join(f"{name}: {each.__doc__}" for name, each in scenarios.items()),
@@ -176,7 +197,7 @@ def main() -> None:
     add("--settle", type=int, default=0, help="seconds for merges after the start")
     add("--nodes", type=int, nargs="+", default=[3], help="sizes of cluster to restore into")
     add("--parts", type=int, default=1, help="commands that back up and restore together")
-    add("--cores", type=int, default=0, help="of its own for each node, from core 0 on")
+    add("--cores", type=int, default=0, help="of its own for each node")
     add("--port", type=int, default=7400, help="the first of 60")
     add("--in", dest="parent", default=".", help="where to make, and then delete, the data")
     add("--tallyhall", default=Path(__file__).parents[2] / "tallyhall", help="the launcher")

@@ -42,6 +42,7 @@ final class TrafficCommand implements Runnable {
   private final AtomicLong open = new AtomicLong();
   private final AtomicLong wrong = new AtomicLong();
   private final AtomicLong undecided = new AtomicLong();
+  private final AtomicLong replayed = new AtomicLong();
   private final Recorder newWaits = new Recorder(3);
   private final Recorder oldWaits = new Recorder(3);
   private long serial;
@@ -56,12 +57,13 @@ final class TrafficCommand implements Runnable {
         sendForASecond(client, history, began + second * SECOND_NANOS, ramp);
         System.out.printf(
             Locale.ROOT,
-            "{\"at\":%.1f,\"new\":%s,\"old\":%s,\"wrong\":%d,\"undecided\":%d}%n",
+            "{\"at\":%.1f,\"new\":%s,\"old\":%s,\"wrong\":%d,\"undecided\":%d,\"replayed\":%d}%n",
             System.currentTimeMillis() / 1e3,
             json(newWaits),
             json(oldWaits),
             wrong.get(),
-            undecided.get());
+            undecided.get(),
+            replayed.get());
       }
     }
   }
@@ -89,9 +91,10 @@ final class TrafficCommand implements Runnable {
     long number =
         old ? random.nextLong(history.count() / History.REAL_EVERY) * History.REAL_EVERY : serial++;
     String key = old ? History.key(number) : run + number;
+    var charge = Request.Decide.charge(history.workspace(number), key, History.AMOUNTS);
     var _ =
         client
-            .decideAsync(Request.Decide.charge(history.workspace(number), key, History.AMOUNTS))
+            .decideAsync(old ? charge.firstSentAt(history.timeMs(number)) : charge)
             .whenComplete(
                 (decision, error) -> {
                   open.decrementAndGet();
@@ -102,6 +105,8 @@ final class TrafficCommand implements Runnable {
                   } else if (!(decision.answer() instanceof Answer.Allowed allowed)
                       || (old && allowed.decidedAtMs() != history.timeMs(number))) {
                     wrong.incrementAndGet();
+                  } else if (old) {
+                    replayed.incrementAndGet();
                   }
                 });
   }
