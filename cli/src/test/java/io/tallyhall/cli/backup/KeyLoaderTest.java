@@ -59,6 +59,42 @@ class KeyLoaderTest {
   }
 
   @Test
+  void aNodeThatMissedTheKeysAndIsSentASnapshotGetsThemWithIt() throws IOException {
+    copy.onCall =
+        (_, request) -> {
+          if (isTheLastStep(request) && copy.cluster.isRunning("n2")) {
+            // Its peers note where their stores stand, with the keys, at an entry that it has.
+            copy.pause(30_000);
+            copy.cutPower("n2");
+          }
+        };
+    var passingOver =
+        new AlteredAccess(
+            copy,
+            (node, reply) ->
+                node.equals("n2") && reply instanceof BackupReply.Loaded
+                    ? new BackupReply.Loaded(true)
+                    : reply);
+    Restore.run(passingOver, rig.folder, _ -> {});
+    for (int round = 0; round < 10; round++) {
+      String prefix = "later" + round;
+      copy.ask(
+          IntStream.range(0, KEYS)
+              .mapToObj(i -> Request.Decide.charge("acme", prefix + "-" + i, tokens(0)))
+              .toList());
+    }
+
+    copy.start("n2");
+
+    assertReplayedBy("n2");
+  }
+
+  private static boolean isTheLastStep(BackupRequest request) {
+    return request instanceof BackupRequest.Restore(byte[] bytes)
+        && Command.Restore.read(new ByteReader(bytes)).step() == Command.Restore.Step.FINISH;
+  }
+
+  @Test
   void theKeysOutlastAPowerCutOnEveryNode() throws IOException {
     rig.restore(copy, Restore.Options.ONLY_THE_BACKUP);
     copy.names.forEach(copy::cutPower);
@@ -71,9 +107,7 @@ class KeyLoaderTest {
   void aRestoreThatIsRunAgainSendsNoKeysThatHaveArrived() throws IOException {
     copy.onCall =
         (_, request) -> {
-          if (request instanceof BackupRequest.Restore(byte[] bytes)
-              && Command.Restore.read(new ByteReader(bytes)).step()
-                  == Command.Restore.Step.FINISH) {
+          if (isTheLastStep(request)) {
             throw new MemoryAccess.Interrupted();
           }
         };

@@ -1,5 +1,6 @@
 package io.tallyhall.cluster;
 
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.cluster.admin.AdminReply;
@@ -63,6 +64,23 @@ class PlacementByBytesTest {
     cluster.run(20_000);
 
     assertThat(cluster.ranges("busy")).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void aRangeMayBeAsManyTimesLargerAsKeysAreKeptLonger() {
+    TestCluster cluster = TestCluster.ready(3);
+    cluster.node("n2").retentionMs = TimeUnit.DAYS.toMillis(3);
+    cluster.node("n2").kill();
+    cluster.node("n2").start();
+    cluster.run(10_000);
+
+    cluster.demand.set("large", 0, cluster.placement.maxRangeBytes() * 5 / 2);
+    cluster.run(30_000);
+    assertThat(cluster.ranges("large")).hasSize(1);
+
+    cluster.demand.set("large", 0, cluster.placement.maxRangeBytes() * 7 / 2);
+    cluster.run(30_000);
+    assertThat(cluster.ranges("large")).hasSizeGreaterThan(1);
   }
 
   /** That many times one node's room, in workspaces of uneven size with no requests. */
