@@ -104,6 +104,24 @@ class StalledRepairTest {
   }
 
   @Test
+  void aWipedNodeLeadsOnlyOnceItIsRebuilt() {
+    TestCluster cluster = TestCluster.ready(3);
+    var split = new AdminRequest.Split("wide", 256, true, 0);
+    cluster.admin(cluster.node("n1"), split, AdminReply.Ranges.class);
+    TestNode wiped = cluster.node("n3");
+    wiped.kill();
+    wiped.wipe();
+    wiped.syncDelayNanos = 5_000_000;
+    wiped.start();
+    cluster.await("the first copy", 30_000, () -> wiped.cluster.replicas().hasRanges());
+
+    cluster.await("most copies", 120_000, () -> wiped.cluster.load().replicas() > 250);
+    assertThat(wiped.cluster.load().leaders()).isZero();
+
+    cluster.await("its share of the leads", 120_000, () -> wiped.cluster.load().leaders() > 50);
+  }
+
+  @Test
   void ofTwoDrainsAtOnceOneIsRefused() {
     TestCluster cluster = TestCluster.ready(4);
     List<AdminReply> first = cluster.ask(cluster.node("n4"), new AdminRequest.Drain("n1", false));

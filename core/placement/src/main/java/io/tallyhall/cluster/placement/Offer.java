@@ -31,6 +31,10 @@ record Offer(
     NEEDED
   }
 
+  boolean isNeeded() {
+    return reason == Reason.NEEDED;
+  }
+
   Traffic traffic() {
     return new Traffic(rate, callers);
   }

@@ -33,6 +33,9 @@ public final class Offers {
   /** A node that has just started or recovered has cold code and no callers, and so less room. */
   private static final double WARMING_MILLIS = 8_000;
 
+  /** Longer than the gap between two copies of one repair. */
+  private static final long REPAIR_GAP_MILLIS = 1_000;
+
   private final Site site;
 
   private final Set<Long> refusers = new HashSet<>();
@@ -40,6 +43,7 @@ public final class Offers {
   private final Set<Long> offered = new HashSet<>();
   private final List<Consumer<Offer>> listeners = new ArrayList<>();
   private long unfitMillis;
+  private long repairsEndMillis = Long.MIN_VALUE;
 
   public Offers(Site site) {
     this.site = site;
@@ -57,6 +61,9 @@ public final class Offers {
   /** Call a few times a second. */
   void tick(Load own) {
     unfitMillis = own.canLead() ? unfitMillis : site.nowMillis();
+    if (site.meter().arriving() > 0 && site.nowMillis() < repairsEndMillis) {
+      repairsEndMillis = site.nowMillis() + REPAIR_GAP_MILLIS;
+    }
   }
 
   /** This node's part in that range, or another voter's replica, for any taker. */
@@ -152,7 +159,7 @@ public final class Offers {
     long growth = offer.heapBytes() - site.host().memory().bytesOf(offer.group());
     if (offer.replica()
         && growth > 0
-        && !site.host().memory().fitsReplica(growth, offer.reason() == Offer.Reason.NEEDED)) {
+        && !site.host().memory().fitsReplica(growth, offer.isNeeded())) {
       return false;
     }
     Set<Long> peers = site.replicas().peers();
@@ -164,6 +171,7 @@ public final class Offers {
   private boolean accept(Offer offer) {
     Load load = site.meter().expected();
     if (!load.open()
+        || (isBeingRebuilt(load) && offer.lead() && !offer.urgent() && !offer.isNeeded())
         || (offer.replica() && site.meter().arriving() >= ARRIVALS_AT_ONCE)
         || (offer.most() > 0 && !hasRoom(offer, load))) {
       return false;
@@ -172,9 +180,15 @@ public final class Offers {
     site.meter().expect(offer.group(), offer.traffic(), offer.lead(), true, expectedMillis);
     if (offer.replica()) {
       site.meter().sizes().expect(offer.group(), offer.recordBytes());
+      repairsEndMillis = offer.isNeeded() ? site.nowMillis() + REPAIR_GAP_MILLIS : repairsEndMillis;
     }
     listeners.forEach(listener -> listener.accept(offer));
     return true;
+  }
+
+  /** Its code is cold and its disk is busy, so its callers would wait longest of all. */
+  private boolean isBeingRebuilt(Load load) {
+    return load.leaders() == 0 && site.nowMillis() < repairsEndMillis;
   }
 
   private boolean hasRoom(Offer offer, Load load) {
