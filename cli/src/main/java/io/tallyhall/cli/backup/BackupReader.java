@@ -1,5 +1,6 @@
 package io.tallyhall.cli.backup;
 
+import java.util.function.LongPredicate;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Bounds;
@@ -148,11 +149,13 @@ final class BackupReader {
     return merge;
   }
 
-  void readKeys(RecordsFile file, BiConsumer<Position, KeyRecords.Stored> visitor)
+  /** {@code wanted} is asked for each record, by its time. */
+  void readKeys(RecordsFile file, LongPredicate wanted, BiConsumer<Position, KeyRecords.Stored> visitor)
       throws IOException {
     for (byte[] chunk : read(file.file())) {
       ExportedRecords.forEach(
           chunk,
+          wanted,
           (position, stored) -> {
             if (file.holds(position, stored.endedAtMs())) {
               visitor.accept(position, stored);
@@ -181,13 +184,12 @@ final class BackupReader {
           List<RestoreItem> bindings = new ArrayList<>();
           readKeys(
               file,
+              endedAtMs -> endedAtMs >= beganMs,
               (position, stored) -> {
-                if (stored.endedAtMs() >= beganMs) {
                   var record =
                       RestoreItem.OfRecord.of(
                           position, stored.endedAtMs(), new ByteReader(stored.payload()));
                   Optional.ofNullable(record.binding()).ifPresent(bindings::add);
-                }
               });
           ofEachFile.run(bindings);
         });

@@ -24,6 +24,8 @@ final class KeyBytes {
   /** What a record takes beside its outcome. */
   private static final int ROW_BYTES = 18;
 
+  private static final int SAMPLED_BYTES = 64 << 10;
+
   private final NavigableMap<Position, AtomicLong> fromEdge = new TreeMap<>();
   private final NavigableSet<Position> givenEdges;
 
@@ -73,7 +75,12 @@ final class KeyBytes {
     if (fromEdge.subMap(bounds.first(), false, bounds.last(), true).isEmpty()) {
       add(bounds.first(), file.bytes());
     } else {
-      backup.readKeys(file, (key, stored) -> add(key, ROW_BYTES + stored.payload().length));
+      long stride = 1 + file.bytes() / SAMPLED_BYTES;
+      long[] met = {0};
+      backup.readKeys(
+          file,
+          _ -> met[0]++ % stride == 0,
+          (key, stored) -> add(key, stride * (ROW_BYTES + stored.payload().length)));
     }
   }
 

@@ -77,6 +77,7 @@ record RestorePlan(long id, MergeInput input, MergeReport report) {
           List<RestoreItem.OfRecord> records = new ArrayList<>();
           backup.readKeys(
               file,
+              _ -> true,
               (position, stored) -> {
                 var record =
                     RestoreItem.OfRecord.of(

@@ -7,7 +7,6 @@ import io.tallyhall.ledger.ReadableRecords;
 import io.tallyhall.node.backup.BackupRequest.Load;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.storage.DamagedException;
-import io.tallyhall.storage.records.ChunkSieve;
 import io.tallyhall.storage.records.RecordImport;
 import io.tallyhall.storage.records.RecordStore;
 import java.io.IOException;
@@ -16,14 +15,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The pages of one {@link Load} on their way into files. One is sifted while the last is written.
+ * The pages of one {@link Load} on their way into files. One arrives while the last is written.
  */
 final class KeyLoad {
   final Bounds bounds;
 
-  private final Workers workers;
   private final RecordImport records;
-  private final ChunkSieve sieve;
   private @Nullable Consumer<BackupReply> waiting;
   private BackupReply.@Nullable Failed failure;
   private long nextPage;
@@ -34,11 +31,9 @@ final class KeyLoad {
 
   private boolean ending;
 
-  KeyLoad(Bounds bounds, Ledger ledger, RecordStore store, Workers workers) {
+  KeyLoad(Bounds bounds, Ledger ledger, RecordStore store) {
     this.bounds = bounds;
-    this.workers = workers;
-    records = store.beginRestore(bounds);
-    sieve = new ChunkSieve(ledger.timeMs(), new ReadableRecords(ledger, bounds)::has);
+    records = store.beginRestore(bounds, ledger.timeMs(), new ReadableRecords(ledger, bounds)::has);
   }
 
   /** The store may count its records already, though they are not yet durable. */
@@ -71,8 +66,7 @@ final class KeyLoad {
       if (ending) {
         records.finish(() -> answer(new BackupReply.Done()), this::failed);
       } else {
-        workers.submit(
-            Workers.Lane.EXPORT, () -> sieve.sift(page.chunks()), this::write, this::failed);
+        write(page.chunks());
       }
     }
   }
@@ -82,7 +76,8 @@ final class KeyLoad {
   }
 
   private void write(List<byte[]> chunks) {
-    answerAt = chunks.size();
+    // Only the first page waits for its own check. A later one's fault is told with the next.
+    answerAt = nextPage == 1 ? 0 : chunks.size();
     chunks.forEach(chunk -> records.add(chunk, () -> count(-1), this::failed));
     count(chunks.size());
   }

@@ -78,7 +78,7 @@ final class LoadService {
     if (loads.size() == MAX_LOADS || loads.containsKey(first.bounds())) {
       return new BackupReply.Failed(Status.BUSY, "this node is still writing other keys");
     }
-    KeyLoad load = new KeyLoad(first.bounds(), ledger, records, environment.workers());
+    KeyLoad load = new KeyLoad(first.bounds(), ledger, records);
     loads.put(load.bounds, load);
     closeOnceIdle(load);
     return null;

@@ -1,5 +1,6 @@
 package io.tallyhall.storage.records;
 
+import java.util.function.LongPredicate;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.storage.KeyRecords;
@@ -11,9 +12,17 @@ public final class ExportedRecords {
 
   /** Visits a chunk's records in order. Throws {@link MalformedException} if it is damaged. */
   public static void forEach(byte[] encoded, BiConsumer<Position, KeyRecords.Stored> visitor) {
+    forEach(encoded, _ -> true, visitor);
+  }
+
+  /** The same for those that {@code wanted} picks by their times. The others cost far less. */
+  public static void forEach(
+      byte[] encoded, LongPredicate wanted, BiConsumer<Position, KeyRecords.Stored> visitor) {
     Blocks.Reader rows = rowsOf(ExportChunk.decode(encoded));
     while (rows.nextInBlock()) {
-      visitor.accept(rows.position(), rows.stored());
+      if (wanted.test(rows.endedAtMs)) {
+        visitor.accept(rows.position(), rows.stored());
+      }
     }
   }
 

@@ -80,6 +80,11 @@ final class ImportedFiles {
     }
   }
 
+  RecordFileWriter beginClosed(long id, Window window, long ageMs) throws IOException {
+    agesMs.put(id, ageMs);
+    return batch.begin(id, window, RibbonBuilder::new, 0);
+  }
+
   /** Stands for the first chunk of a copy by files. */
   void expect(FileChunk.Plan plan, long firstId) {
     chunks++;

@@ -1,5 +1,6 @@
 package io.tallyhall.storage.records;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.bytes.MalformedException;
@@ -47,6 +48,7 @@ public final class RecordImport {
   private final long damageAtStart;
   private final ImportedFiles files;
   private List<Step> waiting = new ArrayList<>();
+  private @Nullable RestoredRuns restored;
   private boolean working;
   private boolean planned;
   private boolean keepsEachFile;
@@ -75,6 +77,11 @@ public final class RecordImport {
   /** The action runs in the turn that adds the files, so one save of the catalog has both. */
   void onInstall(Runnable action) {
     onInstall = action;
+  }
+
+  /** Its chunks are a restore's; see {@link RestoredRuns}. */
+  void restore(long nowMs, RecordStore.Sieve sieve, long mostWeight) {
+    restored = new RestoredRuns(span.bounds(), nowMs, sieve, mostWeight, files);
   }
 
   /** Each file stays once it has come, so that another import can go on from there. */
@@ -129,9 +136,13 @@ public final class RecordImport {
         return plan(FileChunk.decode(bytes));
       }
       ExportChunk chunk = ExportChunk.decode(bytes);
-      reservedBytes += room.reserveFor(chunk);
-      forgottenThroughMs = chunk.forgottenThroughMs();
+      RestoredRuns runs = restored;
+      reservedBytes += room.reserveFor(chunk, runs != null);
       long id = catalog.reserveIds(1);
+      if (runs != null) {
+        return () -> runs.write(chunk, id);
+      }
+      forgottenThroughMs = chunk.forgottenThroughMs();
       return () -> files.write(chunk, id);
     } catch (MalformedException | NoRoomException e) {
       return () -> {

@@ -35,6 +35,10 @@ final class RibbonFilter extends KeyFilter {
     columns = COLUMNS >> folds;
   }
 
+  static long usualBytesFor(long keys) {
+    return LEAST_BYTES + keys * (COLUMNS + 1) / Byte.SIZE;
+  }
+
   static int shardsFor(long keys) {
     return (int) Long.highestOneBit(Math.max(1, keys / LEAST_SHARD_KEYS));
   }

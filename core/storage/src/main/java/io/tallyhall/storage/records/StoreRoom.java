@@ -104,11 +104,13 @@ final class StoreRoom {
   }
 
   /** Sets memory aside for a chunk and returns how much. */
-  long reserveFor(ExportChunk chunk) throws RecordImport.NoRoomException {
+  long reserveFor(ExportChunk chunk, boolean closed) throws RecordImport.NoRoomException {
     long blocks = Math.ceilDiv(chunk.block().length, settings.blockBytes());
     long bytes = blocks * BlockIndex.ENTRY_BYTES;
-    if (chunk.runRecords() > 0) {
-      bytes += BloomFilter.bytesFor(chunk.runRecords()) + BlockIndex.ENTRY_BYTES;
+    int records = chunk.runRecords();
+    if (records > 0) {
+      bytes += closed ? RibbonFilter.usualBytesFor(records) : BloomFilter.bytesFor(records);
+      bytes += BlockIndex.ENTRY_BYTES;
     }
     return reserve(0, bytes);
   }
