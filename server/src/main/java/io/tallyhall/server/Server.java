@@ -250,6 +250,7 @@ public final class Server {
             new WorkerThreads(
                 thread,
                 thread::logLane,
+                thread.beat()::coresAreIdle,
                 nanos -> {
                   thread.syncEnded(nanos);
                   metrics.timeLogWrite(nanos);

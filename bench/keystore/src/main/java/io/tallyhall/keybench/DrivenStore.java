@@ -70,7 +70,7 @@ final class DrivenStore implements AutoCloseable, Clock, AgreedClock {
   private final Thread owner = Thread.currentThread();
   private final Queue<Runnable> callbacks = new ConcurrentLinkedQueue<>();
   private final WorkerThreads threads =
-      new WorkerThreads(this::callBack, worker -> worker, _ -> {});
+      new WorkerThreads(this::callBack, worker -> worker, () -> false, _ -> {});
   private final byte[] payload = new byte[Keys.PAYLOAD_BYTES];
   private final KeyRecords.Lookup expectAbsent = new Check(-1, () -> {});
   private final Position[] group = new Position[32];

@@ -1,5 +1,6 @@
 package io.tallyhall.cli.backup;
 
+import java.util.Comparator;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupRequest;
@@ -21,7 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * passed over finds that out when its range opens, and fetches the keys from its peers.
  */
 final class KeyLoader {
-  private static final int PIECES_PER_NODE = 3;
+  private static final int PIECES_PER_NODE = 6;
   private static final int MOST_AT_ONCE = 32;
   private static final int CHUNKS_A_PAGE = 6;
   private static final int PAGE_TRIES = 3;
@@ -57,12 +58,14 @@ final class KeyLoader {
   void loadAll(KeyBytes keys, Bounds share) throws IOException {
     int atOnce = Math.min(MOST_AT_ONCE, PIECES_PER_NODE * (map.answeringNodes() + 1));
     long least = TimeUnit.MILLISECONDS.toDays(backup.manifest().retentionMs()) * LEAST_BYTES_A_DAY;
-    long size = Math.max(least, keys.within(share) / (4L * atOnce));
+    long size = Math.max(least, keys.within(share) / (2L * atOnce));
     List<Bounds> pieces = new ArrayList<>(keys.inPiecesOf(size));
     pieces.removeIf(piece -> !piece.overlaps(share));
     pieces.replaceAll(share::intersect);
     // Neighbours tend to share their nodes.
     Collections.shuffle(pieces, new SplittableRandom(restore));
+    // A large piece that began last would end alone.
+    pieces.sort(Comparator.comparingLong(keys::within).reversed());
     cluster.forEach(pieces, atOnce, this::load);
   }
 

@@ -60,6 +60,7 @@ public final class Beat {
   private volatile long usualSyncNanos = 200_000;
   private volatile long gapNanos;
   private volatile double machineShare = 1;
+  private volatile boolean coresAreIdle;
   private long busyUntilNanos = Long.MIN_VALUE;
   private double meanPaceNanos;
   private int underWay;
@@ -122,6 +123,11 @@ public final class Beat {
     usualSyncNanos = usual + Long.signum(nanos - usual) * (usual / SYNC_STEPS);
   }
 
+  /** From any thread. */
+  public boolean coresAreIdle() {
+    return coresAreIdle;
+  }
+
   public boolean isOn() {
     return gapNanos > 0;
   }
@@ -172,6 +178,7 @@ public final class Beat {
     for (Beat lane : lanes) {
       occupiedCores += lane.decisionShare;
     }
+    coresAreIdle = machineShare <= IDLE_MACHINE && occupiedCores <= IDLE_NODE * cores;
     double paceNanos = 1e3 * pacedMicros.getAndSet(0) / Math.max(1, overlapping);
     meanPaceNanos += ThreadShare.SMOOTHING * (paceNanos - meanPaceNanos);
     long gap = turnMicros == AUTOMATIC ? gapFor(occupiedCores, nowNanos) : turnMicros * 1_000L;
@@ -181,9 +188,7 @@ public final class Beat {
 
   private long gapFor(double occupiedCores, long nowNanos) {
     double forPace = meanPaceNanos / BEATS_PER_PACE;
-    if (machineShare > IDLE_MACHINE
-        || occupiedCores > IDLE_NODE * cores
-        || decisionShare > IDLE_THREAD) {
+    if (!coresAreIdle || decisionShare > IDLE_THREAD) {
       busyUntilNanos = nowNanos + LEAST_BUSY_NANOS;
     } else if (nowNanos >= busyUntilNanos && forPace < SHORTEST_NANOS) {
       return 0;
