@@ -47,6 +47,9 @@ final class Backups {
     job = new BackupJob(world, cluster);
     taken = random.chance(share);
     endsInSalvage = taken && cluster.machines().size() > 1 && random.chance(SALVAGE_CHANCE);
+    if (taken && !endsInSalvage) {
+      job.divideInto(random.pickInt(1, 1, 1, 1, 2, 3));
+    }
   }
 
   boolean endsInSalvage() {

@@ -57,10 +57,10 @@ final class Restoration {
   private static final int EARLY_RESENDS = 20;
 
   /**
-   * @param first the result of the restore that {@code folder} stems from, if it does
+   * @param first the result of the restore that {@code folders} stem from, if it does
    */
   private record Input(
-      MemoryDisk folder,
+      List<MemoryDisk> folders,
       CallersLog log,
       Restore.@Nullable Result first,
       @Nullable ShopLog refunds) {}
@@ -167,7 +167,7 @@ final class Restoration {
         scenario,
         lanes,
         origin,
-        new Input(backup.folder(), log, null, refunds));
+        new Input(backup.folders(), log, null, refunds));
   }
 
   private static void run(
@@ -227,14 +227,14 @@ final class Restoration {
     } else {
       progress.demandCommand(job::run, job::failure, true);
       world.reached("backup of the restored cluster");
-      MemoryDisk folder = job.save().orElseThrow().folder();
+      List<MemoryDisk> folders = job.save().orElseThrow().folders();
       run(
           world,
           world.epochMillis(),
           scenario,
           cluster::lanesForAStart,
           origin,
-          new Input(folder, new CallersLog(0), told, null));
+          new Input(folders, new CallersLog(0), told, null));
     }
   }
 
@@ -332,13 +332,13 @@ final class Restoration {
   /** What the shares say between them is what a check of the whole says. */
   private Restore.Result runEachShare(ClusterAccess nodes) throws IOException {
     if (!random.chance(SHARES_CHANCE)) {
-      return Restore.run(nodes, input.folder(), options, this::trace);
+      return Restore.run(nodes, input.folders(), Share.WHOLE, options, this::trace);
     }
     world.reached("restore in parts");
     for (Share share : new Share(1, random.pickInt(2, 3, 5)).all()) {
-      Restore.run(nodes, List.of(input.folder()), share, options, this::trace);
+      Restore.run(nodes, input.folders(), share, options, this::trace);
     }
-    return Restore.check(nodes, input.folder(), options, this::trace);
+    return Restore.check(nodes, input.folders(), Share.WHOLE, options, this::trace);
   }
 
   private void trace(String line) {

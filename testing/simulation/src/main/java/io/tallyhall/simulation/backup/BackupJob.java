@@ -1,5 +1,9 @@
 package io.tallyhall.simulation.backup;
 
+import io.tallyhall.cli.backup.ClusterAccess;
+import io.tallyhall.cli.backup.Share;
+import java.io.IOException;
+import java.util.ArrayList;
 import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
 
@@ -26,7 +30,10 @@ public final class BackupJob {
   private final World world;
   private final SimulatedCluster cluster;
   private final SeededRandom random;
-  private MemoryDisk folder;
+
+  /** One for each part. */
+  private final List<MemoryDisk> folders = new ArrayList<>();
+
   private long beganAt = SavedBackup.NO_EARLIER_BACKUP;
   private long earlierBeganAt = SavedBackup.NO_EARLIER_BACKUP;
   private List<BackupSummary.Salvaged> salvaged = List.of();
@@ -37,7 +44,14 @@ public final class BackupJob {
     this.world = world;
     this.cluster = cluster;
     this.random = world.newRandom();
-    this.folder = new MemoryDisk(random.random().split());
+    divideInto(1);
+  }
+
+  /** Before the first run. A run that fails may then have finished only some of the parts. */
+  public void divideInto(int parts) {
+    while (folders.size() < parts) {
+      folders.add(new MemoryDisk(random.random().split()));
+    }
   }
 
   /**
@@ -64,6 +78,7 @@ public final class BackupJob {
   /** A run that may be killed, lose its power, fill its disk or find a damaged file. */
   public void runUnreliably(SimulatedAccess access) {
     access.waitingFor(random.scaleBetween(30 * MILLI, 3 * SECOND));
+    MemoryDisk folder = folders.get((int) (world.nanos() / MILLI % folders.size()));
     if (random.chance(0.1)) {
       access.killedAtCall(random.scaleBetween(1, 100));
     } else if (random.chance(0.1)) {
@@ -71,7 +86,7 @@ public final class BackupJob {
     } else if (random.chance(0.05)) {
       folder.setCapacity(folder.usedBytes() + random.scaleBetween(1, 10_000));
     } else if (holdsABackup() && random.chance(0.05)) {
-      rot();
+      rot(folder);
     }
     run(access, false);
   }
@@ -113,12 +128,12 @@ public final class BackupJob {
     return holdsABackup()
         ? Optional.of(
             new SavedBackup(
-                folder.copy(),
+                folders.stream().map(MemoryDisk::copy).toList(),
                 beganAt,
                 earlierBeganAt,
                 world.stamp(),
                 salvaged,
-                salvaged.isEmpty() ? List.of() : SavedPart.readAll(folder.copy())))
+                salvaged.isEmpty() ? List.of() : SavedPart.readAll(folders.getFirst().copy())))
         : Optional.empty();
   }
 
@@ -138,12 +153,12 @@ public final class BackupJob {
   }
 
   private void takeEmptyFolder() {
-    folder = new MemoryDisk(random.random().split());
+    folders.replaceAll(_ -> new MemoryDisk(random.random().split()));
     beganAt = SavedBackup.NO_EARLIER_BACKUP;
     adoptionsBeforeFolder = cluster.adoptions();
   }
 
-  private void rot() {
+  private void rot(MemoryDisk folder) {
     folder.rot(random.chance(0.3) ? "backup" : "");
     beganAt = SavedBackup.NO_EARLIER_BACKUP;
     world.reached("backup found a damaged file");
@@ -159,20 +174,10 @@ public final class BackupJob {
     Optional<Backup.Result> result =
         access.run(
             salvage ? "salvage" : holdsABackup() ? "backup (later run)" : "backup",
-            nodes ->
-                Backup.take(
-                    nodes,
-                    folder,
-                    options,
-                    random.random().split(),
-                    line -> world.trace(() -> line)));
+            nodes -> takeEachPart(nodes, options));
     failure = access.failure();
-    if (random.chance(0.5)) {
-      folder.powerCut();
-    } else {
-      folder.kill();
-    }
-    folder.setCapacity(Long.MAX_VALUE);
+    folders.forEach(random.chance(0.5) ? MemoryDisk::powerCut : MemoryDisk::kill);
+    folders.forEach(folder -> folder.setCapacity(Long.MAX_VALUE));
     if (result.isPresent()) {
       earlierBeganAt = beganAt;
       beganAt = start;
@@ -180,5 +185,23 @@ public final class BackupJob {
       salvaged.forEach(stretch -> world.reached("salvage took " + stretch.source()));
     }
     return result.isPresent();
+  }
+
+  /** Returns the last part's result. */
+  private Backup.Result takeEachPart(ClusterAccess nodes, Backup.Options all) throws IOException {
+    List<Backup.Result> results = new ArrayList<>();
+    for (Share share : new Share(1, folders.size()).all()) {
+      results.add(
+          Backup.take(
+              nodes,
+              folders.get(share.number() - 1),
+              new Backup.Options(all.bytesPerSecond(), all.salvage(), all.keepMs(), share),
+              random.random().split(),
+              line -> world.trace(() -> line)));
+    }
+    if (results.size() > 1) {
+      world.reached("backup in parts");
+    }
+    return results.getLast();
   }
 }

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * A copy of a backup's folder, and what it owes its user. Instants are those of the history.
+ * A copy of a backup's folders, and what it owes its user. Instants are those of the history.
  *
  * @param beganAt what was acknowledged before this must be in it, unless it was salvaged
  * @param earlierBeganAt the same for what was salvaged: the start of the backup beneath it
@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * @param parts empty unless something was salvaged
  */
 public record SavedBackup(
-    MemoryDisk folder,
+    List<MemoryDisk> folders,
     long beganAt,
     long earlierBeganAt,
     long copiedAt,
