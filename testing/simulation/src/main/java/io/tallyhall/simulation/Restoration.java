@@ -1,5 +1,9 @@
 package io.tallyhall.simulation;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import io.tallyhall.cluster.routes.ClusterKind;
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
 import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
 import static java.util.Objects.requireNonNull;
@@ -54,6 +58,7 @@ final class Restoration {
   private static final double ONLY_CHANGES_CHANCE = 0.3;
   private static final double ABSENTEE_CHANCE = 0.3;
   private static final double SHARES_CHANCE = 0.2;
+  private static final double CLOSED_CHANCE = 0.5;
   private static final int EARLY_RESENDS = 20;
 
   /**
@@ -180,7 +185,11 @@ final class Restoration {
 
   private void run() {
     cluster.machines().forEach(m -> world.after(random.between(0, 300 * MILLI), m::start));
-    progress.demand("founding the new cluster", cluster::isReady);
+    if (job == null && random.chance(CLOSED_CHANCE)) {
+      foundClosed();
+    } else {
+      progress.demand("founding the new cluster", cluster::isReady);
+    }
     if (job != null) {
       progress.demandCommand(job::run, job::failure, true);
     }
@@ -235,6 +244,25 @@ final class Restoration {
           cluster::lanesForAStart,
           origin,
           new Input(folders, new CallersLog(0), told, null));
+    }
+  }
+
+  /** As the command does it. Such a cluster serves no caller, and no backup, until the end. */
+  private void foundClosed() {
+    cluster.machines().forEach(Machine::awaitOrderToFound);
+    AtomicBoolean founded = new AtomicBoolean();
+    orderFoundingUntil(founded);
+    progress.demand("founding the cluster for a restore", founded::get);
+    world.reached("restore founded its cluster");
+  }
+
+  private void orderFoundingUntil(AtomicBoolean founded) {
+    if (!founded.get()) {
+      var init = new AdminRequest.Init(ClusterKind.foundedBy(scenario.nodes()), false, true);
+      Consumer<AdminReply> note =
+          reply -> founded.compareAndSet(false, reply instanceof AdminReply.Done);
+      cluster.machines().getFirst().input(node -> node.admin(init, note));
+      world.after(500 * MILLI, () -> orderFoundingUntil(founded));
     }
   }
 

@@ -45,6 +45,7 @@ public final class Machine {
   private final MemoryNotes notes = new MemoryNotes();
   private List<Long> latestIdentities = List.of();
   private NodeSettings settings;
+  private boolean awaitsOrderToFound;
   private MemoryDisk disk;
   private ZoneTable zones;
   private @Nullable SimulatedProcess process;
@@ -307,6 +308,12 @@ public final class Machine {
         settingsWith(settings.binary(), settings.peer(), settings.seeds(), retention.toMillis());
   }
 
+  /** Before its first start. */
+  public void awaitOrderToFound() {
+    awaitsOrderToFound = true;
+    setSeeds(settings.seeds());
+  }
+
   /** Takes effect at the next start. */
   public void setSeeds(List<String> seeds) {
     settings = settingsWith(settings.binary(), settings.peer(), seeds, settings.retentionMs());
@@ -327,7 +334,7 @@ public final class Machine {
         settings.host(),
         seeds,
         settings.founders(),
-        settings.foundsUnasked(),
+        settings.foundsUnasked() && !awaitsOrderToFound,
         settings.replicas(),
         retentionMs,
         settings.testing(),
