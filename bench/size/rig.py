@@ -167,10 +167,10 @@ class Rig:
 class Traffic:
     """New keys, and resends of the history. Ends in an error if one is not replayed."""
 
-    def __init__(self, rig: Rig, history: str, new: int, old: int) -> None:
+    def __init__(self, rig: Rig, history: str, new: int, old: int, *flags: str) -> None:
         seeds = ",".join(f"127.0.0.1:{rig.port + 20 + i}" for i in rig.nodes)
         words = ("keybench", "traffic", seeds, history, f"--new={new}", f"--old={old}")
-        self._process = rig.spawn(*words, stdout=subprocess.PIPE)
+        self._process = rig.spawn(*words, *flags, stdout=subprocess.PIPE)
         self._seconds: list[dict[str, Any]] = []
         threading.Thread(target=self._follow, daemon=True).start()
 

@@ -20,7 +20,6 @@ import picocli.CommandLine.Parameters;
     description =
         "Charge new keys in a history's workspaces and resend its old ones, until stopped. Prints a line of JSON each second.")
 final class TrafficCommand implements Runnable {
-  private static final int MAX_OPEN = 300_000;
   private static final int RAMP_SECONDS = 10;
   private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long NAP_NANOS = 500_000;
@@ -36,6 +35,9 @@ final class TrafficCommand implements Runnable {
 
   @Option(names = "--old", description = "Resends a second, likewise.")
   double oldRate;
+
+  @Option(names = "--open", description = "Calls beyond so many open ones count as undecided.")
+  int mostOpen = 300_000;
 
   private final SplittableRandom random = new SplittableRandom();
   private final String run = Long.toHexString(random.nextLong()) + "-";
@@ -83,7 +85,7 @@ final class TrafficCommand implements Runnable {
   }
 
   private void send(TallyhallClient client, History history, boolean old, long dueNanos) {
-    if (open.get() >= MAX_OPEN) {
+    if (open.get() >= mostOpen) {
       undecided.incrementAndGet();
       return;
     }

@@ -1,6 +1,5 @@
 package io.tallyhall.cli.backup;
 
-import java.util.function.LongPredicate;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Bounds;
@@ -30,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /** Reads a backup as the items of a restore. It has checked every file before it gives any. */
@@ -150,7 +150,8 @@ final class BackupReader {
   }
 
   /** {@code wanted} is asked for each record, by its time. */
-  void readKeys(RecordsFile file, LongPredicate wanted, BiConsumer<Position, KeyRecords.Stored> visitor)
+  void readKeys(
+      RecordsFile file, LongPredicate wanted, BiConsumer<Position, KeyRecords.Stored> visitor)
       throws IOException {
     for (byte[] chunk : read(file.file())) {
       ExportedRecords.forEach(
@@ -186,10 +187,10 @@ final class BackupReader {
               file,
               endedAtMs -> endedAtMs >= beganMs,
               (position, stored) -> {
-                  var record =
-                      RestoreItem.OfRecord.of(
-                          position, stored.endedAtMs(), new ByteReader(stored.payload()));
-                  Optional.ofNullable(record.binding()).ifPresent(bindings::add);
+                var record =
+                    RestoreItem.OfRecord.of(
+                        position, stored.endedAtMs(), new ByteReader(stored.payload()));
+                Optional.ofNullable(record.binding()).ifPresent(bindings::add);
               });
           ofEachFile.run(bindings);
         });

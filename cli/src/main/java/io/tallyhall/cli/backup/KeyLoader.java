@@ -1,6 +1,5 @@
 package io.tallyhall.cli.backup;
 
-import java.util.Comparator;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupRequest;
@@ -8,6 +7,7 @@ import io.tallyhall.storage.records.ChunkMerge;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;

@@ -1,16 +1,16 @@
 package io.tallyhall.cli.backup;
 
-import io.tallyhall.api.PeriodKind;
-import io.tallyhall.api.Request;
-import io.tallyhall.api.Answer;
-import io.tallyhall.api.Amounts;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.io.IOException;
-import io.tallyhall.platform.fake.MemoryDisk;
-import io.tallyhall.cluster.admin.AdminRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Request;
 import io.tallyhall.cli.backup.BackupManifest.RecordsFile;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.platform.fake.MemoryDisk;
+import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

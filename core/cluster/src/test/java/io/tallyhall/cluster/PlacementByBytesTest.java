@@ -1,6 +1,5 @@
 package io.tallyhall.cluster;
 
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.cluster.admin.AdminReply;
@@ -10,6 +9,7 @@ import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.replication.Groups;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

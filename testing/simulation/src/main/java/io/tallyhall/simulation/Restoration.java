@@ -1,9 +1,5 @@
 package io.tallyhall.simulation;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.tallyhall.cluster.routes.ClusterKind;
-import io.tallyhall.cluster.admin.AdminReply;
-import io.tallyhall.cluster.admin.AdminRequest;
 import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
 import static java.util.Objects.requireNonNull;
@@ -12,6 +8,9 @@ import static java.util.Objects.requireNonNullElse;
 import io.tallyhall.cli.backup.ClusterAccess;
 import io.tallyhall.cli.backup.Restore;
 import io.tallyhall.cli.backup.Share;
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.routes.ClusterKind;
 import io.tallyhall.ledger.backup.WorkLine;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.simulation.backup.BackupJob;
@@ -40,6 +39,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.regex.Matcher;

@@ -5,7 +5,6 @@ import io.tallyhall.api.Status;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.ReadableRecords;
 import io.tallyhall.node.backup.BackupRequest.Load;
-import io.tallyhall.platform.Workers;
 import io.tallyhall.storage.DamagedException;
 import io.tallyhall.storage.records.RecordImport;
 import io.tallyhall.storage.records.RecordStore;
@@ -14,9 +13,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The pages of one {@link Load} on their way into files. One arrives while the last is written.
- */
+/** The pages of one {@link Load} on their way into files. One arrives while the last is written. */
 final class KeyLoad {
   final Bounds bounds;
 

@@ -1,10 +1,10 @@
 package io.tallyhall.storage.records;
 
-import java.util.function.LongPredicate;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.storage.KeyRecords;
 import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 
 /** Reads and makes the chunks of a {@link RecordExport}, outside any store. */
 public final class ExportedRecords {

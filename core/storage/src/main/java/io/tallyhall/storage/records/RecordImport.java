@@ -1,6 +1,5 @@
 package io.tallyhall.storage.records;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.bytes.MalformedException;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Takes all the chunks of one {@link RecordExport}, in order. After a failure, begin again. */
 public final class RecordImport {

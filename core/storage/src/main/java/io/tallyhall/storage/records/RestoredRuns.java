@@ -4,10 +4,7 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.MalformedException;
-import io.tallyhall.storage.DamagedException;
 import io.tallyhall.storage.KeyRecords;
-import java.util.ArrayList;
-import java.util.List;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 

@@ -1,14 +1,12 @@
 package io.tallyhall.simulation.backup;
 
-import io.tallyhall.cli.backup.ClusterAccess;
-import io.tallyhall.cli.backup.Share;
-import java.io.IOException;
-import java.util.ArrayList;
 import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
 
 import io.tallyhall.cli.backup.Backup;
 import io.tallyhall.cli.backup.BackupSummary;
+import io.tallyhall.cli.backup.ClusterAccess;
+import io.tallyhall.cli.backup.Share;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.simulation.world.Alarm;
 import io.tallyhall.simulation.world.Machine;
@@ -16,7 +14,9 @@ import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.SimulatedCluster;
 import io.tallyhall.simulation.world.SimulatedProcess;
 import io.tallyhall.simulation.world.World;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
