@@ -52,3 +52,9 @@ An override was tied to its limit by one number, which a new put changed for eve
 
 A limit now keeps the last period's `Lineage` beside its size. That alone was not enough: a limit that moves to another anchor and back shared one override with the other, and so showed changes made under the other's periods.
 Each stint therefore has its own override, and falls back on the latest earlier one. Both exceptions are gone from the audit.
+
+## A raise that a row never saw
+
+A change of a limit visits no row, so overage is repaid at the row's next visit. In seed 72031717 at `23657f20`, the limit was raised and cut again before that, and the overage stayed. A read in between would have repaid it, so a bill depended on who had looked.
+
+Sweeping the rows at each raise would cost millions of writes, and a cut would have to wait for it. Instead a limit keeps the last eight sizes that cuts have ended (`Peak`), and a counter with overage keeps the version of its last visit.

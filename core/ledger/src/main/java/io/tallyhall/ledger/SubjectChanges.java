@@ -89,6 +89,7 @@ record SubjectChanges(Ledger ledger) {
       return new Answer.Refused(
           Status.NOT_FOUND, "this %s has no override of %s".formatted(level, limit.name()));
     }
+    row.repay(account.limitSet(), ledger.claims().ofParties());
     row.dropEndedOverrides(account.limitSet(), ledger.timeMs());
     row.override(limit, requireNonNullElse(request.size(), Sizes.UNSET), periodStartMs);
     ledger.subjects().store(row, account.limitSet(), ledger);

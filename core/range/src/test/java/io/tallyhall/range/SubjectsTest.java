@@ -282,6 +282,26 @@ class SubjectsTest {
   }
 
   @Test
+  void aRaiseRepaysOverageEvenIfItIsCutBeforeTheSubjectCallsAgain() {
+    Party cy = partyIn(1, "cy");
+    rig.ask(new SetOverride(Rig.SHOP, bob, "each", 12L, 0));
+    for (Party party : List.of(ann, bob, cy)) {
+      rig.ask(Request.Decide.record(Rig.SHOP, "of " + party, Rig.tokens(30)).by(party));
+    }
+    resize(25);
+    rig.ask(new SetOverride(Rig.SHOP, cy, "each", 1L, 0));
+    resize(50);
+    resize(20);
+    resize(5);
+    rig.ranges.forEach(range -> range.changeLeader(true));
+    rig.ask(Request.Decide.record(Rig.SHOP, "later", Rig.tokens(7)).by(ann));
+
+    assertThat(List.of(usage(ann), usage(bob), usage(cy)))
+        .extracting(it -> List.of(it.used(), it.overage()))
+        .containsExactly(List.of(30L, 7L), List.of(12L, 18L), List.of(25L, 5L));
+  }
+
+  @Test
   void aLateCopyOfAnOverrideUndoesNoLaterOne() {
     var first = new SetOverride(Rig.SHOP, ann, "each", 50L, 1);
     rig.ask(first);

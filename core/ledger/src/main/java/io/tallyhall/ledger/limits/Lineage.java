@@ -12,6 +12,10 @@ public record Lineage(long first, long stint) {
     return new Lineage(stint, stint);
   }
 
+  long firstVersion() {
+    return first / LimitSet.MAX_LIMITS_EVER;
+  }
+
   /** Whether an override from that stint lasts into this one. */
   public boolean continues(Lineage other) {
     return first == other.first && stint >= other.stint;

@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.limits;
 
+import java.util.List;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 
@@ -9,13 +10,14 @@ import io.tallyhall.api.bytes.ByteWriter;
  *
  * @param earlier the size of the periods that ended by {@code fromMs}
  * @param earlierLineage the lineage of those periods
+ * @param peaks empty in an override
  */
-public record Sizes(Lineage lineage, long size, long fromMs, long earlier, Lineage earlierLineage) {
+public record Sizes(Lineage lineage, long size, long fromMs, long earlier, Lineage earlierLineage, List<Peak> peaks) {
   /** In an override: the limit's size applies. */
   public static final long UNSET = -1;
 
   public static Sizes of(Lineage lineage, long size) {
-    return new Sizes(lineage, size, 0, size, lineage);
+    return new Sizes(lineage, size, 0, size, lineage, List.of());
   }
 
   public long in(long periodEndMs) {
@@ -29,8 +31,8 @@ public record Sizes(Lineage lineage, long size, long fromMs, long earlier, Linea
   /** For the period that starts then, and for all later ones. */
   public Sizes resized(long newSize, long periodStartMs) {
     return periodStartMs > fromMs
-        ? new Sizes(lineage, newSize, periodStartMs, size, lineage)
-        : new Sizes(lineage, newSize, fromMs, earlier, earlierLineage);
+        ? new Sizes(lineage, newSize, periodStartMs, size, lineage, peaks)
+        : new Sizes(lineage, newSize, fromMs, earlier, earlierLineage, peaks);
   }
 
   /** An override as it applies in that stint. An older stint's periods mean nothing there. */
@@ -38,8 +40,17 @@ public record Sizes(Lineage lineage, long size, long fromMs, long earlier, Linea
     return stint.equals(lineage) ? this : of(stint, size);
   }
 
+  /** As that version of the limit leaves it, which is put in that period. */
+  Sizes putAs(Limit limit, Period current) {
+    List<Peak> next =
+        limit.size() < size
+            ? new Peak(size, current.endMs(), limit.version(), lineage.firstVersion()).after(peaks, current.startMs())
+            : peaks;
+    return new Sizes(lineage, size, fromMs, earlier, earlierLineage, next).resized(limit.size(), current.startMs());
+  }
+
   Sizes ofLineage(Lineage other) {
-    return new Sizes(other, size, fromMs, earlier, earlierLineage);
+    return new Sizes(other, size, fromMs, earlier, earlierLineage, peaks);
   }
 
   public void write(ByteWriter out) {
@@ -47,6 +58,7 @@ public record Sizes(Lineage lineage, long size, long fromMs, long earlier, Linea
     out.varint(size + 1).varint(fromMs).varint(earlier + 1);
     out.varint(earlierLineage.first() ^ lineage.first());
     out.varint(earlierLineage.stint() ^ lineage.stint());
+    out.list(peaks, Peak::write);
   }
 
   public static Sizes read(ByteReader in) {
@@ -57,6 +69,6 @@ public record Sizes(Lineage lineage, long size, long fromMs, long earlier, Linea
         in.varint() - 1,
         in.varint(),
         in.varint() - 1,
-        new Lineage(in.varint() ^ first, in.varint() ^ stint));
+        new Lineage(in.varint() ^ first, in.varint() ^ stint), in.list(Peak::read));
   }
 }

@@ -25,6 +25,11 @@ final class Counter {
   long held;
   long holds;
   long overage;
+
+  /** The limit's version when this was last visited. Both are stored only beside overage. */
+  long visitedIn;
+
+  boolean wasOverridden;
   Window window = Window.EMPTY;
   Refunded refunded = Refunded.NONE;
 
@@ -35,6 +40,13 @@ final class Counter {
 
   boolean isEmpty() {
     return (used | holds | overage | refunded.amount()) == 0 && window.older() == null;
+  }
+
+  /** Turns overage into usage, as far as that room goes. */
+  void repay(long room) {
+    long paid = Math.clamp(room, 0, overage);
+    used += paid;
+    overage -= paid;
   }
 
   void write(ByteWriter out) {
@@ -51,7 +63,7 @@ final class Counter {
       out.varint(holds).varint(held);
     }
     if (overage != 0) {
-      out.varint(overage);
+      out.varint(overage).varint(visitedIn << 1 | (wasOverridden ? 1 : 0));
     }
     if (window.older() != null) {
       window.write(out);
@@ -70,7 +82,12 @@ final class Counter {
       counter.holds = in.varint();
       counter.held = in.varint();
     }
-    counter.overage = (head & HAS_OVERAGE) == 0 ? 0 : in.varint();
+    if ((head & HAS_OVERAGE) != 0) {
+      counter.overage = in.varint();
+      long visit = in.varint();
+      counter.visitedIn = visit >>> 1;
+      counter.wasOverridden = (visit & 1) != 0;
+    }
     counter.window = (head & HAS_WINDOW) == 0 ? Window.EMPTY : Window.read(in);
     counter.refunded = (head & HAS_REFUNDS) == 0 ? Refunded.NONE : Refunded.read(in);
     return counter;

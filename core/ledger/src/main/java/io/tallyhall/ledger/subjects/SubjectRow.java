@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.subjects;
 
+import io.tallyhall.ledger.limits.Peak;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -41,7 +42,7 @@ public final class SubjectRow {
   private static final long REVIEW_MS = 7 * 86_400_000L;
 
   /** With the overrides and the longest numbers, so many still fit a table's value. */
-  private static final int MOST_COUNTERS = 240;
+  private static final int MOST_COUNTERS = 224;
 
   // The flags below the number of counters.
   private static final int HAS_RANK = 1;
@@ -164,6 +165,7 @@ public final class SubjectRow {
       return;
     }
     Counter counter = open(limit.id(), period);
+    visit(limit, counter);
     if (use.holds()) {
       counter.held += asked;
       counter.holds += use == Use.HOLD ? 1 : 0;
@@ -182,6 +184,7 @@ public final class SubjectRow {
 
   public void count(Limit limit, Period period, Refunded refund) {
     Counter counter = open(limit.id(), period);
+    visit(limit, counter);
     counter.refunded = counter.refunded.plus(refund);
   }
 
@@ -190,20 +193,28 @@ public final class SubjectRow {
     boolean repaid = false;
     for (Counter counter : counters) {
       if (counter.overage > 0) {
-        long taken =
-            taken(limitSet.limit(counter.limit), counter)
-                + undecided.of(position, counter.limit, counter.endMs).taking();
-        long paid =
-            Math.clamp(
-                sizeWithRefunds(limitSet.limit(counter.limit), counter) - taken,
-                0,
-                counter.overage);
-        counter.used += paid;
-        counter.overage -= paid;
-        repaid |= paid > 0;
+        long owed = counter.overage;
+        Limit limit = limitSet.limit(counter.limit);
+        visit(limit, counter);
+        counter.repay(sizeWithRefunds(limit, counter) - taken(limit, counter) - undecided.of(position, counter.limit, counter.endMs).taking());
+        repaid |= counter.overage < owed;
       }
     }
     return repaid;
+  }
+
+  /** Before any change: repays what the sizes that it has missed would have repaid. */
+  private void visit(Limit limit, Counter counter) {
+    List<Peak> peaks = requireNonNull(limit.sizes()).peaks();
+    for (int i = 0; counter.overage > 0 && i < peaks.size(); i++) {
+      Peak peak = peaks.get(i);
+      if (peak.periodEndMs() == counter.endMs
+          && counter.visitedIn < (counter.wasOverridden ? peak.lineageBegunIn() : peak.cutIn())) {
+        counter.repay(Math.min(peak.size() + counter.refunded.room(), Rules.MAX_AMOUNT) - taken(limit, counter));
+      }
+    }
+    counter.visitedIn = limit.version();
+    counter.wasOverridden = overrides(limit);
   }
 
   public LimitUsage usage(Limit limit, Period period, long nowMs, Undecided undecided) {
