@@ -1,8 +1,8 @@
 package io.tallyhall.ledger.limits;
 
-import java.util.List;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import java.util.List;
 
 /**
  * The size that a limit gives each subject or member, or that an override gives one. Counters are
@@ -12,7 +12,13 @@ import io.tallyhall.api.bytes.ByteWriter;
  * @param earlierLineage the lineage of those periods
  * @param peaks empty in an override
  */
-public record Sizes(Lineage lineage, long size, long fromMs, long earlier, Lineage earlierLineage, List<Peak> peaks) {
+public record Sizes(
+    Lineage lineage,
+    long size,
+    long fromMs,
+    long earlier,
+    Lineage earlierLineage,
+    List<Peak> peaks) {
   /** In an override: the limit's size applies. */
   public static final long UNSET = -1;
 
@@ -44,9 +50,11 @@ public record Sizes(Lineage lineage, long size, long fromMs, long earlier, Linea
   Sizes putAs(Limit limit, Period current) {
     List<Peak> next =
         limit.size() < size
-            ? new Peak(size, current.endMs(), limit.version(), lineage.firstVersion()).after(peaks, current.startMs())
+            ? new Peak(size, current.endMs(), limit.version(), lineage.firstVersion())
+                .after(peaks, current.startMs())
             : peaks;
-    return new Sizes(lineage, size, fromMs, earlier, earlierLineage, next).resized(limit.size(), current.startMs());
+    return new Sizes(lineage, size, fromMs, earlier, earlierLineage, next)
+        .resized(limit.size(), current.startMs());
   }
 
   Sizes ofLineage(Lineage other) {
@@ -69,6 +77,7 @@ public record Sizes(Lineage lineage, long size, long fromMs, long earlier, Linea
         in.varint() - 1,
         in.varint(),
         in.varint() - 1,
-        new Lineage(in.varint() ^ first, in.varint() ^ stint), in.list(Peak::read));
+        new Lineage(in.varint() ^ first, in.varint() ^ stint),
+        in.list(Peak::read));
   }
 }

@@ -1,6 +1,5 @@
 package io.tallyhall.ledger.subjects;
 
-import io.tallyhall.ledger.limits.Peak;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -21,6 +20,7 @@ import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Lineage;
+import io.tallyhall.ledger.limits.Peak;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.limits.Sizes;
 import java.util.ArrayList;
@@ -196,7 +196,10 @@ public final class SubjectRow {
         long owed = counter.overage;
         Limit limit = limitSet.limit(counter.limit);
         visit(limit, counter);
-        counter.repay(sizeWithRefunds(limit, counter) - taken(limit, counter) - undecided.of(position, counter.limit, counter.endMs).taking());
+        counter.repay(
+            sizeWithRefunds(limit, counter)
+                - taken(limit, counter)
+                - undecided.of(position, counter.limit, counter.endMs).taking());
         repaid |= counter.overage < owed;
       }
     }
@@ -210,7 +213,9 @@ public final class SubjectRow {
       Peak peak = peaks.get(i);
       if (peak.periodEndMs() == counter.endMs
           && counter.visitedIn < (counter.wasOverridden ? peak.lineageBegunIn() : peak.cutIn())) {
-        counter.repay(Math.min(peak.size() + counter.refunded.room(), Rules.MAX_AMOUNT) - taken(limit, counter));
+        counter.repay(
+            Math.min(peak.size() + counter.refunded.room(), Rules.MAX_AMOUNT)
+                - taken(limit, counter));
       }
     }
     counter.visitedIn = limit.version();

@@ -1,0 +1,34 @@
+package io.tallyhall.ledger.limits;
+
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A size that a limit gave each subject until it was cut. It has repaid overage also in the rows
+ * that nobody visited meanwhile.
+ *
+ * @param cutIn the limit's version that ended it
+ * @param lineageBegunIn the version before which every override had ended by then
+ */
+public record Peak(long size, long periodEndMs, long cutIn, long lineageBegunIn) {
+  private static final int MOST_KEPT = 8;
+
+  /** Adds it, and drops those that it covers and those from before the last period. */
+  List<Peak> after(List<Peak> earlier, long periodStartMs) {
+    List<Peak> kept = new ArrayList<>(earlier);
+    kept.removeIf(
+        it -> it.periodEndMs < periodStartMs || (it.periodEndMs == periodEndMs && it.size <= size));
+    kept.add(this);
+    return List.copyOf(kept.subList(Math.max(0, kept.size() - MOST_KEPT), kept.size()));
+  }
+
+  void write(ByteWriter out) {
+    out.varint(size).varint(periodEndMs).varint(cutIn).varint(lineageBegunIn);
+  }
+
+  static Peak read(ByteReader in) {
+    return new Peak(in.varint(), in.varint(), in.varint(), in.varint());
+  }
+}
