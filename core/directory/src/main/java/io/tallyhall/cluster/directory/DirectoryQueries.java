@@ -103,7 +103,9 @@ record DirectoryQueries(
             .map(listed -> liveness.report(listed.member().id()))
             .filter(Objects::nonNull)
             .toList();
-    return LeaderInquiry.rangesToAskAbout(reports, state.ranges()::get);
+    Stream<RangeDescriptor> orphans =
+        state.ranges().all().stream().filter(range -> !liveness.isUp(range.leader()));
+    return LeaderInquiry.rangesToAskAbout(reports, orphans, state.ranges()::get);
   }
 
   AdminReply.Health health(ReplicationPolicy policy, Set<Long> leaderless) {

@@ -61,10 +61,15 @@ public final class LeaderInquiry {
 
   /**
    * Up to a page of the doubted ranges. A split's child is not listed until it has had a leader.
+   *
+   * @param orphans those whose listed leader is down
    */
   static List<RangeDescriptor> rangesToAskAbout(
-      Collection<Report> reports, LongFunction<@Nullable RangeDescriptor> listed) {
+      Collection<Report> reports,
+      Stream<RangeDescriptor> orphans,
+      LongFunction<@Nullable RangeDescriptor> listed) {
     Set<Long> doubted = doubtedIn(reports);
+    orphans.forEach(range -> doubted.add(range.group()));
     Stream<@Nullable RangeDescriptor> reported =
         reports.stream()
             .flatMap(report -> report.stuck().stream())

@@ -18,6 +18,7 @@ import io.tallyhall.replication.ReplicaView;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Node 1 is down in every case. */
@@ -228,8 +229,16 @@ class DiagnosisTest {
     StuckReplica child = leaderlessIn(1);
     List<Report> reports = List.of(report(3, List.of(child), List.of()));
 
-    assertThat(LeaderInquiry.rangesToAskAbout(reports, _ -> null))
+    assertThat(LeaderInquiry.rangesToAskAbout(reports, Stream.empty(), _ -> null))
         .containsExactly(child.descriptor());
+  }
+
+  @Test
+  void soAreThoseOfARangeWhoseLeaderIsDownThoughTheyReportNothingOfIt() {
+    var orphan = new RangeDescriptor(RANGE, Bounds.ALL, 1, 1, 1, List.of(1L, 2L, 3L), List.of());
+
+    assertThat(LeaderInquiry.rangesToAskAbout(List.of(), Stream.of(orphan), _ -> orphan))
+        .containsExactly(orphan);
   }
 
   @Test
