@@ -37,3 +37,15 @@ It is a shared setting of the directory, as tokens are, and a PUT is answered on
 The secret is an HMAC of the URL under the cluster's credentials, so two nodes that take the same PUT at once give the same one.
 
 A restore brings the webhook back. Leaving it out would lose alerts without a word after a disaster. The price is that a rehearsal must say `--without-webhook`.
+
+## Measured
+
+One run of three nodes and a Python receiver, all on two cores of a crowded machine:
+
+| Case | Result |
+|---|---|
+| 20,000 workspaces end a month in the same instant | Every `final` arrived within 11.4 s, with no repeat. |
+| The receiver hangs on 1,000 alerts | Charges took 8 ms at the median and 31 ms at most. |
+| It then recovers, and a node is killed at that moment | All 1,000 arrived within 14.5 s. |
+
+A lane sends at most 64 alerts in each round trip to the receiver, or in each tick of 20 ms. So the 30 s hold for a burst only if the receiver is quick: at 100 ms an alert, a lane clears about 19,000 in that time.

@@ -79,9 +79,6 @@ class Cluster:
         deadline = time.monotonic() + 60
         while True:
             answer = self.http.request(method, path, json=body)
-            if answer.status_code == 428:
-                ticket = {"Tallyhall-Ticket": answer.json()["ticket"]}
-                answer = self.http.request(method, path, json=body, headers=ticket)
             if answer.status_code not in (503, 504) or time.monotonic() > deadline:
                 return answer.json()
             print(f"a {method} is resent after {answer.text}")

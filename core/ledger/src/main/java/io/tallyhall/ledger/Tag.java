@@ -4,7 +4,7 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.MalformedException;
 import org.jspecify.annotations.Nullable;
 
-/** The first byte of a command in the log. core/formats.md lists the codes that are reserved. */
+/** The first byte of a command in the log. */
 enum Tag {
   CHARGE(0),
   RESERVE(1),

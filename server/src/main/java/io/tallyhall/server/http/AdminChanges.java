@@ -4,6 +4,7 @@ import io.tallyhall.cluster.admin.AdminCaller;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.server.runtime.RunningNode;
+import io.tallyhall.server.security.Webhook;
 import java.util.function.Consumer;
 
 /** Hands an HTTP caller's admin change to the node, unless the caller has given it up. */
@@ -35,7 +36,7 @@ final class AdminChanges implements AdminCaller {
     return request instanceof AdminRequest.Vouch
         || request instanceof AdminRequest.VouchAlone
         || request instanceof AdminRequest.Remove
-        || request instanceof AdminRequest.PutSetting;
+        || (request instanceof AdminRequest.PutSetting put && !put.key().equals(Webhook.SETTING));
   }
 
   private void start(AdminRequest request, Consumer<AdminReply> reply) {

@@ -1,6 +1,7 @@
 package io.tallyhall.server.http;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -17,6 +18,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Instant;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -110,8 +112,15 @@ public final class WebhookSender {
     failed.increment();
     warn(
         "The webhook has not taken an alert, which will be resent: "
-            + (response == null ? failure : "status " + response.statusCode()));
+            + (response == null
+                ? causeOf(requireNonNull(failure))
+                : "status " + response.statusCode()));
     return false;
+  }
+
+  private static String causeOf(Throwable failure) {
+    Throwable cause = requireNonNullElse(failure.getCause(), failure);
+    return cause instanceof CancellationException ? "no answer in time" : cause.toString();
   }
 
   private void warn(String message) {
