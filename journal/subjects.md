@@ -58,3 +58,12 @@ Each stint therefore has its own override, and falls back on the latest earlier 
 A change of a limit visits no row, so overage is repaid at the row's next visit. In seed 72031717 at `23657f20`, the limit was raised and cut again before that, and the overage stayed. A read in between would have repaid it, so a bill depended on who had looked.
 
 Sweeping the rows at each raise would cost millions of writes, and a cut would have to wait for it. Instead a limit keeps the last eight sizes that cuts have ended (`Peak`), and a counter with overage keeps the version of its last visit.
+
+## Still open
+
+These causes are read from traces, and no fix has confirmed them.
+
+| Seed | What happened |
+|---|---|
+| 72032531 at `21aced17` | A hold expired during an outage. An override then cut its member's soft limit before the expiry was applied, so the hold's reported work became overage. The total was right. |
+| One on an uncommitted build | A check was judged in its subject's range just after a period had ended, and then stamped by home, whose time was just before. Its `decided_at` named a period in which it did not fit. `Onward` would have to carry the first time. |
