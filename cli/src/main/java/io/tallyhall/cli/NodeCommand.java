@@ -1,4 +1,5 @@
 package io.tallyhall.cli;
+import io.tallyhall.cluster.placement.PlacementSettings;
 
 import io.tallyhall.cluster.net.LaneAddress;
 import io.tallyhall.node.NodeSettings;
@@ -159,6 +160,9 @@ final class NodeCommand implements Callable<Integer> {
           "How long keys are remembered; 24 or more. The longest that any node has holds for all (${DEFAULT-VALUE}).")
   int retentionHours = 24;
 
+@Option(names = "--merge-after-seconds", paramLabel = "N", description = "How long neighbouring ranges must have been cold to merge; 0 merges none (${DEFAULT-VALUE}).")
+int mergeAfterSeconds = (int) (PlacementSettings.DEFAULTS.mergeAfterMillis() / 1_000);
+
   @Option(
       names = "--max-clock-jump-hours",
       paramLabel = "N",
@@ -251,6 +255,7 @@ final class NodeCommand implements Callable<Integer> {
     Options.checkRange("--turn-micros", Objects.requireNonNullElse(turnMicros, 0), 0, 10_000);
     Options.checkRange("--max-connections", maxConnections, 1, 1_000_000);
     Options.checkRange("--retention-hours", retentionHours, 24, 24 * 3_650);
+Options.checkRange("--merge-after-seconds", mergeAfterSeconds, 0, 365 * 86_400);
     Options.checkRange(
         "--max-clock-jump-hours", Objects.requireNonNullElse(maxClockJumpHours, 1), 1, 1_000_000);
     seeds.forEach(Address::parse);
@@ -290,7 +295,7 @@ final class NodeCommand implements Callable<Integer> {
         (long) indexMemoryMb << 20,
         laneCount,
         threads,
-        Objects.requireNonNullElse(turnMicros, Beat.AUTOMATIC),
+        Objects.requireNonNullElse(turnMicros, Beat.AUTOMATIC), Duration.ofSeconds(mergeAfterSeconds),
         maxConnections);
   }
 

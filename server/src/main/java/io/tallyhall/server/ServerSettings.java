@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param bindHost where to listen, or null for the host of each advertised address
  * @param credentials a {@code node} folder made by {@link CertificateAuthority}, or null for none
  * @param lanes unless the data folder has more, or is that of a single cluster
+ * @param mergeAfter how long ranges must have been cold to merge; zero merges none
  * @param maxConnections on each of the HTTP, binary and gRPC ports
  */
 public record ServerSettings(
@@ -26,5 +27,5 @@ public record ServerSettings(
     long indexMemoryBytes,
     int lanes,
     int ioThreads,
-    int turnMicros,
+    int turnMicros, Duration mergeAfter,
     int maxConnections) {}

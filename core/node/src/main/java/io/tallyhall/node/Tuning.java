@@ -60,7 +60,11 @@ public record Tuning(
         UnaryOperator.identity());
   }
 
-  /** Each of that many lanes needs its own reserve on the one disk. */
+  public Tuning mergingAfter(long millis) {
+return new Tuning(storage, replication, placement.mergingAfter(millis), wrapRanges, observer, expiringAtOnce, wrapMessenger);
+}
+
+/** Each of that many lanes needs its own reserve on the one disk. */
   public Tuning sharingADisk(int lanes) {
     return new Tuning(
         storage.withReserveBytes(storage.reserveBytes() * lanes),

@@ -17,7 +17,7 @@ public record PlacementSettings(
     boolean balance,
     long mergeAfterMillis) {
   public static final PlacementSettings DEFAULTS =
-      new PlacementSettings(4, 200, 2L << 30, 30_000, true);
+      new PlacementSettings(4, 200, 2L << 30, 30_000, true, 3_600_000);
 
   /** With no merges. */
   public PlacementSettings(
