@@ -418,3 +418,12 @@ A second model read these last changes, and ran nothing.
 - The console's tests expect times in the new form, a limit's name beside a hold's percentage, and "1 range". A reservation's time is compared to the minute, no longer to the millisecond, which is **looser**; its column's title is checked as before.
 - The simulation's new check of alerts demanded a `final` for a minute without work that had passed wholly while the cluster was frozen (seeds 45, 104 and 234 at `8aaee92e`). It no longer does, which is **looser**. No range opens such a period, and doing so after a long outage or a restore would send thousands of empty alerts for each workspace. The guide says so.
 - The clients' test cluster waits until a killed node has closed its port before it starts that node again. Otherwise the new process could find the folder still locked.
+
+## Merges
+
+| Test | Change | Why |
+|---|---|---|
+| `LedgerPartsTest.twoHoldersOfOneWorkspaceAreNotJoined` | Now `twoHoldersAwayFromHomeAreNotJoined`, with two slices in place of home and a slice | Home now absorbs a holder, which `MergeTest` checks |
+| `FramesTest`, `protocol.txt` | The page of a history has one more byte | It carries the count of merges. That answer is not released yet |
+| `ClusterTruth`, `SimulatedCluster.unserved` | A group that some replica's state shows to be absorbed need not have a leader | It no longer exists. `ReplicaWatch` fails a seed in which one takes another step |
+| `Nemesis.splitInTwo`, `SimulatedOperator.split` | Seven splits in ten are taken back within 4 s | An operator's split is otherwise kept. Such workspaces spend less of a seed split |

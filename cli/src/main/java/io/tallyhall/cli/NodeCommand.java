@@ -1,7 +1,7 @@
 package io.tallyhall.cli;
-import io.tallyhall.cluster.placement.PlacementSettings;
 
 import io.tallyhall.cluster.net.LaneAddress;
+import io.tallyhall.cluster.placement.PlacementSettings;
 import io.tallyhall.node.NodeSettings;
 import io.tallyhall.server.MachineShare;
 import io.tallyhall.server.Server;
@@ -160,8 +160,12 @@ final class NodeCommand implements Callable<Integer> {
           "How long keys are remembered; 24 or more. The longest that any node has holds for all (${DEFAULT-VALUE}).")
   int retentionHours = 24;
 
-@Option(names = "--merge-after-seconds", paramLabel = "N", description = "How long neighbouring ranges must have been cold to merge; 0 merges none (${DEFAULT-VALUE}).")
-int mergeAfterSeconds = (int) (PlacementSettings.DEFAULTS.mergeAfterMillis() / 1_000);
+  @Option(
+      names = "--merge-after-seconds",
+      paramLabel = "N",
+      description =
+          "How long neighbouring ranges must have been cold to merge; 0 merges none (${DEFAULT-VALUE}).")
+  int mergeAfterSeconds = (int) (PlacementSettings.DEFAULTS.mergeAfterMillis() / 1_000);
 
   @Option(
       names = "--max-clock-jump-hours",
@@ -255,7 +259,7 @@ int mergeAfterSeconds = (int) (PlacementSettings.DEFAULTS.mergeAfterMillis() / 1
     Options.checkRange("--turn-micros", Objects.requireNonNullElse(turnMicros, 0), 0, 10_000);
     Options.checkRange("--max-connections", maxConnections, 1, 1_000_000);
     Options.checkRange("--retention-hours", retentionHours, 24, 24 * 3_650);
-Options.checkRange("--merge-after-seconds", mergeAfterSeconds, 0, 365 * 86_400);
+    Options.checkRange("--merge-after-seconds", mergeAfterSeconds, 0, 365 * 86_400);
     Options.checkRange(
         "--max-clock-jump-hours", Objects.requireNonNullElse(maxClockJumpHours, 1), 1, 1_000_000);
     seeds.forEach(Address::parse);
@@ -295,7 +299,8 @@ Options.checkRange("--merge-after-seconds", mergeAfterSeconds, 0, 365 * 86_400);
         (long) indexMemoryMb << 20,
         laneCount,
         threads,
-        Objects.requireNonNullElse(turnMicros, Beat.AUTOMATIC), Duration.ofSeconds(mergeAfterSeconds),
+        Objects.requireNonNullElse(turnMicros, Beat.AUTOMATIC),
+        Duration.ofSeconds(mergeAfterSeconds),
         maxConnections);
   }
 

@@ -219,7 +219,8 @@ public final class Server {
   private RunningNode openNode(List<DecisionThread> threads) throws IOException {
     long heapBytes = Runtime.getRuntime().maxMemory();
     Tuning tuning =
-        Tuning.DEFAULTS.mergingAfter(settings.mergeAfter().toMillis())
+        Tuning.DEFAULTS
+            .mergingAfter(settings.mergeAfter().toMillis())
             .within(heapBytes / threads.size(), settings.indexMemoryBytes())
             .sharingADisk(threads.size());
     List<Lanes.Seat> seats = new ArrayList<>();

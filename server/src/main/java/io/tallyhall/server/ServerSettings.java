@@ -27,5 +27,6 @@ public record ServerSettings(
     long indexMemoryBytes,
     int lanes,
     int ioThreads,
-    int turnMicros, Duration mergeAfter,
+    int turnMicros,
+    Duration mergeAfter,
     int maxConnections) {}

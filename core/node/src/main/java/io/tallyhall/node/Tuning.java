@@ -61,10 +61,17 @@ public record Tuning(
   }
 
   public Tuning mergingAfter(long millis) {
-return new Tuning(storage, replication, placement.mergingAfter(millis), wrapRanges, observer, expiringAtOnce, wrapMessenger);
-}
+    return new Tuning(
+        storage,
+        replication,
+        placement.mergingAfter(millis),
+        wrapRanges,
+        observer,
+        expiringAtOnce,
+        wrapMessenger);
+  }
 
-/** Each of that many lanes needs its own reserve on the one disk. */
+  /** Each of that many lanes needs its own reserve on the one disk. */
   public Tuning sharingADisk(int lanes) {
     return new Tuning(
         storage.withReserveBytes(storage.reserveBytes() * lanes),

@@ -240,8 +240,8 @@ public final class DirectoryService {
         state.ranges().size(),
         wasWhole,
         listed == null ? null : liveness.relaysFor(node),
-// A node would wait for ever for a version that only a trial has reached.
-withholdsRanges() ? 0 : state.settings().version(),
+        // A node would wait for ever for a version that only a trial has reached.
+        withholdsRanges() ? 0 : state.settings().version(),
         liveness.reportIntervalMillis());
   }
 

@@ -84,7 +84,10 @@ public final class AdminService {
           vouch(alone.node(), new Scope(alone.range(), true), caller, reply);
       case AdminRequest.Split split ->
           changes.pin(
-              split, caller, reply, () -> changes.keepCuts(split, () -> splits.run(split, reply)));
+              split,
+              caller,
+              reply,
+              () -> changes.keepCuts(split, caller, () -> splits.run(split, reply)));
       case AdminRequest.Drain drain ->
           listings.named(
               drain.node(), reply, lanes -> changes.drain(lanes, !drain.undo(), caller, reply));

@@ -16,9 +16,11 @@ import io.tallyhall.cluster.net.Retry;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.platform.Timers;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
@@ -92,17 +94,18 @@ public final class DirectoryChanges {
    * Notes that no merge may undo the split, or with one way that any may. A split needs no
    * directory, so {@code then} runs soon even if that is down.
    */
-  void keepCuts(AdminRequest.Split split, Runnable then) {
-    var ended = new CompletableFuture<Boolean>();
-    var _ = ended.thenRun(() -> timers.after(0, then));
-    timers.after(directory.stretch(KEEP_PATIENCE_MILLIS), () -> ended.complete(false));
+  void keepCuts(AdminRequest.Split split, AdminCaller caller, Runnable then) {
+    Queue<Runnable> waiting = new ArrayDeque<>(List.of(then));
+    Runnable goOn =
+        () -> Optional.ofNullable(waiting.poll()).ifPresent(task -> timers.after(0, task));
+    timers.after(directory.stretch(KEEP_PATIENCE_MILLIS), goOn);
     Consumer<Object> failed =
         why -> {
           LOG.warn(
               "Cannot note whether the ranges of {} may merge, so repeat the split: {}",
               split.workspace(),
               why);
-          ended.complete(false);
+          goOn.run();
         };
     String key = SharedSettingsCache.keptKey(Position.home(split.workspace()));
     Map<String, String> known = sharedSettings.current().values();
@@ -111,9 +114,9 @@ public final class DirectoryChanges {
     } else {
       change(
           new DirectoryCommand.SetSetting(key, split.ways() > 1 ? split.workspace() : null),
-          AdminCaller.LOCAL,
+          caller,
           failed::accept,
-          () -> ended.complete(true));
+          goOn);
     }
   }
 
