@@ -37,7 +37,7 @@ class BenchTest {
             QUICK_START,
             NO_WARM_UP,
             "--html=" + page);
-    assertThat(report.get("events")).hasSize(17);
+    assertThat(report.get("events")).hasSize(18);
     assertThat(report.get("groups"))
         .hasSize(4)
         .allSatisfy(

@@ -1,5 +1,6 @@
 package io.tallyhall.bench.run;
 
+import io.tallyhall.audit.history.Finding;
 import io.tallyhall.bench.load.Generator;
 import io.tallyhall.bench.report.PartResult;
 import java.io.IOException;
@@ -23,7 +24,10 @@ public final class EventLog {
   /** Whatever makes the run incomplete. */
   final List<String> skipped = new CopyOnWriteArrayList<>();
 
-  private final Generator generator;
+  /** Wrong answers that an event has found by itself. */
+final List<Finding> findings = new CopyOnWriteArrayList<>();
+
+private final Generator generator;
   private final PrintStream out;
 
   EventLog(Generator generator, PrintStream out) {

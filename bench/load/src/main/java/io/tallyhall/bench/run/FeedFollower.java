@@ -72,24 +72,13 @@ final class FeedFollower {
     if (plan.groups.stream().allMatch(it -> it.group.labels() == 0)) {
       return FeedFigures.NONE;
     }
-    EventLoopGroup thread =
-        new MultiThreadIoEventLoopGroup(1, BestTransport.POLLERS_OF_ALL_SOCKETS);
-    LoopClient link = new LoopClient(thread.next(), BestTransport.CHANNEL_TYPE, settings);
-    Function<Request, Answer> client =
-        request -> {
-          CompletableFuture<Answer> answer = new CompletableFuture<>();
-          thread.execute(() -> link.resender().send(request, TIMEOUT_MS, answer::complete));
-          return answer.join();
-        };
-    try {
+    try (BlockingClient client = new BlockingClient(settings, TIMEOUT_MS)) {
       readToTheEnd(client, live, this::sampleLag);
       long began = System.nanoTime();
       readToTheEnd(client, again, () -> {});
       long rowsPerS = Math.round(again.allRows * 1e9 / (System.nanoTime() - began));
       return new FeedFigures(
           live.rows, Math.round(lagTimesMs / Math.max(1, sampledForMs)), lagMaxMs, rowsPerS);
-    } finally {
-      thread.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
     }
   }
 
@@ -125,13 +114,13 @@ final class FeedFollower {
   }
 
   private void readToTheEnd(
-      Function<Request, Answer> client, Reading reading, Runnable beforeEachPage)
+      BlockingClient client, Reading reading, Runnable beforeEachPage)
       throws IOException, InterruptedException {
 
     long progressAtMs = nowMs();
     while (reading.completeThroughMs < endMs) {
       Answer answer =
-          client.apply(ReadFeed.of(FeedSelection.ALL, reading.cursor, ReadFeed.MAX_ROWS));
+          client.ask(ReadFeed.of(FeedSelection.ALL, reading.cursor, ReadFeed.MAX_ROWS));
       beforeEachPage.run();
       if (answer instanceof FeedPage page && !page.nextCursor().equals(reading.cursor)) {
         take(page, reading);

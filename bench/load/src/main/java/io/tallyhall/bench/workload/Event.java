@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Event.Move.class, name = "move"),
   @JsonSubTypes.Type(value = Event.SetLimit.class, name = "set_limit"),
   @JsonSubTypes.Type(value = Event.Refund.class, name = "refund"),
+@JsonSubTypes.Type(value = Event.Customers.class, name = "customers"),
   @JsonSubTypes.Type(value = Event.Rollover.class, name = "rollover"),
   @JsonSubTypes.Type(value = Event.Replay.class, name = "replay"),
   @JsonSubTypes.Type(value = Event.Surge.class, name = "surge"),
@@ -156,6 +157,14 @@ public sealed interface Event {
       implements Event {
     public Mark {
       Rules.checkText("what", what);
+      Checks.within("for_s", forS, 0, Checks.MAX_SECONDS);
+    }
+  }
+
+  record Customers(double atS, @JsonProperty(required = true) int count, int ways, @JsonProperty(required = true) double forS) implements Event {
+    public Customers {
+      Checks.within("count", count, 1, 10_000);
+      Checks.within("ways", ways, 0, 1_024);
       Checks.within("for_s", forS, 0, Checks.MAX_SECONDS);
     }
   }

@@ -195,7 +195,7 @@ public record Workload(
       case Event.Expect expect when expect.group() != null -> {
         var _ = named(expect.group(), groups);
       }
-      case Event.Mark _, Event.OnCluster _ -> {}
+      case Event.Mark _, Event.Customers _, Event.OnCluster _ -> {}
     }
   }
 
