@@ -37,6 +37,10 @@ Records, holds and messages name limits by index. Giving an index to a new limit
 The bound rose from 512 to 8,192 instead, and a workspace's share of memory bounds it too.
 A purged workspace in one range is removed. A split one keeps its indexes and names, since its holders cannot all forget it in one step.
 
+Subjects' rows were at first dropped in the purge's own command, which held up their range. Each holder's account now has a cursor, and its leader logs steps of 1,000 rows.
+Leaving the rows to go stale was no option: a lifetime counter never does, and a removed workspace's successor would read it as its own. So the account stays until its last step.
+On three real nodes with their clocks put ahead, two workspaces of 20,000 subjects each were purged, one of them split. A node's state fell from 3.96 to 0.59 MB.
+
 ## Figures
 
 `bench/sign-ups` makes these. Three nodes and the callers shared three cores of a crowded machine, whose load average was at times over 100.

@@ -96,7 +96,7 @@ Of 2,800 seeds from 72024700, ten failed. Until each is traced, either the produ
 
 | Seeds | Build | What happened |
 |---|---|---|
-| 72026864 | `80a7edf2` | A customer on a plan read `used` 83, where its caller had counted 79 |
+| 72026864 | `80a7edf2` | A customer on a plan read `used` 83, where its caller had counted 79. The check was wrong: it took `no_limit` as final while an earlier attempt was in doubt. [Fixed](changed-tests.md#credit-and-the-console) |
 | 72025152; 72025757; 72026620 | `2c47a459`; `029e36fe`; `80a7edf2` | A sliding limit still counted work that the audit took to have left its window. The product was wrong, and is [fixed](rates.md#work-that-stayed-too-long) |
 | 72025504 | `029e36fe` | A subject's limit read lower than the audit allowed. The product was wrong, and is [fixed](subjects.md#the-last-periods-override) |
 | 72025334; 72027252 | `2c47a459`; `80a7edf2` | After a restore, a sliding limit had less work than its keys, and another limit was too high. [Fixed](bugs/restored-subjects-and-windows.md) |

@@ -25,9 +25,9 @@ public final class EventLog {
   final List<String> skipped = new CopyOnWriteArrayList<>();
 
   /** Wrong answers that an event has found by itself. */
-final List<Finding> findings = new CopyOnWriteArrayList<>();
+  final List<Finding> findings = new CopyOnWriteArrayList<>();
 
-private final Generator generator;
+  private final Generator generator;
   private final PrintStream out;
 
   EventLog(Generator generator, PrintStream out) {

@@ -102,8 +102,11 @@ final class EventRunner {
           harmless(
               "refund " + refund.keys() + " keys of " + refund.group(),
               () -> new RefundEvent(refund).run(generator));
-      case Event.Customers customers -> harmless("serve " + customers.count() + " customers", new CustomersEvent(customers, cluster, plan, generator, eventLog)::run);
-case Event.Move move -> move(move);
+      case Event.Customers customers ->
+          harmless(
+              "serve " + customers.count() + " customers",
+              new CustomersEvent(customers, cluster, plan, generator, eventLog)::run);
+      case Event.Move move -> move(move);
       case Event.Rollover rollover -> rollOver(rollover);
       case Event.Replay replay ->
           harmless("replay history of " + replay.group(), lasting(replay.forS()));

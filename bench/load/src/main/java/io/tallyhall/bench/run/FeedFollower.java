@@ -1,13 +1,10 @@
 package io.tallyhall.bench.run;
 
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.FeedPage;
 import io.tallyhall.api.FeedRow;
 import io.tallyhall.api.FeedSelection;
 import io.tallyhall.api.ReadFeed;
-import io.tallyhall.api.Request;
 import io.tallyhall.audit.history.BillDigest;
 import io.tallyhall.audit.history.Findings;
 import io.tallyhall.audit.history.Promise;
@@ -15,15 +12,10 @@ import io.tallyhall.bench.load.Generator;
 import io.tallyhall.bench.plan.RunPlan;
 import io.tallyhall.bench.report.FeedFigures;
 import io.tallyhall.transport.LinkSettings;
-import io.tallyhall.transport.LoopClient;
-import io.tallyhall.transport.socket.BestTransport;
 import java.io.IOException;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,14 +105,12 @@ final class FeedFollower {
     }
   }
 
-  private void readToTheEnd(
-      BlockingClient client, Reading reading, Runnable beforeEachPage)
+  private void readToTheEnd(BlockingClient client, Reading reading, Runnable beforeEachPage)
       throws IOException, InterruptedException {
 
     long progressAtMs = nowMs();
     while (reading.completeThroughMs < endMs) {
-      Answer answer =
-          client.ask(ReadFeed.of(FeedSelection.ALL, reading.cursor, ReadFeed.MAX_ROWS));
+      Answer answer = client.ask(ReadFeed.of(FeedSelection.ALL, reading.cursor, ReadFeed.MAX_ROWS));
       beforeEachPage.run();
       if (answer instanceof FeedPage page && !page.nextCursor().equals(reading.cursor)) {
         take(page, reading);

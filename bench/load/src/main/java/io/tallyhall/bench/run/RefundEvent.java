@@ -64,8 +64,8 @@ final class RefundEvent {
     Request.Decide charge = Request.Decide.charge(tenant.workspace(), key, amounts);
     AuditedKey audited = lane.recorder.newKey(tenant.audited);
     audited.sent(charge, lane.now());
-// The library resends unseen, so the answer may be the replay of an attempt that got none.
-audited.sent(charge, lane.now());
+    // The library resends unseen, so the answer may be the replay of an attempt that got none.
+    audited.sent(charge, lane.now());
     return new UnmeasuredCall(
         charge,
         (answer, sentAt, now) -> {

@@ -247,7 +247,8 @@ public final class Run {
     AuditSettings sharedSettings = auditSettings.withTick(sharedTickNanos(plan));
     Audit.AuditResult verdict = plan.audit.finish(workload.seconds(), sharedSettings);
     follower.judge(verdict.findings());
-eventLog.findings.forEach(it -> verdict.findings().report(it.promise(), it.workspace(), it.detail()));
+    eventLog.findings.forEach(
+        it -> verdict.findings().report(it.promise(), it.workspace(), it.detail()));
     alerts.judge(verdict.findings());
     PartResult.Setting setting =
         new PartResult.Setting(

@@ -1,17 +1,21 @@
 package io.tallyhall.bench.run;
 
-import java.util.ArrayList;
-import io.tallyhall.api.PlanLimit;
-import java.util.Comparator;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.PlanLimit;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
-/** What one customer's limit must allow, if its calls are made one at a time. Its periods are minutes. */
+/**
+ * What one customer's limit must allow, if its calls are made one at a time. Its periods are
+ * minutes.
+ */
 final class Wallet {
   private static final long PERIOD_MS = 60_000;
   private static final String ROLLOVER = "rollover";
   private static final Comparator<Lot> BY_TURN =
-      Comparator.comparingLong((Lot lot) -> lot.expiresAtMs).thenComparing(lot -> !lot.key.equals(ROLLOVER));
+      Comparator.comparingLong((Lot lot) -> lot.expiresAtMs)
+          .thenComparing(lot -> !lot.key.equals(ROLLOVER));
 
   /** One credit, with how much of it this period began with. */
   private record Lot(String key, long expiresAtMs, long share) {}
@@ -19,7 +23,7 @@ final class Wallet {
   private List<Lot> lots = new ArrayList<>();
   private PlanLimit terms;
   private long periodEndMs;
-private long lastEndMs;
+  private long lastEndMs;
 
   /** In this period, without what credit that has ended has paid. */
   private long used;
@@ -31,9 +35,11 @@ private long lastEndMs;
 
   void passTo(long timeMs) {
     long expiryMs = lots.isEmpty() ? Answer.NEVER : lots.getFirst().expiresAtMs;
-    if (Math.min(expiryMs, periodEndMs) > timeMs) { return; }
-lastEndMs = Math.min(expiryMs, periodEndMs);
-if (expiryMs <= periodEndMs) {
+    if (Math.min(expiryMs, periodEndMs) > timeMs) {
+      return;
+    }
+    lastEndMs = Math.min(expiryMs, periodEndMs);
+    if (expiryMs <= periodEndMs) {
       takeBack(lots.getFirst().key);
     } else {
       endPeriod();
@@ -42,9 +48,11 @@ if (expiryMs <= periodEndMs) {
   }
 
   /** Ranges' times differ a little, so an answer may be dated before an end that is past here. */
-boolean hasPassedAnEndSince(long timeMs) { return timeMs < lastEndMs; }
+  boolean hasPassedAnEndSince(long timeMs) {
+    return timeMs < lastEndMs;
+  }
 
-long room() {
+  long room() {
     return Math.max(0, terms.size() + lots.stream().mapToLong(Lot::share).sum() - used);
   }
 
@@ -71,7 +79,8 @@ long room() {
   private void endPeriod() {
     long unspent = Math.max(0, terms.size() - used);
     lots = left();
-    used = 0; periodEndMs += PERIOD_MS;
+    used = 0;
+    periodEndMs += PERIOD_MS;
     long balance = takeBack(ROLLOVER);
     long upTo = Math.max(balance, terms.spec().extras().rollover());
     grant(ROLLOVER, Math.min(upTo, balance + unspent), Answer.NEVER);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Event.Move.class, name = "move"),
   @JsonSubTypes.Type(value = Event.SetLimit.class, name = "set_limit"),
   @JsonSubTypes.Type(value = Event.Refund.class, name = "refund"),
-@JsonSubTypes.Type(value = Event.Customers.class, name = "customers"),
+  @JsonSubTypes.Type(value = Event.Customers.class, name = "customers"),
   @JsonSubTypes.Type(value = Event.Rollover.class, name = "rollover"),
   @JsonSubTypes.Type(value = Event.Replay.class, name = "replay"),
   @JsonSubTypes.Type(value = Event.Surge.class, name = "surge"),
@@ -161,7 +161,12 @@ public sealed interface Event {
     }
   }
 
-  record Customers(double atS, @JsonProperty(required = true) int count, int ways, @JsonProperty(required = true) double forS) implements Event {
+  record Customers(
+      double atS,
+      @JsonProperty(required = true) int count,
+      int ways,
+      @JsonProperty(required = true) double forS)
+      implements Event {
     public Customers {
       Checks.within("count", count, 1, 10_000);
       Checks.within("ways", ways, 0, 1_024);
