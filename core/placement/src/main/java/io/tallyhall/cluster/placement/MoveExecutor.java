@@ -17,7 +17,7 @@ import java.util.Map;
  */
 public final class MoveExecutor {
   static final RpcMethod<Move.StepRequest, Move.Progress> STEP =
-      new RpcMethod<>("move", Move.StepRequest.class, Move.Progress.class);
+      new RpcMethod<>("move", Move.StepRequest.class, Move.Progress.class, true);
 
   /** A move that is not repeated for this long has lost the node that wanted it. */
   static final long LEASE_MILLIS = 1_500;
