@@ -43,3 +43,20 @@ In the last row that is 9% of all the packets between callers and the node.
 
 The third rule applies only if the read empties the socket. Peeking at a second request, and taking it only after the first answer, should save up to another 9%.
 It needs two or three more system calls for such a request, and a call that Netty lacks. Holding the second request in the client saves two packets, but makes a quarter of the calls wait for another's answer.
+
+## The hot leader's extra frames
+
+On those servers the hot leader read 13,200 to 14,200 frames a second and wrote 17,300 to 18,300, and its callers sent 4,900 bare acknowledgements. A third of the frames have a resend, whose replay is ready at once.
+It waited 2 ms for the rest of its frame, which is enough on loopback, but a commit took 6 ms there. The second answer then met the third rule.
+
+A replay on a paced connection now waits up to 16 ms for the rest. New decisions wait no longer than before. We imitated those commits on one machine, with `hot-split.json` unsplit on three nodes, `--turn-micros 3000` and one I/O thread, twice in turn:
+
+| A second | Before | After |
+|---|--:|--:|
+| Frames read | 12,668; 13,301 | 13,480; 13,040 |
+| Frames written | 16,273; 15,388 | 13,567; 13,082 |
+| Callers' bare acknowledgements | 3,666; 2,188 | 211; 253 |
+
+That is 15% fewer packets. On loopback the I/O thread's CPU changed by less than the noise: 48 and 41% of a core against 40 and 43.
+
+Each step of a move was also announced to every connection in a packet of its own: 62,000 to 79,000 in the 15 s after the split of `hot-split.json`. Only a fifth named a new leader. The others now wait up to 100 ms for an answer to go with.

@@ -122,3 +122,9 @@ A rehearsal of 400 handshakes had been tried for the JDK's TLS. With BoringSSL i
 but would count in its metrics, where one refusal on an idle node raises an alert.
 
 `invokeWithArguments` made a class for every call of a C function, and the first huge page linked the foreign-function machinery for 65 ms in the middle of a split. Both now happen once, at the start.
+
+## The hot range's own path
+
+A trace of a real split still showed lambdas of `Splitter`, `Balancer` and `Relocations` being linked on the hot leader, at about 1 ms each. The rehearsal's busiest range had 1,500 requests a second, and only one
+with 20,000 is cut by slices and has them copied away. So that path had never been rehearsed. One scene now reports refusals, which count as demand, and the balancer then makes about a dozen copies.
+A round loads about 20 classes that it did not, and the scene replaces six of the eight moves that were ordered by hand. We did not measure its gain in the worst second by itself.

@@ -42,6 +42,11 @@ public final class Beat {
   /** Calls that have waited for a pace hardly notice a beat that is this much shorter. */
   private static final int BEATS_PER_PACE = 8;
 
+  /** A turn costs a frame to and from each peer, so those beyond one range's two lengthen it. */
+  private static final double NANOS_PER_FURTHER_PEER = 150_000;
+
+  private static final int MOST_FURTHER_PEERS = 4;
+
   private static final long WINDOW_NANOS = 20_000_000;
 
   /** An I/O thread's rounds gather too little to pay for a sleep if they are closer. */
@@ -63,6 +68,7 @@ public final class Beat {
   private volatile boolean coresAreIdle;
   private long busyUntilNanos = Long.MIN_VALUE;
   private double meanPaceNanos;
+  private double forPeersNanos;
   private int underWay;
   private long overlapping;
   private long windowStartNanos;
@@ -128,6 +134,11 @@ public final class Beat {
     return coresAreIdle;
   }
 
+  /** How many lanes of other nodes share a range with this one. */
+  public void setPeers(int peers) {
+    forPeersNanos = Math.clamp(peers - 2L, 0, MOST_FURTHER_PEERS) * NANOS_PER_FURTHER_PEER;
+  }
+
   public boolean isOn() {
     return gapNanos > 0;
   }
@@ -187,10 +198,10 @@ public final class Beat {
   }
 
   private long gapFor(double occupiedCores, long nowNanos) {
-    double forPace = meanPaceNanos / BEATS_PER_PACE;
+    double least = Math.max(meanPaceNanos / BEATS_PER_PACE, forPeersNanos);
     if (!coresAreIdle || decisionShare > IDLE_THREAD) {
       busyUntilNanos = nowNanos + LEAST_BUSY_NANOS;
-    } else if (nowNanos >= busyUntilNanos && forPace < SHORTEST_NANOS) {
+    } else if (nowNanos >= busyUntilNanos && least < SHORTEST_NANOS) {
       return 0;
     }
     double fullness =
@@ -198,6 +209,6 @@ public final class Beat {
             (decisionShare - ROOMY_THREAD) / (1 - ROOMY_THREAD),
             occupiedCores / (FULL_MACHINE * cores));
     double forRoom = SHORTEST_NANOS * Math.pow((double) LONGEST_NANOS / SHORTEST_NANOS, fullness);
-    return (long) Math.min(LONGEST_NANOS, Math.max(forRoom, forPace));
+    return (long) Math.min(LONGEST_NANOS, Math.max(forRoom, least));
   }
 }

@@ -2,11 +2,12 @@ package io.tallyhall.server.runtime;
 
 import io.tallyhall.node.Node;
 import io.tallyhall.platform.Network;
+import io.tallyhall.server.net.Beat;
 import java.util.function.Consumer;
 
 /** One lane on its decision thread, as other threads may use it. */
 public record RunningLane(Node logic, DecisionThread thread) {
-  private record Turns(Node node) implements DecisionThread.Logic {
+  private record Turns(Node node, Beat beat) implements DecisionThread.Logic {
     @Override
     public void startSync() {
       node.startSync();
@@ -19,6 +20,7 @@ public record RunningLane(Node logic, DecisionThread thread) {
 
     @Override
     public long turn() {
+      beat.setPeers(node.peers());
       return node.turn();
     }
 
@@ -44,7 +46,7 @@ public record RunningLane(Node logic, DecisionThread thread) {
   }
 
   void start() {
-    thread.start(new Turns(logic));
+    thread.start(new Turns(logic, thread.beat()));
   }
 
   void execute(Consumer<Node> task) {

@@ -80,6 +80,18 @@ class BeatTest {
   }
 
   @Test
+  void manyPeersKeepABeatThoughCoresAreIdleButNotForAFewCalls() {
+    beat.machineUsed(0.3);
+    beat.setPeers(2);
+    assertThat(gapAt(20)).isZero();
+    beat.setPeers(4);
+    assertThat(gapAt(20)).isEqualTo(300_000);
+    beat.setPeers(30);
+    assertThat(gapAt(20)).isEqualTo(600_000);
+    assertThat(gapAt(1)).isZero();
+  }
+
+  @Test
   void callsThatWaitedForAPaceGetALongerBeat() {
     paceMicros = 8_000;
     assertThat(gapAt(20)).isBetween(990_000L, 1_010_000L);

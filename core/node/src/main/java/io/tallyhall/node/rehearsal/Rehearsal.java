@@ -33,9 +33,10 @@ public final class Rehearsal {
   private static final int CALLS_PER_STEP = 12;
   private static final int STEPS_PER_SCENE = 100;
   private static final int SCENES_OF_BALANCING = 10;
-  private static final int MOVES = 8;
+  private static final int MOVES = 2;
   private static final int CALLS_PER_BURST = 1_200;
   private static final int CALLS_PER_FLOOD = 5_000;
+  private static final int REFUSALS = 300_000;
   private static final long FREEZE_MS = 500;
   private static final long STALL_MS = 40;
   private static final long IMPATIENT_TIMEOUT_MS = 12;
@@ -47,8 +48,9 @@ public final class Rehearsal {
   private static final String METER = "tokens";
   private static final String HOT = "hot";
   private static final String SCARCE = "scarce";
+  private static final String SLICED = "sliced";
   private static final List<String> WORKSPACES =
-      List.of(HOT, HOT, HOT, HOT, SCARCE, SCARCE, "quiet", "calm");
+      List.of(HOT, HOT, HOT, HOT, SCARCE, SCARCE, "quiet", SLICED);
 
   /** What was reached: how often each status was answered, and each admin call's reply. */
   public record Outcome(Map<Status, Integer> answers, List<AdminReply> replies) {}
@@ -98,6 +100,7 @@ public final class Rehearsal {
       scene();
       burst(i % 2 == 0 ? SCARCE : "quiet", CALLS_PER_BURST);
     }
+    splitBySlices();
     overload();
     for (int i = 0; i < MOVES; i++) {
       // Listed afresh, since the balancer moves them too.
@@ -115,6 +118,21 @@ public final class Rehearsal {
     admin(new AdminRequest.ReadStatus());
     scene();
     return outcome;
+  }
+
+  /**
+   * Only a hot range is cut so, and has its slices copied away. Refusals make one seem hot for less
+   * work than calls would.
+   */
+  private void splitBySlices() {
+    admin(new AdminRequest.Split(SLICED, 2, null, 0));
+    scene();
+    RehearsalCluster.NAMES.forEach(name -> cluster.node(name).noteRefusals(SLICED, REFUSALS));
+    scene();
+    admin(new AdminRequest.Split(SLICED, 12, null, 0));
+    scene();
+    scene();
+    admin(new AdminRequest.ListRanges(SLICED));
   }
 
   /** A range that is being moved has a copy on every node. */

@@ -11,7 +11,12 @@ class RehearsalTest {
   @Test
   void itReachesSplitsAMoveAndEveryCommonAnswer() throws IOException {
     Rehearsal.Outcome outcome = Rehearsal.run(() -> true);
-    assertThat(outcome.replies()).hasSize(20).noneMatch(AdminReply.Failed.class::isInstance);
+    assertThat(outcome.replies()).hasSize(11).noneMatch(AdminReply.Failed.class::isInstance);
+    var slices = (AdminReply.Ranges) outcome.replies().get(4);
+    assertThat(slices.ranges())
+        .as("the balancer has copied a hot range's slices to the fourth node")
+        .flatMap(AdminReply.RangeInfo::replicas)
+        .containsAll(RehearsalCluster.NAMES);
     assertThat(outcome.answers())
         .containsKeys(
             Status.ALLOWED,
