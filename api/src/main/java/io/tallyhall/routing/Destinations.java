@@ -138,7 +138,10 @@ final class Destinations {
 
   void unreachable(Destination node, String reason) {
     suspect(node, node.address + ": " + reason);
-    node.nextPingNanos = scheduler.nanos() + PING_GAP_NANOS;
+    // The longer it is away, the less often its many callers dial it.
+    long awayNanos = scheduler.nanos() - node.troubleSinceNanos;
+    node.nextPingNanos =
+        scheduler.nanos() + Math.max(PING_GAP_NANOS, Math.min(awayNanos / 8, 4 * PING_GAP_NANOS));
   }
 
   /** A quiet leader that has been replaced was silent to its followers too. */

@@ -5,10 +5,12 @@ import io.tallyhall.api.Position;
 import io.tallyhall.replication.LedRange;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
@@ -29,6 +31,7 @@ final class FakeDemand {
   private final Map<Position, Double> checkRates = new TreeMap<>();
   private final Map<Bounds, Double> rates = new HashMap<>();
 
+  private final Set<Position> scarce = new HashSet<>();
   private final Map<Position, Long> subjectBytes = new TreeMap<>();
 
   /** Records of one subject, which lie together there and outweigh those around them. */
@@ -53,6 +56,15 @@ final class FakeDemand {
     for (int rank = 1; rank <= count; rank++) {
       set("w" + rank, totalRate * Math.pow(rank, -0.8) / sum, 0);
     }
+  }
+
+  /** Each of its requests becomes a claim. */
+  void makeScarce(String workspace) {
+    scarce.add(Position.home(workspace));
+  }
+
+  boolean isScarce(Bounds bounds) {
+    return bounds.withinOneWorkspace() && scarce.contains(bounds.first().firstOfWorkspace());
   }
 
   void giveOwnCallers(String workspace, int count) {

@@ -50,6 +50,7 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
   private final class Range implements StateMachine, LedRange {
     Bounds bounds;
     long group = -1;
+    private double lastRequests;
     long countedNanos;
     Replica replica;
 
@@ -100,7 +101,13 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
       long now = environment.clock().nanos();
       double mean = surge * demand.rate(bounds) * (now - countedNanos) / 1e9;
       countedNanos = now;
+      lastRequests = mean;
       return Math.max(0, Math.round(mean + environment.random().nextGaussian() * Math.sqrt(mean)));
+    }
+
+    @Override
+    public double takeClaims() {
+      return demand.isScarce(bounds) ? lastRequests : 0;
     }
 
     @Override

@@ -35,6 +35,23 @@ class SpreadTest {
     assertThat(cluster.running()).allMatch(node -> node.ranges.ledRate() < 10_500);
   }
 
+  @Test
+  void leadersOfAScarceWorkspaceGiveAwayOtherLoad() {
+    TestCluster cluster = TestCluster.ready(3);
+    cluster.admin(
+        cluster.node("n1"), new AdminRequest.Split("scarce", 1, true, 0), AdminReply.Ranges.class);
+    cluster.demand.set("scarce", 3_000, 0);
+    cluster.demand.setSkewed(2_000, 15_000);
+    cluster.run(30_000);
+
+    cluster.demand.makeScarce("scarce");
+    cluster.run(10_000);
+
+    assertThat(cluster.leaderOf(Position.home("scarce")).orElseThrow().ranges.ledRate())
+        .as("of a mean of 6,000")
+        .isLessThan(5_000);
+  }
+
   /** Now and then a run moves a few outside, to even out the load. */
   @Test
   void movedRangesJoinTheirLeadersReplicaSets() {

@@ -105,12 +105,12 @@ abstract class TurnScheduler implements LeaderContext {
   }
 
   @Override
-  public boolean tryStart(int startedInTurn) {
+  public boolean tryStart(int startedInTurn, int weight) {
     claimants += startedInTurn == 0 ? 1 : 0;
     // A hot range may use what its quiet neighbours leave, and they are still sure of their
     // shares.
     boolean granted = starts < STARTS_PER_TURN || startedInTurn < startsPerRange;
-    starts += granted ? 1 : 0;
+    starts += granted ? weight : 0;
     return granted;
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Bounds;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Position;
@@ -13,8 +14,11 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Route;
 import io.tallyhall.api.Status;
+import io.tallyhall.range.leader.RangeAttempt;
+import io.tallyhall.replication.LedRange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -161,6 +165,37 @@ class SlowJudgementTest {
     rig.skipTo(rig.millis() + 2_000);
 
     assertThat(rig.await(commit).status()).isEqualTo(Status.COMMITTED);
+  }
+
+  @Test
+  void aHolderWithPendingClaimsStartsFewCallsInATurnAndCountsThem() {
+    Bounds holder = rig.ranges.get(2).bounds;
+    rig.delivers = message -> !ClaimsTest.isVerdicts(message);
+    List<Decide> calls =
+        IntStream.range(0, 9_999)
+            .mapToObj(i -> Decide.charge(SHOP, "k" + i, tokens(900)))
+            .filter(call -> holder.contains(call.position()))
+            .limit(1_001)
+            .toList();
+    rig.send(calls.getFirst());
+    rig.settle();
+
+    calls.stream()
+        .skip(1)
+        .forEach(
+            call ->
+                rig.service.attempt(
+                    RangeAttempt.of(call, call.position(), Long.MAX_VALUE, _ -> {})));
+
+    LedRange led = rig.service.led(rig.ranges.get(2).id);
+    double claims = led.takeClaims();
+    for (int turn = 0; turn < 10; turn++) {
+      rig.step();
+      double inTurn = led.takeClaims();
+      assertThat(inTurn).isLessThanOrEqualTo(256);
+      claims += inTurn;
+    }
+    assertThat(claims).isEqualTo(calls.size());
   }
 
   @Test

@@ -18,6 +18,9 @@ public interface LedRange {
   /** The requests since the last call, or since this term or the last split. */
   long takeRequests();
 
+  /** Likewise the claims that it has made, and at a lower weight those that it has judged. */
+  double takeClaims();
+
   /** About how many connections they come from; 0 until there have been enough to tell. */
   int callers();
 

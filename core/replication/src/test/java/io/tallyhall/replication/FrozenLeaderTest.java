@@ -28,8 +28,14 @@ class FrozenLeaderTest {
   }
 
   @Test
-  void aLeaderWhoseLoadEndsStays() {
-    busyClusters().forEach(FrozenLeaderTest::assertLeaderStays);
+  void aLeaderWhoseLoadEndsStaysThoughItsHeartbeatsAreLate() {
+    busyClusters()
+        .forEach(
+            cluster -> {
+              cluster.run(5);
+              cluster.node(1).delayMillis = 40;
+              assertLeaderStays(cluster);
+            });
   }
 
   @Test

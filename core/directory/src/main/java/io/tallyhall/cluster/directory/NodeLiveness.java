@@ -145,7 +145,7 @@ final class NodeLiveness {
     }
     return latest.atMillis() == named.atMillis()
         ? named.load()
-        : new RangeLoad(group, 0, 0, named.load().bytes());
+        : new RangeLoad(group, 0, 0, 0, named.load().bytes());
   }
 
   boolean isUp(long node) {

@@ -195,7 +195,7 @@ class DiagnosisTest {
     List.of(3, 4).forEach(node -> missing(node, 2, List.of()));
     assertThat(healthLedBy2().unavailable()).map(Wait::nodes).containsExactly(List.of("n2"));
 
-    missing(3, 2, List.of(new RangeLoad(RANGE, 0, 0, 0)));
+    missing(3, 2, List.of(new RangeLoad(RANGE, 0, 0, 0, 0)));
     assertThat(healthLedBy2().unavailable()).isEmpty();
   }
 

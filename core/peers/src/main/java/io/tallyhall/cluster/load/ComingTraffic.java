@@ -31,7 +31,8 @@ public final class ComingTraffic {
       listener.accept(
           new Traffic(
               byRange.values().stream().mapToDouble(Traffic::rate).sum(),
-              byRange.values().stream().mapToInt(Traffic::callers).max().orElseThrow()));
+              byRange.values().stream().mapToInt(Traffic::callers).max().orElseThrow(),
+              0));
     }
   }
 

@@ -149,7 +149,7 @@ public final class NodeLoadMeter {
     PendingChange offered = pending.get(view.group());
     Bounds bounds = view.bounds();
     if (offered != null) {
-      gauge.tell(offered.traffic().rate(), offered.traffic().callers(), gauge.sinceMillis);
+      gauge.tell(offered.traffic(), gauge.sinceMillis);
     } else if (bounds != null) {
       RangeGauge parent =
           active.values().stream()
@@ -157,7 +157,7 @@ public final class NodeLoadMeter {
               .findFirst()
               .orElse(null);
       if (parent == null) {
-        gauge.tell(0, 0, gauge.sinceMillis);
+        gauge.tell(Traffic.NONE, gauge.sinceMillis);
       } else {
         gauge.inherit(parent);
       }
@@ -228,13 +228,13 @@ public final class NodeLoadMeter {
     LedRange led = ranges.led(group);
     ReplicaView view = replicas.view(group);
     if (led != null && gauge.isDueToCount(now)) {
-      gauge.count(led.takeRequests(), led.callers(), now);
+      gauge.count(led.takeRequests(), led.callers(), led.takeClaims(), now);
     } else if (led == null && (view == null || view.waitsFor() != ReplicaView.Wait.NOTHING)) {
       gauge.sinceMillis = now;
     }
     boolean faded = gauge.isKnown() && gauge.traffic().rate() < LEAST_RATE;
     if (faded || now - gauge.sinceMillis > UNNAMED_MILLIS) {
-      gauge.tell(0, 0, now);
+      gauge.tell(Traffic.NONE, now);
     }
   }
 
@@ -250,7 +250,8 @@ public final class NodeLoadMeter {
     for (RangeLoad load : loads) {
       RangeGauge gauge = gauges.get(load.group());
       if (gauge != null && !gauge.leading) {
-        gauge.tell(load.rate(), load.callers(), clock.monotonicMillis());
+        gauge.tell(
+            new Traffic(load.rate(), load.callers(), load.claims()), clock.monotonicMillis());
         active.put(load.group(), gauge);
       }
     }
@@ -262,7 +263,7 @@ public final class NodeLoadMeter {
     pending.put(group, new PendingChange(traffic, leads, hosts, now + forMillis));
     RangeGauge gauge = gauges.get(group);
     if (gauge != null && leads) {
-      gauge.tell(traffic.rate(), traffic.callers(), now);
+      gauge.tell(traffic, now);
       active.put(group, gauge);
     }
   }
@@ -320,7 +321,12 @@ public final class NodeLoadMeter {
   public RangeLoad loadOf(RangeDescriptor led, boolean withBytes) {
     Traffic traffic = traffic(led.group());
     long bytes = withBytes ? ranges.bytesWithin(led.bounds()) : 0;
-    return new RangeLoad(led.group(), Math.rint(traffic.rate()), traffic.callers(), bytes);
+    return new RangeLoad(
+        led.group(),
+        Math.rint(traffic.rate()),
+        traffic.callers(),
+        Math.rint(traffic.claims()),
+        bytes);
   }
 
   /** As it is now. */

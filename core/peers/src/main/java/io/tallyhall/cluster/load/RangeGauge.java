@@ -25,6 +25,7 @@ final class RangeGauge {
 
   private double rate;
   private int callers;
+  private double claims;
 
   /** The bounds that {@link #rate} is for. */
   private @Nullable Bounds ratedBounds;
@@ -33,7 +34,7 @@ final class RangeGauge {
 
   Traffic traffic() {
     double share = bounds == null || ratedBounds == null ? 1 : bounds.width() / ratedBounds.width();
-    return new Traffic(share * rate, callers);
+    return new Traffic(share * rate, callers, share * claims);
   }
 
   /** Whether its traffic is known well enough to move it by. */
@@ -53,13 +54,15 @@ final class RangeGauge {
   void inherit(RangeGauge parent) {
     rate = parent.rate;
     callers = parent.callers;
+    claims = parent.claims;
     ratedBounds = parent.ratedBounds;
     guessed = parent.guessed;
   }
 
-  void tell(double newRate, int newCallers, long nowMillis) {
-    rate = newRate;
-    callers = newCallers;
+  void tell(Traffic told, long nowMillis) {
+    rate = told.rate();
+    callers = told.callers();
+    claims = told.claims();
     ratedBounds = bounds;
     guessed = false;
     sinceMillis = nowMillis;
@@ -70,7 +73,7 @@ final class RangeGauge {
   }
 
   /** {@code seenCallers} is 0 until the range has had enough requests to tell. */
-  void count(long requests, int seenCallers, long nowMillis) {
+  void count(long requests, int seenCallers, double seenClaims, long nowMillis) {
     long elapsed = nowMillis - sinceMillis;
     double before = traffic().rate();
     double latest = requests * 1_000.0 / elapsed;
@@ -81,6 +84,8 @@ final class RangeGauge {
             MOST_SMOOTHING_MILLIS);
     double kept = isKnown() ? StrictMath.exp(-elapsed / smoothingMillis) : 0;
     double smoothed = kept * before + (1 - kept) * latest;
-    tell(smoothed, seenCallers == 0 ? callers : seenCallers, nowMillis);
+    double smoothedClaims = kept * traffic().claims() + (1 - kept) * seenClaims * 1_000 / elapsed;
+    tell(
+        new Traffic(smoothed, seenCallers == 0 ? callers : seenCallers, smoothedClaims), nowMillis);
   }
 }

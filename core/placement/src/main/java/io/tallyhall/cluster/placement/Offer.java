@@ -15,6 +15,7 @@ record Offer(
     long group,
     double rate,
     int callers,
+    double claims,
     int voters,
     long heapBytes,
     long recordBytes,
@@ -36,7 +37,7 @@ record Offer(
   }
 
   Traffic traffic() {
-    return new Traffic(rate, callers);
+    return new Traffic(rate, callers, claims);
   }
 
   Offer upTo(double limit) {
@@ -44,6 +45,7 @@ record Offer(
         group,
         rate,
         callers,
+        claims,
         voters,
         heapBytes,
         recordBytes,

@@ -74,6 +74,7 @@ public final class Offers {
         group,
         traffic.rate(),
         traffic.callers(),
+        traffic.claims(),
         view.voters().size(),
         site.host().memory().bytesOf(group),
         site.meter().sizes().of(group),

@@ -364,6 +364,7 @@ final class ClaimRequests {
       noteIfKept();
       switch (outcome) {
         case PendingClaim _ -> {
+          holder.escrow.countClaim();
           wasClaim = true;
           number = sender.pending().next() - 1;
           awaitingVerdict.add(this);

@@ -23,6 +23,13 @@ public final class Intake {
 
   private static final int GROUP = 64;
 
+  /**
+   * A claim is several times the work of a plain call, and takes twice the turns. Where calls
+   * become claims, fewer start, so that the turns stay short and the rest wait where they cost
+   * nothing.
+   */
+  private static final int CLAIM_WEIGHT = 8;
+
   private final ProposalPipeline pipeline;
   private final LeaderContext node;
   private final RangeRefusals refusals;
@@ -161,7 +168,13 @@ public final class Intake {
       turn = node.turn();
       startedInTurn = 0;
     }
-    return pipeline.hasRoom() && node.tryStart(startedInTurn++);
+    int weight = ledger.claims().anyPending() ? CLAIM_WEIGHT : 1;
+    if (!pipeline.hasRoom()) {
+      return false;
+    }
+    boolean granted = node.tryStart(startedInTurn, weight);
+    startedInTurn += weight;
+    return granted;
   }
 
   /** A resend that finds its record needs no time, and may have been waiting long enough. */

@@ -72,8 +72,8 @@ public interface LeaderContext {
   /** Runs the task in the node's next turn, after it has looked at its peers' messages. */
   void nextTurn(Runnable task);
 
-  /** Whether a range that has started that many calls in this turn may start one more. */
-  boolean tryStart(int startedInTurn);
+  /** Whether a range that has started that much in this turn may start a call of that weight. */
+  boolean tryStart(int startedInTurn, int weight);
 
   /** A call has been refused because a range could not get to it in time. */
   void noteOverload();
