@@ -59,11 +59,11 @@ A change of a limit visits no row, so overage is repaid at the row's next visit.
 
 Sweeping the rows at each raise would cost millions of writes, and a cut would have to wait for it. Instead a limit keeps the last eight sizes that cuts have ended (`Peak`), and a counter with overage keeps the version of its last visit.
 
-## Still open
+## Two later seeds
 
-These causes are read from traces, and no fix has confirmed them.
+Each cause was read from a trace. `SubjectsTest` has a case for each, which failed before its fix.
 
 | Seed | What happened |
 |---|---|
-| 72032531 at `21aced17` | A hold expired during an outage. An override then cut its member's soft limit before the expiry was applied, so the hold's reported work became overage. The total was right. |
-| One on an uncommitted build | A check was judged in its subject's range just after a period had ended, and then stamped by home, whose time was just before. Its `decided_at` named a period in which it did not fit. `Onward` would have to carry the first time. |
+| 72032531 at `21aced17` | A hold expired during an outage. An override then cut its member's soft limit before the expiry was applied, so the hold's reported work became overage. The total was right. An override now waits for overdue holds, as a PUT does. A cut of the shared size waits only for those at home, so it can still overtake one in another range. |
+| One on an uncommitted build | A check was judged in its subject's range just after a period had ended, and then stamped by home, whose time was just before. Its `decided_at` named a period in which it did not fit. `Onward` now carries that period's start, and home answers `busy` until then. |

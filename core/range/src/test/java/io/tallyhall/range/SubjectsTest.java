@@ -72,6 +72,39 @@ class SubjectsTest {
   }
 
   @Test
+  void aCheckIsNotDatedBeforeThePeriodInWhichItFitted() {
+    long endMs = usage(ann).periodEndMs();
+    status(charge("all", 10, ann));
+    rig.skipTo(endMs);
+    List<Answer> answers = rig.send(Request.Decide.check(Rig.SHOP, Rig.tokens(5)).by(ann));
+    while (rig.hops.isEmpty()) {
+      rig.step();
+    }
+    // Home's clock is behind.
+    rig.skipTo(endMs - 5);
+
+    assertThat(rig.await(answers).status()).isEqualTo(Status.BUSY);
+  }
+
+  @Test
+  void anOverrideWaitsForTheWorkOfAnExpiredHold() {
+    rig.ask(new Request.PutLimit(Rig.SHOP, "each", DAILY.withSoft(true), 10, null, 0).replacing());
+    String key = SubjectKey.of(ann, "k");
+    status(reserve(key, 10, 1_000, ann));
+    rig.ask(Request.Decide.report(Rig.SHOP, key, Rig.tokens(6), 1_000));
+    rig.put("tokens", 0);
+    rig.delivers = _ -> false;
+    rig.pass(2_000);
+
+    var cut = new SetOverride(Rig.SHOP, ann, "each", 2L, 1);
+    assertThat(status(cut)).isEqualTo(Status.BUSY);
+    rig.delivers = _ -> true;
+    rig.pass(1_000);
+    assertThat(status(cut)).isEqualTo(Status.OK);
+    assertThat(usage(ann).used()).isEqualTo(6);
+  }
+
+  @Test
   void twoSubjectsThatRaceForOneKeyAreChargedOnce() {
     String key = rig.keyIn(1);
     List<Answer> first = rig.send(charge(key, 3, ann));

@@ -95,7 +95,11 @@ public final class SubjectCalls {
 
   /** What fits the subject and the member is then checked at the workspace's home. */
   public void check(RangeAttempt attempt, Request.Decide request) {
-    if (request.party().isNone() || request.offset() != 0) {
+    if (request.offset() > term.time().nowMs()) {
+      term.refusals()
+          .busy(attempt, "busy: the subject's period has not begun at the workspace's home");
+      return;
+    } else if (request.party().isNone() || request.offset() != 0) {
       homeCalls.check(attempt, request);
       return;
     }
@@ -103,15 +107,17 @@ public final class SubjectCalls {
         attempt,
         () -> {
           Account account = ledger.accounts().find(attempt.position(), request.workspace());
+          long fitsFromMs = 1;
           if (account != null && account.hasHadLimits()) {
             // Home may know the missing limit already, and would allow what nobody has checked
             // here.
             Answer refusal = Replies.refusalByLimits(request, account.limitSet());
-            if (refusal != null || !fits(attempt, request, account)) {
+            fitsFromMs = refusal == null ? fitsFromMs(attempt, request, account) : 0;
+            if (fitsFromMs == 0) {
               return refusal;
             }
           }
-          Answer.Onward onward = new Answer.Onward(1);
+          Answer.Onward onward = new Answer.Onward(fitsFromMs);
           Position home = attempt.position().firstOfWorkspace();
           if (!term.pipeline().owns(home)) {
             return onward;
@@ -145,8 +151,11 @@ public final class SubjectCalls {
     }
   }
 
-  /** If not, the attempt has been answered. */
-  private boolean fits(RangeAttempt attempt, Request.Decide check, Account account) {
+  /**
+   * When the last of the periods began in which it fits, and at least 1. If 0, the attempt has been
+   * answered.
+   */
+  private long fitsFromMs(RangeAttempt attempt, Request.Decide check, Account account) {
     LimitSet limitSet = account.limitSet();
     Cost cost = requireNonNull(limitSet.costOf(check.amounts()));
     List<Limit> limits =
@@ -156,7 +165,7 @@ public final class SubjectCalls {
             .toList();
     Map<Limit, Period> periods = periodsAt(attempt, account, limits, ledger.timeMs());
     if (periods == null) {
-      return false;
+      return 0;
     }
     PartyBudgets budgets = new PartyBudgets(ledger, account, check.party());
     Answer.Denied denial = null;
@@ -178,7 +187,12 @@ public final class SubjectCalls {
     } else if (unsettled) {
       term.refusals().busy(attempt, "busy: other requests of this subject are being decided");
     }
-    return denial == null && !unsettled;
+    return denial != null || unsettled
+        ? 0
+        : periods.values().stream()
+            .filter(period -> !period.isEndless())
+            .mapToLong(Period::startMs)
+            .reduce(1, Math::max);
   }
 
   private @Nullable Answer usage(RangeAttempt attempt, ReadSubject read, Account account) {
