@@ -2174,7 +2174,7 @@ components:
         status: { enum: [ok] }
         rows: { type: array, items: { $ref: "#/components/schemas/FeedRow" } }
         next_cursor: { type: string }
-        complete_through: { $ref: "#/components/schemas/Instant", description: Every row that was made before this has been given. A row can be made after its `decided_at`. }
+        complete_through: { $ref: "#/components/schemas/Instant", description: Every row that was made before this has been given. A hold's row is made when the hold ends. }
         has_more: { type: boolean, description: "If false, wait a moment before asking again." }
     HistoryRow:
       type: object

@@ -428,3 +428,12 @@ A second model read these last changes, and ran nothing.
 | `FramesTest`, `protocol.txt` | The page of a history has one more byte | It carries the count of merges. That answer is not released yet |
 | `ClusterTruth`, `SimulatedCluster.unserved` | A group that some replica's state shows to be absorbed need not have a leader | It no longer exists. `ReplicaWatch` fails a seed in which one takes another step |
 | `Nemesis.splitInTwo`, `SimulatedOperator.split` | Seven splits in ten are taken back within 4 s | An operator's split is otherwise kept. Such workspaces spend less of a seed split |
+
+## One admission controller, and the feed's late rows
+
+| Test | Change | Why |
+|---|---|---|
+| `ConcurrencyLimiterTest` | Now `AdmissionTest`. Calls enter as requests and leave by their place, with the same assertions | The class was replaced |
+| `ForwardedCallsTest`, `FixedCapacityNode`, `BinaryConnectionTest` | They build an `Admission`, with rooms of the same size | The same |
+| `LineItemsTest.completeThroughWaitsForAnAnsweredChargeWhoseCopyWasLost` | No longer expected to fail. It also covers commits, a short outage and a split, and has `Bill` in its name | The bug is fixed |
+| `FramesTest`, `protocol.txt` | The feed's cursor has two more fields | That cursor is not released yet |

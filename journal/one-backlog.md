@@ -18,6 +18,15 @@ One workspace's trouble there shrank the room, and cut the windows of all caller
 We had meant to end with one controller and fewer lines. **That was not achieved.** The change to the queues and the limiter added about 90 lines, and only one class went.
 Pace, windows and room were tuned on separate machines, and we did not rewrite them without such machines to check the result.
 
+## One controller, later
+
+Six classes were then folded into `Admission`, with `Pace` and `CallerFlow` as its parts. They had 696 lines, and now have 585. The rules that were tuned on separate machines are unchanged.
+
+What went is a second count. A call used to be counted by number in the limiter and by bytes in a `RequestRoom`, and a wrapper did the latter for forwarded calls. Now a call has one weight, in units of 512 bytes, and one place.
+The simulation therefore runs the bound on memory too, which it never had. The price is that a small heap now also bounds the reads under way: a thread with 128 MB takes 1,024 usage reads, where it took 4,096.
+
+`BodyRoom` stays. It admits an HTTP body before any call has been parsed from it, and for all threads together.
+
 ## Old resends
 
 `variants/old-resends.json` offers 25,000 old keys a second to a slowed disk that reads about a quarter of that. Three nodes and the generator shared four cores of a crowded machine, so the tails are noisy.
