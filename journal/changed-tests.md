@@ -437,3 +437,8 @@ A second model read these last changes, and ran nothing.
 | `ForwardedCallsTest`, `FixedCapacityNode`, `BinaryConnectionTest` | They build an `Admission`, with rooms of the same size | The same |
 | `LineItemsTest.completeThroughWaitsForAnAnsweredChargeWhoseCopyWasLost` | No longer expected to fail. It also covers commits, a short outage and a split, and has `Bill` in its name | The bug is fixed |
 | `FramesTest`, `protocol.txt` | The feed's cursor has two more fields | That cursor is not released yet |
+
+## A split that surfaces during a `status`
+
+In seed 72033554 at `c652e866`, only a dead node had applied a split. `status` heard from the others that the parent was stuck, and waited half a second for the dead node. Meanwhile they applied the split, and its five children were stuck instead.
+The answer, one unavailable range, was true when it was asked for, but `StatusCheck` demanded five. It now leaves out a range that no running node had when the question was put, and that one has by the answer.

@@ -59,6 +59,7 @@ public final class StatusCheck {
   private final Map<SimulatedProcess, Set<Long>> knownWhenUnready = new HashMap<>();
   private final Map<SimulatedProcess, Map<Long, Long>> straySince = new HashMap<>();
   private final Map<Machine, Long> members = new LinkedHashMap<>();
+  private final Map<Long, Long> lastOnNoRunningNode = new HashMap<>();
   private Map<Trouble, Began> troubles = new LinkedHashMap<>();
 
   private StatusCheck(World world, SimulatedCluster cluster) {
@@ -204,6 +205,9 @@ public final class StatusCheck {
   }
 
   private void lookAt(Group group, Map<Trouble, Began> before) {
+    if (isOnNoRunningNode(group.id())) {
+      lastOnNoRunningNode.put(group.id(), world.elapsed());
+    }
     long term =
         truth.replicasOf(group.id()).stream().mapToLong(each -> each.view().term()).max().orElse(0);
     for (long voter : group.view().voters()) {
@@ -273,7 +277,10 @@ public final class StatusCheck {
     world.reached(old.isEmpty() ? "status judged" : "status judged amid trouble");
     List<Long> stopped =
         old.stream().filter(each -> each.kind() == Kind.NO_DECISIONS).map(Trouble::group).toList();
-    long ranges = stopped.stream().filter(group -> group != Groups.DIRECTORY).count();
+    long ranges =
+        stopped.stream()
+            .filter(group -> group != Groups.DIRECTORY && !hasSurfacedSince(askedAt, group))
+            .count();
     if (health.directoryLeader() != null) {
       // A split that only stopped nodes have applied leaves its children's keys to the parent.
       long all = truth.groups().stream().filter(each -> each.id() != Groups.DIRECTORY).count();
@@ -292,6 +299,12 @@ public final class StatusCheck {
     if (wrong != null) {
       throw violation("%s says %s in %s, amid %s".formatted(asked.name(), wrong, health, old));
     }
+  }
+
+  /** A running node made it while status was under way, whose reports still name its parent. */
+  private boolean hasSurfacedSince(long askedAt, long group) {
+    Long last = lastOnNoRunningNode.get(group);
+    return last != null && last + LOOK_EVERY > askedAt && !isOnNoRunningNode(group);
   }
 
   private boolean isOnNoRunningNode(long group) {
