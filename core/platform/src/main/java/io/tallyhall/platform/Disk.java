@@ -46,6 +46,12 @@ public interface Disk {
 
   void delete(String name) throws IOException;
 
+  /**
+   * May free the end of a file that is about to be deleted, and that nobody reads. Freeing a large
+   * file at once holds up every sync on some disks.
+   */
+  default void freeBeyond(String name, long size) throws IOException {}
+
   /** Makes earlier creations, renames and deletions durable. */
   void syncNames() throws IOException;
 

@@ -1,5 +1,6 @@
 package io.tallyhall.server.runtime;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,6 +27,22 @@ class FolderDiskTest {
 
       assertThatThrownBy(disk::list).isInstanceOf(IOException.class).hasMessageContaining("log");
     }
+  }
+
+  @Test
+  void aFileIsFreedInStepsUnlessACopySharesIt() throws IOException {
+    Files.write(dir.resolve("own"), new byte[100]);
+    Files.createLink(dir.resolve("copy"), Files.write(dir.resolve("shared"), new byte[100]));
+
+    try (FolderDisk disk = new FolderDisk(dir)) {
+      for (String name : List.of("own", "shared", "missing")) {
+        disk.freeBeyond(name, 10);
+      }
+    }
+
+    assertThat(dir.resolve("own")).hasSize(10);
+    assertThat(dir.resolve("copy")).hasSize(100);
+    assertThat(dir.resolve("missing")).doesNotExist();
   }
 
   @Test

@@ -128,7 +128,7 @@ final class Catalog implements StoreCheck {
     deleteRubbish();
     for (String name : tombstones) {
       Tombstones.empty(environment.disk(), name);
-      whenSaved(() -> deletions.add(disk -> disk.delete(name), 0));
+      whenSaved(() -> deletions.addSmall(disk -> disk.delete(name)));
     }
   }
 
@@ -449,7 +449,7 @@ final class Catalog implements StoreCheck {
   void release(List<RecordFile> used) {
     for (RecordFile file : used) {
       if (--file.users == 0) {
-        deletions.add(file::delete, file.summary.fileBytes());
+        deletions.add(file);
       }
     }
     if (tooFullToSave) {

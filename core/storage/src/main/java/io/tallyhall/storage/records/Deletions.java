@@ -8,9 +8,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
-/**
- * Deletes files one at a time, and rests after a large one, so that the log's syncs pass between.
- */
+/** Frees large files one at a time and in small steps, so that the log's syncs pass between. */
 final class Deletions {
   /** Blocks. */
   interface Deletion {
@@ -18,46 +16,63 @@ final class Deletions {
   }
 
   private static final long BYTES_PER_MS = 256 << 10;
-
-  private record Waiting(Deletion deletion, long bytes) {}
+  private static final long STEP_BYTES = 4 << 20;
 
   private final Environment environment;
-  private final Queue<Waiting> large = new ArrayDeque<>();
+  private final Queue<RecordFile> large = new ArrayDeque<>();
 
   Deletions(Environment environment) {
     this.environment = environment;
   }
 
-  void add(Deletion deletion, long bytes) {
-    if (bytes < BYTES_PER_MS) {
-      run(deletion, () -> {});
+  void addSmall(Deletion deletion) {
+    run(Workers.Lane.MERGE, deletion, () -> {});
+  }
+
+  void add(RecordFile file) {
+    if (file.summary.fileBytes() < BYTES_PER_MS) {
+      addSmall(file::delete);
       return;
     }
-    large.add(new Waiting(deletion, bytes));
+    large.add(file);
     if (large.size() == 1) {
-      runOldest();
+      beginOldest();
     }
   }
 
-  private void runOldest() {
-    Waiting oldest = large.element();
-    run(
-        oldest.deletion(),
-        () -> environment.timers().after(oldest.bytes() / BYTES_PER_MS, this::rested));
+  private void beginOldest() {
+    step(large.element(), large.element().summary.fileBytes());
   }
 
-  private void rested() {
+  private void step(RecordFile file, long bytes) {
+    if (bytes <= STEP_BYTES) {
+      run(Workers.Lane.MERGE, file::delete, () -> restAfter(bytes, this::deleted));
+      return;
+    }
+    long left = bytes - STEP_BYTES;
+    // Between the steps of a merge, its inputs would be freed more slowly than it writes.
+    run(
+        Workers.Lane.EXPORT,
+        disk -> disk.freeBeyond(file.name(), left),
+        () -> restAfter(STEP_BYTES, () -> step(file, left)));
+  }
+
+  private void restAfter(long freedBytes, Runnable then) {
+    environment.timers().after(freedBytes / BYTES_PER_MS, then);
+  }
+
+  private void deleted() {
     large.remove();
     if (!large.isEmpty()) {
-      runOldest();
+      beginOldest();
     }
   }
 
-  private void run(Deletion deletion, Runnable then) {
+  private void run(Workers.Lane lane, Deletion deletion, Runnable then) {
     environment
         .workers()
         .submit(
-            Workers.Lane.MERGE,
+            lane,
             () -> {
               deletion.deleteFrom(environment.disk());
               return deletion;
