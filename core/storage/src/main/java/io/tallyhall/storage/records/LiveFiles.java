@@ -136,13 +136,7 @@ final class LiveFiles {
   private long probeClosed(Position[] positions, int from, long[] hashes, int keys) {
     RibbonFilter[][] covering = new RibbonFilter[keys][];
     Arrays.setAll(covering, i -> closed.filtersAt(positions[from + i]));
-    long touched = 0;
-    for (int i = 0; i < keys; i++) {
-      for (RibbonFilter filter : covering[i]) {
-        touched += filter.touch(hashes[i]);
-      }
-    }
-    Prefetch.keep(touched);
+    Prefetch.keep(RibbonFilter.touch(covering, hashes));
     long passed = 0;
     for (int i = 0; i < keys; i++) {
       for (RibbonFilter filter : covering[i]) {

@@ -119,11 +119,10 @@ final class RecordFinder {
       }
     }
     RecordFile[] closed = live.closed.at(position);
-    long touched = 0;
-    for (RecordFile file : closed) {
-      touched += file.mark < ruledOut ? 0 : ((RibbonFilter) file.filter).touch(hash);
+    if (ruledOut == KeyRecords.NOTHING_RULED_OUT) {
+      RibbonFilter[][] covering = {live.closed.filtersAt(position)};
+      Prefetch.keep(RibbonFilter.touch(covering, new long[] {hash}));
     }
-    Prefetch.keep(touched);
     for (RecordFile file : closed) {
       if (file.mark >= ruledOut) {
         candidates = addIfCandidate(candidates, file, position, hash, known);

@@ -47,11 +47,11 @@ final class RibbonBuilder implements KeyFilter.Builder {
     long bytes = table.capacity() + (groups + 1L) * RibbonFilter.GROUP_BYTES;
     built = new RibbonFilter(memory, keys, bytes, 0);
     built.copyFrom(0, table.array(), table.capacity());
-    long at = table.capacity();
+    long number = 0;
     for (long[] solution : shards) {
       for (long word : solution) {
-        KeyFilter.WORD.set(built.words, at, word);
-        at += Long.BYTES;
+        built.set(number / RibbonFilter.COLUMNS, (int) (number % RibbonFilter.COLUMNS), word);
+        number++;
       }
     }
     return built;

@@ -9,8 +9,9 @@ import java.lang.foreign.MemorySegment;
  *
  * <p>It is rows of 11 bits. A key picks some of 64 neighbouring rows, and passes if their XOR is
  * the end of its hash. Keys are divided among shards, each of which has some groups of 64 rows. A
- * group is stored as one word for each column. Before the groups come the numbers of each shard's
- * first.
+ * group is stored as one word for each column. First come the numbers of each shard's first group,
+ * then the first four columns of all groups, and then their others. So most strangers are turned
+ * away by 64 neighbouring bytes.
  */
 final class RibbonFilter extends KeyFilter {
   static final int COLUMNS = 11;
@@ -23,9 +24,14 @@ final class RibbonFilter extends KeyFilter {
   /** These are tested without a branch, and leave one stranger in 16. */
   private static final int FIRST_COLUMNS = 4;
 
+  private static final int LATER_COLUMNS = COLUMNS - FIRST_COLUMNS;
+
   private final long shards;
   private final long tableBytes;
+  private final long allGroups;
   private final int columns;
+  private final int firstColumns;
+  private final long laterColumnsAt;
 
   /** Each of the {@code folds} leaves out half of the columns. */
   RibbonFilter(Memory memory, long keys, long unfoldedBytes, int folds) {
@@ -33,6 +39,9 @@ final class RibbonFilter extends KeyFilter {
     shards = shardsFor(keys);
     tableBytes = tableBytes(keys);
     columns = COLUMNS >> folds;
+    firstColumns = Math.min(FIRST_COLUMNS, columns);
+    allGroups = (unfoldedBytes - tableBytes) / GROUP_BYTES;
+    laterColumnsAt = offsetOf(allGroups, 0);
   }
 
   static long usualBytesFor(long keys) {
@@ -69,17 +78,40 @@ final class RibbonFilter extends KeyFilter {
     return Row.mix(seed) | 1;
   }
 
-  /** Loads what {@link #mayHold} will need, so that the cache misses of many probes overlap. */
-  long touch(long hash) {
-    if (columns == 0) {
-      return 0;
+  /**
+   * Loads what {@link #mayHold} will need for each key in each of its filters. The result means
+   * nothing. Cache misses overlap only if few instructions lie between them, so each of the two
+   * loads that depend on one another has a loop to itself.
+   */
+  static long touch(RibbonFilter[][] filtersByKey, long[] hashes) {
+    int pairs = 0;
+    for (RibbonFilter[] filters : filtersByKey) {
+      pairs += filters.length;
     }
-    long shard = shardEntry(hash);
-    int groups = groupsOf(shard);
-    long at = offsetOf(shard, firstRow(seedOf(hash, groups), groups));
-    long next = at + (long) columns * Long.BYTES;
-    long lastTested = (Math.min(FIRST_COLUMNS, columns) - 1L) * Long.BYTES;
-    return word(at) + word((at + next + lastTested) / 2) + word(next + lastTested);
+    long[] places = new long[pairs];
+    for (int key = 0, pair = 0; key < filtersByKey.length; key++) {
+      for (RibbonFilter filter : filtersByKey[key]) {
+        places[pair++] = filter.shardEntry(hashes[key]);
+      }
+    }
+    for (int key = 0, pair = 0; key < filtersByKey.length; key++) {
+      for (RibbonFilter filter : filtersByKey[key]) {
+        int groups = groupsOf(places[pair]);
+        int row = firstRow(seedOf(hashes[key], groups), groups);
+        places[pair] = filter.offsetOf(groupOf(places[pair], row), 0);
+        pair++;
+      }
+    }
+    long touched = 0;
+    int pair = 0;
+    for (RibbonFilter[] filters : filtersByKey) {
+      for (RibbonFilter filter : filters) {
+        long at = places[pair++];
+        long last = at + (2L * filter.firstColumns - 1) * Long.BYTES;
+        touched += last < at ? 0 : filter.word(at) + filter.word(last);
+      }
+    }
+    return touched;
   }
 
   @Override
@@ -91,19 +123,31 @@ final class RibbonFilter extends KeyFilter {
     long picks = picksOf(seed);
     long inFirst = picks << row;
     long inNext = picks >>> 1 >>> ~row;
-    long at = offsetOf(shard, row);
-    long next = at + (long) columns * Long.BYTES;
+    long group = groupOf(shard, row);
+    return matches(offsetOf(group, 0), firstColumns, inFirst, inNext, hash)
+        && matches(
+            offsetOf(group, FIRST_COLUMNS),
+            columns - firstColumns,
+            inFirst,
+            inNext,
+            hash >>> FIRST_COLUMNS);
+  }
+
+  /** Tests that many columns of a group, with those of the next group behind them. */
+  private boolean matches(long at, int count, long inFirst, long inNext, long expected) {
     long wrong = 0;
-    for (int column = 0; column < columns; column++) {
-      if (column == FIRST_COLUMNS && (wrong & 1) != 0) {
-        return false;
-      }
-      long step = (long) column * Long.BYTES;
-      wrong |=
-          Long.bitCount((word(at + step) & inFirst) ^ (word(next + step) & inNext))
-              ^ (hash >>> column);
+    for (int column = 0; column < count; column++) {
+      long first = word(at + (long) column * Long.BYTES);
+      long next = word(at + (long) (count + column) * Long.BYTES);
+      wrong |= Long.bitCount((first & inFirst) ^ (next & inNext)) ^ (expected >>> column);
     }
     return (wrong & 1) == 0;
+  }
+
+  void set(long group, int column, long word) {
+    if (column < columns) {
+      WORD.set(words, offsetOf(group, column), word);
+    }
   }
 
   @Override
@@ -115,19 +159,18 @@ final class RibbonFilter extends KeyFilter {
   void foldIn(long offset, MemorySegment unfolded) {
     for (long at = 0; at < unfolded.byteSize(); at += Long.BYTES) {
       long number = (offset + at - tableBytes) / Long.BYTES;
+      long later = number - allGroups * FIRST_COLUMNS;
       long value = (long) WORD.get(unfolded, at);
       if (number < 0) {
         WORD.set(words, offset + at, value);
-      } else if (number % COLUMNS < columns) {
-        WORD.set(
-            words,
-            tableBytes + (number / COLUMNS * columns + number % COLUMNS) * Long.BYTES,
-            value);
+      } else if (later < 0) {
+        set(number / FIRST_COLUMNS, (int) (number % FIRST_COLUMNS), value);
+      } else {
+        set(later / LATER_COLUMNS, FIRST_COLUMNS + (int) (later % LATER_COLUMNS), value);
       }
     }
   }
 
-  /** The shard's first group in the low half, and the next shard's in the high. */
   private long shardEntry(long hash) {
     return word((long) shardOf(hash, shards) * Integer.BYTES);
   }
@@ -136,7 +179,13 @@ final class RibbonFilter extends KeyFilter {
     return (int) (shardEntry >>> Integer.SIZE) - (int) shardEntry;
   }
 
-  private long offsetOf(long shardEntry, int row) {
-    return tableBytes + ((int) shardEntry + (long) (row >>> 6)) * columns * Long.BYTES;
+  private static long groupOf(long shardEntry, int row) {
+    return (int) shardEntry + (long) (row >>> 6);
+  }
+
+  private long offsetOf(long group, int column) {
+    return column < FIRST_COLUMNS
+        ? tableBytes + (group * firstColumns + column) * Long.BYTES
+        : laterColumnsAt + (group * (columns - firstColumns) + column - FIRST_COLUMNS) * Long.BYTES;
   }
 }

@@ -21,7 +21,8 @@ class RibbonFilterTest {
     for (int folds = 0; folds <= 5; folds++) {
       var folded = new RibbonFilter(Memory.PLAIN, keys, filter.bytes(), folds);
       folded.foldIn(0, filter.words);
-      LongStream.of(hashes).forEach(folded::touch);
+      RibbonFilter.touch(
+LongStream.of(hashes).mapToObj(_ -> new RibbonFilter[] {folded}).toArray(RibbonFilter[][]::new), hashes);
       assertThat(LongStream.of(hashes).allMatch(folded::mayHold)).isTrue();
     }
   }
