@@ -9,14 +9,20 @@ import java.nio.ByteBuffer;
  * never queues behind much of the file. The caller syncs at the end.
  */
 public final class LargeFileWriter {
-  private static final int SYNC_EVERY_BYTES = 512 << 10;
+  public static final int SYNC_EVERY_BYTES = 512 << 10;
 
   private final Disk.File file;
+  private final int syncEveryBytes;
   private long size;
   private long syncedSize;
 
   public LargeFileWriter(Disk.File file) {
+    this(file, SYNC_EVERY_BYTES);
+  }
+
+  public LargeFileWriter(Disk.File file, int syncEveryBytes) {
     this.file = file;
+    this.syncEveryBytes = syncEveryBytes;
   }
 
   public long size() {
@@ -27,7 +33,7 @@ public final class LargeFileWriter {
     int length = bytes.remaining();
     file.write(size, bytes);
     size += length;
-    if (size - syncedSize >= SYNC_EVERY_BYTES) {
+    if (size - syncedSize >= syncEveryBytes) {
       DiskFailures.sync(file);
       syncedSize = size;
     }

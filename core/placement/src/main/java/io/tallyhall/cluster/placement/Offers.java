@@ -22,7 +22,9 @@ public final class Offers {
   private static final RpcMethod<Offer, OfferReply> OFFER =
       new RpcMethod<>("offer", Offer.class, OfferReply.class);
 
+  /** One more place is kept for repairs and drains. */
   private static final int ARRIVALS_AT_ONCE = 3;
+
   private static final int MAX_PEERS = 48;
   private static final long LEADERSHIP_EXPECTED_MILLIS = 1_000;
   private static final long REPLICA_EXPECTED_MILLIS = 3_000;
@@ -173,7 +175,7 @@ public final class Offers {
     Load load = site.meter().expected();
     if (!load.open()
         || (isBeingRebuilt(load) && offer.lead() && !offer.urgent() && !offer.isNeeded())
-        || (offer.replica() && site.meter().arriving() >= ARRIVALS_AT_ONCE)
+        || (offer.replica() && site.meter().arriving() >= ARRIVALS_AT_ONCE + (offer.isNeeded() ? 1 : 0))
         || (offer.most() > 0 && !hasRoom(offer, load))) {
       return false;
     }

@@ -1,5 +1,6 @@
 package io.tallyhall.storage.records;
 
+import io.tallyhall.storage.LargeFileWriter;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Memory;
 import java.io.IOException;
@@ -12,10 +13,21 @@ import org.jspecify.annotations.Nullable;
 final class FileBatch {
   private final Environment environment;
   private final int blockBytes;
+  private final int syncEveryBytes;
   private final List<RecordFile> finished = new ArrayList<>();
   private @Nullable RecordFileWriter writer;
 
   FileBatch(Environment environment, int blockBytes) {
+    this(environment, blockBytes, LargeFileWriter.SYNC_EVERY_BYTES);
+  }
+
+  /** With the usual syncs, a copy spent two thirds of its time waiting for them. */
+  static FileBatch forImport(Environment environment, int blockBytes) {
+    return new FileBatch(environment, blockBytes, 4 * LargeFileWriter.SYNC_EVERY_BYTES);
+  }
+
+  private FileBatch(Environment environment, int blockBytes, int syncEveryBytes) {
+    this.syncEveryBytes = syncEveryBytes;
     this.environment = environment;
     this.blockBytes = blockBytes;
   }
@@ -37,7 +49,8 @@ final class FileBatch {
             window,
             () -> filter.apply(environment.memory()),
             origin,
-            blockBytes);
+            blockBytes,
+            syncEveryBytes);
     return writer;
   }
 

@@ -42,7 +42,8 @@ final class RecordFileWriter {
       Window window,
       Supplier<KeyFilter.Builder> filter,
       long origin,
-      int blockBytes)
+      int blockBytes,
+      int syncEveryBytes)
       throws IOException {
     this.disk = disk;
     this.id = id;
@@ -50,7 +51,7 @@ final class RecordFileWriter {
     this.origin = origin;
     this.blockBytes = blockBytes;
     file = disk.open(RecordFile.NAMES.of(id));
-    appender = new LargeFileWriter(file);
+    appender = new LargeFileWriter(file, syncEveryBytes);
     keys = filter.get();
     blocks = new Blocks.Writer(window);
   }
