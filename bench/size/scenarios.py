@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -48,7 +49,7 @@ def flood(rig: Rig, options: argparse.Namespace) -> None:
         run_uncached(rig, traffic, RAMP_SECONDS + 10)
         say("alone:", traffic.waits_since(time.time() - 8))
         for offered in FLOODS:
-            with Traffic(rig, history, 0, offered) as resends:
+            with Traffic(rig, history, 0, offered, "--open=30000") as resends:
                 run_uncached(rig, traffic, RAMP_SECONDS + 8)
                 began = time.time() - 8
                 served = resends.replays_since(began)
@@ -105,24 +106,35 @@ def split(rig: Rig, options: argparse.Namespace) -> None:
 
 
 def backup(rig: Rig, options: argparse.Namespace) -> None:
-    """Three nodes: one workspace of 32 ranges is backed up, and restored into --nodes."""
+    """Three nodes: one workspace of 32 ranges is backed up under load, and restored into --nodes."""
     rig.found(3)
     rig.put_limits(1)
     rig.split("w0", 32)
     history = rig.add_history(options.keys, options.hours, 1)
     time.sleep(options.settle)
-    took, results = timed(rig, "backup", options.parts)
-    say(f"whole backup: {sum(each['copied_bytes'] for each in results) / took / 1e6:.0f} MB/s")
+    with Traffic(rig, history, options.rate, options.resends) as traffic:
+        traffic.run_for(RAMP_SECONDS)
+        for _ in range(3):
+            shutil.rmtree(rig.root / "backup", ignore_errors=True)
+            traffic.run_for(8)
+            usual, began = traffic.waits_since(time.time() - 5), time.time()
+            took, results = timed(rig, "backup", options.parts)
+            rate = sum(each["copied_bytes"] for each in results) / took / 1e6
+            say(f"whole backup: {rate:.0f} MB/s; {traffic.waits_since(began)}; before: {usual}")
     for _ in range(2):
         timed(rig, "backup", options.parts)
     for nodes in options.nodes:
         rig.destroy(rig.nodes)
+        disk = disk_rate(rig.root)
         rig.found(nodes)
         took, _ = timed(rig, "restore", options.parts)
         with Traffic(rig, history, 0, 5000) as traffic:
             traffic.run_for(6)
         stored = [round(rig.figures(node)["record_bytes"] / 1e6) for node in rig.nodes]
-        say(f"restore into {nodes}: {options.keys / took / 1e6:.2f} million keys/s; MB {stored}")
+        say(
+            f"restore into {nodes}: {options.keys / took / 1e6:.2f} million keys/s; MB {stored};",
+            f"{sum(stored) / took:.0f} MB/s of the disk's {disk:.0f}",
+        )
 
 
 def double(rig: Rig, options: argparse.Namespace) -> None:
