@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.ByteReader;
@@ -64,7 +65,11 @@ class KeyLoaderTest {
         (_, request) -> {
           if (isTheLastStep(request) && copy.cluster.isRunning("n2")) {
             // Its peers note where their stores stand, with the keys, at an entry that it has.
-            copy.pause(30_000);
+            for (int i = 0; i < 5; i++) {
+              var barrier = new BackupRequest.Barrier(Position.home("acme"));
+              copy.cluster.nodes().forEach(node -> node.backup(barrier, _ -> {}));
+              copy.pause(3_000);
+            }
             copy.cutPower("n2");
           }
         };
@@ -76,12 +81,14 @@ class KeyLoaderTest {
                     ? new BackupReply.Loaded(true)
                     : reply);
     Restore.run(passingOver, rig.folder, _ -> {});
+    // Holds fill the log, and leave no records for which the range would split.
     for (int round = 0; round < 10; round++) {
       String prefix = "later" + round;
       copy.ask(
           IntStream.range(0, KEYS)
-              .mapToObj(i -> Request.Decide.charge("acme", prefix + "-" + i, tokens(0)))
+              .mapToObj(i -> Request.Decide.reserve("acme", prefix + "-" + i, tokens(0), 3_600_000))
               .toList());
+      copy.pause(2_000);
     }
 
     copy.start("n2");

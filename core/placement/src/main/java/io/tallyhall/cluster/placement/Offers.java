@@ -175,7 +175,8 @@ public final class Offers {
     Load load = site.meter().expected();
     if (!load.open()
         || (isBeingRebuilt(load) && offer.lead() && !offer.urgent() && !offer.isNeeded())
-        || (offer.replica() && site.meter().arriving() >= ARRIVALS_AT_ONCE + (offer.isNeeded() ? 1 : 0))
+        || (offer.replica()
+            && site.meter().arriving() >= ARRIVALS_AT_ONCE + (offer.isNeeded() ? 1 : 0))
         || (offer.most() > 0 && !hasRoom(offer, load))) {
       return false;
     }

@@ -1,8 +1,8 @@
 package io.tallyhall.storage.records;
 
-import io.tallyhall.storage.LargeFileWriter;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Memory;
+import io.tallyhall.storage.LargeFileWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -22,7 +22,10 @@ class RibbonFilterTest {
       var folded = new RibbonFilter(Memory.PLAIN, keys, filter.bytes(), folds);
       folded.foldIn(0, filter.words);
       RibbonFilter.touch(
-LongStream.of(hashes).mapToObj(_ -> new RibbonFilter[] {folded}).toArray(RibbonFilter[][]::new), hashes);
+          LongStream.of(hashes)
+              .mapToObj(_ -> new RibbonFilter[] {folded})
+              .toArray(RibbonFilter[][]::new),
+          hashes);
       assertThat(LongStream.of(hashes).allMatch(folded::mayHold)).isTrue();
     }
   }
