@@ -36,3 +36,12 @@ Every node that led anything kept a beat of 1.1 to 2 ms. We kept the second thre
 Placement lets prices differ by 30% unheeded [while nodes have room](sudden-load.md#what-the-prices-allowance-costs), and it measured room by the work of each I/O thread.
 So the second thread made a full server seem half empty. Both runs with two threads had a slow server collapse after the split, and neither with one did.
 Room now counts at most one I/O thread for every four cores.
+
+The hot range's two followers had been emptied to stand by, yet got hardly any slice in the first two seconds, because the room that they kept counted as load. So the leader shed only by copies, which wait 600 ms for callers to connect.
+That room now takes the slices. In the model of 24 unequal machines, six seeds:
+
+| | Before | After |
+|---|---|---|
+| What the leader still has after 1 s, % | 75, 94, 94, 94, 94, 84 | 81, 84, 84, 88, 81, 84 |
+| After 2 s | 63, 72, 66, 72, 78, 63 | 66, 66, 63, 66, 66, 66 |
+| The worst second, ms | 110, 110, 116, 110, 125, 150 | 110, 110, 117, 110, 112, 117 |

@@ -63,6 +63,16 @@ class FullFleetTest {
   }
 
   @Test
+  void theRoomThatFollowersKeepForAHotRangeTakesItsFirstSlices() {
+    BusyFleet fleet = new BusyFleet(24, 1).rampUp().run(20);
+    long leader = fleet.hotRanges().getFirst().leader();
+    List<Long> voters = fleet.hotRanges().getFirst().voters();
+    assertThat(fleet.split(32).run(1).hotRanges())
+        .filteredOn(slice -> slice.leader() != leader && voters.contains(slice.leader()))
+        .hasSizeGreaterThanOrEqualTo(2);
+  }
+
+  @Test
   void aHotRangeLeavesASlowLeaderForAQuickerFollower() {
     BusyFleet fleet = new BusyFleet(24, 1);
     TestNode slow = fleet.cluster.leaderOf(Position.home(BusyFleet.HOT)).orElseThrow();

@@ -35,8 +35,8 @@ public final class BalancePlanner {
 
   /** {@code from} is the voter whose place a copy takes. */
   record Plan(MemberLoad taker, long from, Offer offer, double gain) {
-    double afterWithStandby() {
-      return taker.load().plus(offer.traffic(), 1, 0).fullnessWithStandby();
+    Load takerAfterwards() {
+      return taker.load().plus(offer.traffic(), 1, 0);
     }
   }
 

@@ -171,7 +171,7 @@ public final class Balancer implements Splitter.Spreading {
             : moveRequester.count() < MOVES_AT_ONCE && now >= nextCopyMillis;
     if (toFollower.isPresent()
         && (ledCopy.isEmpty()
-            || toFollower.get().afterWithStandby() <= tolerance.ceiling(true)
+            || staysWithinItsShare(toFollower.get(), hurries)
             || (hurries && !mayCopy))) {
       handOver(toFollower.get());
     } else if (mayCopy) {
@@ -181,6 +181,16 @@ public final class Balancer implements Splitter.Spreading {
                   followedCopy.filter(_ -> now >= regroupedMillis || isOverloadedByFollowing(own)))
           .ifPresent(this::moveAway);
     }
+  }
+
+  /**
+   * The room that a hot range's follower keeps is meant for that range, and so for its slices. In a
+   * hurry copies begin first, and the followers get all that is left.
+   */
+  private boolean staysWithinItsShare(Plan toFollower, boolean hurries) {
+    Load after = toFollower.takerAfterwards();
+    return (isSpreading() && !hurries ? after.fullness() : after.fullnessWithStandby())
+        <= tolerance.ceiling(true);
   }
 
   /** A follower's copy holds up its leader's, which would relieve all three nodes. */
