@@ -52,7 +52,7 @@ final class BloomFilter extends KeyFilter implements KeyFilter.Builder {
       long line = lineOf(hashes[i]);
       long choices = Row.mix(hashes[i]);
       for (int word = 0; word < LINE_BYTES; word += Long.BYTES) {
-        WORD.set(words, line + word, word(line + word) | 1L << choices);
+        buffer.putLong((int) (line + word), word(line + word) | 1L << choices);
         choices >>>= BITS_PER_WORD_CHOICE;
       }
     }
@@ -106,7 +106,7 @@ final class BloomFilter extends KeyFilter implements KeyFilter.Builder {
       // Spelt out, since the compiler at times leaves a call here, and the loop then takes twice as
       // long.
       long line = Math.unsignedMultiplyHigh(hashes[i], lines) >>> folds;
-      touched += (long) WORD.get(words, line * LINE_BYTES);
+      touched += buffer.getLong((int) (line * LINE_BYTES));
     }
     return touched;
   }
@@ -115,7 +115,7 @@ final class BloomFilter extends KeyFilter implements KeyFilter.Builder {
   void foldIn(long offset, MemorySegment unfolded) {
     for (long at = 0; at < unfolded.byteSize(); at += Long.BYTES) {
       long target = (((offset + at) / LINE_BYTES) >>> folds) * LINE_BYTES + at % LINE_BYTES;
-      WORD.set(words, target, word(target) | (long) WORD.get(unfolded, at));
+      buffer.putLong((int) target, word(target) | (long) WORD.get(unfolded, at));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tallyhall.storage.records;
 
+import java.nio.ByteBuffer;
 import io.tallyhall.platform.Memory;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -25,11 +26,19 @@ abstract sealed class KeyFilter permits BloomFilter, RibbonFilter {
   }
 
   final MemorySegment words;
+
+  /**
+   * The same bytes. Reading a segment itself becomes eight times slower once any code in the
+   * process has read one of another kind; see journal/peak.md.
+   */
+  final ByteBuffer buffer;
+
   private final @Nullable Arena owner;
 
   KeyFilter(Memory memory, long bytes) {
     owner = bytes > memory.collectedBytes() ? Arena.ofShared() : null;
     words = memory.allocate(owner == null ? Arena.ofAuto() : owner, bytes);
+    buffer = words.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
   }
 
   /** For {@link #copyFrom} to fill. Each of the {@code folds} about halves it. */
@@ -76,6 +85,6 @@ abstract sealed class KeyFilter permits BloomFilter, RibbonFilter {
   }
 
   final long word(long offset) {
-    return (long) WORD.get(words, offset);
+    return buffer.getLong((int) offset);
   }
 }
