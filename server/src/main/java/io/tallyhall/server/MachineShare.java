@@ -23,6 +23,8 @@ public record MachineShare(int cores, int nodes, long heapBytes) {
 
   private static final long HEAP_BYTES_PER_LANE = 512 << 20;
 
+  private static final int IO_THREADS_IF_FAVOURED = 4;
+
   public static MachineShare ofThisProcess(int nodes) {
     Runtime runtime = Runtime.getRuntime();
     return new MachineShare(runtime.availableProcessors(), nodes, runtime.maxMemory());
@@ -41,9 +43,11 @@ public record MachineShare(int cores, int nodes, long heapBytes) {
     return Math.min(ioThreads, Math.max(1, (double) cores / CORES_PER_FULL_IO_THREAD));
   }
 
-  /** Callers favour some nodes, so one that has neighbours may fill its whole share. */
+  /** Half of its share, since more make smaller batches. Callers may favour a node, though. */
   public int ioThreads() {
-    long wanted = Math.min(cores / Math.max(2, nodes), heapBytes / HEAP_BYTES_PER_IO_THREAD);
+    int byCores =
+        Math.max(cores / nodes / 2, Math.min(cores / Math.max(2, nodes), IO_THREADS_IF_FAVOURED));
+    long wanted = Math.min(byCores, heapBytes / HEAP_BYTES_PER_IO_THREAD);
     return Math.clamp(wanted, 1, MOST_IO_THREADS);
   }
 }

@@ -85,13 +85,14 @@ public final class Sockets {
   public void listen(
       InetSocketAddress address, @Nullable ConnectionLimit limit, Consumer<Channel> accept)
       throws IOException {
+    ChannelHandler prepare = initializer(null, accept);
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops)
             .channel(LISTENER_TYPE)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .handler(gate(limit))
-            .childHandler(initializer(null, accept))
+            .handler(initializer(null, listener -> listener.pipeline().addLast(gate(limit), new EvenLoops(loops(), prepare))))
+            .childHandler(prepare)
             .bind(address)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
