@@ -36,6 +36,9 @@ public final class Beat {
   /** Turns without a beat are small and many, so they fill the thread long before calls would. */
   private static final double IDLE_THREAD = 0.7;
 
+  /** Added to those two. A short beat saves single HTTP calls no CPU, and slows them by a third. */
+  private static final double MORE_FOR_SINGLE_CALLS = 0.3;
+
   /** A beat frees cores, which must not end it at once. */
   private static final long LEAST_BUSY_NANOS = 2_000_000_000;
 
@@ -184,8 +187,8 @@ public final class Beat {
     boolean mayWait = overlapping > 0 || decisionShare > ROOMY_THREAD;
     ioThreads.countCalls(overlapping);
     // A single HTTP call takes its own packets however long the beat is, and its caller waits.
-    double occupiedCores =
-        mayWait ? ioThreads.cores(nowNanos, WINDOW_NANOS) * (1 - ioThreads.singleShare()) : 0;
+    double single = ioThreads.singleShare();
+    double occupiedCores = mayWait ? ioThreads.cores(nowNanos, WINDOW_NANOS) * (1 - single) : 0;
     for (Beat lane : lanes) {
       occupiedCores += lane.decisionShare;
     }
@@ -199,7 +202,10 @@ public final class Beat {
 
   private long gapFor(double occupiedCores, long nowNanos) {
     double least = Math.max(meanPaceNanos / BEATS_PER_PACE, forPeersNanos);
-    if (!coresAreIdle || decisionShare > IDLE_THREAD) {
+    double allowance = ioThreads.singleShare() * MORE_FOR_SINGLE_CALLS;
+    if (machineShare > IDLE_MACHINE + allowance
+        || occupiedCores > IDLE_NODE * cores
+        || decisionShare > IDLE_THREAD + allowance) {
       busyUntilNanos = nowNanos + LEAST_BUSY_NANOS;
     } else if (nowNanos >= busyUntilNanos && least < SHORTEST_NANOS) {
       return 0;

@@ -91,7 +91,11 @@ public final class Sockets {
             .group(loops)
             .channel(LISTENER_TYPE)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .handler(initializer(null, listener -> listener.pipeline().addLast(gate(limit), new EvenLoops(loops(), prepare))))
+            .handler(
+                initializer(
+                    null,
+                    listener ->
+                        listener.pipeline().addLast(gate(limit), new EvenLoops(loops(), prepare))))
             .childHandler(prepare)
             .bind(address)
             .awaitUninterruptibly();

@@ -10,6 +10,7 @@ class BeatTest {
   private double decisionShare;
   private double ioShare;
   private int paceMicros;
+  private boolean singleCalls;
   private long decisionNanos;
   private long ioNanos;
   private long now;
@@ -92,6 +93,24 @@ class BeatTest {
   }
 
   @Test
+  void singleHttpCallsGetABeatOnlyOnceTheMachineIsNearlyFull() {
+    beat = beat(Beat.AUTOMATIC, 4);
+    beat.machineUsed(0.7);
+    decisionShare = 0.8;
+    ioShare = 0.9;
+    assertThat(gapAt(20)).isEqualTo(2_000_000);
+
+    singleCalls = true;
+    for (int i = 0; i < 5; i++) {
+      gapAt(20);
+    }
+    assertThat(gapAt(20)).isZero();
+
+    beat.machineUsed(0.9);
+    assertThat(gapAt(20)).isBetween(150_000L, 1_000_000L);
+  }
+
+  @Test
   void callsThatWaitedForAPaceGetALongerBeat() {
     paceMicros = 8_000;
     assertThat(gapAt(20)).isBetween(990_000L, 1_010_000L);
@@ -141,6 +160,9 @@ class BeatTest {
       beat.requestsPaced(requestsPerStep, paceMicros);
       for (int call = 0; call < requestsPerStep; call++) {
         beat.requestStarted();
+        if (singleCalls) {
+          beat.httpRequestRead();
+        }
       }
       gap = turn();
     }

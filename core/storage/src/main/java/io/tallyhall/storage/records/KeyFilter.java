@@ -1,11 +1,11 @@
 package io.tallyhall.storage.records;
 
-import java.nio.ByteBuffer;
 import io.tallyhall.platform.Memory;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
