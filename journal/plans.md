@@ -60,3 +60,20 @@ Remembered changes are kept encoded, and a plan's workspaces share its names.
 
 A third of the time of a sign-up went to sorting a page of accounts, only to count those with one hash.
 An export made one HTTP call for each workspace. `POST /v1/usage` now reads hundreds in one.
+
+## The export
+
+I expected the nodes to be slow. The command itself took 15 s of CPU, and about half of that went to testing 1.5 million cells with eight patterns each.
+
+| Change | The command's CPU, on two crowded cores, one run each |
+|---|--:|
+| None | 14.8 s |
+| Each distinct text is tested once | 8.0 s |
+| Rows share their field names and texts | 7.2 s |
+
+On a quiet machine of 32 cores, `bench/sign-ups` ran three times in turn. The export took 21.6, 16.3 and 17.9 s at `68a66317`, and 9.4, 8.6 and 7.9 s at `85f19267`. The first charges took 4.2 to 4.7 s on the latter.
+
+The serial collector still took 2 s. On 12 quiet cores, three runs in turn took 6.8 to 7.4 s with it, 6.0 to 6.4 s with a larger young generation, and 5.3 to 5.6 s with the parallel one, which `export` now uses.
+The optimizing compiler saved half a second in one run, for 2 s more CPU.
+
+The aim of 2 s is missed. Listing, reading and writing the CSV still follow one another, and the last is on one thread.

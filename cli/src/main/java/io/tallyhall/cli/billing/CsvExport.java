@@ -55,7 +55,7 @@ public final class CsvExport {
     }
     // Without a byte-order mark a spreadsheet assumes a local code page, in which only ASCII is
     // safe.
-    if (!StandardCharsets.US_ASCII.newEncoder().canEncode(text)) {
+    if (!escaped.keySet().stream().allMatch(StandardCharsets.US_ASCII.newEncoder()::canEncode)) {
       out.append('\uFEFF');
     }
     out.append(text);
