@@ -1,5 +1,6 @@
 package io.tallyhall.cluster;
 
+import io.tallyhall.replication.Groups;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.directory.DirectoryService;
@@ -352,7 +353,7 @@ final class MemberServices {
     placing.handover.stepAsideUnless(base.agreedClock.mayLeadBy());
     boolean restoring = RestoreMark.isUnfinished(base.settings.current().values());
     if (placing.placement.tick(departure(), readiness.isStopping(), restoring)) {
-      reporter.reportSooner();
+      reporter.seekCandidates();
     }
   }
 
@@ -363,7 +364,8 @@ final class MemberServices {
       reporter.reportSooner();
     }
     if (slowNodeDetector.slow() != null) {
-      placing.handover.stepAside();
+      // No request waits for the directory, and a large cluster's takes seconds to change hands.
+      placing.handover.stepAside(group -> group != Groups.DIRECTORY || !base.directory.isRelayed());
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tallyhall.cluster;
 
+import java.util.function.IntToLongFunction;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +24,9 @@ final class Connections {
   /** What a handshake costs each end. */
   long handshakeNanos;
 
+  /** What a frame of some length costs each end. It waits behind all their earlier work. */
+  IntToLongFunction frameNanos = _ -> 0;
+
   private final TestCluster world;
   private final Map<Ends, Connection> connections = new HashMap<>();
   private final Map<TestNode, Long> busyUntilNanos = new HashMap<>();
@@ -31,7 +35,17 @@ final class Connections {
     this.world = world;
   }
 
-  void carry(TestNode from, TestNode to, Runnable deliver) {
+  void carry(TestNode from, TestNode to, int bytes, Runnable receive) {
+    long cost = frameNanos.applyAsLong(bytes);
+    if (cost == 0) {
+      carry(from, to, receive);
+    } else {
+      work(from, cost);
+      carry(from, to, () -> world.at(work(to, cost), receive));
+    }
+  }
+
+  private void carry(TestNode from, TestNode to, Runnable deliver) {
     Ends ends = new Ends(from, to);
     Connection connection = connections.get(ends);
     if (connection == null || !isOpen(connection)) {
@@ -79,8 +93,14 @@ final class Connections {
 
   private long shakeHands(TestNode node) {
     node.handshakes++;
+    return work(node, handshakeNanos);
+  }
+
+  /** Returns when it is done. */
+  long work(TestNode node, long nanos) {
+    node.workNanos += nanos;
     long start = Math.max(world.nanos(), busyUntilNanos.getOrDefault(node, 0L));
-    busyUntilNanos.put(node, start + handshakeNanos);
-    return start + handshakeNanos;
+    busyUntilNanos.put(node, start + nanos);
+    return start + nanos;
   }
 }

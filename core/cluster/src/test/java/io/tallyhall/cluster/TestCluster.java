@@ -231,7 +231,7 @@ final class TestCluster {
           } else if (!to.unplugged && cutOff.contains(from) == cutOff.contains(to)) {
             to.contacts.add(from.address);
             to.bytes += frame.length;
-            connections.carry(from, to, () -> to.receive(frame));
+            connections.carry(from, to, frame.length, () -> to.receive(frame));
           }
         });
   }

@@ -1,5 +1,6 @@
 package io.tallyhall.cluster;
 
+import io.tallyhall.cluster.directory.ReportBatch;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
@@ -73,6 +74,7 @@ final class TestNode implements Clock {
   final Map<String, Long> served = new TreeMap<>();
 
   long handshakes;
+  long workNanos;
   boolean unplugged;
   boolean supervised;
   long bytes;
@@ -190,6 +192,7 @@ final class TestNode implements Clock {
   void ignoreDirectoryCalls() {
     Stream.of(
             DirectoryProtocol.REPORT,
+            ReportBatch.METHOD,
             DirectoryProtocol.CHANGE,
             DirectoryProtocol.FIND_RANGES,
             DirectoryProtocol.FIND_GROUP,

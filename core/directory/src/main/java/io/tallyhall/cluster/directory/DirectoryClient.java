@@ -1,5 +1,7 @@
 package io.tallyhall.cluster.directory;
 
+import java.util.Map;
+import java.util.HashMap;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.Retry;
@@ -32,6 +34,14 @@ public final class DirectoryClient {
   private static final long TIMEOUT_MILLIS = 900;
   private static final long HOP_MILLIS = 200;
 
+  /**
+   * How long a node's routine calls stay with a relay that does not answer. If all left one that
+   * had only stalled, their handshakes would stall the spares in turn.
+   */
+  private static final long RELAY_PATIENCE_MILLIS = 3_000;
+
+  private static final long BATCH_TIMEOUT_MILLIS = 1_700;
+
   /** A node whose relays are all silent waits one to two times this before each try without. */
   static final long BYPASS_GAP_MILLIS = 20_000;
 
@@ -57,6 +67,10 @@ public final class DirectoryClient {
   private final LocalReplicas replicas;
   private final Environment environment;
   private final Set<RpcMethod<?, ?>> needQuorum = new HashSet<>();
+
+  /** When each relay was first called after it had last been heard. */
+  private final Map<Long, Long> awaitedSinceMillis = new HashMap<>();
+
   private List<Long> relays = List.of();
   private long bypassMillis;
 
@@ -84,12 +98,21 @@ public final class DirectoryClient {
 
   /** Tries once; null means that no replica answered. */
   public <Q, R> void call(RpcMethod<Q, R> method, Q question, Consumer<@Nullable R> done) {
-    long first = hasReplica() || isRelay() ? book.selfId() : firstHop();
+    call(method, question, RELAY_PATIENCE_MILLIS, done);
+  }
+
+  private <Q, R> void call(
+      RpcMethod<Q, R> method, Q question, long patienceMillis, Consumer<@Nullable R> done) {
+    long first = hasReplica() || isRelay() ? book.selfId() : firstHop(patienceMillis);
+    if (relays.contains(first) && book.silenceMillis(first) <= awaitedForMillis(first)) {
+      awaitedSinceMillis.put(first, environment.clock().monotonicMillis());
+    }
+    boolean waitsForABatch = isRelayed() && !hasReplica() && method.equals(DirectoryProtocol.REPORT);
     rpc.call(
         first,
         method,
         question,
-        timeout(first, method, TIMEOUT_MILLIS),
+        timeout(first, method, waitsForABatch ? RELAY_PATIENCE_MILLIS : TIMEOUT_MILLIS),
         reply -> {
           if (reply == null && !relays.contains(first)) {
             postponeBypass(BYPASS_GAP_MILLIS);
@@ -122,6 +145,10 @@ public final class DirectoryClient {
 
   /** The node through which this one hears from the directory. */
   public long firstHop() {
+    return firstHop(RELAY_PATIENCE_MILLIS);
+  }
+
+  private long firstHop(long patienceMillis) {
     if (relays.isEmpty() || isRelay() || hasReplica()) {
       return nextHop();
     }
@@ -129,21 +156,32 @@ public final class DirectoryClient {
       if (book.isReachable(relay)) {
         postponeBypass(BYPASS_GAP_MILLIS);
         return relay;
+      } else if (awaitedForMillis(relay) < patienceMillis) {
+        return relay;
       }
     }
     return mayBypassRelays() ? nextHop() : relays.get(environment.random().nextInt(relays.size()));
   }
 
-  /** Tries again until a replica answers or the time is up. */
+  private long awaitedForMillis(long relay) {
+    Long since = awaitedSinceMillis.get(relay);
+    return since == null ? Long.MAX_VALUE : environment.clock().monotonicMillis() - since;
+  }
+
+  /**
+   * Tries again until a replica answers or the time is up. Somebody waits for this call, so it
+   * turns to a spare relay at once, and has more time for that.
+   */
   public <Q, R> void callUntilAnswered(
       RpcMethod<Q, R> method, Q question, long timeoutMillis, Consumer<@Nullable R> done) {
     Retry.run(
         environment.timers(),
-        RETRY.within(stretch(timeoutMillis)),
+        RETRY.within(stretch(timeoutMillis) + (isRelayed() ? RELAY_PATIENCE_MILLIS : 0)),
         retry ->
             call(
                 method,
                 question,
+                0,
                 reply -> {
                   if (reply == null) {
                     retry.again();
@@ -161,12 +199,18 @@ public final class DirectoryClient {
     // A directory that has heard from nobody for a while takes every member for up at first.
     boolean sameSilentOnes = offered.equals(relays) && relays.stream().noneMatch(book::isReachable);
     relays = offered;
+    awaitedSinceMillis.keySet().retainAll(relays);
     relays.forEach(this::recheck);
     postponeBypass(sameSilentOnes ? BYPASS_GAP_MILLIS / 5 : BYPASS_GAP_MILLIS);
   }
 
   public List<Long> relays() {
     return relays;
+  }
+
+  /** Whether the directory has given this node relays, as it does in a large cluster. */
+  public boolean isRelayed() {
+    return relays.size() > 1;
   }
 
   boolean isRelay() {
@@ -233,7 +277,8 @@ public final class DirectoryClient {
   private <Q, R> void passTo(
       long node, RpcMethod<Q, R> method, Q question, int hops, Consumer<@Nullable R> reply) {
     // Each hop gives up before its caller does, or the caller would mark the hop as unreachable.
-    long nearMillis = TIMEOUT_MILLIS - HOP_MILLIS * (hops + 1);
+    long wholeMillis = method.equals(ReportBatch.METHOD) ? BATCH_TIMEOUT_MILLIS : TIMEOUT_MILLIS;
+    long nearMillis = wholeMillis - HOP_MILLIS * (hops + 1);
     rpc.pass(
         node,
         hops + 1,

@@ -49,6 +49,10 @@ public final class DirectoryProtocol {
   public static final RpcMethod<Cursor, RangeChanges> RANGE_CHANGES =
       new RpcMethod<>("directory.range-changes", Cursor.class, RangeChanges.class);
 
+  /** Asked of a relay, from format 6, and never passed on. */
+  public static final RpcMethod<RpcMethod.Nothing, PeerLoads.Overview> LATEST_OVERVIEW =
+      new RpcMethod<>("relay.overview", RpcMethod.Nothing.class, PeerLoads.Overview.class);
+
   private DirectoryProtocol() {}
 
   /**

@@ -33,6 +33,8 @@ record DirectoryQueries(
     NodeLiveness liveness,
     AddressBook book,
     @Nullable RangeDescriptor directory) {
+  private static final int DOUBTED_AMONG_STRANGERS = 1;
+
   RangePage page(Bounds bounds) {
     return RangePage.of(state.ranges().within(bounds, DirectoryProtocol.PAGE), this::member);
   }
@@ -96,7 +98,7 @@ record DirectoryQueries(
         page(asked.described().stream().limit(DirectoryProtocol.PAGE).toList()));
   }
 
-  /** Up to a page of the ranges that may have no leader. */
+  /** Some of the ranges that may have no leader. In a large cluster, each costs new connections. */
   List<RangeDescriptor> doubted() {
     List<Report> reports =
         state.members().stream()
@@ -105,7 +107,9 @@ record DirectoryQueries(
             .toList();
     Stream<RangeDescriptor> orphans =
         state.ranges().all().stream().filter(range -> !liveness.isUp(range.leader()));
-    return LeaderInquiry.rangesToAskAbout(reports, orphans, state.ranges()::get);
+    List<RangeDescriptor> doubted =
+        LeaderInquiry.rangesToAskAbout(reports, orphans, state.ranges()::get);
+    return liveness.hasRelays() ? doubted.stream().limit(DOUBTED_AMONG_STRANGERS).toList() : doubted;
   }
 
   AdminReply.Health health(ReplicationPolicy policy, Set<Long> leaderless) {
@@ -139,8 +143,7 @@ record DirectoryQueries(
 
   private boolean isStale() {
     return !state.isLeading()
-        || liveness.presumesSomeUp(state.members().size())
-        || liveness.someAreBehindSilentRelays();
+        || state.members().stream().anyMatch(listed -> liveness.isPresumedUp(listed.member().id()));
   }
 
   private ListedNode describe(Listed listed) {

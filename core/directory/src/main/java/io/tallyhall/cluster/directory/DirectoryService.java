@@ -1,5 +1,7 @@
 package io.tallyhall.cluster.directory;
 
+import java.util.TreeMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.cluster.admin.AdminReply;
@@ -46,6 +48,7 @@ public final class DirectoryService {
   private final CurrentVersion currentVersion = new CurrentVersion();
   private final ChangeOrder order = new ChangeOrder();
   private final ReplicationPolicy policy;
+  private final RationedAnswer<AdminReply.Health> health;
 
   /** Drains that are proposed and not applied yet, by node. */
   private final Set<Long> drainsInTheLog = new HashSet<>();
@@ -71,7 +74,13 @@ public final class DirectoryService {
     RandomGenerator random = environment.random();
     this.liveness = new NodeLiveness(environment.clock(), random);
     Relay relay = new Relay(environment.timers(), random, book, rpc, routes, client);
-    client.serve(DirectoryProtocol.REPORT, From.LEADER, this::receive);
+    this.health = new RationedAnswer<>(environment.clock());
+    client.serve(
+        DirectoryProtocol.REPORT,
+        From.LEADER,
+        (report, reply) -> receive(report, Peers.NOBODY, reply),
+        new ReportRelay(environment.timers(), book.selfId(), rpc, client)::pass);
+    client.serve(ReportBatch.METHOD, From.LEADER, this::receiveAll);
     client.serve(
         CurrentVersion.METHOD, From.ONLY_LEADER, (_, reply) -> currentVersion.ask(state(), reply));
     client.serve(DirectoryProtocol.CHANGE, From.ONLY_LEADER, this::change, relay::change);
@@ -132,13 +141,18 @@ public final class DirectoryService {
   }
 
   private void health(LeaderInquiry inquiry, Consumer<AdminReply.@Nullable Health> reply) {
+    AdminReply.Health kept = health.kept();
+    if (kept != null && client.isRelayed()) {
+      reply.accept(kept);
+      return;
+    }
     DirectoryState state = state();
     inquiry.ask(
         state == null ? List.of() : queries(state).doubted(),
         liveness::isUp,
         leaderless -> {
           DirectoryState later = state();
-          reply.accept(later == null ? null : queries(later).health(policy, leaderless));
+          reply.accept(later == null ? null : health.renew(() -> queries(later).health(policy, leaderless)));
         });
   }
 
@@ -174,7 +188,27 @@ public final class DirectoryService {
     return new DirectoryQueries(state, liveness, book, routes.get(Groups.DIRECTORY));
   }
 
-  private void receive(Report report, Consumer<@Nullable ReportReply> reply) {
+  private void receiveAll(ReportBatch batch, Consumer<ReportBatch.@Nullable Replies> reply) {
+    if (state() == null || batch.reports().isEmpty()) {
+      reply.accept(null);
+      return;
+    }
+    Map<Integer, ReportReply> replies = new TreeMap<>();
+    for (int i = 0; i < batch.reports().size(); i++) {
+      int at = i;
+      receive(
+          batch.reports().get(at),
+          batch.relay(),
+          one -> {
+            replies.put(at, requireNonNull(one));
+            if (replies.size() == batch.reports().size()) {
+              reply.accept(ReportBatch.Replies.of(List.copyOf(replies.values())));
+            }
+          });
+    }
+  }
+
+  private void receive(Report report, long relay, Consumer<@Nullable ReportReply> reply) {
     DirectoryState state = state();
     if (state == null) {
       reply.accept(null);
@@ -190,10 +224,10 @@ public final class DirectoryService {
                 new DirectoryCommand.Register(member),
                 () -> {
                   order.registered(member.id());
-                  reply.accept(replyTo(state, report));
+                  reply.accept(replyTo(state, report, relay));
                 });
     if (!registering) {
-      reply.accept(replyTo(state, report));
+      reply.accept(replyTo(state, report, relay));
     }
   }
 
@@ -217,11 +251,11 @@ public final class DirectoryService {
             || isSurplus(state, member));
   }
 
-  private ReportReply replyTo(DirectoryState state, Report report) {
+  private ReportReply replyTo(DirectoryState state, Report report, long relay) {
     long node = report.member().id();
     Listed listed = state.listed(node);
     if (listed != null) {
-      liveness.receive(report, state);
+      liveness.receive(report, relay, state);
       liveness.pickOverdue().ifPresent(client::remind);
     }
     settings.adopt(state.settings());
@@ -361,8 +395,8 @@ public final class DirectoryService {
           state.allows(claim) ? null : "the other voter goes on alone";
       case DirectoryCommand.SetDraining(long node, boolean draining) ->
           draining ? refusalToDrain(state, node) : null;
-      case DirectoryCommand.Remove(long node) when liveness.isBehindSilentRelays(node) ->
-          "the node may be running, since its relays are silent too; try again in a minute";
+      case DirectoryCommand.Remove(long node) when liveness.isBehindASilentRelay(node) ->
+          "the node may be running, since its relay is silent too; try again in a minute";
       case DirectoryCommand.Remove(long node) ->
           idsWith(state, node).stream()
                   .anyMatch(lane -> liveness.isUp(lane) && !queries(state).isDrained(lane))

@@ -1,5 +1,6 @@
 package io.tallyhall.cluster.directory;
 
+import io.tallyhall.platform.Peers;
 import static io.tallyhall.cluster.directory.DirectoryProtocol.NODES_PER_RELAY;
 
 import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
@@ -30,7 +31,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class NodeLiveness {
   /** Nodes report less often as the cluster grows, so that the directory's work does not. */
-  private static final int REPORTS_PER_SECOND = 400;
+  private static final int REPORTS_PER_SECOND = 200;
+
+  /** Up to this rate, they still report often enough for a death to show within 10 s. */
+  private static final int MOST_REPORTS_PER_SECOND = 500;
+
+  private static final long TIMELY_INTERVAL_MILLIS = 6_000;
 
   private static final int SAMPLE = 12;
   private static final long SURVEY_MILLIS = 500;
@@ -45,11 +51,12 @@ final class NodeLiveness {
   private static final long NOTICE_MILLIS = 4_000;
 
   /**
+   * @param relay the one that passed it on in a batch, or nobody
    * @param toldToDrain the reply to this report says so
    * @param knowsOfDrain so did the reply to the one before
    */
   private record Received(
-      Report report, long atMillis, boolean toldToDrain, boolean knowsOfDrain) {}
+      Report report, long atMillis, long relay, boolean toldToDrain, boolean knowsOfDrain) {}
 
   private record Named(RangeLoad load, long byNode, long atMillis) {}
 
@@ -62,9 +69,10 @@ final class NodeLiveness {
 
   private final Map<Long, Named> lastNamed = new HashMap<>();
   private final Map<Long, List<Member>> relaysGiven = new HashMap<>();
+  private final Map<Long, Long> lastBatchMillis = new HashMap<>();
   private final List<Member> absent = new ArrayList<>();
   private List<MemberLoad> lightestFirst = List.of();
-  private Relays relays = new Relays(List.of(), _ -> true);
+  private Relays relays = new Relays(List.of(), _ -> true, _ -> true);
   private double meanLed;
   private double meanApplied;
   private double meanCost;
@@ -87,7 +95,13 @@ final class NodeLiveness {
   }
 
   long reportIntervalMillis() {
-    return Math.max(1_000, members * 1_000L / REPORTS_PER_SECOND);
+    return Math.max(
+        Math.clamp(members * 1_000L / REPORTS_PER_SECOND, 1_000, TIMELY_INTERVAL_MILLIS),
+        members * 1_000L / MOST_REPORTS_PER_SECOND);
+  }
+
+  boolean hasRelays() {
+    return members > NODES_PER_RELAY;
   }
 
   /** Forgets everything, because the reports have been going to another replica. */
@@ -99,7 +113,7 @@ final class NodeLiveness {
     lastReportMillis = sinceMillis;
   }
 
-  void receive(Report report, DirectoryState state) {
+  void receive(Report report, long relay, DirectoryState state) {
     long now = clock.monotonicMillis();
     if (now - lastReportMillis > overdueMillis()) {
       restart();
@@ -113,7 +127,10 @@ final class NodeLiveness {
     Listed listed = state.listed(node);
     boolean drains = listed != null && listed.draining();
     boolean knows = drains && before != null && before.toldToDrain();
-    reports.put(node, new Received(report.spelledOut(), now, drains, knows));
+    reports.put(node, new Received(report.spelledOut(), now, relay, drains, knows));
+    if (relay != Peers.NOBODY) {
+      lastBatchMillis.put(relay, now);
+    }
     missedByAPeer.addAll(report.silent());
     missedByAPeer.remove(node);
     if (now - surveyedMillis >= SURVEY_MILLIS || (before == null && members <= NODES_PER_RELAY)) {
@@ -125,9 +142,7 @@ final class NodeLiveness {
   /** Null if it is overdue. */
   @Nullable Report report(long node) {
     Received received = reports.get(node);
-    return received == null || clock.monotonicMillis() - received.atMillis() > overdueMillis(node)
-        ? null
-        : received.report();
+    return received == null || isOverdue(node, received) ? null : received.report();
   }
 
   /** Whether its last report came after it had been told to drain. */
@@ -149,12 +164,14 @@ final class NodeLiveness {
   }
 
   boolean isUp(long node) {
-    return reports.containsKey(node) ? report(node) != null : isStarting();
+    return reports.containsKey(node)
+        ? report(node) != null
+        : clock.monotonicMillis() - sinceMillis <= overdueMillis(node);
   }
 
-  /** Whether some of that many members count as up only because their report is not due yet. */
-  boolean presumesSomeUp(int memberCount) {
-    return reports.size() < memberCount && isStarting();
+  /** Whether that member counts as up only because its report cannot be expected yet. */
+  boolean isPresumedUp(long node) {
+    return reports.containsKey(node) ? isBehindASilentRelay(node) : isUp(node);
   }
 
   @Nullable List<Member> relaysFor(long node) {
@@ -165,21 +182,12 @@ final class NodeLiveness {
     return given;
   }
 
-  /** Whether its silence may be that of its relays, which it has not had the time to go round. */
-  boolean isBehindSilentRelays(long node) {
-    List<Member> given = relaysGiven.getOrDefault(node, List.of());
+  /** Whether its silence may be that of its relay, which it has not had the time to go round. */
+  boolean isBehindASilentRelay(long node) {
     Received last = reports.get(node);
-    return !given.isEmpty()
-        && given.getFirst().id() != node
-        && last != null
-        && !isUp(node)
-        && clock.monotonicMillis() - last.atMillis()
-            < 2 * (DirectoryClient.BYPASS_GAP_MILLIS + overdueMillis())
-        && given.stream().noneMatch(relay -> isUp(relay.id()));
-  }
-
-  boolean someAreBehindSilentRelays() {
-    return relaysGiven.keySet().stream().anyMatch(this::isBehindSilentRelays);
+    return last != null
+        && clock.monotonicMillis() - last.atMillis() > overdueMillis()
+        && !isOverdue(node, last);
   }
 
   /** Now and then, one member whose report is overdue. */
@@ -229,8 +237,28 @@ final class NodeLiveness {
     wideOutage = wide;
   }
 
-  private boolean isStarting() {
-    return clock.monotonicMillis() - sinceMillis <= overdueMillis();
+  /**
+   * A node's silence counts only while the way of its reports is known to be open. Or a stall of
+   * one relay, or of this node, would look like an outage. A peer's word needs no such proof.
+   */
+  private boolean isOverdue(long node, Received last) {
+    long silence = clock.monotonicMillis() - last.atMillis();
+    if (silence <= overdueMillis(node)) {
+      return false;
+    } else if (!hasRelays() || silence > 2 * (DirectoryClient.BYPASS_GAP_MILLIS + overdueMillis())) {
+      return true;
+    }
+    long openUntilMillis = missedByAPeer.contains(node) ? lastReportMillis : relayHeardMillis(node, last);
+    return openUntilMillis - last.atMillis() > overdueMillis(node);
+  }
+
+  private long relayHeardMillis(long node, Received last) {
+    List<Member> given = relaysGiven.getOrDefault(node, List.of());
+    long relay = last.relay() != Peers.NOBODY || given.isEmpty() ? last.relay() : given.getFirst().id();
+    Received own = reports.get(relay);
+    return own == null || relay == node
+        ? lastReportMillis
+        : Math.max(own.atMillis(), lastBatchMillis.getOrDefault(relay, own.atMillis()));
   }
 
   private long overdueMillis() {
@@ -253,13 +281,15 @@ final class NodeLiveness {
     }
     reports.keySet().removeIf(node -> state.listed(node) == null);
     relaysGiven.keySet().retainAll(reports.keySet());
-    missedByAPeer.retainAll(reports.keySet());
+    lastBatchMillis.keySet().retainAll(reports.keySet());
+    missedByAPeer.removeIf(node -> state.listed(node) == null);
     RangeDescriptor directory = state.ranges().get(Groups.DIRECTORY);
     List<Long> replicas = directory == null ? List.of() : directory.nodes();
     relays =
         new Relays(
             state.members().stream().map(Listed::member).toList(),
-            member -> isUp(member.id()) && !replicas.contains(member.id()));
+            member -> isUp(member.id()) && !replicas.contains(member.id()),
+            member -> reports.containsKey(member.id()));
     absent.clear();
     List<MemberLoad> open = new ArrayList<>();
     double led = 0;

@@ -151,7 +151,10 @@ final class Relay {
     List<Long> sources = new ArrayList<>(directory.relays());
     sources.add(chooseReplica());
     sources.removeAll(List.of(book.selfId(), Peers.NOBODY));
-    cursors.keySet().retainAll(sources);
+    // A replica that has only stalled may be chosen again, and need not send every range anew.
+    RangeDescriptor group = routes.get(Groups.DIRECTORY);
+    List<Long> replicas = group == null ? List.of() : group.voters();
+    cursors.keySet().removeIf(node -> !sources.contains(node) && !replicas.contains(node));
     for (long source : sources) {
       if (reading.add(source)) {
         read(source, routeCache);

@@ -59,6 +59,7 @@ public final class NodeReporter {
   private final Timers timers;
   private final RandomGenerator random;
   private final AddressBook book;
+  private final RpcEndpoint rpc;
   private final MajorityClock agreedClock;
   private final LocalReplicas replicas;
   private final RouteCache routes;
@@ -70,6 +71,7 @@ public final class NodeReporter {
   private final PeerLoads peerLoads;
   private @Nullable ReportReply latest;
   private long sentMillis;
+  private long soughtMillis = Long.MIN_VALUE;
   private long pauseMillis;
   private long pausedSinceReplyMillis;
   private boolean reporting;
@@ -96,6 +98,7 @@ public final class NodeReporter {
     this.timers = timers;
     this.random = random;
     this.book = book;
+    this.rpc = rpc;
     this.agreedClock = agreedClock;
     this.replicas = replicas;
     this.routes = routes;
@@ -130,7 +133,26 @@ public final class NodeReporter {
 
   /**
    * A node with replicas to place needs fresh candidates sooner than a large cluster's interval.
+   * Its relay has them, and many nodes want them just when the directory is busiest.
    */
+  public void seekCandidates() {
+    if (!directory.isRelayed() || !rpc.allReadFormat6()) {
+      reportSooner();
+    } else if (timers.nowMillis() - Math.max(sentMillis, soughtMillis) >= SOONEST_MILLIS) {
+      soughtMillis = timers.nowMillis();
+      rpc.call(
+          directory.relays().getFirst(),
+          DirectoryProtocol.LATEST_OVERVIEW,
+          RpcMethod.NOTHING,
+          SOONEST_MILLIS,
+          overview -> {
+            if (overview != null) {
+              peerLoads.hear(overview.withGone(peerLoads.overview().gone()));
+            }
+          });
+    }
+  }
+
   public void reportSooner() {
     pauseMillis = Math.min(pauseMillis, Math.max(SOONEST_MILLIS, intervalMillis() / MAX_SPEED_UP));
   }

@@ -34,7 +34,10 @@ import org.jspecify.annotations.Nullable;
  * themselves, so that an outage that takes the directory too does not look smaller for it.
  */
 public final class SurveyedListings {
-  /** Each may cost a new connection. This node's peers are asked however many they are. */
+  /**
+   * In a larger cluster only this node's peers are asked. Each stranger costs two handshakes, and a
+   * monitor that asks node after node would keep a busy cluster from ever catching up.
+   */
   static final int MAX_ASKED = 128;
 
   private static final AdminReply.Wait UNHEARD_DIRECTORY =
@@ -132,6 +135,8 @@ public final class SurveyedListings {
             reply.accept(listed);
           } else if (listed == null) {
             peerRoutes.fill(Bounds.ALL, () -> surveyHealth(listings.knownMembers(), null, reply));
+          } else if (listed.nodes() > MAX_ASKED && listed.directoryLeader() != null) {
+            reply.accept(listed.unconfirmed(true));
           } else if (listed.nodes() > MAX_ASKED) {
             surveyHealth(listings.knownMembers(), listed, reply);
           } else {
@@ -203,10 +208,13 @@ public final class SurveyedListings {
   private void survey(Collection<Member> members, Consumer<Survey> done) {
     Set<Long> asked = new TreeSet<>(replicas.peers());
     asked.add(book.selfId());
-    Stream.ofNullable(routes.get(Groups.DIRECTORY)).forEach(group -> asked.addAll(group.nodes()));
-    for (Member member : members) {
-      if (asked.size() < MAX_ASKED && asked.add(member.id())) {
-        book.learn(List.of(member));
+    long named = members.stream().map(Member::name).distinct().count();
+    if (Math.max(named, listings.lastCountOfMembers()) <= MAX_ASKED) {
+      Stream.ofNullable(routes.get(Groups.DIRECTORY)).forEach(group -> asked.addAll(group.nodes()));
+      for (Member member : members) {
+        if (asked.size() < MAX_ASKED && asked.add(member.id())) {
+          book.learn(List.of(member));
+        }
       }
     }
     // A node that was wiped runs under a new identity, which no range may name yet.

@@ -36,6 +36,11 @@ public final class PeerLoads {
       List<MemberLoad> sample,
       List<Long> gone) {
     static final Overview NONE = new Overview(0, 0, 0, 0, 0, List.of(), List.of());
+
+    /** The same for another node, since {@code gone} is each node's own. */
+    public Overview withGone(List<Long> peers) {
+      return new Overview(members, outageMillis, meanLed, meanApplied, meanCost, sample, peers);
+    }
   }
 
   /** A mean node. */

@@ -143,6 +143,10 @@ public final class RpcEndpoint {
     transport.sendAsGuest(address, encode(id, method.name(), 0, RecordJson.write(question)), true);
   }
 
+  public boolean allReadFormat6() {
+    return transport.allReadFormat6();
+  }
+
   /** A wait that includes a round trip to that node, given as for a near one. */
   public long stretch(long node, long nearMillis) {
     return node == Peers.NOBODY ? nearMillis : roundTrips.stretch(node, 1, nearMillis);

@@ -68,9 +68,10 @@ public final class LeadershipTransfer {
     }
   }
 
-  /** Hands every group to a follower that is fit to lead, where there is one. */
-  public void stepAside() {
-    ledWithASuccessor()
+  /** Hands each of those groups to a follower that is fit to lead, where there is one. */
+  public void stepAside(LongPredicate groups) {
+    ledWithASuccessor().stream()
+        .filter(view -> groups.test(view.group()))
         .forEach(view -> site.host().transferLeadership(view.group(), this::canLead));
   }
 

@@ -1,0 +1,103 @@
+package io.tallyhall.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
+import java.util.ArrayList;
+import java.util.List;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A large cluster in which frames and handshakes take time, and somebody asks for its status every
+ * second. Trouble must not make work for the nodes that have it. With {@code -Dnodes=750} it gives
+ * the figures in journal/control-plane-under-load.md.
+ */
+class SmallMachinesTest {
+  private static final int NODES = Integer.getInteger("nodes", 198);
+  private static final long SECOND_NANOS = 1_000_000_000;
+
+  private final TestCluster cluster = new TestCluster().plan(NODES);
+  private final SoftAssertions softly = new SoftAssertions();
+
+  @Test
+  void statusStaysRightThroughStallsAPowerCutAndTheLossOfAZone() {
+    form();
+    watch("calm", 5, 0, 0);
+    softly.assertThat(cluster.directoryLeader().workNanos).isLessThan(5 * SECOND_NANOS / 3);
+
+    cluster.connections.work(relays().getFirst(), 2 * SECOND_NANOS);
+    watch("a relay stalls", 8, 0, 8);
+
+    cluster.directoryReplicas().forEach(node -> cluster.connections.work(node, 6 * SECOND_NANOS));
+    watch("the directory stalls", 20, 16, 40);
+
+    List<TestNode> directory = cluster.directoryReplicas();
+    TestNode relay = relays().getFirst();
+    relay.unplug();
+    cluster.running().stream()
+        .filter(node -> node.zone.equals(relay.zone) && !directory.contains(node))
+        .limit(NODES / 20)
+        .forEach(TestNode::unplug);
+    watch("a twentieth lose power", 50, 10, 200);
+    softly.assertThat(cluster.isWhole(3)).as("every range is repaired").isTrue();
+
+    String leaders = cluster.directoryLeader().zone;
+    String lost = leaders.equals("zone0") ? "zone1" : "zone0";
+    cluster.nodes.stream().filter(node -> node.zone.equals(lost)).forEach(cluster.cutOff::add);
+    watch("a zone is cut off", 14, 10, 200);
+    softly.assertAll();
+  }
+
+  /** The costs are those measured on a node with a fifth of a core. */
+  private void form() {
+    for (int i = 0; i < NODES; i++) {
+      cluster.nodes.get(i).machine = "machine" + i / 3;
+      cluster.nodes.get(i).zone = "zone" + i / 3 % 3;
+    }
+    cluster.startAll();
+    cluster.run(Math.max(6_000, 30L * NODES));
+    assertThat(cluster.isWhole(3)).isTrue();
+    cluster.connections.handshakeNanos = 50_000_000;
+    cluster.connections.frameNanos = bytes -> 750_000 + 200L * bytes;
+  }
+
+  private void watch(String phase, int seconds, int rightAfter, int mostHandshakes) {
+    for (TestNode node : cluster.nodes) {
+      node.handshakes = 0;
+      node.workNanos = 0;
+    }
+    List<TestNode> up =
+        cluster.running().stream().filter(node -> !cluster.cutOff.contains(node)).toList();
+    List<List<AdminReply>> reads = new ArrayList<>();
+    for (int second = 0; second < seconds; second++) {
+      TestNode asked = up.get(cluster.random.nextInt(up.size()));
+      reads.add(cluster.ask(asked, new AdminRequest.ReadStatus()));
+      cluster.run(1_000);
+    }
+    long work = up.stream().mapToLong(node -> node.workNanos).max().orElseThrow();
+    cluster.await("all are answered", 60_000, () -> reads.stream().noneMatch(List::isEmpty));
+    List<Integer> wrong = new ArrayList<>();
+    int stale = 0;
+    for (int second = 0; second < seconds; second++) {
+      var health = (AdminReply.Health) reads.get(second).getFirst();
+      stale += health.stale() ? 1 : 0;
+      if (health.nodes() != NODES || health.nodesUp() != up.size()) {
+        wrong.add(second);
+      }
+    }
+    long handshakes = up.stream().mapToLong(node -> node.handshakes).max().orElseThrow();
+    System.out.printf(
+        "%s: wrong at %s, %d of %d stale; the most on a node: %d handshakes, %d%% busy%n",
+        phase, wrong, stale, seconds, handshakes, 100 * work / (seconds * SECOND_NANOS));
+    softly.assertThat(wrong).as("%s: wrong reads", phase).allMatch(at -> at < rightAfter);
+    softly.assertThat(handshakes).as("%s: handshakes", phase).isLessThanOrEqualTo(mostHandshakes);
+  }
+
+  private List<TestNode> relays() {
+    return cluster.running().stream()
+        .filter(node -> node.cluster.base().directory.relays().indexOf(node.id()) == 0)
+        .toList();
+  }
+}
