@@ -1,5 +1,9 @@
 package io.tallyhall.bench.run;
 
+import java.util.stream.IntStream;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Callable;
 import io.tallyhall.bench.cluster.TargetCluster;
 import io.tallyhall.bench.cluster.TargetNode;
 import java.io.IOException;
@@ -14,7 +18,7 @@ import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 
 /**
- * The time by which the parts of a run agree: the clock of the live node whose name sorts first.
+ * The time by which the parts of a run agree: the clock of the first node, by name, that answers.
  * Two other nodes are measured as well, to show this machine's drift if that one dies.
  */
 final class SharedTime {
@@ -38,7 +42,7 @@ final class SharedTime {
     if (live.isEmpty()) {
       throw new IOException("no node is running");
     }
-    keeper = live.getFirst();
+    keeper = firstThatAnswers(live.getFirst());
     clock = measure(keeper, PATIENCE_IN_SET_UP);
     Stream.of(keeper, live.get(live.size() / 2), live.getLast())
         .distinct()
@@ -61,6 +65,27 @@ final class SharedTime {
         }
       }
       throw keeperSilent;
+    }
+  }
+
+  /** Each part has its own listing, which may have called a busy node down. */
+  private TargetNode firstThatAnswers(TargetNode firstListedUp) throws InterruptedException {
+    List<TargetNode> earlier =
+        cluster.running().stream()
+            .filter(node -> node.name.compareTo(firstListedUp.name) < 0)
+            .sorted(Comparator.comparing(node -> node.name))
+            .toList();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<Long>> times =
+          threads.invokeAll(
+              earlier.stream()
+                  .<Callable<Long>>map(node -> () -> cluster.epochSecond(node, PATIENCE_AFTERWARDS))
+                  .toList());
+      return IntStream.range(0, earlier.size())
+          .filter(at -> times.get(at).state() == Future.State.SUCCESS)
+          .mapToObj(earlier::get)
+          .findFirst()
+          .orElse(firstListedUp);
     }
   }
 
