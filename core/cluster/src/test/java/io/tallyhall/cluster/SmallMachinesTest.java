@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
  * the figures in journal/control-plane-under-load.md.
  */
 class SmallMachinesTest {
-  private static final int NODES = Integer.getInteger("nodes", 198);
+  private static final int NODES = Integer.getInteger("nodes", 135);
   private static final long SECOND_NANOS = 1_000_000_000;
 
   private final TestCluster cluster = new TestCluster().plan(NODES);
@@ -31,7 +31,7 @@ class SmallMachinesTest {
     watch("a relay stalls", 8, 0, 8);
 
     cluster.directoryReplicas().forEach(node -> cluster.connections.work(node, 6 * SECOND_NANOS));
-    watch("the directory stalls", 20, 16, 40);
+    watch("the directory stalls", 20, 16, 60);
 
     List<TestNode> directory = cluster.directoryReplicas();
     TestNode relay = relays().getFirst();

@@ -38,7 +38,7 @@ public final class DirectoryClient {
    * How long a node's routine calls stay with a relay that does not answer. If all left one that
    * had only stalled, their handshakes would stall the spares in turn.
    */
-  private static final long RELAY_PATIENCE_MILLIS = 3_000;
+  static final long RELAY_PATIENCE_MILLIS = 3_000;
 
   private static final long BATCH_TIMEOUT_MILLIS = 1_700;
 
@@ -154,7 +154,10 @@ public final class DirectoryClient {
     }
     for (long relay : relays) {
       if (book.isReachable(relay)) {
-        postponeBypass(BYPASS_GAP_MILLIS);
+        // A spare seems reachable until it has been tried.
+        if (book.silenceMillis(relay) < RELAY_PATIENCE_MILLIS || relay == relays.getFirst()) {
+          postponeBypass(BYPASS_GAP_MILLIS);
+        }
         return relay;
       } else if (awaitedForMillis(relay) < patienceMillis) {
         return relay;

@@ -38,6 +38,10 @@ final class NodeLiveness {
 
   private static final long TIMELY_INTERVAL_MILLIS = 6_000;
 
+  /** For a node to find its relays dead, and call the directory itself. */
+  private static final long LONGEST_DETOUR_MILLIS =
+      DirectoryClient.RELAY_PATIENCE_MILLIS + 2 * DirectoryClient.BYPASS_GAP_MILLIS;
+
   private static final int SAMPLE = 12;
   private static final long SURVEY_MILLIS = 500;
   private static final long REMINDER_MILLIS = 1_000;
@@ -245,7 +249,7 @@ final class NodeLiveness {
     long silence = clock.monotonicMillis() - last.atMillis();
     if (silence <= overdueMillis(node)) {
       return false;
-    } else if (!hasRelays() || silence > 2 * (DirectoryClient.BYPASS_GAP_MILLIS + overdueMillis())) {
+    } else if (!hasRelays() || silence > LONGEST_DETOUR_MILLIS + 2 * overdueMillis()) {
       return true;
     }
     long openUntilMillis = missedByAPeer.contains(node) ? lastReportMillis : relayHeardMillis(node, last);
