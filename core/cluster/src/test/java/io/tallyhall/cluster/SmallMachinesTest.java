@@ -41,7 +41,12 @@ class SmallMachinesTest {
         .limit(NODES / 20)
         .forEach(TestNode::unplug);
     watch("a twentieth lose power", 50, 10, 200);
-    softly.assertThat(cluster.isWhole(3)).as("every range is repaired").isTrue();
+    List<Long> running = cluster.running().stream().map(TestNode::id).toList();
+    softly
+        .assertThat(cluster.groups())
+        .filteredOn(group -> group.voters().size() < 3 || !running.containsAll(group.voters()))
+        .as("ranges that are not repaired")
+        .isEmpty();
 
     String leaders = cluster.directoryLeader().zone;
     String lost = leaders.equals("zone0") ? "zone1" : "zone0";

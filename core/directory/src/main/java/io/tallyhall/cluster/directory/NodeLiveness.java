@@ -42,6 +42,9 @@ final class NodeLiveness {
   private static final long LONGEST_DETOUR_MILLIS =
       DirectoryClient.RELAY_PATIENCE_MILLIS + 2 * DirectoryClient.BYPASS_GAP_MILLIS;
 
+  /** Time for a relay to find a new leader. Replacing one costs each of its callers a handshake. */
+  private static final long RELAYED_OVERDUE_MILLIS = 8_000;
+
   private static final int SAMPLE = 12;
   private static final long SURVEY_MILLIS = 500;
   private static final long REMINDER_MILLIS = 1_000;
@@ -273,7 +276,9 @@ final class NodeLiveness {
    * One report may get lost. A large cluster waits for a second only if no peer misses the node.
    */
   private long overdueMillis(long node) {
-    return missedByAPeer.contains(node) ? reportIntervalMillis() + 2_000 : overdueMillis();
+    return missedByAPeer.contains(node)
+        ? reportIntervalMillis() + 2_000
+        : Math.max(overdueMillis(), hasRelays() ? RELAYED_OVERDUE_MILLIS : 0);
   }
 
   private void survey(DirectoryState state) {
