@@ -39,6 +39,12 @@ public record FeedCursor(
         origin, startedAtMs, fromMs, Math.max(fromMs, timeMs), next, completeThroughMs, missesARow);
   }
 
+  /** Elsewhere in the same pass. */
+  FeedCursor at(Position position) {
+    return new FeedCursor(
+        origin, startedAtMs, fromMs, beforeMs, position, completeThroughMs, missesARow);
+  }
+
   /** At a range that has stored a row under that time, though it was made earlier. */
   public FeedCursor meetingALateRow(long storedAtMs) {
     return new FeedCursor(
@@ -62,8 +68,7 @@ public record FeedCursor(
             all.first(),
             missesARow ? completeThroughMs : beforeMs,
             false)
-        : new FeedCursor(
-            origin, startedAtMs, fromMs, beforeMs, last.next(), completeThroughMs, missesARow);
+        : at(last.next());
   }
 
   /** It ends with a checksum that covers the selection too, since another would skip rows. */

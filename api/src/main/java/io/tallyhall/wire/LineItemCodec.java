@@ -37,7 +37,7 @@ final class LineItemCodec implements FeatureCodec {
       Fields.writeOptional(selection.workspace(), out.u8(READ_FEED), Fields::writeString);
       out.varint(selection.part()).varint(selection.parts());
       Fields.writeOptional(r.cursor(), out, (cursor, to) -> to.string(cursor.toText(selection)));
-      out.varint(r.max());
+      Fields.writeOptional(r.through(), out.varint(r.max()), Position::write);
     } else if (request instanceof ReadHistory r) {
       out.u8(READ_HISTORY).string(r.workspace()).u8(r.by().ordinal());
       r.position().write(out.list(r.group(), Fields::writeString));
@@ -52,12 +52,13 @@ final class LineItemCodec implements FeatureCodec {
     return switch (tag) {
       case READ_FEED ->
           ReadFeed.of(
-              new FeedSelection(
-                  Fields.readOptional(in, Fields::readText),
-                  in.upTo(Integer.MAX_VALUE),
-                  in.upTo(Integer.MAX_VALUE)),
-              Fields.readOptional(in, ByteReader::string),
-              in.upTo(Integer.MAX_VALUE));
+                  new FeedSelection(
+                      Fields.readOptional(in, Fields::readText),
+                      in.upTo(Integer.MAX_VALUE),
+                      in.upTo(Integer.MAX_VALUE)),
+                  Fields.readOptional(in, ByteReader::string),
+                  in.upTo(Integer.MAX_VALUE))
+              .upTo(Fields.readOptional(in, Position::read));
       case READ_HISTORY ->
           new ReadHistory(
               Fields.readText(in),

@@ -123,7 +123,10 @@ class FramesTest {
           new Request.TakeTicket("w", PARTY),
           Request.Decide.record("w", "k", AMOUNTS).labelled(LABELS),
           new ReadFeed(
-              new FeedSelection("wö", 1, 1), new FeedCursor(1, 2, 3, 4, POSITION, 2, true), 10),
+              new FeedSelection("wö", 1, 1),
+              new FeedCursor(1, 2, 3, 4, POSITION, 2, true),
+              10,
+              POSITION),
           new ReadHistory("wö", ReadHistory.Step.HOUR, List.of("model"), POSITION),
           new WorkspaceChange("wö", new WorkspaceChange.Put(EDIT, 7L), ChangeTerms.of(8).onlyAt(2L))
               .withKey("k")

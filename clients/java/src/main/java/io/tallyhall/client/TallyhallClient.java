@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.ChangeTerms;
+import io.tallyhall.api.FeedPager;
 import io.tallyhall.api.FeedSelection;
 import io.tallyhall.api.HistoryPage;
 import io.tallyhall.api.HistorySum;
@@ -35,7 +36,9 @@ import io.tallyhall.api.WorkspaceView;
 import io.tallyhall.routing.Resender;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -334,7 +337,21 @@ public final class TallyhallClient implements AutoCloseable {
 
   /** The next line items, as a {@link FeedPage}. A null cursor begins with the oldest. */
   public Answer feed(FeedSelection selection, @Nullable String cursor) {
-    return send(ReadFeed.of(selection, cursor, ReadFeed.DEFAULT_ROWS));
+    long beganNanos = System.nanoTime();
+    Queue<Runnable> awaited = new ArrayDeque<>();
+    CompletableFuture<Answer> page = new CompletableFuture<>();
+    FeedPager.fill(
+        ReadFeed.of(selection, cursor, ReadFeed.DEFAULT_ROWS),
+        (read, answered) -> {
+          CompletableFuture<Answer> sent = sendAsync(read);
+          awaited.add(() -> answered.accept(await(() -> sent)));
+        },
+        () -> System.nanoTime() - beganNanos < FeedPager.PAGE_NANOS,
+        page::complete);
+    while (!page.isDone()) {
+      awaited.remove().run();
+    }
+    return page.join();
   }
 
   /**

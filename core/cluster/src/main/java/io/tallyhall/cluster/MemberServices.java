@@ -1,6 +1,5 @@
 package io.tallyhall.cluster;
 
-import io.tallyhall.replication.Groups;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.directory.DirectoryService;
@@ -35,6 +34,7 @@ import io.tallyhall.cluster.placement.MoveRequester;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.ReplicationPolicy;
 import io.tallyhall.platform.Clock;
+import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.host.ReplicaHost;
 import java.util.function.Consumer;

@@ -1,10 +1,10 @@
 package io.tallyhall.cluster;
 
-import java.util.function.IntToLongFunction;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 
 /**
  * One-way connections between nodes, made on first use and closed when idle, like the server's. A

@@ -75,6 +75,7 @@ class RelayTest {
     AdminReply.Health health =
         cluster.admin(asked, new AdminRequest.ReadStatus(), AdminReply.Health.class);
     assertThat(health.stale()).isTrue();
+    assertThat(health.nodesUp()).isGreaterThanOrEqualTo(cluster.running().size());
     cluster.admin(asked, new AdminRequest.Remove(running.name), AdminReply.Failed.class);
   }
 

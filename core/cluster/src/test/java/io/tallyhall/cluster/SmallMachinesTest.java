@@ -2,6 +2,7 @@ package io.tallyhall.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.api.Position;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import java.util.ArrayList;
@@ -40,7 +41,7 @@ class SmallMachinesTest {
         .filter(node -> node.zone.equals(relay.zone) && !directory.contains(node))
         .limit(NODES / 20)
         .forEach(TestNode::unplug);
-    watch("a twentieth lose power", 50, 10, 200);
+    watch("a twentieth lose power", 40, 10, 200);
     List<Long> running = cluster.running().stream().map(TestNode::id).toList();
     softly
         .assertThat(cluster.groups())
@@ -55,14 +56,15 @@ class SmallMachinesTest {
     softly.assertAll();
   }
 
-  /** The costs are those measured on a node with a fifth of a core. */
+  /** The costs are about those of a node with a fifth of a core. */
   private void form() {
     for (int i = 0; i < NODES; i++) {
       cluster.nodes.get(i).machine = "machine" + i / 3;
       cluster.nodes.get(i).zone = "zone" + i / 3 % 3;
     }
-    cluster.startAll();
-    cluster.run(Math.max(6_000, 30L * NODES));
+    cluster.startAll().run(2_000);
+    lookUpARoute();
+    cluster.run(Math.max(4_000, 30L * NODES));
     assertThat(cluster.isWhole(3)).isTrue();
     cluster.connections.handshakeNanos = 50_000_000;
     cluster.connections.frameNanos = bytes -> 750_000 + 200L * bytes;
@@ -79,6 +81,7 @@ class SmallMachinesTest {
     for (int second = 0; second < seconds; second++) {
       TestNode asked = up.get(cluster.random.nextInt(up.size()));
       reads.add(cluster.ask(asked, new AdminRequest.ReadStatus()));
+      lookUpARoute();
       cluster.run(1_000);
     }
     long work = up.stream().mapToLong(node -> node.workNanos).max().orElseThrow();
@@ -98,6 +101,11 @@ class SmallMachinesTest {
         phase, wrong, stale, seconds, handshakes, 100 * work / (seconds * SECOND_NANOS));
     softly.assertThat(wrong).as("%s: wrong reads", phase).allMatch(at -> at < rightAfter);
     softly.assertThat(handshakes).as("%s: handshakes", phase).isLessThanOrEqualTo(mostHandshakes);
+  }
+
+  private void lookUpARoute() {
+    cluster.nodes.forEach(
+        node -> node.input(() -> node.cluster.finder().route(Position.home("w"))));
   }
 
   private List<TestNode> relays() {

@@ -1,12 +1,12 @@
 package io.tallyhall.cluster;
 
-import io.tallyhall.cluster.directory.ReportBatch;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
 import io.tallyhall.cluster.directory.DirectoryState;
+import io.tallyhall.cluster.directory.ReportBatch;
 import io.tallyhall.cluster.identity.DisplacedException;
 import io.tallyhall.cluster.membership.Adoption;
 import io.tallyhall.cluster.membership.BootstrapSettings;

@@ -1,33 +1,23 @@
 package io.tallyhall.server.http;
 
 import io.tallyhall.api.Answer;
-import io.tallyhall.api.FeedPage;
-import io.tallyhall.api.FeedRow;
+import io.tallyhall.api.FeedPager;
 import io.tallyhall.api.FeedSelection;
 import io.tallyhall.api.HistoryPage;
 import io.tallyhall.api.HistorySum;
 import io.tallyhall.api.ReadFeed;
 import io.tallyhall.api.ReadHistory;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** The feed, and usage by hour and day. Each answer is gathered from as many ranges as it takes. */
 final class LineItemEndpoints {
-  /** A page of the feed that has taken this long ends early. */
-  private static final long PAGE_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /** A row with more amounts counts as several, which bounds a page's bytes. */
-  private static final int AMOUNTS_PER_ROW = 4;
-
   private LineItemEndpoints() {}
 
   static void addTo(Routes routes) {
     routes.add(
         "GET /v1/feed?cursor&workspace&part&page_size",
         Routes.Guard.TOKEN,
-        call -> fillFeed(call, feedRequest(call), null, System.nanoTime()));
+        LineItemEndpoints::fillFeed);
     routes.add(
         "GET /v1/workspaces/{workspace}/usage/history?by&group",
         Routes.Guard.TOKEN,
@@ -45,28 +35,13 @@ final class LineItemEndpoints {
             : (int) JsonFields.within("page_size", size, 1, ReadFeed.MAX_ROWS));
   }
 
-  private static void fillFeed(
-      HttpCall call, ReadFeed request, @Nullable FeedPage before, long beganNanos) {
-    call.ask(
-        request,
-        answer -> {
-          if (!(answer instanceof FeedPage found)) {
-            reply(call, before == null || before.rows().isEmpty() ? answer : before);
-            return;
-          }
-          List<FeedRow> rows = before == null ? new ArrayList<>() : before.rows();
-          rows.addAll(found.rows());
-          var page =
-              new FeedPage(rows, found.nextCursor(), found.completeThroughMs(), found.hasMore());
-          int amounts = found.rows().stream().mapToInt(row -> row.amounts().size()).sum();
-          int room = request.max() - Math.max(found.rows().size(), amounts / AMOUNTS_PER_ROW);
-          if (page.hasMore() && room > 0 && System.nanoTime() - beganNanos < PAGE_NANOS) {
-            fillFeed(
-                call, ReadFeed.of(request.selection(), page.nextCursor(), room), page, beganNanos);
-          } else {
-            reply(call, page);
-          }
-        });
+  private static void fillFeed(HttpCall call) {
+    long beganNanos = System.nanoTime();
+    FeedPager.fill(
+        feedRequest(call),
+        call::ask,
+        () -> System.nanoTime() - beganNanos < FeedPager.PAGE_NANOS,
+        page -> reply(call, page));
   }
 
   private static ReadHistory historyRequest(HttpCall call) {

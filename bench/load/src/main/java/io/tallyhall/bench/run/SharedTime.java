@@ -1,9 +1,5 @@
 package io.tallyhall.bench.run;
 
-import java.util.stream.IntStream;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Callable;
 import io.tallyhall.bench.cluster.TargetCluster;
 import io.tallyhall.bench.cluster.TargetNode;
 import java.io.IOException;
@@ -12,9 +8,13 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**

@@ -1,7 +1,5 @@
 package io.tallyhall.cluster.directory;
 
-import java.util.Map;
-import java.util.HashMap;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.Retry;
@@ -15,8 +13,10 @@ import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -107,7 +107,8 @@ public final class DirectoryClient {
     if (relays.contains(first) && book.silenceMillis(first) <= awaitedForMillis(first)) {
       awaitedSinceMillis.put(first, environment.clock().monotonicMillis());
     }
-    boolean waitsForABatch = isRelayed() && !hasReplica() && method.equals(DirectoryProtocol.REPORT);
+    boolean waitsForABatch =
+        isRelayed() && !hasReplica() && method.equals(DirectoryProtocol.REPORT);
     rpc.call(
         first,
         method,

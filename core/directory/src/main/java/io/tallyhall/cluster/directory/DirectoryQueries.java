@@ -109,7 +109,9 @@ record DirectoryQueries(
         state.ranges().all().stream().filter(range -> !liveness.isUp(range.leader()));
     List<RangeDescriptor> doubted =
         LeaderInquiry.rangesToAskAbout(reports, orphans, state.ranges()::get);
-    return liveness.hasRelays() ? doubted.stream().limit(DOUBTED_AMONG_STRANGERS).toList() : doubted;
+    return liveness.hasRelays()
+        ? doubted.stream().limit(DOUBTED_AMONG_STRANGERS).toList()
+        : doubted;
   }
 
   AdminReply.Health health(ReplicationPolicy policy, Set<Long> leaderless) {

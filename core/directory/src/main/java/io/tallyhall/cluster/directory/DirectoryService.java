@@ -1,7 +1,5 @@
 package io.tallyhall.cluster.directory;
 
-import java.util.TreeMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.cluster.admin.AdminReply;
@@ -28,8 +26,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -152,7 +152,8 @@ public final class DirectoryService {
         liveness::isUp,
         leaderless -> {
           DirectoryState later = state();
-          reply.accept(later == null ? null : health.renew(() -> queries(later).health(policy, leaderless)));
+          reply.accept(
+              later == null ? null : health.renew(() -> queries(later).health(policy, leaderless)));
         });
   }
 

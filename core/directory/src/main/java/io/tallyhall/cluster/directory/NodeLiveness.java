@@ -1,6 +1,5 @@
 package io.tallyhall.cluster.directory;
 
-import io.tallyhall.platform.Peers;
 import static io.tallyhall.cluster.directory.DirectoryProtocol.NODES_PER_RELAY;
 
 import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
@@ -11,6 +10,7 @@ import io.tallyhall.cluster.load.RangeLoad;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.platform.Clock;
+import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.Groups;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -255,13 +255,15 @@ final class NodeLiveness {
     } else if (!hasRelays() || silence > LONGEST_DETOUR_MILLIS + 2 * overdueMillis()) {
       return true;
     }
-    long openUntilMillis = missedByAPeer.contains(node) ? lastReportMillis : relayHeardMillis(node, last);
+    long openUntilMillis =
+        missedByAPeer.contains(node) ? lastReportMillis : relayHeardMillis(node, last);
     return openUntilMillis - last.atMillis() > overdueMillis(node);
   }
 
   private long relayHeardMillis(long node, Received last) {
     List<Member> given = relaysGiven.getOrDefault(node, List.of());
-    long relay = last.relay() != Peers.NOBODY || given.isEmpty() ? last.relay() : given.getFirst().id();
+    long relay =
+        last.relay() != Peers.NOBODY || given.isEmpty() ? last.relay() : given.getFirst().id();
     Received own = reports.get(relay);
     return own == null || relay == node
         ? lastReportMillis

@@ -68,7 +68,8 @@ final class Relays {
     while (chosen.size() <= SPARES && !others.isEmpty()) {
       int elsewhere =
           IntStream.range(0, others.size())
-              .filter(at -> chosen.stream().noneMatch(it -> it.zone().equals(others.get(at).zone())))
+              .filter(
+                  at -> chosen.stream().noneMatch(it -> it.zone().equals(others.get(at).zone())))
               .findFirst()
               .orElse(0);
       chosen.add(others.remove(elsewhere));

@@ -118,7 +118,7 @@ public final class FeedRead {
                       Instant.ofEpochMilli(cursor.fromMs()), Instant.ofEpochMilli(keptSinceMs()))));
       return;
     }
-    Position end = request.selection().bounds().last();
+    Position end = request.last();
     Bounds bounds =
         new Bounds(cursor.next(), ledger.bounds().contains(end) ? end : ledger.bounds().last());
     term.node()

@@ -2,6 +2,7 @@ package io.tallyhall.simulation.load;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.FeedPage;
+import io.tallyhall.api.FeedPager;
 import io.tallyhall.api.FeedRow;
 import io.tallyhall.api.FeedSelection;
 import io.tallyhall.api.ReadFeed;
@@ -61,7 +62,12 @@ public final class FeedReader {
       reading = true;
       int max =
           completeThroughMs < wantedThroughMs ? ReadFeed.MAX_ROWS : random.pickInt(1, 3, 20, 1_000);
-      callers.askUntilDecided(ReadFeed.of(selection, cursor, max), this::take);
+      long endNanos = world.nanos() + FeedPager.PAGE_NANOS;
+      FeedPager.fill(
+          ReadFeed.of(selection, cursor, max),
+          callers::askUntilDecided,
+          () -> world.nanos() < endNanos && (max == ReadFeed.MAX_ROWS || random.chance(0.9)),
+          this::take);
     }
   }
 
@@ -90,7 +96,7 @@ public final class FeedReader {
     }
     boolean hasMore = !(answer instanceof FeedPage page) || page.hasMore();
     boolean isBehind = completeThroughMs < wantedThroughMs;
-    if (hasMore && (isBehind || random.chance(0.9))) {
+    if (hasMore && (isBehind || random.chance(0.3))) {
       readAPage();
     } else if (isBehind) {
       callers.afterAPause(ReadFeed.of(selection, cursor, 1), this::readAPage);
