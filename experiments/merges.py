@@ -13,7 +13,7 @@ import urllib.request
 from pathlib import Path
 
 NODES = 6
-COOLED_S = 125
+COOLED_S = 110
 
 
 def get(port: int, path: str) -> str:
