@@ -18,12 +18,19 @@ final class FollowerPresence {
   private long wokenAtTick;
   private int ticksSinceAnswer;
 
+  /** It gets no new duties until it answers, but the quorum is waited for as long as ever. */
+  private boolean isLost;
+
   FollowerPresence(long node, PeerNodes nodes) {
     this.node = node;
     this.nodes = nodes;
   }
 
   int silentTicks() {
+    return Math.max(unansweredTicks(), isLost ? Timeouts.LIVE : 0);
+  }
+
+  private int unansweredTicks() {
     return reliesOnPulses() ? nodes.unansweredTicks(node) : ticksSinceAnswer;
   }
 
@@ -46,11 +53,13 @@ final class FollowerPresence {
     // Over a slow link it may answer a heartbeat from before the sleep, and then a gap follows.
     phase = phase == Phase.WAKING && nodes.isSlow(node) ? Phase.WAKING : Phase.AWAKE;
     ticksSinceAnswer = 0;
+    isLost = false;
   }
 
   void fellAsleep(long run) {
     phase = Phase.ASLEEP;
     sleptInRun = run;
+    isLost = false;
   }
 
   void wake() {
@@ -61,7 +70,11 @@ final class FollowerPresence {
   }
 
   void lost() {
-    ticksSinceAnswer = Math.max(silentTicks(), Timeouts.LIVE);
+    if (reliesOnPulses()) {
+      // Pulses have counted the tick under way, which this replica has yet to count.
+      ticksSinceAnswer = Math.max(unansweredTicks() - 1, 0);
+    }
+    isLost = true;
     phase = Phase.AWAKE;
   }
 
