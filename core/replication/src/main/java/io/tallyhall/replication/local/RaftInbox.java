@@ -65,8 +65,11 @@ public final class RaftInbox implements Peers.Listener {
         return;
       }
     } else if (held.message() instanceof Message.Question question) {
-      Message report = Message.Report.ofDropped(question, removedBy);
-      replicas.send(held.from(), new RaftEnvelope(group, null, 0, report));
+      // It may have been dropped in a trial, and an asker without data could not tell.
+      if (!replicas.histories().hasADispute()) {
+        Message report = Message.Report.ofDropped(question, removedBy);
+        replicas.send(held.from(), new RaftEnvelope(group, null, 0, report));
+      }
       return;
     } else if (held.message() instanceof Message.VoteRequest request
         && removedBy.since().isBefore(request.last())) {
