@@ -100,6 +100,17 @@ final class Tally implements StateMachine {
   }
 
   @Override
+  public boolean mayAbsorb(StateMachine right) {
+    return true;
+  }
+
+  @Override
+  public void absorb(Bounds right, Iterator<byte[]> image) {
+    keys.addAll(((Tally) new Maker(records).restore(right, image)).keys);
+    bounds = new Bounds(bounds.first(), right.last());
+  }
+
+  @Override
   public Image freeze() {
     List<Long> frozen = List.copyOf(keys);
     return pieces -> {

@@ -151,6 +151,39 @@ class TrialFolderTest {
   }
 
   @Test
+  void itTellsANewcomerOfNoRemovalInTheTrial() throws IOException {
+    long child = cluster.split(RANGE, 5_000);
+    decideAndRest(5_000, 5_010);
+    TestCluster trial = startTrial();
+    trial.add(2_000, 2_005);
+    trial.add(6_000, 6_050);
+    if (trial.awaitLeader(child).id == b.id) {
+      trial.lead(child, host -> host.transferLeadership(child, a.id));
+    }
+    trial.lead(child, host -> host.remove(child, b.id));
+    trial.await("the removal", () -> trial.node(b.id).host().view(child) == null);
+    trial.run(2_000);
+    cluster.run(20_000);
+    decideAndRest(10, 50);
+    Map<String, byte[]> real = b.backUp();
+    putBack(b, trial.node(b.id).backUp());
+    cluster.run(5_000);
+
+    cluster.lead(child, host -> host.addLearner(child, newcomer.id));
+    cluster.run(5_000);
+    putBack(b, real);
+
+    cluster.await(
+        "the learner",
+        () ->
+            cluster
+                .serving(child)
+                .filter(it -> it.host().hasCaughtUp(child, newcomer.id))
+                .isPresent());
+    assertThat(newcomer.hasRecord(5_000)).isTrue();
+  }
+
+  @Test
   void twoOldDisksOfFiveAreNoFork() throws IOException {
     for (long id : List.of(4L, 5L)) {
       cluster.lead(RANGE, host -> host.addLearner(RANGE, id));
