@@ -11,6 +11,8 @@ from . import history
 from .backups import rules as backup_rules
 from .backups import session as backup_session
 from .check import check
+from .features import rules as feature_rules
+from .features import session as feature_session
 from .record.faults import FAULTS
 from .record.session import Settings, record
 
@@ -32,7 +34,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--seconds", type=int, default=180, help="of load; longer if a fault is still due (180)")
     add("--nodes", type=int, default=3, choices=range(3, 10), metavar="3..9", help="(3)")
     add("--processes", type=int, default=4, help="of callers, with 8 threads each (4)")
-    add("--faults", type=_faults, default=list(FAULTS), help=f"some of {', '.join(FAULTS)} (all)")
+    add("--faults", type=_faults, help=f"some of {', '.join(FAULTS)} (all)")
     add("--lulls", type=float, default=0.25, help="the share of faults that meet no load (0.25)")
     add("--port", type=int, help="the first of 3 x nodes ports (any that are free)")
     add("--keep", action="store_true", help="keep the history and logs of a clean run too")
@@ -48,13 +50,17 @@ def _parser() -> argparse.ArgumentParser:
         default=0,
         help="check backups taken under the faults, by this many restores; 7 cover each kind",
     )
+    add("--features", action="store_true", help="check plans, credits, alerts and the like instead")
     return parser
 
 
 def _judge(file: Path) -> bool:
     recorded = history.read(file)
-    of_backups = any(attempt.op == "backup" for attempt in recorded.attempts)
-    report = backup_rules.check(recorded) if of_backups else check(recorded)
+    ops = {attempt.op for attempt in recorded.attempts}
+    if "admin/webhook" in ops:
+        report = feature_rules.check(recorded)
+    else:
+        report = backup_rules.check(recorded) if "backup" in ops else check(recorded)
     print(report)
     return report.passed
 
@@ -74,12 +80,14 @@ def main() -> int:
         seed=options.seed,
         seconds=options.seconds,
         processes=options.processes,
-        faults=options.faults,
+        faults=options.faults or list(feature_session.DECK if options.features else FAULTS),
         lulls=options.lulls,
         upgrade_from=options.upgrade_from,
     )
-    restores = options.restores
-    passed = _judge(backup_session.record(settings, restores) if restores else record(settings))
+    if options.restores:
+        passed = _judge(backup_session.record(settings, options.restores))
+    else:
+        passed = _judge(feature_session.record(settings) if options.features else record(settings))
     if passed and not options.keep:
         shutil.rmtree(folder)
     return 0 if passed else 1

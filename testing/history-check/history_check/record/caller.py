@@ -12,6 +12,8 @@ from urllib.parse import quote, urlencode
 from ..history import Attempt, Fault, Json, line
 
 _LIMIT = "/v1/workspaces/{workspace}/limits/{name}"
+_SUBJECT = "/v1/workspaces/{workspace}/subjects/{subject}"
+_MEMBER = _SUBJECT + "/members/{member}"
 _ROUTES = {
     "put": ("PUT", _LIMIT),
     "get": ("GET", _LIMIT),
@@ -19,6 +21,22 @@ _ROUTES = {
     "grant": ("POST", _LIMIT + "/grants"),
     "usage": ("GET", "/v1/workspaces/{workspace}/usage"),
     "holds": ("GET", "/v1/workspaces/{workspace}/holds"),
+    "grants": ("GET", _LIMIT + "/grants"),
+    "take_back": ("DELETE", _LIMIT + "/grants/{key}"),
+    "subject/usage": ("GET", _SUBJECT + "/usage"),
+    "subject/put": ("PUT", _SUBJECT + "/limits/{name}"),
+    "subject/delete": ("DELETE", _SUBJECT + "/limits/{name}"),
+    "member/usage": ("GET", _MEMBER + "/usage"),
+    "member/put": ("PUT", _MEMBER + "/limits/{name}"),
+    "member/delete": ("DELETE", _MEMBER + "/limits/{name}"),
+    "workspace/put": ("PUT", "/v1/workspaces/{workspace}"),
+    "plan/put": ("PUT", "/v1/plans/{name}"),
+    "plan/get": ("GET", "/v1/plans/{name}"),
+    "plan/apply": ("POST", "/v1/plans/{name}/apply"),
+    "usage/history": ("GET", "/v1/workspaces/{workspace}/usage/history"),
+    "gate": ("GET", "/v1/gate"),
+    "feed": ("GET", "/v1/feed"),
+    "admin/webhook": ("PUT", "/v1/admin/webhook"),
     "admin/status": ("GET", "/v1/admin/status"),
     "admin/ranges": ("GET", "/v1/admin/ranges"),
     "metrics": ("GET", "/metrics"),
@@ -40,6 +58,11 @@ class Journal:
         with self._lock:
             self._file.write(line(event))
 
+    def lines(self) -> list[str]:
+        with self._lock:
+            self._file.flush()
+            return Path(self._file.name).read_text().splitlines()
+
     def close(self) -> None:
         self._file.close()
 
@@ -47,10 +70,16 @@ class Journal:
 def _encode(op: str, request: Json) -> tuple[str, str, bytes | None, dict[str, str]]:
     method, path = _ROUTES.get(op, ("POST", f"/v1/{op}"))
     fields = dict(request)
-    for part in ("workspace", "name"):
+    for part in ("workspace", "name", "subject", "member", "key"):
         if f"{{{part}}}" in path:
             path = path.replace(f"{{{part}}}", quote(fields.pop(part), safe=""))
     headers = {"Idempotency-Key": fields.pop("key")} if op in ("put", "delete") else {}
+    if op == "gate":
+        headers = {"Request-Id": fields.pop("key")} if "key" in fields else {}
+        query = "?key_header=Request-Id" if headers else ""
+        [(fields["meter"], fields["amount"])] = fields.pop("amounts").items()
+        headers |= {f"Tallyhall-{name.title()}": str(value) for name, value in fields.items()}
+        return method, path + query, None, headers
     if fields.pop("streamed", False):
         headers["Accept"] = _STREAM
     if method in ("GET", "DELETE"):

@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from multiprocessing.synchronize import Event
 from pathlib import Path
 
@@ -167,21 +168,34 @@ class _Session:
         self._journal.write(Fault(name, FAULTS[name](self._faults), began, time.time()))
 
     def _strike(self, name: str, step: Callable[[], str] | None = None) -> None:
-        fault = Fault(name, "", time.time(), 0)
-        try:
-            fault.target = step() if step else FAULTS[name](self._faults)
-            self._cluster.await_health(self._caller)
-        except NotRecovered as problem:
-            fault.problem = str(problem)
-            for node in self._caller.nodes:
-                for op in ("metrics", "admin/status", "admin/ranges"):
-                    self._caller.send(op, {}, node=node)  # For whoever looks into it.
-            raise
-        finally:
-            fault.ended = time.time()
-            self._journal.write(fault)
-            since, took = fault.began - self._began, fault.ended - fault.began
-            print(f"{since:5.0f} s  {name} {fault.target}, for {took:.1f} s", flush=True)
+        step = step or partial(FAULTS[name], self._faults)
+        strike(self._cluster, self._caller, self._journal, self._began, name, step)
+
+
+def strike(
+    cluster: Cluster,
+    caller: Caller,
+    journal: Journal,
+    began: float,
+    name: str,
+    step: Callable[[], str],
+) -> None:
+    """Does one fault, waits until the cluster has healed, and writes that down."""
+    fault = Fault(name, "", time.time(), 0)
+    try:
+        fault.target = step()
+        cluster.await_health(caller)
+    except NotRecovered as problem:
+        fault.problem = str(problem)
+        for node in caller.nodes:
+            for op in ("metrics", "admin/status", "admin/ranges"):
+                caller.send(op, {}, node=node)  # For whoever looks into it.
+        raise
+    finally:
+        fault.ended = time.time()
+        journal.write(fault)
+        since, took = fault.began - began, fault.ended - fault.began
+        print(f"{since:5.0f} s  {name} {fault.target}, for {took:.1f} s", flush=True)
 
 
 def _call_until_done(
