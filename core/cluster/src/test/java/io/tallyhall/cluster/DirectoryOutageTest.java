@@ -77,6 +77,30 @@ class DirectoryOutageTest {
     cluster.await("the message arrives", 1_500, () -> resend(sender, home));
   }
 
+  @Test
+  void aMessageFindsASuccessorBeforeTheSilentLeaderCountsAsUnreachable() {
+    cluster.run(3_000);
+    Position home = Position.home("quiet");
+    AdminReply.RangeInfo range = cluster.ranges("quiet").getFirst();
+    TestNode leader = cluster.node(range.leader());
+    TestNode sender =
+        cluster.nodes.stream()
+            .filter(node -> !range.replicas().contains(node.name))
+            .findFirst()
+            .orElseThrow();
+    cluster.await("the route is known", 1_500, () -> resend(sender, home));
+    cluster.run(50);
+    leader.ranges.messages.clear();
+
+    cluster.cutOff.add(leader);
+    range.replicas().stream()
+        .map(cluster::node)
+        .filter(node -> !node.equals(leader))
+        .forEach(follower -> follower.input(() -> follower.host.peerLost(leader.id())));
+
+    assertThat(IntStream.range(0, 50).anyMatch(_ -> resend(sender, home))).as("in 200 ms").isTrue();
+  }
+
   private boolean resend(TestNode sender, Position to) {
     sender.input(
         () -> sender.cluster.messenger().send(to, sender.name.getBytes(StandardCharsets.UTF_8)));

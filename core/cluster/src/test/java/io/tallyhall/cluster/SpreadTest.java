@@ -52,6 +52,31 @@ class SpreadTest {
         .isLessThan(5_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void aWorkspaceThatIsSplitJustAheadOfItsLoadSpreadsAsThatComes(long seed) {
+    TestCluster cluster = new TestCluster(seed);
+    cluster.plan(12).startAll();
+    cluster.demand.setSkewed(200, 2_000);
+    cluster.run(15_000);
+    cluster.admin(
+        cluster.node("n1"), new AdminRequest.Split("hot", 40, true, 0), AdminReply.Ranges.class);
+
+    cluster.demand.set("hot", 30_000, 0);
+
+    assertThat(
+            cluster.await(
+                "most nodes lead a slice",
+                20_000,
+                () ->
+                    cluster.ranges("hot").stream()
+                            .map(AdminReply.RangeInfo::leader)
+                            .distinct()
+                            .count()
+                        >= 10))
+        .isLessThan(2_500);
+  }
+
   /** Now and then a run moves a few outside, to even out the load. */
   @Test
   void movedRangesJoinTheirLeadersReplicaSets() {

@@ -14,8 +14,10 @@ import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.RangeMessenger;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 
@@ -41,6 +43,9 @@ public final class RangeMessageRouter implements RangeMessenger {
   private static final long QUIET_MILLIS = 300;
   private static final long CORRECTION_GAP_MILLIS = 50;
 
+  /** A leader that is silent for this long may be replaced soon, so a follower gets copies. */
+  private static final long OVERDUE_MILLIS = 150;
+
   /** Long enough for most elections and handovers that this node is part of to end. */
   private static final Retry.Policy HOLD = Retry.Policy.pausing(1, 4, 20);
 
@@ -59,6 +64,7 @@ public final class RangeMessageRouter implements RangeMessenger {
   /** Node and group. Not a record, whose first use as a key takes milliseconds, in mid-split. */
   private final Set<List<Long>> recentCorrections = new HashSet<>();
 
+  private final Map<Long, Long> unansweredSince = new HashMap<>();
   private Receiver receiver = (_, _) -> false;
   private int held;
 
@@ -139,11 +145,33 @@ public final class RangeMessageRouter implements RangeMessenger {
       return false;
     } else if (envelope.hops() < MAX_HOPS) {
       rpc.probe(node, QUIET_MILLIS);
-      ByteWriter out = new ByteWriter(envelope.payload().length + 48);
-      envelope.to().write(out.fixed64(envelope.origin()).u8(envelope.hops() + 1));
-      peers.send(node, Peers.Topic.RANGE_MESSAGE, out.bytes(envelope.payload()).toArray());
+      transmit(node, envelope, envelope.hops() + 1);
+      if (owner != null && envelope.hops() == 0 && isOverdue(node)) {
+        // As a second hop, so that a successor says who it is.
+        owner.voters().stream()
+            .filter(voter -> voter != node && voter != peers.self() && book.isReachable(voter))
+            .findFirst()
+            .ifPresent(voter -> transmit(voter, envelope, 2));
+      }
     }
     return true;
+  }
+
+  /** Notes a message to that node, and says whether it has been silent since a much earlier one. */
+  private boolean isOverdue(long node) {
+    long now = environment.timers().nowMillis();
+    long unansweredMillis = now - unansweredSince.computeIfAbsent(node, _ -> now);
+    if (book.silenceMillis(node) < unansweredMillis) {
+      unansweredSince.put(node, now);
+      return false;
+    }
+    return unansweredMillis >= rpc.stretch(node, OVERDUE_MILLIS);
+  }
+
+  private void transmit(long node, Envelope envelope, int hops) {
+    ByteWriter out = new ByteWriter(envelope.payload().length + 48);
+    envelope.to().write(out.fixed64(envelope.origin()).u8(hops));
+    peers.send(node, Peers.Topic.RANGE_MESSAGE, out.bytes(envelope.payload()).toArray());
   }
 
   private void hold(Envelope envelope) {

@@ -60,6 +60,7 @@ public final class NodeLoadMeter {
   private long measuredMillis;
   private long copiesOverMillis = Long.MIN_VALUE;
   private long slicedMillis = Long.MIN_VALUE;
+  private long calmlyCutMillis = Long.MIN_VALUE;
   private long roomyMillis;
   private boolean overloaded;
   private boolean draining;
@@ -131,6 +132,10 @@ public final class NodeLoadMeter {
     }
     Bounds bounds = view.bounds();
     boolean wasCut = gauge.bounds != null && !gauge.bounds.equals(bounds);
+    boolean wasSlice = gauge.bounds != null && gauge.bounds.withinOneWorkspace();
+    if (wasCut && gauge.traffic().rate() < (wasSlice ? Load.IDLE_WEIGHT : LEAST_HOT_RATE)) {
+      calmlyCutMillis = clock.monotonicMillis();
+    }
     if (wasCut || gauge.leading != view.serving()) {
       gauge.sinceMillis = clock.monotonicMillis();
       active.put(view.group(), gauge);
@@ -290,6 +295,11 @@ public final class NodeLoadMeter {
   /** When a split last made a slice on this node. */
   public long slicedMillis() {
     return slicedMillis;
+  }
+
+  /** The same, for a split of an idle slice, or of a shared range that was not hot. */
+  public long slicedAheadMillis() {
+    return Math.min(slicedMillis, calmlyCutMillis);
   }
 
   /** Replicas that were agreed to or begun, and do not vote yet. */

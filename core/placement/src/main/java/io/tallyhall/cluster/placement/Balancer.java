@@ -207,7 +207,17 @@ public final class Balancer implements Splitter.Spreading {
       wantedSinceMillis.remove(way);
     }
     long waited = now - wantedSinceMillis.getOrDefault(way, now);
-    return plan.filter(it -> isSpreading() || waited >= patienceMillis(it.offer()));
+    return plan.filter(
+        it -> isSpreading() || wasJustSliced(it) || waited >= patienceMillis(it.offer()));
+  }
+
+  /** Load that follows a split is what the split was made for, and no passing surge. */
+  private boolean wasJustSliced(Plan plan) {
+    ReplicaView view = requireNonNull(site.replicas().view(plan.offer().group()));
+    return isRecent(site.meter().slicedAheadMillis())
+        && plan.offer().lead()
+        && plan.offer().rate() > Load.IDLE_WEIGHT
+        && requireNonNull(view.bounds()).width() < 1;
   }
 
   /** A hot range's load was there before, so there is no surge to wait out. */
