@@ -106,7 +106,7 @@ def split(rig: Rig, options: argparse.Namespace) -> None:
 
 
 def backup(rig: Rig, options: argparse.Namespace) -> None:
-    """Three nodes: one workspace of 32 ranges is backed up under load, and restored into --nodes."""
+    """Three nodes: a split workspace is backed up under load, and restored into --nodes."""
     rig.found(3)
     rig.put_limits(1)
     rig.split("w0", 32)

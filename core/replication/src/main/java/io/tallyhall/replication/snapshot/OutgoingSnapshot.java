@@ -3,6 +3,7 @@ package io.tallyhall.replication.snapshot;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.raft.Raft;
 import io.tallyhall.replication.StateMachine;
@@ -57,6 +58,7 @@ final class OutgoingSnapshot {
   private final Runnable onProgress;
   private final Queue<SnapshotMessage> ready = new ArrayDeque<>();
   private final Queue<SnapshotMessage> unacknowledged = new ArrayDeque<>();
+  private final ByteWriter sendBuffer = new ByteWriter();
   private Order order;
   private Stage stage = Stage.RECORDS;
 
@@ -160,7 +162,7 @@ final class OutgoingSnapshot {
       }
       SnapshotMessage chunk = ready.remove();
       unacknowledged.add(chunk);
-      chunk.send(host.peers(), node);
+      chunk.send(host.peers(), node, sendBuffer);
       sent += chunk.payload().length;
     }
     if (!reading

@@ -99,9 +99,15 @@ public record SnapshotMessage(Kind kind, long group, long transfer, long number,
   }
 
   public void send(Peers peers, long node) {
-    ByteWriter out = new ByteWriter(payload.length + 48).varint(kind.ordinal());
+    send(peers, node, new ByteWriter(payload.length + 48));
+  }
+
+  /** Through a buffer that is used again, since a new one costs more than the copy. */
+  void send(Peers peers, long node, ByteWriter out) {
+    out.clear();
+    out.varint(kind.ordinal());
     out.fixed64(group).fixed64(transfer).varint(number).bytes(payload);
-    peers.send(node, Peers.Topic.SNAPSHOT, out.toArray());
+    peers.send(node, Peers.Topic.SNAPSHOT, out.array(), out.size());
   }
 
   public static SnapshotMessage decode(byte[] bytes) {
