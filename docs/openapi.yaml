@@ -2297,7 +2297,7 @@ components:
       properties:
         status: { enum: [ok] }
         state: { enum: [healthy, degraded, restoring, partly_unavailable, unavailable] }
-        stale: { type: boolean, description: "The directory has no leader, or a new one, so the nodes themselves were asked." }
+        stale: { type: boolean, description: "The directory has no leader, or still waits for some nodes' reports. In a cluster of up to 128 nodes, the nodes themselves were asked." }
         partial: { type: boolean, description: "Not every node could be asked, so more may be down than is counted." }
         unavailable_ranges: { type: integer, description: "All of them; `unavailable` lists at most 100." }
         nodes: { type: integer }

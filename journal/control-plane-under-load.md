@@ -1,7 +1,72 @@
 # The control plane under load
 
+On 750 nodes with a fifth of a core each, [the directory collapsed under load](sizes-of-0.6.md) and did not recover.
+
+## What was wrong
+
+The samples showed the first cause before any load began. **At rest, the directory's leader used 25% of a core**, where other nodes used 3%, and its machine's tunnel used about 10% more than others.
+It answered 400 reports a second, each with a sample of twelve nodes. Under load it got 20%. Then each stall made more work for whoever had stalled:
+
+- A leader that fell behind called running nodes down, which changed the relays, and each of their callers dialled a new one.
+- One late answer sent all of a relay's callers to the same spare.
+- A stale `status` dialled 128 nodes, and the leader dialled the voters of up to 128 doubted ranges.
+- A node that wanted places for replicas reported more often, and a leader that was slow for all this handed the directory to the next victim.
+
+We had guessed that repair had not run. The logs say that 441 of about 470 copies began on time. Some of the rest waited over a minute, probably because a false count of the dead looked like a wide outage.
+
+## The changes, each by itself
+
+`SmallMachinesTest` gives frames and handshakes a cost. With `-Dnodes=750` the old code collapses there too. Each row leaves one change out, on one seed.
+The last two columns count wrong reads of `status`, at one a second. A few of those are the time that it takes to notice.
+
+| Build | Busiest node at rest | In 20 s from a 6 s stall of the directory | In 14 s from a zone's cut |
+|---|---|---|---|
+| Old | 114% | 20, and it never recovered | Not reached |
+| New | 25% | 9 | 6 |
+| Without batches of reports, which share one sample | 57% | 20 | 9 |
+| With the survey of 128 nodes | 25% | 15 | 6 |
+| With the leader asking about 128 ranges, and not one | 25% | 15 | 14 |
+| Leaving a relay after one late answer | 25% | 9 | 6 |
+| Counting silence behind a silent relay | 25% | 9 | 7 |
+| With 400 reports a second, and not 200 | 25% | 8 | 6 |
+
+The last three showed no gain there. Patience with relays did once nodes also looked up routes: among 135 nodes, a stall of the directory cost one node 8 handshakes with it and 88 without.
+The rule about silence matters when relays stay dead, which `RelayTest` covers. The lower rate rests only on the leader's having to parse each report, which the model barely charges for.
+We did not measure these alone: taking candidates from the relay, spares in other zones, and keeping the directory on a slow node.
+
+The test passed nearly whole with 198 and 750 nodes, and failed with 135. There a report was overdue after 3 s, so each stall replaced the relays. A node that no peer misses now gets 8 s.
+
+**What it costs.** Among over 128 nodes with no directory, `status` sees only the asked node's peers. A death shows about 2 s later among 750 nodes, and a dead relay holds its callers' look-ups for 3 s.
+
+On 141 real nodes on one machine, one run each, the leader at rest used 17.3% of a core before and 8.9% after, beside a median of about 4%.
+With the leader frozen for 2 s in every 5, 7 of 20 reads were wrong before, one of them by 109 nodes, and none after.
+
 ## The question for real machines
 
-With reports in batches, and no survey of strangers, does the directory of 750 nodes on 250 one-core machines keep its leader under load, and is `status` right within 10 s of a power cut?
-A model in which frames and handshakes take time says yes, but its costs are guesses fitted to the run that failed. One machine holds only about 140 real nodes, too few to fill a leader.
-So this takes the same 291 machines as that run, once.
+Does the directory of 750 nodes on 250 one-core machines now keep its leader under load, and is `status` right within 10 s of a power cut?
+The model says yes, but its costs are guesses fitted to the run that failed. One machine holds only about 140 real nodes, too few to fill a leader. So this took the same 291 machines as that run, once.
+
+| One run each, `--scale 0.294` | Before | After |
+|---|---|---|
+| Reads of `status` under load before the zone's cut, leaving out the power cut's first 10 s | 133 | 134 |
+| ...with no count | 71 | 1 |
+| ...within three nodes of the truth | 14 | 113, of which 78 exact |
+| The power cut was counted after | | 8.2 s, with one node too many; exactly after 12.3 s |
+| Copies for repair began | Up to 120 s after it | Within 53 s |
+| Undecided requests | 6,421 | 85, and 35 reads and settlements unanswered |
+| After the load | Still collapsed | Right in every read |
+| All nodes were ready after | 57 s | 100 s, but for one machine that took 159 s |
+
+It no longer collapses, but **the answer to both parts was no**. Stalls still brought an election about every half minute. After each, `status` said `stale`, and counted the dead as up for up to 12 s.
+That explains 20 of the 21 bad reads. The leader now tells the other replicas who is absent. That was shown only in `RelayTest`, and not run again at this size.
+
+The audit of 3.95 million keys found no violation, but **it is incomplete again**. All parts kept one node's time, now that they take the first that answers and not the first listed as up.
+But one machine was about four times as slow as the rest. It held up the founding by 20 s, and the generator that was pointed at it gave up before sending anything.
+`bench merge` leaves out shared workspaces when a part is missing. A copy of it that judged them from the other 39 parts found no violation either.
+
+## Left open
+
+- In the zone's cut, some ranges lost their leader because one of their two remaining nodes stalled. The undecided requests are probably theirs.
+- One replica of the directory had 1,000 sockets, whether or not it led. It also held a slice of a split range; we did not find out who had dialled it.
+- Nodes still called themselves slow 522 times, and 3,558 copies were made. The directory's replicas still carry a full share of ranges.
+- A health check of 3,000 ranges takes 25 ms without the optimising compiler. A large cluster now reuses one for twenty times what it took, up to 2.5 s.

@@ -34,3 +34,4 @@ The machines were nearly full: about 77% busy, with 7 to 20% more lost to their 
 Their sockets grew from about 150 to 1,400, while other nodes had 200 to 480. The simulations showed none of this, since a node's work there takes no time.
 
 The ranges that stayed down were probably those that had lost a replica in the power cut, and had not been repaired in the 75 s since, for want of the directory.
+[The control plane under load](control-plane-under-load.md) has the causes, the fixes and a second run.

@@ -6,6 +6,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.routes.RangeDescriptor;
+import io.tallyhall.replication.Groups;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,24 @@ class RelayTest {
     assertThat(health.stale()).isTrue();
     assertThat(health.nodesUp()).isGreaterThanOrEqualTo(cluster.running().size());
     cluster.admin(asked, new AdminRequest.Remove(running.name), AdminReply.Failed.class);
+  }
+
+  @Test
+  void theDirectorysNextLeaderKnowsWhoIsDown() {
+    List<TestNode> relays = relays();
+    TestNode dead = cluster.nodes.get(100);
+    assertThat(relays).doesNotContain(dead);
+    dead.unplug();
+    cluster.run(6_000);
+    TestNode old = cluster.directoryLeader();
+
+    old.input(() -> old.host.transferLeadership(Groups.DIRECTORY, _ -> true));
+    cluster.run(100);
+
+    assertThat(cluster.directoryLeader()).isNotEqualTo(old);
+    AdminReply.Health health =
+        cluster.admin(old, new AdminRequest.ReadStatus(), AdminReply.Health.class);
+    assertThat(health.nodesUp()).isEqualTo(cluster.running().size());
   }
 
   @Test

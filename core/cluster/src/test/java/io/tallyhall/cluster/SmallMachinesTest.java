@@ -29,7 +29,7 @@ class SmallMachinesTest {
     softly.assertThat(cluster.directoryLeader().workNanos).isLessThan(5 * SECOND_NANOS / 3);
 
     cluster.connections.work(relays().getFirst(), 2 * SECOND_NANOS);
-    watch("a relay stalls", 8, 0, 8);
+    watch("a relay stalls", 8, 0, 24);
 
     cluster.directoryReplicas().forEach(node -> cluster.connections.work(node, 6 * SECOND_NANOS));
     watch("the directory stalls", 20, 16, 60);

@@ -115,6 +115,8 @@ record DirectoryQueries(
   }
 
   AdminReply.Health health(ReplicationPolicy policy, Set<Long> leaderless) {
+    // First, since a presumption may run out while a large cluster's ranges are checked.
+    boolean stale = isStale();
     List<Member> staying =
         state.members().stream().filter(listed -> !listed.draining()).map(Listed::member).toList();
     HealthCheck healthCheck = new HealthCheck(this::name, new FailureDomains(staying), leaderless);
@@ -140,7 +142,7 @@ record DirectoryQueries(
             policy.wanted(state.names().size()),
             leaderName());
     health = roomCheck.addTo(health, ranges);
-    return isStale() ? health.unconfirmed(false) : health;
+    return stale ? health.unconfirmed(false) : health;
   }
 
   private boolean isStale() {

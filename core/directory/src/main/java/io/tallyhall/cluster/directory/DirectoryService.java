@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.directory.DirectoryClient.From;
+import io.tallyhall.cluster.directory.DirectoryProtocol.Ids;
 import io.tallyhall.cluster.directory.DirectoryProtocol.MemberStatus;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Outcome;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
@@ -39,6 +40,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers the directory's calls, on the nodes that have one of its replicas. */
 public final class DirectoryService {
+  /** From a large cluster's leader to the other replicas, from format 6. */
+  private static final RpcMethod<Ids, RpcMethod.Nothing> ABSENT =
+      new RpcMethod<>("directory.absent", Ids.class, RpcMethod.Nothing.class);
+
+  private static final long ABSENT_GAP_MILLIS = 1_000;
+
   private final ReplicaHost host;
   private final AddressBook book;
   private final RouteCache routes;
@@ -115,6 +122,29 @@ public final class DirectoryService {
     var inquiry = new LeaderInquiry(rpc, host);
     client.serve(DirectoryProtocol.HEALTH, From.LEADER, (_, reply) -> health(inquiry, reply));
     SpareFolderCheck.serve(rpc, client);
+    rpc.serve(
+        ABSENT,
+        absent -> {
+          liveness.hearOfAbsent(absent.ids());
+          return RpcMethod.NOTHING;
+        });
+    environment.timers().every(ABSENT_GAP_MILLIS, () -> tellWhoIsAbsent(rpc));
+  }
+
+  /** Or the dead would count as up again after each election, until a whole round of reports. */
+  private void tellWhoIsAbsent(RpcEndpoint rpc) {
+    DirectoryState state = state();
+    if (state != null && state.isLeading() && liveness.hasRelays() && rpc.allReadFormat6()) {
+      var absent =
+          new Ids(
+              state.members().stream()
+                  .map(listed -> listed.member().id())
+                  .filter(node -> !liveness.isUp(node))
+                  .toList());
+      for (long voter : requireNonNull(host.view(Groups.DIRECTORY)).voters()) {
+        rpc.call(voter, ABSENT, absent, ABSENT_GAP_MILLIS, _ -> {});
+      }
+    }
   }
 
   public void changed(ReplicaView view) {

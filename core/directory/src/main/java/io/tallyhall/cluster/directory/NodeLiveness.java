@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The latest report from each node. This is not replicated: a new directory leader starts with
- * none, and counts every member as up until its report is overdue.
+ * none, and counts a member as up until its report is overdue, unless the last leader missed it.
  */
 final class NodeLiveness {
   /** Nodes report less often as the cluster grows, so that the directory's work does not. */
@@ -45,6 +45,7 @@ final class NodeLiveness {
   /** Time for a relay to find a new leader. Replacing one costs each of its callers a handshake. */
   private static final long RELAYED_OVERDUE_MILLIS = 8_000;
 
+  private static final long ABSENCE_BELIEVED_MILLIS = 30_000;
   private static final int SAMPLE = 12;
   private static final long SURVEY_MILLIS = 500;
   private static final long REMINDER_MILLIS = 1_000;
@@ -78,6 +79,8 @@ final class NodeLiveness {
   private final Map<Long, List<Member>> relaysGiven = new HashMap<>();
   private final Map<Long, Long> lastBatchMillis = new HashMap<>();
   private final List<Member> absent = new ArrayList<>();
+  private Set<Long> absentByLastLeader = Set.of();
+  private long toldOfAbsentMillis;
   private List<MemberLoad> lightestFirst = List.of();
   private Relays relays = new Relays(List.of(), _ -> true, _ -> true);
   private double meanLed;
@@ -146,6 +149,11 @@ final class NodeLiveness {
     }
   }
 
+  void hearOfAbsent(List<Long> nodes) {
+    absentByLastLeader = Set.copyOf(nodes);
+    toldOfAbsentMillis = clock.monotonicMillis();
+  }
+
   /** Null if it is overdue. */
   @Nullable Report report(long node) {
     Received received = reports.get(node);
@@ -171,9 +179,13 @@ final class NodeLiveness {
   }
 
   boolean isUp(long node) {
-    return reports.containsKey(node)
-        ? report(node) != null
-        : clock.monotonicMillis() - sinceMillis <= overdueMillis(node);
+    if (reports.containsKey(node)) {
+      return report(node) != null;
+    }
+    long now = clock.monotonicMillis();
+    boolean wasAbsent =
+        absentByLastLeader.contains(node) && now - toldOfAbsentMillis < ABSENCE_BELIEVED_MILLIS;
+    return !wasAbsent && now - sinceMillis <= overdueMillis(node);
   }
 
   /** Whether that member counts as up only because its report cannot be expected yet. */
