@@ -442,3 +442,9 @@ A second model read these last changes, and ran nothing.
 
 In seed 72033554 at `c652e866`, only a dead node had applied a split. `status` heard from the others that the parent was stuck, and waited half a second for the dead node. Meanwhile they applied the split, and its five children were stuck instead.
 The answer, one unavailable range, was true when it was asked for, but `StatusCheck` demanded five. It now leaves out a range that no running node had when the question was put, and that one has by the answer.
+
+## The simulation's feed reader, and a bound on handshakes
+
+`FeedReader` now fills pages through `FeedPager`, as the HTTP call and the Java client do. A page may cover many ranges, so it asks for the next at once less often. Its checks are unchanged.
+
+`SmallMachinesTest` first allowed 8 handshakes on a node after a relay's stall. That was a guess, made before its nodes looked up routes, and they then needed 12. It allows 24; a relay's callers that leave together cost over 100.

@@ -13,3 +13,5 @@ A reader visited ranges one after another. Among 3,000 simulated nodes with 12,0
 A stretch that fills up or is refused sends it back to reading in turn, so dense rows waste at most one round. The HTTP call, the Java client and the simulation all use it.
 
 A range that straddles two stretches is read twice, which adds about a quarter to the reads. A pass still wakes every range, and now does so more often.
+
+`LargeClusterTest` with 3,000 nodes now passes, and its readers catch up in 9.1 s. The steady lag at that size was not measured, and `bench` still reads its feed in turn.
