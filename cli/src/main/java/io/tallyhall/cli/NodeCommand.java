@@ -239,7 +239,7 @@ final class NodeCommand implements Callable<Integer> {
         new WarmUp(settings.warmUp(), Runtime.getRuntime().maxMemory(), HttpWarmUp::json);
     HeapTarget heap = HeapTarget.start(warmUp::allocatedBytes);
     Server server = Server.start(settings, warmUp);
-    heap.startedServing();
+    heap.startedServing(server::syncsPerLane);
     DiskCore.avoidFromNowOn();
     warmUp.firstRound().thenRun(BackgroundThreads::giveWayFromNowOn);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server), "stop"));

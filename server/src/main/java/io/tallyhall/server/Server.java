@@ -61,6 +61,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -88,6 +89,7 @@ public final class Server {
   private final @Nullable Credentials credentials;
   private final @Nullable CertificateWatch certificate;
   private final SystemClock clock = new SystemClock();
+  private final LongAdder syncs = new LongAdder();
   private final TrafficPaths paths;
   private final Tokens tokens;
   private final FolderDisk disk;
@@ -166,6 +168,10 @@ public final class Server {
     }
     http = new HttpApi(node, tokens, metrics, webhooks);
     paths.addControls(http, clientSockets.loops());
+  }
+
+  public long syncsPerLane() {
+    return syncs.sum() / node.lanes().size();
   }
 
   /** Gives away leadership and lets calls under way end. The caller then ends the process. */
@@ -255,6 +261,7 @@ public final class Server {
                 nanos -> {
                   thread.syncEnded(nanos);
                   metrics.timeLogWrite(nanos);
+                  syncs.increment();
                 })),
         new HugePages(),
         new JdkZones(),

@@ -37,7 +37,9 @@ public final class HeapTarget {
   /** Roughly a thousand requests a second. Below it, a small heap matters more. */
   private static final double BUSY_BYTES_PER_SECOND = 6 << 20;
 
-  /** Founding a cluster or a first scrape allocates as fast, but not for this long. */
+  /** Founding a cluster or a first scrape allocates as fast, but does not keep the log busy. */
+  private static final long BUSY_SYNCS_PER_ADJUSTMENT = 5;
+
   private static final long BUSY_FOR_MS = 1_500;
 
   /** Enough for all that one decision thread can do, while it sends and takes snapshots. */
@@ -62,6 +64,8 @@ public final class HeapTarget {
   private final double maxBytes = (double) Runtime.getRuntime().maxMemory();
   private final LongSupplier rehearsalBytes;
   private volatile boolean serving;
+  private volatile LongSupplier syncs = () -> 0;
+  private long syncsBefore;
   private long allocatedBytes = threads.getTotalThreadAllocatedBytes();
   private long adjustedNanos = System.nanoTime();
   private double servingBytesPerSecond;
@@ -87,7 +91,8 @@ public final class HeapTarget {
   }
 
   /** What starting up allocates says nothing about the load to come. */
-  public void startedServing() {
+  public void startedServing(LongSupplier syncsPerLane) {
+    syncs = syncsPerLane;
     serving = true;
   }
 
@@ -105,7 +110,10 @@ public final class HeapTarget {
     adjustedNanos = now;
     allocatedBytes = allocated;
     servingBytesPerSecond += serving ? SMOOTHING * (bytesPerSecond - servingBytesPerSecond) : 0;
-    busyMs = serving && bytesPerSecond > BUSY_BYTES_PER_SECOND ? busyMs + ADJUST_EVERY_MS : 0;
+    long synced = syncs.getAsLong();
+    boolean logIsBusy = synced - syncsBefore >= BUSY_SYNCS_PER_ADJUSTMENT;
+    syncsBefore = synced;
+    busyMs = logIsBusy && bytesPerSecond > BUSY_BYTES_PER_SECOND ? busyMs + ADJUST_EVERY_MS : 0;
     long survivingBytes =
         pools.stream().mapToLong(pool -> pool.getCollectionUsage().getUsed()).sum();
     double needed = 1.5 * survivingBytes + Math.max(leastHeadroom, NEEDED_SECONDS * bytesPerSecond);
