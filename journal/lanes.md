@@ -43,7 +43,7 @@ Our guess was that rules which hold for each lane hold for the node. Of 1,150 se
 | A node lost its disk while a replica changed lanes. `status` counted two dead voters of four, and advised no vouch | A dead node counts once. |
 
 Two more seeds were stuck beside a steady delay, as seeds without lanes were on that build. They were not traced.
-In one other, a node exited as displaced after some files of one lane were swapped. Nodes without lanes have done that too, and the cause is not known.
+In one other, a node exited as displaced after some files of one lane were swapped. A node now [asks its peers again](seeds-of-0.6.md#a-stand-in-outranked-its-original) instead.
 
 ## Figures
 
@@ -88,8 +88,6 @@ Their gains were measured on prototypes, and not again by themselves.
 
 A node's own threads cannot show that cores are idle: a fleet's node and a quiet one both occupy about 30% of theirs. So `Beat` also asks how busy the whole machine is, packets included.
 
-## Next
+## Since then
 
-- Measure the HTTP and median rows with `--lanes 1`. In the HTTP runs the occupied cores imply a beat just over 0.4 ms, at which I/O threads begin to sleep, and 0.3 ms for 0.5.0.
-- Keep a light load in few lanes. Balancing now spreads it over all of them.
-- Run the whole yardstick, which now gives every system the same closed loops.
+The generator was the limit of these peaks. [The peak](peak.md) has the later figures.

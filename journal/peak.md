@@ -1,0 +1,73 @@
+# The peak
+
+## The problem
+
+With [lanes](lanes.md), three nodes peaked at 2.4 to 3.3 times PostgreSQL, where five were wanted. Their decision threads ran for only 53 to 69% of the time, and nobody knew what else was full.
+
+Unless stated, figures are from an otherwise idle 32-core EPYC VM with one disk, for three nodes of three lanes and plain charges on 40,000 workspaces. A single figure is one run of 5 s, and such runs differ by a tenth.
+
+## The steps
+
+| Step | How we knew | Before | After |
+|---|---|--:|--:|
+| Accounts in flat rows, arrays in place of hash maps, and an audit that notes charges in groups | Profiles | 998,000 a second at 13.4 µs | 1,221,000 at 10.2 |
+| ...accounts' share of the decision thread, on 12 busy cores | | About 28% | 17% |
+| ...the backlog's share of it | | 8% | Under 2% |
+| ...the generator's CPU a decision | | 5.1 µs | 4.3 |
+| The peers' driver in place of `bench` | Five generator threads ran all the time | 1,221,000 | 1,658,000 to 1,934,000 |
+| Four I/O threads in place of ten, with a fourth lane or a larger heap | Each ran for a quarter of the time, and woke for few calls | 1,820,000 at 9.9 µs | 2,238,000 at 8.7; 2,115,000 at 9.0 |
+| Filters are read through a `ByteBuffer` | Probes had risen to a sixth of all CPU | 1,800 ns for 15 filters, in a loop | 300 |
+| Single HTTP calls do not lengthen the beat. Three nodes with 8 cores each, 256 calls at once | Threads were idle for two thirds of the time | 67,000 (0.5.0) | 99,000 |
+| ...and have no beat until the machine is 80% full | A switch in one cluster | 99,000 at 102 µs | 132,000 at 98 |
+
+Each port's connections now go to the I/O thread that has fewest. One thread had run for 95% of the time where the mean was 66%. That change was not measured alone.
+
+**The largest step made the product no faster.** `measure.py` scaled its workload to 0.3, which also cut 16 callers to five. So every peak in [lanes.md](lanes.md#figures) was that of five generator threads, and its HTTP rows were nearly so.
+`bench` also takes 4 µs a call from the nodes' cores, and half a minute around each run. The yardstick therefore drives Tallyhall as it drives the peers, and checks totals and first answers instead of the whole audit.
+Resends now count as decisions for nobody, which lowers the peers' figures by 5%.
+
+## Flat rows
+
+A charge followed about nine cache lines, on each replica and once more on the leader. `ChargeRows` keeps the period's end, the meter and the shares in two arrays, and any other edit of the account ends the row.
+Counters in the row itself would save one more line, but every checkpoint and split would first have to write all rows back. Where charges and holds alternate, rows cost 2% of the decision thread and gain little.
+
+**The first version let replicas differ.** A rule about the end of credit was added to the account in the same hour, and a row outlasted it. The simulation failed in one seed of 14.
+A row is now kept only if the account's own `hasFree` allows the most that the row would, at the row's last instant.
+
+## The filters' trap
+
+The code was unchanged, yet probes went from 6% of a node's CPU to 15% or more within a few commits. The JIT keeps one type profile for all accesses to a `MemorySegment`.
+In a small program, reading other kinds of segment first made the same probes six to eight times slower. We did not find which code did that in the node. A `ByteBuffer` is profiled where it is used, and stayed at 300 ns.
+
+## What lost
+
+| Trial | Result |
+|---|---|
+| The parallel collector, in nodes and generator | 1,577,000 at 8.6 µs against 1,221,000 at 10.2, while the generator was the limit. The p99 rose from 43 to 72 ms |
+| ...with huge pages | 1,418,000, with a p99 of 174 ms |
+| The JVM's default inlining | No gain, and three cores still compiled after 15 s |
+| Twice the calls in flight | No gain, or a loss of a seventh |
+| No rests for flushes and merges; a beat of 1.5 ms; no beat | 1,851,000; 1,876,000; 1,965,000, between runs of 1,658,000 and 1,934,000 without them |
+| Probes without bounds checks | Within the noise, since memory is the limit |
+| No pace between forwarding nodes | No change |
+
+At 20,000 a second, no setting mends the cost of lanes. Nine logs sync on one disk, each for a call or two:
+
+| Three lanes | Median, ms | CPU a decision, µs |
+|---|--:|--:|
+| **No beat,** the default | 1.8 | 385 |
+| A beat of 0.15; 0.3; 0.45; 0.7 ms | 2.0; 2.0; 2.1; 2.8 | 343; 338; 282; 180 |
+| No beat, and the decision thread syncs | 2.2 | 200 |
+| One lane, for comparison | 1.45 | 163 |
+
+The cure would be to keep a light load in one lane. A range that changes lanes copies its records, so that was not built.
+
+## What lanes cost an idle node
+
+| One run on 12 busy cores, 25 s after the start | 0.5.0 | One lane | Three lanes |
+|---|--:|--:|--:|
+| Ready, new; restarted, s | 4.0; 3.6 | 4.7; 3.3 | 4.5; 5.0 |
+| CPU, % of a core | 8 | 9 | 20 |
+| Memory, MB | 175 | 178 | 2,065, and 236 once mended |
+
+Founding three lanes allocated for long enough to pass for load, so `HeapTarget` grew the heap. It now also wants a busy log.
