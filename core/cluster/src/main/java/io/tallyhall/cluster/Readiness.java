@@ -132,7 +132,7 @@ final class Readiness {
             && lastReply.inherited() == 0
             && founded
             && publisher.isIdle()
-            && sharedSettings.isUpToDate();
+            && sharedSettings.current().version() >= lastReply.settingsVersion();
 
     started = (listed || file.content().settled()) && agreedClock.isKnown() && host.isCaughtUp();
     return started;

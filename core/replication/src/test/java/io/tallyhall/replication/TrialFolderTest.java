@@ -41,6 +41,20 @@ class TrialFolderTest {
   }
 
   @Test
+  void itKeepsItsDisputedReplicaThoughNodesThatLackThatGroupAgreeWithIt() throws IOException {
+    Map<String, byte[]> trial = tryOutSnapshots(5);
+    decideAndRest(10, 50);
+    putBack(b, trial);
+
+    for (int round = 0; round < 5; round++) {
+      cluster.run(2_000);
+      b.host().dropIfOlder(RANGE, 9, List.of(newcomer.id));
+    }
+
+    assertThatItIsKeptOutAndTheOthersGoOn(List.of());
+  }
+
+  @Test
   void itIsKeptOutEvenIfItsNodeNeverRanAgainAfterTheSnapshot() throws IOException {
     decideAndRest(0, 10);
     b.kill();

@@ -49,7 +49,7 @@ public final class HistoryCheck {
     long run;
 
     /** The groups in which it has committed other entries than this node. */
-    Set<Long> conflicts = Set.of();
+    final Set<Long> conflicts = new TreeSet<>();
 
     /** Those in which this run of it is among a quorum that lacks a commit of this node. */
     final Set<Long> disowned = new TreeSet<>();
@@ -180,7 +180,8 @@ public final class HistoryCheck {
       peer(node).heardTick = tick;
       ask(node, peer(node), PATIENCE);
     }
-    return 2 * others.size() <= voters.size();
+    // Voters agree all too easily once the disputed group has been merged away.
+    return 2 * others.size() <= voters.size() && !hasADispute();
   }
 
   /** Whether any replica here {@link #isDisputed}. */
@@ -307,12 +308,13 @@ public final class HistoryCheck {
 
   private void weigh(Peer peer, Answer answer) {
     if (peer.answered > 0 && peer.run != answer.run()) {
+      // Only a new run can have another folder. A group that has merged away settles nothing.
+      peer.conflicts.clear();
       peer.disowned.clear();
     }
     peer.answered = answer.number();
     peer.run = answer.run();
     peer.lanes = answer.lanes();
-    peer.conflicts = new TreeSet<>();
     answer.refuted().stream().filter(this::isCommitted).forEach(c -> peer.conflicts.add(c.group()));
     answer.earlier().stream().filter(this::isRefuted).forEach(c -> peer.conflicts.add(c.group()));
     if (!peer.isRival()) {
