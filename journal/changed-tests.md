@@ -415,6 +415,7 @@ A second model read these last changes, and ran nothing.
 - `CreditsTest` runs a split workspace for 50 months again. The range rig now sums each budget whenever it skips time, and keeps the last whole sum of a period that some range may have forgotten.
 - A simulated customer whose charge ended `unknown`, and whose resend got `no_limit`, now closes the key with a finish-only resend, and accepts `voided` wherever it accepted `no_limit`. In seed 72026864 at `80a7edf2` it took that `no_limit` as final. The first attempt arrived 0.25 s later, after a new plan, and was rightly charged. With only this change the seed passes on its build.
 - The `refund` event of `bench` now tells the audit that each charge may have had an unanswered attempt, since the library resends unseen. With a leader's restart among 30,000 such charges, the audit had reported 684 violations, of which we read the first: a replay that it took for a decision with no cause. It now reports none. This had failed `BenchTest` in two runs of seven.
+- `RestoreCreditsTest` expects 310 to be taken back, not 340. It had relied on a later grant paying for 30 of earlier work.
 - The recorded bytes of the unreleased answer 50 have one more byte, for a look-up's refund.
 - The console's tests expect times in the new form, a limit's name beside a hold's percentage, and "1 range". A reservation's time is compared to the minute, no longer to the millisecond, which is **looser**; its column's title is checked as before.
 - The simulation's new check of alerts demanded a `final` for a minute without work that had passed wholly while the cluster was frozen (seeds 45, 104 and 234 at `8aaee92e`). It no longer does, which is **looser**. No range opens such a period, and doing so after a long outage or a restore would send thousands of empty alerts for each workspace. The guide says so.

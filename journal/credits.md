@@ -57,3 +57,17 @@ A holder answers that census only once it has copied the verdicts from before th
 A replaced limit kept only the sum of the credit that it had spent, so a refund had nowhere to return it. It now keeps the entries until its period is over.
 
 The new limit also took over usage that credit had paid for. With a size of 100, 500 of credit and 400 used, a new anchor and then a size of 1,000 left 800 of room, and 1,100 without the anchor. Only what the size paid is taken over now.
+
+## A new grant paid for earlier work
+
+Dealing all usage out by expiry let a later grant with an earlier expiry pay for work from before it. A testing model spent 1,000 of paid credit, granted a promotion of 500, let it expire unused, and could spend 500 more.
+
+Before a grant, the pool now books what each key has paid, and usage spends that first. Moving it into `spent` would have been shorter, but then no refund or larger plan could give that credit back.
+A split workspace needs a census for it, so a second grant there is `busy` while a range is silent. Only a period's first 1,000 keys are booked.
+
+## Work beyond a hold
+
+An ended period keeps only what its holds have. So a stream that had reserved 100 and committed 300 after the period's end was billed 200 of overage, while 900 had moved on unspent.
+
+Keeping all credit until the last hold ends would deny work in the new period. Instead the old period notes what it has lent, and home calls back what the excess lacks before judging it.
+Home can call back only what it has free. It does not gather the new period for that, and a split soft limit's holds end without it. Both can still leave such overage.

@@ -93,7 +93,7 @@ class RestoreCreditsTest extends LoggedCluster {
     spend(Op.CHARGE, 60);
     source.pause(1_500);
     var takeBack = new Request.TakeBack("acme", NAME, "charged back");
-    assertThat(source.ask(takeBack)).isEqualTo(new Answer.TakenBack(340, false));
+    assertThat(source.ask(takeBack)).isEqualTo(new Answer.TakenBack(310, false));
     List<LoggedChange> log = new ArrayList<>(changes);
     log.add(new TakeBackLine("take back", takeBack, rig.nowMs(), rig.nowMs()));
     source.pause(1_500);
@@ -102,6 +102,6 @@ class RestoreCreditsTest extends LoggedCluster {
     MemoryAccess copy = restore(billing(work).withChanges(log));
     instants.forEach(atMs -> assertThat(bills(copy, atMs)).isEqualTo(bills(source, atMs)));
     assertThat(copy.ask(LIST)).isEqualTo(source.ask(LIST));
-    assertThat(copy.ask(takeBack)).isEqualTo(new Answer.TakenBack(340, true));
+    assertThat(copy.ask(takeBack)).isEqualTo(new Answer.TakenBack(310, true));
   }
 }

@@ -250,7 +250,12 @@ public sealed interface Command {
 
   /** Changes a whole workspace, its credit or its alerts, or the plans. */
   sealed interface OfPlans extends OnAccount
-      permits WorkspaceCommand, PurgeCommand, AlertCommand, CreditCommand, PlanCommand {
+      permits WorkspaceCommand,
+          BookCommand,
+          PurgeCommand,
+          AlertCommand,
+          CreditCommand,
+          PlanCommand {
     void write(ByteWriter out);
   }
 

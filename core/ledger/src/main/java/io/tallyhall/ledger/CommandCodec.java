@@ -5,6 +5,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.ledger.budget.Units;
 
 /** Commands as they stand in the log: a {@link Tag}, a position, and their family's fields. */
 public final class CommandCodec {
@@ -41,6 +42,7 @@ public final class CommandCodec {
       case CHANGE_PLAN -> new PlanCommand.Asked(PlanChange.read(in));
       case PLAN_APPLIED -> new PlanCommand.Applied(in.string(), in.varint(), in.varint());
       case PURGE_ROWS -> new PurgeCommand(at, in.string());
+      case BOOK_GRANTS -> new BookCommand(at, in.string(), Units.read(in));
       case SETTLE_CREDIT -> CreditCommand.read(at, in);
       case LOOK_FOR_ALERTS -> AlertCommand.Look.read(at, in);
       case FORGET_ALERTS -> AlertCommand.Forget.read(at, in);

@@ -8,6 +8,7 @@ import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.claims.Ask;
 import io.tallyhall.ledger.claims.Claim;
+import io.tallyhall.ledger.claims.Needs;
 import io.tallyhall.ledger.claims.Verdict;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.LimitSet;
@@ -147,6 +148,20 @@ final class Effects {
   private void noteForAlerts(Account account, int limit, Allotment share) {
     if (account.hasAlerts()) {
       AlertRules.noteCount(ledger, account, limit, share);
+    }
+  }
+
+  /** Before the end of a hold is judged. */
+  void callBackCredit(Account account, Needs end) {
+    for (int i = 0; account.hasCredit() && i < end.lineCount(); i++) {
+      if (account.callBackCredit(
+          end.limit(i),
+          end.timeMs(),
+          end.held(account, i),
+          end.asked(account, i),
+          ledger.timeMs())) {
+        ledger.accounts().measure(account);
+      }
     }
   }
 

@@ -123,6 +123,7 @@ final class HoldRules {
       work = fittedAsVersion1(account, hold, work, ledger.forWork(account, proof));
     }
     Ask ask = hold.askToEnd(work);
+    effects.callBackCredit(account, ask);
     PartyBudgets own = budgetsOf(account, hold);
     Verdict verdict = own.judge(ask, ledger.judgeAlone(account, ask, proof), hold.position());
     if (verdict == null) {

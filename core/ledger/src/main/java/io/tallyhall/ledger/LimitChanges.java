@@ -140,6 +140,7 @@ final class LimitChanges {
       return invalid("key: a limit may have " + Pool.MAX_GRANTS + " grants in one period");
     }
     if (grant.expiresAtMs() == null) {
+      bookEarlierWork(live);
       edit().grant(live.changed(live.size(), true), grant.key(), grant.amount(), nowMs);
     } else if (grant.expiresAtMs() <= nowMs) {
       return invalid("expires_at must lie in the future");
@@ -148,7 +149,9 @@ final class LimitChanges {
       return invalid(
           "key: a limit may have " + Credits.MAX_ENTRIES + " grants with expires_at at once");
     } else {
+      bookEarlierWork(live);
       Budget current = account.budgetAt(live.id(), nowMs);
+      pool = account.peek(current).pool();
       Credit credit =
           Credit.of(grant.key(), grant.amount(), grant.expiresAtMs(), current.periodStartMs());
       edit().define(live.changed(live.size(), true));
@@ -156,6 +159,17 @@ final class LimitChanges {
     }
     return new Answer.Granted(
         grant.amount(), account.budgetAt(live.id(), nowMs).periodStartMs(), false);
+  }
+
+  /** A split workspace has had a {@link BookCommand} instead. */
+  private void bookEarlierWork(Limit live) {
+    Allotment own = account.peek(live.id(), nowMs);
+    long used = own.counters().used() + own.repaid();
+    if (ledger.usesFormat6()
+        && !account.isShared()
+        && used > own.pool().capOncePaid() - own.pool().granted()) {
+      edit().book(account.budgetAt(live.id(), nowMs), used);
+    }
   }
 
   private LimitEditor editor() {

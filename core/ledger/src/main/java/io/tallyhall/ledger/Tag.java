@@ -45,6 +45,7 @@ enum Tag {
   PURGE_ROWS(49),
   GRANT_CREDIT(52),
   SETTLE_CREDIT(53),
+  BOOK_GRANTS(54),
   /** A prefix to a command on a new key. */
   DETAILS(34),
   BIND(35),

@@ -238,6 +238,45 @@ class CreditsTest {
   }
 
   @Test
+  void aNewGrantPaysForNoEarlierWorkWhichARefundStillGivesBack() {
+    grant("z", 50, null);
+    grant("paid", 1_000, Answer.NEVER);
+    String key = rig.keyIn(ways - 1);
+    decided(rig, Request.Decide.charge(SHOP, key, tokens(1_050)));
+    grant("a", 30, null);
+    grant("promotion", 500, rig.millis() + HOUR_MS);
+    assertThat(left()).isEqualTo(Map.of("a", 30L, "promotion", 500L, "paid", 100L));
+    assertThat(takeBack("a")).isEqualTo(new Answer.TakenBack(30, false));
+    charge(20);
+    rig.ranges.getFirst().changeLeader(true);
+    rig.skipTo(rig.millis() + HOUR_MS);
+    assertThat(charge(101)).isEqualTo(Status.DENIED);
+
+    decided(rig, Request.Decide.refund(SHOP, key, tokens(400)));
+    assertThat(left()).isEqualTo(Map.of("paid", 500L));
+  }
+
+  @Test
+  void workBeyondAHoldCallsBackOnlyTheCreditThatItsPeriodHad() {
+    grant("k", 500, Answer.NEVER);
+    rig.skipTo(FEBRUARY_MS - 60_000);
+    List<String> held = List.of(rig.keyIn(ways - 1), rig.keyIn(0));
+    held.forEach(key -> decided(rig, Request.Decide.reserve(SHOP, key, tokens(10), HOUR_MS)));
+    rig.skipTo(FEBRUARY_MS);
+    rig.usage();
+    grant("new", 9_000, Answer.NEVER);
+
+    assertThat(decided(rig, Request.Decide.commit(SHOP, held.get(0), tokens(290))))
+        .extracting("shortfall")
+        .isEqualTo(Amounts.NONE);
+    assertThat(left()).isEqualTo(Map.of("k", 310L, "new", 9_000L));
+    assertThat(decided(rig, Request.Decide.commit(SHOP, held.get(1), tokens(317))))
+        .extracting("shortfall")
+        .isEqualTo(tokens(7));
+    assertRoom(9_100);
+  }
+
+  @Test
   void aGrantOfEitherKindIsTakenBackOnceAndItsKeyStaysKnown() {
     grant("plain", 30, null);
     grant("credit", 500, Answer.NEVER);

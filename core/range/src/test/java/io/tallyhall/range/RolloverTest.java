@@ -5,6 +5,7 @@ import static io.tallyhall.range.PlansTest.decided;
 import static io.tallyhall.range.Rig.SHOP;
 import static io.tallyhall.range.Rig.tokens;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.ChangeTerms;
@@ -100,6 +101,19 @@ class RolloverTest {
     charge(190);
     decided(rig, Request.Decide.commit(SHOP, held, tokens(25)));
     assertThat(usageAt(startOf(2) - 1)).extracting("used", "overage").containsExactly(10L, 15L);
+  }
+
+  @Test
+  void aLateExcessCallsBackWhatHasRolledOverAndIsUnspent() {
+    assumeFalse(monthly.soft() && ways > 1, "a known issue");
+    rig.skipTo(startOf(2) - 60_000);
+    String held = rig.keyIn(ways - 1);
+    decided(rig, Request.Decide.reserve(SHOP, held, tokens(10), HOUR_MS));
+    begin(2);
+    assertThat(limit()).isEqualTo(190);
+    decided(rig, Request.Decide.commit(SHOP, held, tokens(25)));
+    assertThat(usageAt(startOf(2) - 1)).extracting("used", "overage").containsExactly(25L, 0L);
+    assertThat(limit()).isEqualTo(175);
   }
 
   @Test

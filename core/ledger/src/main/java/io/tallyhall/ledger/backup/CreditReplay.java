@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
@@ -48,9 +49,11 @@ final class CreditReplay {
       openPeriodsOfDeletions();
     }
     List<MergedBudget> periods = budgets.of(name);
+    boolean books =
+        budgets.mayHaveCredit(name) || log.stream().anyMatch(TakeBackLine.class::isInstance);
     for (MergedBudget budget : periods) {
       budgets.imagedAdjustmentsOf(budget).credits().entries().forEach(this::expireInTime);
-      budgets.grantsMadeAgainIn(budget).forEach(grant -> grant(budget, grant));
+      budgets.grantsMadeAgainIn(budget).forEach(grant -> grant(budget, grant, books));
     }
     for (LoggedChange each : log) {
       if (each instanceof TakeBackLine line
@@ -102,14 +105,29 @@ final class CreditReplay {
     pools.put(budget, poolOf(budget).with(poolOf(budget).credits().with(Rollover.NONE)));
   }
 
-  private void grant(MergedBudget budget, TimedChange change) {
+  private void grant(MergedBudget budget, TimedChange change, boolean books) {
     var grant = (Request.Grant) change.line().request();
+    if (books) {
+      events.add(new Event(change.atMs(), () -> bookBefore(budget, change)));
+    }
     if (grant.expiresAtMs() != null) {
       Credit credit =
           Credit.of(grant.key(), grant.amount(), grant.expiresAtMs(), budget.period.startMs());
       events.add(new Event(change.atMs(), () -> add(budget, List.of(credit))));
       expireInTime(credit);
     }
+  }
+
+  /** The pool has all its period's plain grants from the start. */
+  private void bookBefore(MergedBudget budget, TimedChange grant) {
+    Map<String, Long> earlier = new TreeMap<>(poolOf(budget).grants());
+    budgets.grantsMadeAgainIn(budget).stream()
+        .filter(other -> other.atMs() >= grant.atMs())
+        .forEach(later -> earlier.remove(((Request.Grant) later.line().request()).key()));
+    var before =
+        new Spending(
+            poolOf(budget).withGrants(earlier), budget.period, budget.workBegunBy(grant.fromMs()));
+    pools.put(budget, poolOf(budget).with(before.booked().credits()));
   }
 
   private void expireInTime(Credit credit) {

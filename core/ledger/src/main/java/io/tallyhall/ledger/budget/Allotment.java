@@ -297,6 +297,10 @@ public final class Allotment {
     }
   }
 
+  void book(long usage) {
+    setPool(new Spending(pool, period, usage).booked());
+  }
+
   /** At home. The cap follows as it does a new size. */
   void adjust(Pool changed, long limitSetVersion) {
     setPool(pool.withGrants(changed.grants()).with(changed.adjustments()));

@@ -24,9 +24,18 @@ import org.jspecify.annotations.Nullable;
  * @param spent what stays in the limit of credit that has ended or moved on
  * @param handedOnInRound the pool's round when it last handed on what it did not need; -1 if it
  *     never has. A soft limit has no rounds, so there it is the time.
+ * @param booked what grants and credit had paid when a later grant came. Usage spends this first.
+ * @param lent what has moved on, and work beyond an open hold may call back
  */
-public record Credits(List<Credit> entries, long spent, long handedOnInRound, Rollover rollover) {
-  public static final Credits NONE = new Credits(List.of(), 0, -1, Rollover.NONE);
+public record Credits(
+    List<Credit> entries,
+    long spent,
+    long handedOnInRound,
+    Rollover rollover,
+    KeyedAmounts booked,
+    KeyedAmounts lent) {
+  public static final Credits NONE =
+      new Credits(List.of(), 0, -1, Rollover.NONE, KeyedAmounts.NONE, KeyedAmounts.NONE);
 
   /** That have something left. As many keys of others stay known. */
   public static final int MAX_ENTRIES = 1_000;
@@ -44,13 +53,21 @@ public record Credits(List<Credit> entries, long spent, long handedOnInRound, Ro
     return rollover.upTo() > 0 || shares() > 0;
   }
 
+  private Credits copy(List<Credit> others, long nowSpent, long round, Rollover rest) {
+    return new Credits(others, nowSpent, round, rest, booked, lent);
+  }
+
+  Credits with(KeyedAmounts nowBooked, KeyedAmounts nowLent) {
+    return new Credits(entries, spent, handedOnInRound, rollover, nowBooked, nowLent);
+  }
+
   public Credits with(Rollover other) {
-    return new Credits(entries, spent, handedOnInRound, other);
+    return copy(entries, spent, handedOnInRound, other);
   }
 
   /** As if it had never handed any on. */
   Credits resumed() {
-    return new Credits(entries, spent, -1, rollover);
+    return copy(entries, spent, -1, rollover);
   }
 
   long rolledOver() {
@@ -58,7 +75,7 @@ public record Credits(List<Credit> entries, long spent, long handedOnInRound, Ro
   }
 
   Credits withRolledOver(long balance) {
-    return new Credits(
+    return copy(
             entries.stream().filter(it -> !it.key().equals(Credit.ROLLOVER_KEY)).toList(),
             spent,
             -1,
@@ -84,14 +101,26 @@ public record Credits(List<Credit> entries, long spent, long handedOnInRound, Ro
 
   /** Each entry, with the share that is left once that much is spent. */
   public List<Credit> leftAfter(long beyond) {
-    List<Credit> left = new ArrayList<>();
-    long unpaid = Math.max(0, beyond);
-    for (Credit credit : entries) {
-      long paid = Math.min(unpaid, credit.share());
+    return leftOf(entries, beyond);
+  }
+
+  List<Credit> leftOf(List<Credit> grants, long usage) {
+    Map<String, Long> left = new LinkedHashMap<>();
+    grants.forEach(grant -> left.merge(grant.key(), grant.share(), Long::sum));
+    long unpaid = Math.max(0, usage);
+    for (KeyedAmounts.Part part : booked.parts()) {
+      long paid = Math.min(unpaid, Math.min(part.amount(), left.getOrDefault(part.key(), 0L)));
+      left.merge(part.key(), -paid, Long::sum);
       unpaid -= paid;
-      left.add(credit.withShare(credit.share() - paid));
     }
-    return left;
+    List<Credit> after = new ArrayList<>();
+    for (Credit grant : grants) {
+      long share = Math.min(grant.share(), left.getOrDefault(grant.key(), 0L));
+      long paid = Math.min(unpaid, share);
+      after.add(grant.withShare(share - paid));
+      unpaid -= paid;
+    }
+    return after;
   }
 
   public Credits plus(List<Credit> more) {
@@ -114,14 +143,14 @@ public record Credits(List<Credit> entries, long spent, long handedOnInRound, Ro
         Comparator.comparingLong(Credit::expiresAtMs)
             .thenComparing(it -> !it.isRollover())
             .thenComparingLong(Credit::grantedInMs));
-    return new Credits(List.copyOf(sum), spent, -1, rollover);
+    return copy(List.copyOf(sum), spent, -1, rollover);
   }
 
   /** What an old period keeps when it hands on {@link #leftAfter} the same amount. */
   Credits keeping(long beyond, boolean forGood, long round, Rollover rest) {
     List<Credit> left = leftAfter(beyond);
     Credits kept =
-        new Credits(
+        copy(
             IntStream.range(0, left.size())
                 .mapToObj(
                     i -> entries.get(i).withShare(entries.get(i).share() - left.get(i).share()))
@@ -131,7 +160,7 @@ public record Credits(List<Credit> entries, long spent, long handedOnInRound, Ro
             round,
             rest);
     return forGood || kept.isEmpty()
-        ? new Credits(List.of(), spent + kept.shares(), -1, Rollover.NONE)
+        ? copy(List.of(), spent + kept.shares(), -1, Rollover.NONE)
         : kept;
   }
 
@@ -146,7 +175,7 @@ public record Credits(List<Credit> entries, long spent, long handedOnInRound, Ro
   }
 
   Credits spending(long more) {
-    return new Credits(entries, spent + more, handedOnInRound, rollover);
+    return copy(entries, spent + more, handedOnInRound, rollover);
   }
 
   public Credits notingTakenBack(String key, long unspent) {
@@ -154,17 +183,25 @@ public record Credits(List<Credit> entries, long spent, long handedOnInRound, Ro
   }
 
   Credits changing(UnaryOperator<Credit> change) {
-    return new Credits(entries.stream().map(change).toList(), spent, handedOnInRound, rollover);
+    return copy(entries.stream().map(change).toList(), spent, handedOnInRound, rollover);
   }
 
   void write(ByteWriter out) {
     out.list(entries, Credit::write).varint(spent).varint(handedOnInRound + 1);
     rollover.write(out);
+    booked.write(out);
+    lent.write(out);
   }
 
   static Credits read(ByteReader in) {
     Credits read =
-        new Credits(in.list(Credit::read), in.varint(), in.varint() - 1, Rollover.read(in));
+        new Credits(
+            in.list(Credit::read),
+            in.varint(),
+            in.varint() - 1,
+            Rollover.read(in),
+            KeyedAmounts.read(in),
+            KeyedAmounts.read(in));
     return read.equals(NONE) ? NONE : read;
   }
 }

@@ -1,5 +1,9 @@
 package io.tallyhall.ledger.budget;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
 /**
  * The pools of an old period and the current one, once the old one has handed on what it does not
  * need.
@@ -37,7 +41,39 @@ public record Handover(Pool from, Pool to) {
                 forGood,
                 round,
                 rolled < old.unspentSize() ? Rollover.NONE : rule.withoutGap());
+    KeyedAmounts lent =
+        kept.lent()
+            .with(arrived.entries(), Long::sum)
+            .with(negated(current.credits().entries()), Long::sum);
+    kept = kept.with(kept.booked(), forGood ? KeyedAmounts.NONE : lent);
     Adjustments less = pool.adjustments().takingOver(pool.adjustments().takenOver() + rolled);
     return new Handover(pool.with(less).with(kept), current.with(arrived));
+  }
+
+  /**
+   * The way back: up to {@code wanted} of what the old period lent, as far as it is still unspent.
+   */
+  static Handover back(Pool old, Spending current, long wanted, long nowMs) {
+    Map<String, Long> lent = old.credits().lent().toMap();
+    List<Credit> returning = new ArrayList<>();
+    long lacking = wanted;
+    for (Credit left : current.pool().credits().leftAfter(current.beyond())) {
+      long amount = Math.min(lacking, Math.min(left.share(), lent.getOrDefault(left.key(), 0L)));
+      if (amount > 0 && left.endsAtMs() > nowMs) {
+        returning.add(left.withShare(amount));
+        lacking -= amount;
+      }
+    }
+    if (returning.isEmpty()) {
+      return new Handover(old, current.pool());
+    }
+    Credits back = old.credits().plus(returning);
+    return new Handover(
+        old.with(back.with(back.booked(), back.lent().with(negated(returning), Long::sum))),
+        current.pool().with(current.pool().credits().plus(negated(returning))));
+  }
+
+  private static List<Credit> negated(List<Credit> credits) {
+    return credits.stream().map(credit -> credit.withShare(-credit.share())).toList();
   }
 }

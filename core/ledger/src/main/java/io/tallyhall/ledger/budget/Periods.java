@@ -222,7 +222,10 @@ public final class Periods {
     for (Allotment allotment : unpacked()) {
       links += allotment.links().size();
       grants +=
-          allotment.pool().grants().size() + (long) allotment.pool().credits().entries().size();
+          allotment.pool().grants().size()
+              + (long) allotment.pool().credits().entries().size()
+              + allotment.pool().credits().booked().parts().size()
+              + allotment.pool().credits().lent().parts().size();
     }
     return Footprint.ofLimit(
         historyBytes, byStart.size(), packed.size(), packed.heapBytes(), links, grants);

@@ -100,7 +100,7 @@ public record Pool(
   }
 
   /** The part of the cap that can expire or be taken back. */
-  long granted() {
+  public long granted() {
     return grants.values().stream()
         .reduce(credits().shares(), (sum, grant) -> Math.min(sum + grant, Rules.MAX_AMOUNT));
   }

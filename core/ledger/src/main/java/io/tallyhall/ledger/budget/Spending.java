@@ -5,17 +5,47 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * What a period's usage has spent. That is first its size, then its own grants by key, and then its
- * credit by expiry.
+ * credit by expiry. A grant pays only for usage that came after it, or that had no room.
  */
 public record Spending(Pool pool, Period period, long used) {
   /** How much of the usage only credit can cover. */
   public long beyond() {
+    long ofPlainGrants = paid().stream().limit(pool.grants().size()).mapToLong(Credit::share).sum();
+    return beyondTheSize() - ofPlainGrants;
+  }
+
+  private long beyondTheSize() {
     return used
-        - pool.with(pool.credits().changing(credit -> credit.withShare(0))).capFor(pool.size());
+        - pool.adjustments()
+            .with(pool.credits().changing(credit -> credit.withShare(0)))
+            .capFor(pool.size());
+  }
+
+  /** Before a grant is added, which must not pay for earlier work. */
+  public Pool booked() {
+    Credits credits = pool.credits();
+    return pool.with(credits.with(credits.booked().with(paid(), Math::max), credits.lent()));
+  }
+
+  private List<Credit> paid() {
+    List<Credit> all = all();
+    List<Credit> left = left();
+    return IntStream.range(0, all.size())
+        .mapToObj(i -> all.get(i).withShare(all.get(i).share() - left.get(i).share()))
+        .toList();
+  }
+
+  private List<Credit> all() {
+    return Stream.concat(
+            new TreeMap<>(pool.grants())
+                .entrySet().stream().map(grant -> asCredit(grant.getKey(), grant.getValue())),
+            pool.credits().entries().stream())
+        .toList();
   }
 
   long unspentSize() {
@@ -26,16 +56,7 @@ public record Spending(Pool pool, Period period, long used) {
 
   /** Every grant and credit, with what it has left as its share. */
   public List<Credit> left() {
-    List<Credit> own =
-        new TreeMap<>(pool.grants())
-            .entrySet().stream().map(grant -> asCredit(grant.getKey(), grant.getValue())).toList();
-    Credits all =
-        new Credits(
-            Stream.concat(own.stream(), pool.credits().entries().stream()).toList(),
-            0,
-            -1,
-            Rollover.NONE);
-    return all.leftAfter(new Spending(pool.withGrants(Map.of()), period, used).beyond());
+    return pool.credits().leftOf(all(), beyondTheSize());
   }
 
   public long leftOf(String key) {
