@@ -83,6 +83,8 @@ final class Gates {
     private final RangeKey range;
     private Answer.Retry refusal;
     private int pauses;
+    private boolean pausing;
+    private long returnsSeen = router.nodesReturned();
     private boolean open;
     private int owed;
     private boolean releasing;
@@ -94,7 +96,17 @@ final class Gates {
     }
 
     private void probeLater() {
-      scheduler.after(backoff.pauseNanos(refusal, pauses++), () -> release(1));
+      int pause = pauses++;
+      pausing = true;
+      scheduler.after(backoff.pauseNanos(refusal, pause), () -> endPause(pause));
+    }
+
+    private void endPause(int pause) {
+      if (pausing && pause == pauses - 1) {
+        pausing = false;
+        returnsSeen = router.nodesReturned();
+        release(1);
+      }
     }
 
     /** A call that this gate let go has its answer. */
@@ -148,6 +160,10 @@ final class Gates {
       if (!open && sortedAt != router.timesLearned()) {
         sortedAt = router.timesLearned();
         passOnStrays();
+      }
+      if (returnsSeen != router.nodesReturned()) {
+        // The leader may be back, and a long pause would miss a starved one again and again.
+        endPause(pauses - 1);
       }
       if (open) {
         // The ramp must not stall behind a slow answer.

@@ -56,6 +56,7 @@ public final class Router {
   private int inFlight;
   private int routed;
   private long timesLearned;
+  private long nodesReturned;
   private boolean anyAnswerWasLate;
   private boolean lookingUp;
   private boolean sweepScheduled;
@@ -169,6 +170,11 @@ public final class Router {
     return timesLearned;
   }
 
+  /** Rises whenever a node that seemed gone answers again. */
+  long nodesReturned() {
+    return nodesReturned;
+  }
+
   /** Takes a route from elsewhere; it is kept where it is the newest. */
   public void learn(Route route) {
     learn(List.of(route));
@@ -206,6 +212,7 @@ public final class Router {
   public void answered(String address, long id, Answer answer) {
     Destination node = nodes.at(address);
     node.heard = true;
+    nodesReturned += node.trouble == null ? 0 : 1;
     node.trouble = null;
     Attempt attempt = node.window.answered(id);
     if (answer instanceof Answer.Routes found) {

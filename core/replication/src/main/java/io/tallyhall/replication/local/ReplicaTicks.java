@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Ticks the replicas that are awake. Those that sleep cost only one pulse for each peer. */
@@ -84,7 +85,7 @@ public final class ReplicaTicks implements Pulses.Host<LocalReplica> {
 
   public void tick() {
     pulses.tick(++ticks);
-    steady.tick(pulses::sendTo, this::peerLost);
+    steady.tick(pulses::sendTo, this::peerFellSilent);
     wakeAllIfClockLeapt();
     callRoll();
     toWake.beginTick();
@@ -141,10 +142,20 @@ public final class ReplicaTicks implements Pulses.Host<LocalReplica> {
     }
   }
 
-  /** The connection to that node was reset or refused, or the node has suddenly fallen silent. */
+  /** The connection to that node was reset or refused. */
   public void peerLost(long node) {
-    List.copyOf(awake).forEach(replica -> replica.drive().peerLost(node));
+    peerLost(node, _ -> true);
+  }
+
+  /** It may yet be there, so a leader gives up on it no sooner. */
+  private void peerFellSilent(long node) {
+    peerLost(node, replica -> replica.raft().leader() == node);
+  }
+
+  private void peerLost(long node, Predicate<LocalReplica> told) {
+    List.copyOf(awake).stream().filter(told).forEach(replica -> replica.drive().peerLost(node));
     pulses.relyingOnLive(node).stream()
+        .filter(told)
         .filter(this::isAsleep)
         .forEach(one -> toWake.add(one, node));
     toWake.drain(LocalReplica::drive);
