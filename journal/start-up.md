@@ -48,3 +48,26 @@ Nor did we measure what the later rehearsal costs a loaded node, whose compiled 
 
 An archive fits only the JDK that made it, so a release cannot ship one. The JVM writes its own only at a clean exit, which a power cut lacks, or in a pause of the running node.
 A node would have to train one in a child process, and find a safe place for 40 MB of code.
+
+## A second look
+
+A profile of one restart shows no single cause. A node loads about 9,000 classes, and of its 7 s of CPU the compilers take 2.9 and the collector 0.6.
+A timeline of three nodes shows no timer in the second after the ports open, either. The first turn, the handshakes, the election and the first entry each take 0.1 to 0.3 s of cold code.
+
+JSON, the sockets and the C functions now load beside the command line, which took the main thread from 1.0 s of CPU to 0.65. Peers are accepted on a thread of their own, and a client dials a node that stays away every 200 ms and not every 50.
+None of that shows in the whole. These runs are from two 32-core VMs, whose times vary by a fifth.
+
+| Seconds from the restart | Ports open | First decision | Backlog gone |
+|---|--:|--:|--:|
+| As kept | 2.4 to 3.3; 2.6 to 3.5 | 4.3; 3.9 | 6.9; 7.3 |
+| With a dynamic class archive | 1.6 to 2.0 | 2.9 | 5.6 |
+| With an ahead-of-time cache | 2.0 to 2.3 | 2.9 | 5.9 |
+
+**Both goals are still missed.** An archive would just meet the first, and not the second. We did not build it in, for the reasons above; training one took 15 s on three cores.
+To try it, start a new node once with `-XX:ArchiveClassesAtExit=FILE`, stop it, and then give every node `-XX:SharedArchiveFile=FILE`.
+
+| Trial that lost | Result |
+|---|---|
+| No verification of classes | It seemed to save a fifth in two runs. In turn and three times, it and the loading above together saved 3% of the CPU |
+| The rehearsal's opening beside the replay, to link the code early | The first decision came after 3.8 and 3.3 s, against 3.4 without |
+| A first heap of 256 MB | No gain |

@@ -50,3 +50,16 @@ The final rules then ran once on such a VM, with all else that 0.6.0 has. `grow`
 Neither the failure of `roll` nor the longer worst seconds were traced. The sudden workspace has not run with the final rules.
 
 The 21 s on separate servers was not reproduced. In the model of 24 machines, 480,000 calls a second had 11 to 18 leaders within 2 s, but a slow leader or one of the first followers kept a backlog for up to 16 s, since a backlog is no part of a node's fullness.
+
+## The drills again
+
+**Wrong guess:** that lanes had slowed `roll`. Five nodes on 32 cores run one lane each. The drill is a race with its own 60 s of load.
+On 12 cores its restarts took 38.5 s, the load was even 10.5 s later, and the last check then came after the load had ended. Beside `grow`, its restarts were probably as slow.
+
+| Alone, one run each | Outcome | Worst second, ms |
+|---|---|--:|
+| `roll` on a 32-core VM | Passed: the restarts took 32.5 s, and it was even 4.5 s later | 23 |
+| `split` on a 32-core VM | Passed: even after 6.9 s | 64 |
+| `grow` on 12 cores | Passed: even after 31 s | 2,425 |
+
+`grow`'s worst seconds come while nine new JVMs rehearse on the same cores; its fullest decision thread then waited for a core for up to 91% of the time. On 32 cores its first three nodes do run lanes, and that was not run again.

@@ -1,0 +1,54 @@
+# When claims overload a node
+
+## The problem
+
+[Marks](expiry-marks.md) had removed the cliff at which home could not deny. Yet on a 32-core VM whose host was busy, `long-holds --scale 2 --nodes 8` and `scarce-hiccup` both collapsed as soon as their budgets were gathered, and stayed so.
+They decided 23,000 to 57,000 of 80,000 requests a second, and 5,000 to 22,000 of 60,000.
+
+## Causes
+
+We probed and profiled smaller copies on 12 cores.
+
+| Seen | Cause | Change |
+|---|---|---|
+| Verdicts took 200 to 900 ms, for callers who wait 100 or 250, while admission took the node for quick | A call steps aside once it is a claim, and counted as served. So a full node went on starting claims, and its turns grew | Where claims are pending, a call counts as eight of a turn's starts. The rest wait in the backlog, which steers the windows |
+| Eight scarce ranges stayed on five of eight nodes | Probably that the balance knew only requests, though a claim is several times the work | Claims count as work |
+| Forty slices stayed on three nodes until the sixth second | Copies waited 3 s for a surge to pass, although the workspace had just been split for it | Such slices move as soon as they have load. In the model of 12 nodes, ten led one within 2.5 s, against 5.0 and 5.8 |
+| Shedding late steps took 7% of home's thread | One late step had the whole queue decoded and encoded again, for each entry | Only the next entry is |
+
+The rest of the profile is flat. Of a decision thread, applying takes 38%, and scans of the pending claims and waiting commits about a fifth under overload.
+
+The weights in `Traffic` and `Escrow` are estimates from that profile. Their effect was not measured by itself.
+
+## The weight of a start
+
+`long-holds` at scale 1.5 on five nodes and 12 cores, cut to 24 s with shorter holds, from a cold start. One run each; the first was under a profiler.
+
+| Weight | Undecided | A verdict's time under overload, ms | Outcome |
+|---|--:|--:|---|
+| 1 | 142,531 | 130 to 560 | Never recovered |
+| **8** | 330 | 50 to 190 | Recovered by second 14 |
+| 32 | 4,159 | 30 to 55 | Still behind at the end |
+
+A longer rest for the sweeper beside many waiting commits would have saved up to 5%. It made a new leader too slow to bill them, so it was taken back.
+
+## Results
+
+On 32-core VMs with `--tls --jvm-option=-XX:ActiveProcessorCount=4`, one run each, all with clean audits. **The two columns are from different VMs**, and the first one's CPUs waited four to seven times as long for their host. So they overstate the gain.
+
+| | Before | After |
+|---|---|---|
+| `scarce-hiccup`: calls without an answer | 925,169 | 11 |
+| `long-holds --scale 2 --nodes 8`: the same | 1,251,283 | 13,287 |
+| ...its worst second from 10 to 29, ms | Undecided | 121 |
+| `scarce-split`: worst second, ms | 156, with the split done in 1.0 s | Not run |
+
+## What is still slow
+
+**`long-holds` misses its goal of 300 ms by far.** Its split from 8 ranges to 32 stops nearly all decisions for 0.2 s, and then leaves a backlog that lasts until the period ends, 20 s later. Meanwhile it decided 30,000 to 72,000 a second.
+The fullest decision thread ran for 75% of the time and waited for a core for 22 to 46%, against 10% before. So the machine is full once the callers' resends share it with the nodes.
+In that run the slices were also copied at once, by a first form of the rule above. It no longer applies to slices that already have load, and the run was not repeated.
+
+Seconds 74 to 90 fell up to 5 s behind. We infer that a budget is gathered again there, now among 32 holders; no probe ran in those seconds.
+
+The next steps would be to drain only the claims of the part that a split cuts off, and to keep counts of the pending claims in place of the scans.
