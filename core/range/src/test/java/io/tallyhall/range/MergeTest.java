@@ -88,6 +88,16 @@ class MergeTest {
   }
 
   @Test
+  void aLateClaimOfAnAbsorbedHolderIsNotPaidThoughThereIsRoom() {
+    rig.delivers = sent::add;
+    rig.charge(rig.keyIn(1), 400);
+
+    mergeSplitAndRepeatAllMessages();
+
+    assertExactlyFree(600);
+  }
+
+  @Test
   void aRangeWithAPendingClaimIsNotSealed() {
     rig.delivers = _ -> false;
     rig.send(Request.Decide.charge(SHOP, rig.keyIn(1), tokens(400)));
