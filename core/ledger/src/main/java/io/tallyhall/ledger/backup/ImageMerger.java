@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Merges the images of a backup, which must be added in order of position. */
 public final class ImageMerger {
   /** No backup has an image of version 1. */
-  private static final Version1 NO_CALENDAR = new Version1((_, _, _) -> null, () -> {});
+  static final Version1 NO_CALENDAR = new Version1((_, _, _) -> null, () -> {});
 
   /** The shortest retention, and the hour by which records outlive it. */
   private static final long ALWAYS_KEPT_MS = 25 * 3_600_000L;

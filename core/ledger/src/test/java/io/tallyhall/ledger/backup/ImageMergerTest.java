@@ -1,4 +1,5 @@
 package io.tallyhall.ledger.backup;
+import io.tallyhall.ledger.LedgerMerge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -84,6 +85,26 @@ class ImageMergerTest {
   }
 
   @Test
+void aSalvagedHolderThatHomeHasSinceAbsorbedCountsOnce() {
+Ledger home = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
+home.beginEntry(6, NOW_MS);
+var put = new Request.PutLimit("w", "t", LimitSpec.of("t", PeriodKind.DAY), 1_000, null, 0);
+home.apply(new Command.Change(HOME, put, new Period(0, 86_400_000), false));
+Cost cost = home.accounts().find(HOME, "w").limitSet().costOf(Amounts.of("t", 60));
+List<Bounds> slice = List.of(new Bounds(HOLDER, Position.MAX));
+Ledger holder = home.split(slice).getFirst();
+holder.apply(new Command.Admit(HOLDER.next(), 0, cost, 0, new byte[0], "", Proof.NONE));
+
+LedgerMerge.absorb(home, holder.bounds(), ImageMerger.NO_CALENDAR, piecesOf(holder).iterator());
+home.split(slice);
+
+assertThat(merge(home, holder))
+.filteredOn(RestoreItem.OfPeriod.class::isInstance)
+.extracting(item -> ((RestoreItem.OfPeriod) item).counters().used())
+.containsExactly(60L);
+}
+
+@Test
   void aNewPeriodIsFittedToThoseThatHomeLacks() {
     long dayMs = 86_400_000;
     Ledger home = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
