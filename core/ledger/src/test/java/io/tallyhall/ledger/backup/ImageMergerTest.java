@@ -1,5 +1,4 @@
 package io.tallyhall.ledger.backup;
-import io.tallyhall.ledger.LedgerMerge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +14,7 @@ import io.tallyhall.ledger.EndedHold;
 import io.tallyhall.ledger.Fit;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.LedgerMerge;
 import io.tallyhall.ledger.LostKeys;
 import io.tallyhall.ledger.PendingClaim;
 import io.tallyhall.ledger.RestoreItem;
@@ -85,26 +85,26 @@ class ImageMergerTest {
   }
 
   @Test
-void aSalvagedHolderThatHomeHasSinceAbsorbedCountsOnce() {
-Ledger home = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
-home.beginEntry(6, NOW_MS);
-var put = new Request.PutLimit("w", "t", LimitSpec.of("t", PeriodKind.DAY), 1_000, null, 0);
-home.apply(new Command.Change(HOME, put, new Period(0, 86_400_000), false));
-Cost cost = home.accounts().find(HOME, "w").limitSet().costOf(Amounts.of("t", 60));
-List<Bounds> slice = List.of(new Bounds(HOLDER, Position.MAX));
-Ledger holder = home.split(slice).getFirst();
-holder.apply(new Command.Admit(HOLDER.next(), 0, cost, 0, new byte[0], "", Proof.NONE));
+  void aSalvagedHolderThatHomeHasSinceAbsorbedCountsOnce() {
+    Ledger home = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
+    home.beginEntry(6, NOW_MS);
+    var put = new Request.PutLimit("w", "t", LimitSpec.of("t", PeriodKind.DAY), 1_000, null, 0);
+    home.apply(new Command.Change(HOME, put, new Period(0, 86_400_000), false));
+    Cost cost = home.accounts().find(HOME, "w").limitSet().costOf(Amounts.of("t", 60));
+    List<Bounds> slice = List.of(new Bounds(HOLDER, Position.MAX));
+    Ledger holder = home.split(slice).getFirst();
+    holder.apply(new Command.Admit(HOLDER.next(), 0, cost, 0, new byte[0], "", Proof.NONE));
 
-LedgerMerge.absorb(home, holder.bounds(), ImageMerger.NO_CALENDAR, piecesOf(holder).iterator());
-home.split(slice);
+    LedgerMerge.absorb(home, holder.bounds(), ImageMerger.NO_CALENDAR, piecesOf(holder).iterator());
+    home.split(slice);
 
-assertThat(merge(home, holder))
-.filteredOn(RestoreItem.OfPeriod.class::isInstance)
-.extracting(item -> ((RestoreItem.OfPeriod) item).counters().used())
-.containsExactly(60L);
-}
+    assertThat(merge(home, holder))
+        .filteredOn(RestoreItem.OfPeriod.class::isInstance)
+        .extracting(item -> ((RestoreItem.OfPeriod) item).counters().used())
+        .containsExactly(60L);
+  }
 
-@Test
+  @Test
   void aNewPeriodIsFittedToThoseThatHomeLacks() {
     long dayMs = 86_400_000;
     Ledger home = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
