@@ -3,6 +3,7 @@
 python3 experiments/merges.py MERGE_AFTER_SECONDS PORT [OPTIONS OF BENCH...]
 """
 
+import itertools
 import json
 import re
 import statistics
@@ -25,20 +26,36 @@ def sample(port: int) -> tuple[int, int]:
     """The cluster's ranges, and its merges so far."""
     metrics = "".join(get(port + node, "/metrics") for node in range(NODES))
     merges = re.findall(r"^tallyhall_range_merges_total (\S+)", metrics, re.MULTILINE)
-    return json.loads(get(port, "/v1/admin/status"))["ranges"], int(sum(map(float, merges)))
+    return json.loads(get(port, "/v1/admin/status"))["ranges"], int(
+        sum(map(float, merges))
+    )
 
 
 def describe(waits: list[float]) -> str:
-    return f"{len(waits)} s, median {statistics.median(waits):.1f}, worst {max(waits):.1f}" if waits else "none"
+    return (
+        f"{len(waits)} s, median {statistics.median(waits):.1f}, worst {max(waits):.1f}"
+        if waits
+        else "none"
+    )
 
 
 def main(folder: Path) -> int:
     after, port, *options = sys.argv[1:]
     report = folder / "report.json"
-    command = ["./tallyhall", "bench", "workloads/variants/wandering.json", "--port", port, "--report", str(report)]
+    command = [
+        "./tallyhall",
+        "bench",
+        "workloads/variants/wandering.json",
+        "--port",
+        port,
+        "--report",
+        str(report),
+    ]
     command += [f"--node-option=--merge-after-seconds={after}", *options]
     samples: dict[int, tuple[int, int]] = {}
-    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as bench:
+    with subprocess.Popen(
+        command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+    ) as bench:
         for line in bench.stdout or []:
             print(line, end="", file=sys.stderr)
             if second := re.match(r"\s*(\d+) +steady ", line):
@@ -52,7 +69,7 @@ def main(folder: Path) -> int:
     seconds = [second for second in sorted(samples) if second < len(p99)]
     ranges = [samples[second][0] for second in seconds]
     merging: set[int] = set()
-    for before, now in zip(seconds, seconds[1:], strict=False):
+    for before, now in itertools.pairwise(seconds):
         if samples[now][1] > samples[before][1]:
             merging.update(range(before, now + 1))
     cooled = range(COOLED_S, len(p99))
