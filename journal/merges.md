@@ -54,3 +54,13 @@ Two runs of 400 seeds made 7,356 merges and called off 446. Two seeds failed, ne
 
 Three planted bugs are caught by seeds 42, 74 and 106. Two others were missed by 150 seeds. One, `merge-trusts-a-lagging-neighbour`, is caught by `AbsorptionTest`, which we wrote for it.
 The other sends a follower that is behind a merge only the newer records. No test that we found shows a loss from it, so that guard is untested.
+
+## On real processes
+
+We ran `experiments/merges.py 10 PORT --scale 0.1` once, with six nodes on three cores of a crowded machine, and ranges that count as cold after 10 s.
+Twelve hot spots took 24 ranges to 158. After 263 merges there were 24 again, as in a fresh cluster; the goal was at most 1.25 times that. The audit of 458,941 keys found no violation and no wrong denial.
+
+The last merge came 115 s after the heat ended. We had expected half of that, and two earlier runs of 170 s or less ended with 47 and 62 ranges that were still merging.
+
+Once the heat had ended, the steady load's p99 was 21 ms in the median second with merges, and 16 ms in one without. The worst seconds had 64 and 67 ms.
+That machine was too crowded for these to be more than a hint. The cost on a quiet one has not been measured to the end.
