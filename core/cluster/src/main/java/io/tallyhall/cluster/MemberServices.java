@@ -17,6 +17,7 @@ import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.load.Traffic;
 import io.tallyhall.cluster.membership.JoinResponse;
 import io.tallyhall.cluster.membership.NodeFile;
+import io.tallyhall.cluster.membership.Siblings;
 import io.tallyhall.cluster.net.Retry;
 import io.tallyhall.cluster.operations.AdminService;
 import io.tallyhall.cluster.operations.ClusterListings;
@@ -82,6 +83,7 @@ final class MemberServices {
       ReplicaHost host,
       LocalRanges ranges,
       NodeFile file,
+      Siblings siblings,
       OnlyVoters onlyVoters,
       ClusterSettings settings,
       JoinResponse joined) {
@@ -131,6 +133,7 @@ final class MemberServices {
             base.routes,
             base.directory,
             settings.bootstrap().seeds(),
+            siblings::members,
             () -> file.content().hasMoved());
     publisher = new DescriptorPublisher(base.timers, base.routes, base.directory);
     reporter =

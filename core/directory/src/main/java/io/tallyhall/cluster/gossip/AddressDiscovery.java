@@ -4,6 +4,7 @@ import io.tallyhall.cluster.directory.DirectoryClient;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Ids;
 import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.LocalReplicas;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,7 @@ public final class AddressDiscovery {
   private final RouteCache routes;
   private final DirectoryClient directory;
   private final List<String> seeds;
+  private final Supplier<List<Member>> ownLanes;
   private final BooleanSupplier isMoving;
   private final long startedMillis;
   private long nextSearchMillis;
@@ -56,7 +59,9 @@ public final class AddressDiscovery {
       RouteCache routes,
       DirectoryClient directory,
       List<String> seeds,
+      Supplier<List<Member>> ownLanes,
       BooleanSupplier isMoving) {
+    this.ownLanes = ownLanes;
     this.isMoving = isMoving;
     this.timers = timers;
     this.random = random;
@@ -73,6 +78,7 @@ public final class AddressDiscovery {
 
   /** Also says where the directory is, since all the replicas that the asker knows may be gone. */
   private RangePage whoIs(Ids asked) {
+    book.learn(ownLanes.get().stream().filter(lane -> asked.ids().contains(lane.id())).toList());
     RangePage known = routes.pageOf(Groups.DIRECTORY);
     return new RangePage(
         known.ranges(),
@@ -111,6 +117,7 @@ public final class AddressDiscovery {
       return;
     }
     nextSearchMillis = now + (isStarting() ? EAGER_GAP_MILLIS : LAZY_GAP_MILLIS);
+    askPeersAboutStrangers();
     Set<Long> wanted = new TreeSet<>(replicas.peers());
     RangeDescriptor directoryGroup = routes.get(Groups.DIRECTORY);
     wanted.addAll(directoryGroup == null ? List.of() : directoryGroup.voters());
@@ -139,6 +146,22 @@ public final class AddressDiscovery {
             rpc.callAddress(seed, WHO_IS, ids, TIMEOUT_MILLIS, this::learn);
           }
         });
+  }
+
+  /** After a power cut, only its own node may know of a lane that had just become a learner. */
+  private void askPeersAboutStrangers() {
+    Set<Long> strangers = new TreeSet<>();
+    Set<Long> voters = new TreeSet<>();
+    for (ReplicaView view : replicas.waiting()) {
+      for (long awaited : view.unheard()) {
+        if (book.member(awaited) == null) {
+          strangers.add(awaited);
+          voters.addAll(view.voters());
+        }
+      }
+    }
+    Ids asked = new Ids(List.copyOf(strangers));
+    voters.forEach(voter -> rpc.call(voter, WHO_IS, asked, TIMEOUT_MILLIS, this::learn));
   }
 
   /** A move may wait for an operator for any time. */
