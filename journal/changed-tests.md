@@ -437,6 +437,7 @@ A second model read these last changes, and ran nothing.
 | `ConcurrencyLimiterTest` | Now `AdmissionTest`. Calls enter as requests and leave by their place, with the same assertions | The class was replaced |
 | `ForwardedCallsTest`, `FixedCapacityNode`, `BinaryConnectionTest` | They build an `Admission`, with rooms of the same size | The same |
 | `LineItemsTest.completeThroughWaitsForAnAnsweredChargeWhoseCopyWasLost` | No longer expected to fail. It also covers commits, a short outage and a split, and has `Bill` in its name | The bug is fixed |
+| The known issue's case `drills-miss-their-steps` | Removed. The drills themselves are unchanged | All four pass, and `roll` did so three times of three |
 | `FramesTest`, `protocol.txt` | The feed's cursor has two more fields | That cursor is not released yet |
 
 ## A split that surfaces during a `status`

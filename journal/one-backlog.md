@@ -62,3 +62,14 @@ Two other places did the same. Such a call now starts over and waits at the gate
 | Undecided | 1,529 | 1.6 million |
 
 The generator fell 6 and 9 s behind, against a deadline of 10 s, so these runs measure it as much as the nodes. The lower peak was not traced.
+
+At `f08e0f10` and just before it, three nodes ran on two cores, so that the generator could offer twice their peak: `--scale 0.5 --duration 48`, with 20 callers on ten other cores.
+
+| | First | Second | Third |
+|---|--:|--:|--:|
+| Peak, a second | 294,000 | 301,000 | 265,000 |
+| Goodput in the flood, of the peak | 85% | 90% | 82% |
+| Largest backlog, in seconds of the peak | 3.9 | 5.3 | 6.5 |
+| Normal again, seconds after the flood | 6.1 | 7.0 | 8.9 |
+
+So one run missed the goal of 85%, and each took about 2 s longer than its backlog. The generator still fell up to 1.9 s behind.

@@ -56,9 +56,11 @@ The 21 s on separate servers was not reproduced. In the model of 24 machines, 48
 **Wrong guess:** that lanes had slowed `roll`. Five nodes on 32 cores run one lane each. The drill is a race with its own 60 s of load.
 On 12 cores its restarts took 38.5 s, the load was even 10.5 s later, and the last check then came after the load had ended. Beside `grow`, its restarts were probably as slow.
 
-| Alone, one run each | Outcome | Worst second, ms |
+| Run alone | Outcome | Worst second, ms |
 |---|---|--:|
 | `roll` on a 32-core VM | Passed: the restarts took 32.5 s, and it was even 4.5 s later | 23 |
+| `roll` on 12 cores, twice | Passed: 35.7 and 37.3 s, then 4.0 and 4.6 s. That leaves only 3 to 5 s to spare | 136; 150 |
+| `hot` on 12 cores | Passed: spread in 1.4 s, and even 5.4 s later | 80 |
 | `split` on a 32-core VM | Passed: even after 6.9 s | 64 |
 | `grow` on 12 cores | Passed: even after 31 s | 2,425 |
 

@@ -21,7 +21,6 @@ LONGEST_SECONDS = 1_200
 QUICK = ["old-folders-of-moved-cluster"]
 # These do not show in every run.
 RACES = {
-    "drills-miss-their-steps",
     "slow-peer-election",
 }
 
