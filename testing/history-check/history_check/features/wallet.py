@@ -47,34 +47,25 @@ def _step(stage: Stage, who: Json, largest: int, keys: dict[str, str]) -> None:
 class _Wallet:
     period_end: float
     size_left: int = SIZE
-    """Below zero, it is what the grants pay for."""
     grants: tuple[tuple[float, str, int], ...] = ()
-    """The expiry, the key and what it brought to this period, in the order of spending."""
+    """The expiry, the key and what is left, in the order of spending."""
     lapsed: tuple[tuple[str, int], ...] = ()
     """What plain grants had left when their period ended, which can still be taken back."""
 
     def left(self) -> dict[str, int]:
-        """A grant pays for the period's earlier work too."""
-        due, left = max(0, -self.size_left), {}
-        for _, key, amount in self.grants:
-            if amount > due:
-                left[key] = amount - due
-            due = max(0, due - amount)
-        return left
+        return {key: left for _, key, left in self.grants if left}
 
     def plus(self, expiry: float, key: str, amount: int) -> "_Wallet":
         return replace(self, grants=tuple(sorted([*self.grants, (expiry, key, amount)])))
 
     def without(self, *keys: str) -> "_Wallet":
-        spent = sum(n - self.left().get(key, 0) for _, key, n in self.grants if key in keys)
-        kept = tuple(it for it in self.grants if it[1] not in keys)
-        return replace(self, size_left=self.size_left + spent, grants=kept)
+        return replace(self, grants=tuple(it for it in self.grants if it[1] not in keys))
 
     def at(self, now: float) -> "_Wallet":
         wallet = self.without(*(key for expiry, key, _ in self.grants if _PLAIN < expiry <= now))
         while wallet.period_end <= now:
             left = wallet.left()
-            balance = min(CAP, left.pop("rollover", 0) + max(0, wallet.size_left))
+            balance = min(CAP, left.pop("rollover", 0) + wallet.size_left)
             credits = ((expiry, key) for expiry, key, _ in wallet.grants if expiry != _PLAIN)
             kept = tuple((expiry, key, left[key]) for expiry, key in credits if key in left)
             plain = (
@@ -105,11 +96,18 @@ class _Wallet:
         elif outcome.op == "grants":
             if {it["key"]: it["left"] for it in answer["grants"] if it["left"]} == self.left():
                 yield self
-        elif request["amounts"][METER] > max(0, self.size_left) + sum(self.left().values()):
+        elif request["amounts"][METER] > self.size_left + sum(self.left().values()):
             if outcome.status == "denied":
                 yield self
         elif outcome.status == "allowed":
-            yield replace(self, size_left=self.size_left - request["amounts"][METER])
+            yield self._spend(request["amounts"][METER])
+
+    def _spend(self, amount: int) -> "_Wallet":
+        due, grants = max(0, amount - self.size_left), []
+        for expiry, key, left in self.grants:
+            grants.append((expiry, key, max(0, left - due)))
+            due = max(0, due - left)
+        return replace(self, size_left=max(0, self.size_left - amount), grants=tuple(grants))
 
 
 def check(book: Book, report: Report) -> None:

@@ -71,3 +71,15 @@ class CreditsTest(StoryTest):
         self.assert_catches(
             "wallet", tell, {"promo": 30}, {"taken_back": 40}, {"rolled": 200}, {"last": "allowed"}
         )
+
+    def test_a_new_grant_pays_for_no_earlier_work(self) -> None:
+        def tell(taken_back: int = 30) -> Story:
+            story = Story("wallet-1")
+            story.call("put", {"anchor": at(0)})
+            story.grant("paid", 50, expires_at="never")
+            story.charge(240)
+            story.grant("mistake", 30)
+            story.call("take_back", {"key": "mistake"}, "taken_back", amount=taken_back)
+            return story
+
+        self.assert_catches("wallet", tell, {"taken_back": 0})
