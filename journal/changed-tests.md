@@ -450,3 +450,37 @@ The answer, one unavailable range, was true when it was asked for, but `StatusCh
 `FeedReader` now fills pages through `FeedPager`, as the HTTP call and the Java client do. A page may cover many ranges, so it asks for the next at once less often. Its checks are unchanged.
 
 `SmallMachinesTest` first allowed 8 handshakes on a node after a relay's stall. That was a guess, made before its nodes looked up routes, and they then needed 12. It allows 24; a relay's callers that leave together cost over 100.
+
+## The changes since 68a66317, model-checked
+
+A model that wrote none of them read their diffs up to `d86cb36a`. It ran none of these tests.
+
+| Change | Verdict |
+|---|---|
+| `Machine`, `Twins`, `LivesTest` | Stricter. Two excuses for an exit are gone, and the node must take a later life without a supervisor |
+| `RestoredUsage`, on windows | **Looser**, as it says. Only the upper bound of a workspace's window moves, by the keys whose attempts span part of the backup |
+| `CreditsTest` and the range rig | Stricter than at 30 months. Sums are now kept for each workspace, so two errors cannot cancel. Budget that is made or lost in a period too old to be read is no longer seen |
+| The customer's `no_limit` after `unknown` | The old test was wrong, since the API says that such an attempt may still count. `voided` still needs a moment without a plan, so it is as strict |
+| The `refund` event of `bench` | **Looser.** Every charge of that event has an unanswered attempt, even with no fault, so a wrong `replayed` on it passes. The old form was wrong under faults |
+| `RestoreCreditsTest` | As strict. By the new rule, 400 less 30 and 60 is exactly 310 |
+| `FramesTest`, `protocol.txt` | As strict, with more cases |
+| The console | As strict, except for the reservation's time. That is **looser than it need be:** a commit in the same minute has the same text, so only the column's title still tests the name's claim |
+| The `final` alert of an idle minute | **Too broad.** It excuses the periods after the first that have no usage or denial, whether or not there was an outage. The guide promises `final` "even if they are zero". It should excuse only those within a freeze |
+| The clients' test cluster | As strict. It only waits for a process to end |
+| `LedgerPartsTest` | As strict about what is still forbidden |
+| `ClusterTruth`, `unserved` | As strict. The merged range still needs a leader, and `ReplicaWatch` demands that the last state was the one absorbed |
+| Splits that are taken back | No demand changed, but the **workload is thinner:** a seed spends less time with a split workspace, so more seeds are needed to find a bug in allotments |
+| `AdmissionTest` and its rigs | As strict. The expected numbers are unchanged |
+| `LineItemsTest` | Stricter |
+| `StatusCheck` | Slightly looser, and rightly. Only a range that surfaces between question and answer is left out |
+| `FeedReader` | Stricter. It now also notes rows that come behind `complete_through`, though `LineItemCheck` excuses those of holds |
+| `SmallMachinesTest` | A new test whose bound was **raised after it failed**, to twice what was measured. It still tells that from the 100 of the fault |
+
+These changes were not listed above:
+
+| Change | Verdict |
+|---|---|
+| `RehearsalTest` expects 11 replies, not 20 | It follows a changed rehearsal, and demands more of its slices |
+| `RestoredUsage` and `AcknowledgedWork` exempt soft limits from the bound on what is used and held | As strict for hard limits |
+| `UsageRules` no longer skips a subject's past size after a deletion | Stricter |
+| `StarvedFollowerTest` | Stricter. Its demand is no longer expected to fail |
