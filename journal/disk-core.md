@@ -51,3 +51,11 @@ The evidence is that the long spells are gone, in which the thread waited for a 
 - **The 56 ms** were a stall of the one disk, for 36 to 44 ms on all eight nodes.
 - **Having no beat costs a core before the split, and gains the hot workspace nothing.** Its followers took a turn and a sync for each frame. A node with more than two peers now keeps a beat of up to 0.6 ms.
 - **Four I/O threads cost 3.5 cores more than two** once the load is spread, probably since each is woken in every turn for two or three calls. But the hot leader needs them. A number that follows the load would have to move open connections, and was not built.
+
+## The full runs are still owed
+
+We ran 62d9cf90 and 9bf6f3e0 three times in turn, whole and audited. That VM's host held it up for 1,300 to 2,000 s in each run, about as long as it let it run, and both builds fell seconds behind.
+The older left 145,816 and 3,342 requests without a final answer, and once ran out of time. The newer left 378,716, 6,618 and 475,081. The five audits found no violation.
+
+Those runs say nothing about the worst second on a sound machine, or about whether the [9% of CPU](cost-of-0.6.md#with-the-last-features) has been won back. Having no beat explains only about a third of that rise.
+In two of the newer build's runs the old generation's collector showed a wait of about 30 s for a core, which we have not traced.

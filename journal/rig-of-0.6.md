@@ -45,3 +45,35 @@ That room now takes the slices. In the model of 24 unequal machines, six seeds:
 | What the leader still has after 1 s, % | 75, 94, 94, 94, 94, 84 | 81, 84, 84, 88, 81, 84 |
 | After 2 s | 63, 72, 66, 72, 78, 63 | 66, 66, 63, 66, 66, 66 |
 | The worst second, ms | 110, 110, 116, 110, 125, 150 | 110, 110, 117, 110, 112, 117 |
+
+## The second visit
+
+3. What do three runs give with those changes and [fewer packets](packets.md)? How do scarce budgets, many reads, a sudden workspace, a storm and a restart of all servers fare?
+4. Would a higher priority for a node's threads end their waits for a core?
+
+The build was 9bf6f3e0, on other machines and a better day. 0.5.0 did not run beside it, so the two visits cannot show what the changes gained. Every audit was complete, with no violation.
+
+| `brief-slice.json`, three runs | | Goal |
+|---|---|--:|
+| The hot workspace's worst second, ms | 483; 153; 248 | |
+| The bare tail, ms | 21; 18; 21 | |
+| **The worst second in bare tails** | **23; 8.5; 12** | 3 |
+| ...of the ten seconds from the split on, ms | 91; 76; 248 | |
+| The fleet's median beyond two bare round trips, ms | 8.5; 7.1; 8.3 | 5 |
+| CPU a decision, µs | 70.1; 69.0; 70.7 | 55 |
+
+**All three goals are missed, and the CPU is above 0.5.0's 62 to 65 on a like day.** In the first two worst seconds one generator lost 2.5 to 3.8 of its six cores to its host, and the other 17 saw 23 to 51 ms.
+The third was the split's second second, in which a server lost 1.9 of its four cores, and all generators saw it. Even the first two splits took over four bare tails.
+
+The hot leader now writes 1.01 to 1.02 frames for each that it reads, where it wrote 1.3. Its pace spends that room on a fifth more frames.
+
+In one unaudited run the decision, I/O and log threads had a niceness of −10. The I/O threads waited for 38% of a core, against 36 to 39, and the decision thread for 16 against 15 to 17. So that is no cure there.
+We suppose that the tunnel is in another control group.
+
+| One run each | Result | Goal |
+|---|---|--:|
+| `long-holds.json` at 60,000 a second, split 48 ways: the worst second | 238 ms, or 12 bare tails | 8 |
+| `polled-hot.json`, 20,000 reads a second: their p99 | 95 ms, or 6.3 bare tails. All were answered | 4 |
+| `sudden-workspace.json`: normal again after | 9 s | 8 s |
+| `retry-storm.json`: drained after the stall's end | 3.8 s | 3 s |
+| All servers are killed, lose their boot notes and start at once: the backlog is gone after | 14.1 s. One request passed its deadline of 15 s | 10 s |
