@@ -465,7 +465,7 @@ A model that wrote none of them read their diffs up to `d86cb36a`. It ran none o
 | `RestoreCreditsTest` | As strict. By the new rule, 400 less 30 and 60 is exactly 310 |
 | `FramesTest`, `protocol.txt` | As strict, with more cases |
 | The console | As strict, except for the reservation's time. That is **looser than it need be:** a commit in the same minute has the same text, so only the column's title still tests the name's claim |
-| The `final` alert of an idle minute | **Too broad.** It excuses the periods after the first that have no usage or denial, whether or not there was an outage. The guide promises `final` "even if they are zero". It should excuse only those within a freeze |
+| The `final` alert of an idle minute | **Too broad.** It excuses the periods after the first that have no usage or denial, whether or not there was an outage. The guide promises `final` "even if they are zero". It should excuse only those within a freeze. It has since been narrowed to those that a freeze touched |
 | The clients' test cluster | As strict. It only waits for a process to end |
 | `LedgerPartsTest` | As strict about what is still forbidden |
 | `ClusterTruth`, `unserved` | As strict. The merged range still needs a leader, and `ReplicaWatch` demands that the last state was the one absorbed |

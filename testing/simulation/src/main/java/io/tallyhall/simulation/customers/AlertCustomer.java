@@ -115,7 +115,11 @@ final class AlertCustomer {
   List<LimitUsage> lackingAlerts() {
     return rows.stream()
         .filter(
-            row -> row.periodStartMs() < anchorMs || row.used() > 0 || !denialsIn(row).isEmpty())
+            row ->
+                row.periodStartMs() < anchorMs
+                    || row.used() > 0
+                    || !denialsIn(row).isEmpty()
+                    || !world.skippedTimeWithin(row.periodStartMs(), row.periodEndMs()))
         .filter(
             row ->
                 !alerts.isComplete(name, row, hasLostCredit(row) ? List.of() : ALERT_AT)
