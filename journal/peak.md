@@ -71,3 +71,18 @@ The cure would be to keep a light load in one lane. A range that changes lanes c
 | Memory, MB | 175 | 178 | 2,065, and 236 once mended |
 
 Founding three lanes allocated for long enough to pass for load, so `HeapTarget` grew the heap. It now also wants a busy log.
+
+## The roofline
+
+The floors are estimates for 40,000 workspaces, summed over three replicas. Today's figures are a profile at 1,820,000 a second, before the I/O threads and the filters were mended.
+
+| µs a decision | Floor | Today | Why it is over twice the floor |
+|---|--:|--:|---|
+| I/O threads | ~0.8 | 3.9 | Over a third was filter probes. The rest is decoding into objects, two hashes and wake-ups |
+| Decision threads | ~1.0 | 3.4 | No method takes over 6%. Most time is cache misses, on objects that another core made |
+| Flushes and merges | ~0.6 | 1.6 | Each replica sorts and rewrites its own records |
+| Log, collector and compiler | ~0.1 | 1.0 | Nine logs' syncs, and over a kilobyte of garbage |
+| **All** | **~2.5** | **9.9** | |
+
+One node on three cores needs 3.2 µs, and the same work on twelve needs 5.0 to 5.4. We guess that distant or shared cores cost the difference, but this machine has no counters to show it.
+The next step would be to pass calls between threads as flat rows too.
