@@ -88,7 +88,7 @@ These have been seen since, and are not traced to their causes.
 |---|---|
 | 82 at `279032eb` | At its second start, a trial's folder counted as taking part. Just before, a peer that shared no range with it had believed its word that the peer's own folder was an old copy |
 | 72024582 at `7c3bbfcf` | After `restore --work --accept-guesses`, a member had `used` 5 of a limit of 4, where one more should have been overage. The limit had been deleted and put again. [Fixed](bugs/restored-subjects-and-windows.md) |
-| 72024423 at `7c3bbfcf` | A node exited as displaced. Whether a folder had stood in for it was not looked at. One such exit came after some files of one lane were swapped |
+| 72024423 at `7c3bbfcf` | A node exited as displaced. Whether a folder had stood in for it was not looked at. One such exit came after some files of one lane were swapped. Nodes no longer exit for that |
 
 ## The first hunt with subjects, rates, plans, credits and lanes
 
@@ -100,6 +100,24 @@ Of 2,800 seeds from 72024700, ten failed. Until each is traced, either the produ
 | 72025152; 72025757; 72026620 | `2c47a459`; `029e36fe`; `80a7edf2` | A sliding limit still counted work that the audit took to have left its window. The product was wrong, and is [fixed](rates.md#work-that-stayed-too-long) |
 | 72025504 | `029e36fe` | A subject's limit read lower than the audit allowed. The product was wrong, and is [fixed](subjects.md#the-last-periods-override) |
 | 72025334; 72027252 | `2c47a459`; `80a7edf2` | After a restore, a sliding limit had less work than its keys, and another limit was too high. [Fixed](bugs/restored-subjects-and-windows.md) |
-| 72026336 | `029e36fe` | A call was stuck beside a steady delay |
+| 72026336 | `029e36fe` | A call was stuck beside a steady delay. A range was halved again and again around one large subject. Fixed |
 
 Seeds 222, 72026321 and 72026145 were about readiness, and are [fixed](bugs/readiness-by-hearsay.md).
+
+## The hunt with merges, rollover, soft limits and alerts
+
+Seeds from 72028000 ran in batches of 300, each on the newest code.
+
+For a quarter of an hour, one seed in twenty failed. A faster path for charges and a new rule for expiring credit had been written side by side. Each passed alone, but the path did not know the rule, so replicas could differ.
+Of the 3,000 seeds after that fix, 16 failed. Eight of those demanded a `final` alert for an empty period.
+
+Of the 4,500 from 72033100, six failed:
+
+| Seed | Build | What happened |
+|---|---|---|
+| 72033554 | `c652e866` | The check of `status` [was wrong](changed-tests.md#a-split-that-surfaces-during-a-status) |
+| 72033972 | `85f19267` | A node stayed unready after a trial's folder had told of a removal. Fixed |
+| 72034984 | `0c435c76` | A node waited for a trial's settings. [Fixed](bugs/trial-folder-after-a-merge.md) |
+| 72035675 | `212d156e` | A trial's folder took part after a merge. [Partly open](bugs/trial-folder-after-a-merge.md) |
+| 72036301 | `5f44ce45` | A whole cluster stayed down after a power cut. [Fixed](bugs/unknown-lane-stops-recovery.md) |
+| 72037562 | `365f8ba8` | `adopt` refused a folder on which no node had ever been ready, which the simulated operator did not expect. Open: we have not looked at whether that node had votes |
