@@ -86,3 +86,14 @@ The floors are estimates for 40,000 workspaces, summed over three replicas. Toda
 
 One node on three cores needs 3.2 µs, and the same work on twelve needs 5.0 to 5.4. We guess that distant or shared cores cost the difference, but this machine has no counters to show it.
 The next step would be to pass calls between threads as flat rows too.
+
+## On twelve cores
+
+Here the nodes have one lane each, and the rest of the machine was busy. These are three rounds of `yardstick --connections 12 --seconds 4 --probes 0` on the final code.
+
+| Thousands of decisions a second, and µs of CPU | Valkey | PostgreSQL | Tallyhall |
+|---|--:|--:|--:|
+| One limit | 301; 304; 291, at 5.4 to 6.0 | 507; 523; 439, at 16 to 19 | 1,065; 1,179; 1,265, at 4.9 to 5.7 |
+| 40,000 workspaces | 172; 173; 228, at 7.1 to 9.4 | 426; 380; 398, at 20 to 22 | 771; 906; 827, at 6.1 to 7.1 |
+
+Single HTTP calls on three nodes of three cores ran at 54,000, 60,000 and 60,000 a second, in turn with 0.5.0's 36,000, 51,000 and 49,000.
