@@ -206,6 +206,39 @@ class CreditsTest {
     assertThat(takeBack("plain")).isEqualTo(new Answer.TakenBack(450, true));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRefundOfWhatEndedCreditPaidGivesRoomOnlyInItsPeriod(boolean expires) {
+    grant("k", 2_000, expires ? rig.millis() + HOUR_MS : Answer.NEVER);
+    String key = rig.keyIn(ways - 1);
+    decided(rig, Request.Decide.charge(SHOP, key, tokens(600)));
+    if (expires) {
+      rig.skipTo(rig.millis() + HOUR_MS);
+    } else {
+      assertThat(takeBack("k")).isEqualTo(new Answer.TakenBack(1_500, false));
+    }
+    assertRoom(0);
+
+    decided(rig, Request.Decide.refund(SHOP, key, Amounts.NONE));
+
+    assertThat(((Answer.Usage) rig.ask(new Request.ReadUsage(SHOP, null))).limits().getFirst()).extracting("limit", "used").containsExactly(1_200L, 600L);
+    assertThat(left()).isEmpty();
+    assertThat(charge(200)).isEqualTo(Status.ALLOWED);
+    rig.skipTo(FEBRUARY_MS);
+    assertRoom(100);
+  }
+
+  @Test
+  void aTakeBackAfterARefundTakesAllTheCredit() {
+    grant("k", 2_000, Answer.NEVER);
+    String key = rig.keyIn(ways - 1);
+    decided(rig, Request.Decide.charge(SHOP, key, tokens(600)));
+    decided(rig, Request.Decide.refund(SHOP, key, Amounts.NONE));
+
+    assertThat(takeBack("k")).isEqualTo(new Answer.TakenBack(2_000, false));
+    assertRoom(100);
+  }
+
   @Test
   void aRefundAfterANewAnchorGivesTheCreditBack() {
     grant("k", 500, Answer.NEVER);

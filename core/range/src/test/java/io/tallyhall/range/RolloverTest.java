@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A monthly limit of 100 whose unspent size rolls over, up to 250. */
@@ -135,6 +136,45 @@ class RolloverTest {
     assertThat(limit()).isEqualTo(160);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "false, 600, 0, 100", "false, 500, 0, 0", "false, 530, 0, 30", "false, 600, 60, 40",
+    "true, 600, 0, 100", "true, 500, 0, 0", "true, 530, 0, 30", "true, 600, 60, 40"
+  })
+  void creditThatEndedBeforeARefundDoesNotRollOver(
+      boolean expires, long refunded, long chargedAgain, long rolled) {
+    String key = spend500OfCreditThatThenEnds(expires);
+    decided(rig, Request.Decide.refund(SHOP, key, tokens(refunded)));
+    assertThat(limit()).isEqualTo(600 + refunded);
+    charge(chargedAgain);
+    begin(2);
+    assertThat(limit()).isEqualTo(100 + rolled);
+  }
+
+  @Test
+  void whatEndedCreditPaidDoesNotComeOffALargerSize() {
+    spend500OfCreditThatThenEnds(true);
+    put(180, 250);
+    begin(2);
+    assertThat(left()).isEqualTo(Map.of("rollover", 80L));
+  }
+
+  @Test
+  void overageBeginsBeyondTheBalanceAndIsNoDebtOfTheNextPeriod() {
+    charge(30);
+    begin(2);
+    charge(170);
+    assertThat(decided(rig, Request.Decide.charge(SHOP, rig.keyIn(ways - 1), tokens(40))).status())
+        .isEqualTo(monthly.soft() ? Status.ALLOWED : Status.DENIED);
+    begin(3);
+    assertThat(limit()).isEqualTo(100);
+    assertThat(usageAt(startOf(3) - 1))
+        .extracting("limit", "used", "overage")
+        .containsExactly(170L, 170L, monthly.soft() ? 40L : 0L);
+    begin(4);
+    assertThat(limit()).isEqualTo(200);
+  }
+
   @Test
   void itIsSpentBeforeOtherCreditThatNeverExpires() {
     decided(rig, new Request.Grant(SHOP, "tokens", "bought", 500, Answer.NEVER));
@@ -196,6 +236,21 @@ class RolloverTest {
     left();
     assertThat(rig.ask(new Request.TakeBack(SHOP, "tokens", "rollover")).status())
         .isEqualTo(Status.INVALID);
+  }
+
+  /** Gives the key of the charge. */
+  private String spend500OfCreditThatThenEnds(boolean expires) {
+    long expiresAtMs = expires ? rig.millis() + HOUR_MS : Answer.NEVER;
+    decided(rig, new Request.Grant(SHOP, "tokens", "bought", 2_000, expiresAtMs));
+    String key = charge(600);
+    if (expires) {
+      rig.skipTo(expiresAtMs);
+      rig.pass(1_000);
+    } else {
+      decided(rig, new Request.TakeBack(SHOP, "tokens", "bought"));
+    }
+    assertThat(limit()).isEqualTo(600);
+    return key;
   }
 
   /** The rig starts in month 1. */

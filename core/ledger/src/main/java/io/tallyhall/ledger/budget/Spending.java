@@ -51,7 +51,9 @@ public record Spending(Pool pool, Period period, long used) {
   long unspentSize() {
     Adjustments adjusted = pool.adjustments();
     long size = Math.max(0, pool.size() - adjusted.takenOver());
-    return Math.clamp(size + adjusted.refunded() + pool.credits().spent() - used, 0, size);
+    // Not their sum: a refund may be of the work that ended credit paid, which must not roll over.
+    long notOfTheSize = Math.max(adjusted.refunded(), pool.credits().spent());
+    return Math.clamp(size + notOfTheSize - used, 0, size);
   }
 
   /** Every grant and credit, with what it has left as its share. */
