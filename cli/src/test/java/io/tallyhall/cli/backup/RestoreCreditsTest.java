@@ -1,5 +1,6 @@
 package io.tallyhall.cli.backup;
 
+import static io.tallyhall.cli.backup.CheckedLoad.tokens;
 import static io.tallyhall.cli.backup.RestoreRig.billing;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +11,7 @@ import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.ledger.backup.LoggedChange;
 import io.tallyhall.ledger.backup.TakeBackLine;
+import io.tallyhall.ledger.backup.WorkLine;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Credit through a backup and the logs since. */
 class RestoreCreditsTest extends LoggedCluster {
@@ -103,5 +106,73 @@ class RestoreCreditsTest extends LoggedCluster {
     instants.forEach(atMs -> assertThat(bills(copy, atMs)).isEqualTo(bills(source, atMs)));
     assertThat(copy.ask(LIST)).isEqualTo(source.ask(LIST));
     assertThat(copy.ask(takeBack)).isEqualTo(new Answer.TakenBack(310, true));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "take back, refund",
+        "refund, take back",
+        "expire, refund",
+        "refund, expire",
+        "grant, refund",
+        "refund, grant",
+        "take back, back up, refund",
+        "refund, back up, take back"
+      })
+  void aRefundKeepsItsPlaceAmongTheChangesOfCredit(String steps) throws IOException {
+    spend500OfCredit();
+    List<LoggedChange> log = new ArrayList<>();
+    for (String step : steps.split(", ", -1)) {
+      switch (step) {
+        case "refund" -> refund(530);
+        case "take back" -> log.add(takeBack());
+        case "expire" -> source.pause(25_000);
+        case "grant" -> change(new Request.Grant("acme", NAME, "soon", 70, rig.nowMs() + 9_000));
+        default -> rig.backUp(false);
+      }
+      source.pause(1_500);
+    }
+    spend(Op.CHARGE, 200);
+    log.addAll(0, changes);
+    assertThat(restore(billing(work).withChanges(log)).ask(LIST)).isEqualTo(source.ask(LIST));
+    source.pause(60_000);
+    spend(Op.CHARGE, 1);
+
+    MemoryAccess copy = restore(billing(work).withChanges(log));
+    instants.forEach(atMs -> assertThat(bills(copy, atMs)).isEqualTo(bills(source, atMs)));
+    assertThat(copy.ask(LIST)).isEqualTo(source.ask(LIST));
+  }
+
+  @Test
+  void aRefundThatRacedATakeBackLeavesThePeriodUndetermined() throws IOException {
+    spend500OfCredit();
+    List<LoggedChange> log = new ArrayList<>(changes);
+    log.add(takeBack());
+    refund(600);
+
+    assertUndetermined(billing(work).withChanges(log), "how much had been used at take back");
+  }
+
+  private void spend500OfCredit() throws IOException {
+    var minutely = new LimitSpec(NAME, PeriodKind.MINUTE, "UTC", rig.nowMs() - 1_000);
+    change(new Request.PutLimit("acme", NAME, minutely.withRollover(450), 100, null, 0));
+    change(new Request.Grant("acme", NAME, "bought", 2_000, rig.nowMs() + 25_000));
+    rig.backUp(false);
+    spend(Op.CHARGE, 600);
+    source.pause(1_500);
+  }
+
+  private void refund(long amount) {
+    String key = work.getLast().key();
+    var answer = (Answer.Refunded) source.ask(Request.Decide.refund("acme", key, tokens(amount)));
+    work.add(new WorkLine("refund", "acme", key, tokens(amount), answer.decidedAtMs(), Op.REFUND));
+  }
+
+  private TakeBackLine takeBack() {
+    var takeBack = new Request.TakeBack("acme", NAME, "bought");
+    long sentAtMs = rig.nowMs();
+    assertThat(source.ask(takeBack)).isInstanceOf(Answer.TakenBack.class);
+    return new TakeBackLine("take back", takeBack, sentAtMs, rig.nowMs());
   }
 }

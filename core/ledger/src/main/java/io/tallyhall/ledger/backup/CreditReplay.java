@@ -126,7 +126,7 @@ final class CreditReplay {
         .forEach(later -> earlier.remove(((Request.Grant) later.line().request()).key()));
     var before =
         new Spending(
-            poolOf(budget).withGrants(earlier), budget.period, budget.workBegunBy(grant.fromMs()));
+            poolOf(budget).withGrants(earlier), budget.period, budget.workBegunBy(grant.fromMs()) + budget.roomGivenBackAfter(grant.atMs()));
     pools.put(budget, poolOf(budget).with(before.booked().credits()));
   }
 
@@ -181,7 +181,7 @@ final class CreditReplay {
     long throughMs = line.timeMs() + input.clockErrorMs();
     long unspent =
         having.stream()
-            .mapToLong(budget -> spending(budget, budget.workBegunBy(throughMs)).leftOf(key))
+            .mapToLong(budget -> mostSpent(budget, fromMs, throughMs).leftOf(key))
             .sum();
     having.forEach(
         budget ->
@@ -203,8 +203,8 @@ final class CreditReplay {
       long throughMs,
       Function<Spending, Pool> ending,
       String when) {
-    Pool after = ending.apply(spending(budget, budget.workBegunBy(throughMs)));
-    if (!after.equals(ending.apply(spending(budget, budget.workEndedBefore(fromMs))))
+    Pool after = ending.apply(mostSpent(budget, fromMs, throughMs));
+    if (!after.equals(ending.apply(leastSpent(budget, fromMs, throughMs)))
         || (!after.equals(poolOf(budget)) && budgets.isResizedAfter(budget, fromMs))) {
       doubts.add(budget.limit, budget.period, "how much had been used " + when);
     }
@@ -242,6 +242,15 @@ final class CreditReplay {
 
   private void add(MergedBudget budget, List<Credit> credits) {
     pools.put(budget, poolOf(budget).with(poolOf(budget).credits().plus(credits)));
+  }
+
+  /** At some instant of that span. The pool has the room of later refunds too, so that is offset. */
+  private Spending mostSpent(MergedBudget budget, long fromMs, long throughMs) {
+    return spending(budget, budget.workBegunBy(throughMs) + budget.roomGivenBackAfter(fromMs - 1));
+  }
+
+  private Spending leastSpent(MergedBudget budget, long fromMs, long throughMs) {
+    return spending(budget, budget.workEndedBefore(fromMs) + budget.roomGivenBackAfter(throughMs));
   }
 
   private Spending spending(MergedBudget budget, long used) {

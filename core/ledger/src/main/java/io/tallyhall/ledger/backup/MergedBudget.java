@@ -135,6 +135,10 @@ final class MergedBudget {
                 .reduce(imagedRoom(), MergedBudget::sum));
   }
 
+  long roomGivenBackAfter(long timeMs) {
+    return roomGivenBack.tailMap(timeMs, false).values().stream().reduce(0L, MergedBudget::sum);
+  }
+
   long imagedRoom() {
     return imagedRefunds.room();
   }
