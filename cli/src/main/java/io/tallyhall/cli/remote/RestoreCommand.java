@@ -124,7 +124,7 @@ public final class RestoreCommand extends RemoteCommand {
             : Restore.run(cluster, disks, share, options, err()::println));
   }
 
-  private Restore.Options options() {
+  Restore.Options options() {
     WrittenAmount.checkThousands(thousands);
     if (clockErrorMs < 0) {
       throw new IllegalArgumentException("--clock-error must be 0 or more");

@@ -59,6 +59,7 @@ final class MemoryAccess implements ClusterAccess {
   final List<String> names;
   final SplittableRandom random;
   final Map<String, String> tokens = new TreeMap<>();
+  final List<Webhook> webhooks = new ArrayList<>();
   Runnable everyStep = () -> {};
   BiConsumer<String, BackupRequest> onCall = (_, _) -> {};
   private final Map<String, MemoryDisk> disks = new TreeMap<>();
@@ -236,7 +237,7 @@ final class MemoryAccess implements ClusterAccess {
 
   @Override
   public void restoreWebhook(Webhook webhook) {
-    throw new AssertionError("no webhook was set");
+    webhooks.add(webhook);
   }
 
   @Override

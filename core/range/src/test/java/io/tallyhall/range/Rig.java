@@ -3,6 +3,7 @@ package io.tallyhall.range;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.api.Alert;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
@@ -37,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -133,6 +135,18 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
     }
   }
 
+  private final class ToReceiver implements AlertReceiver {
+    @Override
+    public void send(Alert alert, Consumer<Boolean> taken) {
+      receiver.send(alert, taken);
+    }
+
+    @Override
+    public void noteDropped(int alerts) {
+      alertsDropped += alerts;
+    }
+  }
+
   final List<Range> ranges = new ArrayList<>();
   final List<SentMessage> mail = new ArrayList<>();
   final List<Runnable> diskReads = new ArrayList<>();
@@ -144,6 +158,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   AlertReceiver receiver = AlertReceiver.NONE;
   int clusterFormat;
   long clusterId = 1;
+  int alertsDropped;
   int entriesLogged;
   long budgetBytes = 1L << 40;
   long forgottenThroughMs;
@@ -169,7 +184,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
     Environment environment =
         new Environment(this, timers, new SplittableRandom(1), null, null, null)
             .withWorkers(workers)
-            .withAlerts((alert, taken) -> receiver.send(alert, taken))
+            .withAlerts(new ToReceiver())
             .withZones(name -> zones.find(name));
     service =
         new RangeService(

@@ -1,0 +1,79 @@
+package io.tallyhall.range;
+
+import static io.tallyhall.range.Rig.SHOP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Alert;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a workspace keeps while the receiver takes none of its alerts. */
+class UnsentAlertsTest {
+  private static final LimitSpec SPEC =
+      LimitSpec.of("tokens", PeriodKind.MONTH).withAlertAt(30, 40, 50, 60, 70, 80, 90, 100);
+  private static final int ALERTS_A_ROUND = 8;
+
+  private final Rig rig = new Rig();
+
+  UnsentAlertsTest() {
+    rig.receiver = (_, taken) -> taken.accept(false);
+  }
+
+  @Test
+  void theNewest4096AreKept() {
+    raise(515);
+    rig.pass(3_000);
+    assertKeptAndDroppedRounds(512, 3);
+  }
+
+  @Test
+  void onlyTheNewest8AreKeptIfMemoryIsShort() {
+    raise(5);
+    rig.budgetBytes = rig.usedBytes() / 2;
+    rig.pass(3_000);
+    assertKeptAndDroppedRounds(1, 4);
+  }
+
+  @Test
+  void aWorkingReceiverGetsThemAllEvenIfMemoryIsShort() {
+    raise(5);
+    rig.budgetBytes = rig.usedBytes() / 2;
+    assertKeptAndDroppedRounds(5, 0);
+  }
+
+  /** Each round reaches every threshold, with its own number as the usage. */
+  private void raise(int rounds) {
+    for (int round = 1; round <= rounds; round++) {
+      put(1_000_000);
+      assertThat(rig.charge("k" + round, 1).status()).isEqualTo(Status.ALLOWED);
+      put(round);
+    }
+  }
+
+  private void assertKeptAndDroppedRounds(int kept, int dropped) {
+    List<Alert> received = new ArrayList<>();
+    rig.receiver =
+        (alert, taken) -> {
+          received.add(alert);
+          taken.accept(true);
+        };
+    rig.pass(30_000);
+
+    assertThat(received)
+        .hasSize(kept * ALERTS_A_ROUND)
+        .allMatch(alert -> alert.usage().used() > dropped);
+    assertThat(received.stream().map(Alert::id).distinct()).hasSameSizeAs(received);
+    assertThat(rig.alertsDropped).isEqualTo(dropped * ALERTS_A_ROUND);
+    rig.assertSound();
+  }
+
+  private void put(long size) {
+    assertThat(rig.ask(new Request.PutLimit(SHOP, "tokens", SPEC, size, null, 0)).status())
+        .isEqualTo(Status.OK);
+  }
+}
