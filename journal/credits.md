@@ -65,6 +65,16 @@ Dealing all usage out by expiry let a later grant with an earlier expiry pay for
 Before a grant, the pool now books what each key has paid, and usage spends that first. Moving it into `spent` would have been shorter, but then no refund or larger plan could give that credit back.
 A split workspace needs a census for it, so a second grant there is `busy` while a range is silent. Only a period's first 1,000 keys are booked.
 
+## A refund after the credit has ended
+
+With a size of 300, a testing model charged 800, took the credit back and refunded the charge. It could then spend 800, against 300 in the other order.
+We kept that: a refund raises its period's limit by its amount, and no record says which grant paid for a key. But checking that the room ends with its period showed two faults.
+
+The unspent size counted both the refund and the ended credit, so a refund of only the credit's 500 rolled 300 over. It now counts the greater of the two.
+Leaving ended credit out would take its work off a size that is raised later. The greater of the two still rolls too little over if a refund, the credit's end and a raise come in that order in one period. To be exact there, the pool would have to store that order.
+
+A restore counted all of a period's refunds from its start, so it took back credit that had been spent at the time. It now goes by each refund's time, and names the period if the logs leave the order open.
+
 ## Work beyond a hold
 
 An ended period keeps only what its holds have. So a stream that had reserved 100 and committed 300 after the period's end was billed 200 of overage, while 900 had moved on unspent.

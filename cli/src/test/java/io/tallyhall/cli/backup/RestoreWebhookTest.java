@@ -47,7 +47,16 @@ class RestoreWebhookTest {
     MemoryAccess copy = rig.newCluster(60_000);
     var options =
         new Restore.Options(
-            List.of(), List.of(), false, Zones.UTC_ONLY, null, List.of(), 0, false, 0, keepsWebhook);
+            List.of(),
+            List.of(),
+            false,
+            Zones.UTC_ONLY,
+            null,
+            List.of(),
+            0,
+            false,
+            0,
+            keepsWebhook);
     Restore.run(copy, rig.folder, options, said::add);
     return copy;
   }

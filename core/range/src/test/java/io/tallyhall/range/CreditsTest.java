@@ -221,7 +221,9 @@ class CreditsTest {
 
     decided(rig, Request.Decide.refund(SHOP, key, Amounts.NONE));
 
-    assertThat(((Answer.Usage) rig.ask(new Request.ReadUsage(SHOP, null))).limits().getFirst()).extracting("limit", "used").containsExactly(1_200L, 600L);
+    assertThat(((Answer.Usage) rig.ask(new Request.ReadUsage(SHOP, null))).limits().getFirst())
+        .extracting("limit", "used")
+        .containsExactly(1_200L, 600L);
     assertThat(left()).isEmpty();
     assertThat(charge(200)).isEqualTo(Status.ALLOWED);
     rig.skipTo(FEBRUARY_MS);

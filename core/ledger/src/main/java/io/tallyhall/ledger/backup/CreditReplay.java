@@ -126,7 +126,9 @@ final class CreditReplay {
         .forEach(later -> earlier.remove(((Request.Grant) later.line().request()).key()));
     var before =
         new Spending(
-            poolOf(budget).withGrants(earlier), budget.period, budget.workBegunBy(grant.fromMs()) + budget.roomGivenBackAfter(grant.atMs()));
+            poolOf(budget).withGrants(earlier),
+            budget.period,
+            budget.workBegunBy(grant.fromMs()) + budget.roomGivenBackAfter(grant.atMs()));
     pools.put(budget, poolOf(budget).with(before.booked().credits()));
   }
 
@@ -180,9 +182,7 @@ final class CreditReplay {
     long fromMs = line.sentAtMs() - input.clockErrorMs();
     long throughMs = line.timeMs() + input.clockErrorMs();
     long unspent =
-        having.stream()
-            .mapToLong(budget -> mostSpent(budget, fromMs, throughMs).leftOf(key))
-            .sum();
+        having.stream().mapToLong(budget -> mostSpent(budget, fromMs, throughMs).leftOf(key)).sum();
     having.forEach(
         budget ->
             end(
@@ -244,7 +244,9 @@ final class CreditReplay {
     pools.put(budget, poolOf(budget).with(poolOf(budget).credits().plus(credits)));
   }
 
-  /** At some instant of that span. The pool has the room of later refunds too, so that is offset. */
+  /**
+   * At some instant of that span. The pool has the room of later refunds too, so that is offset.
+   */
   private Spending mostSpent(MergedBudget budget, long fromMs, long throughMs) {
     return spending(budget, budget.workBegunBy(throughMs) + budget.roomGivenBackAfter(fromMs - 1));
   }
