@@ -83,6 +83,8 @@ The scrub first made recovery slower. On a disk with rot in every file it found 
 
 ## Results
 
+[Later work](records-at-size.md) has newer figures.
+
 ### On a quiet machine
 
 `experiments/closed-files.sh` ran `b83fcb1a` and `fba4fa6d` in turn, three times each, on 32 cores. The two cases ran side by side, and all nine nodes shared one disk, whose own rate was not measured.

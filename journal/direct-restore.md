@@ -48,6 +48,8 @@ The price is that a part cannot know whether another's logs are incomplete, so a
 
 ## Results
 
+[Later work](records-at-size.md) has newer figures.
+
 `bench/size/run backup --cores 4` ran on an otherwise idle 32-core VM, old and new in turn. To save time the old build had 40 million keys and the new one 150 million.
 That matters little for the restore. It flatters the new backup, since a run of either takes about 4 s whatever it copies: beyond those, the old one copied about 270 MB/s and the new one 190 to 390.
 
