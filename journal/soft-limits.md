@@ -25,6 +25,28 @@ Home of a split workspace hears of the work only from a census. A read needs no 
 
 I first made a takeover from a soft limit wait until its budget was known to be gathered, as for a hard one. The change then answered `busy` for no reason, since that budget never leaves home.
 
+## Two more things that home did not know
+
+A testing model sent the same calls to a split and an unsplit workspace, and found two wrong answers. `ReplacedSoftLimitTest` now does that with random calls. 20 of its 30 seeds failed before these fixes, and none of 600 did after them.
+
+**A soft limit that returned took over its own usage.** With a size of 1,000 and 400 held, a change to a hard plan and back left a limit of 600. The rule leaves out what the returning period has itself, and home took that from its debt, which has no holds.
+
+| Option | Verdict |
+|---|---|
+| Remember what was counted when it was replaced | Holds that were released since would still count, unlike in an unsplit workspace. |
+| Count after the change, as for a takeover from a soft limit | New work would count as old, so too little would be taken over. |
+| Count before the change | Chosen. The limit is deleted, so nothing new is admitted meanwhile. The command carries the sum and the limit's version. The price is that the change is `busy` while a range is silent. |
+
+A hard limit that returns is now gathered first, for the same reason.
+
+**Credit that holds had given back was denied** until the next count, up to a second later. Making those holds end by a claim would have tied them to home.
+Instead, while an old soft budget keeps credit for holds, a denial by the pool needs a census that began after the request did. A census that finds credit to spare logs that before it answers anyone, and reads and denials then wait for the move.
+"After" is judged by the nodes' agreed time, so a release that precedes the request by less than their skew can still be missed.
+
+Reading this code showed a third fault. Credit was thought spare whenever the old period had room, but a plain grant that came after credit was spent leaves room too. An unsplit workspace then tried to move that credit without end.
+
+I also guessed that a holder could admit work in a period which home had not stored, so that nothing would be taken over. A test showed that the holder answers `busy` there.
+
 ## Left out
 
 A soft sliding or concurrent limit is `invalid`. It would limit nothing and bill nothing.

@@ -319,7 +319,12 @@ public sealed interface Command {
   /** Home learns from a census that the holders' overage comes to at least {@code overage}. */
   record Owe(Position home, String workspace, Units overage) implements OfEscrow {}
 
-  /** A census of that version has found so much used and held of a soft limit that was replaced. */
+  /**
+   * A census has found so much used and held of a soft budget that was replaced or has ended. Its
+   * successor takes that over, and awaits the credit that it leaves spare.
+   *
+   * @param limitSetVersion the census's; 0 if it is to finish no takeover
+   */
   record TakeOver(Position home, String workspace, Units usage, long limitSetVersion)
       implements OfEscrow {}
 

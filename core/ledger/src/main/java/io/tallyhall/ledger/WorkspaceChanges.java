@@ -2,6 +2,7 @@ package io.tallyhall.ledger;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Status;
@@ -93,6 +94,11 @@ final class WorkspaceChanges {
         return null;
       }
     }
+    if (!transition.puts().stream()
+        .allMatch(put -> transition.continuedBy(put) == null || knowsOwnUsage(put))) {
+      lacking = Outcome.Plain.SHORT;
+      return null;
+    }
     if (!transition.changesNothing()) {
       transition.deletes().forEach(name -> editor().delete(name));
       transition.puts().forEach(put -> put(put, transition.continuedBy(put)));
@@ -104,10 +110,29 @@ final class WorkspaceChanges {
     return transition.settings().view();
   }
 
+  /** A limit that returns must not take over its own usage, which other holders may have. */
+  private boolean knowsOwnUsage(PlanLimit put) {
+    Limit returning = account.returningWith(put, nowMs);
+    if (returning == null || !account.isShared()) {
+      return true;
+    }
+    return put.spec().soft()
+        ? countedSum(put) != null
+        : account.hasAllThatIsFree(returning.id(), nowMs, command.grounds().at(nowMs));
+  }
+
+  private @Nullable BudgetCounters countedSum(PlanLimit put) {
+    Limit returning = account.returningWith(put, nowMs);
+    return returning == null
+        ? null
+        : command.sumOf(returning, account.budgetAt(returning.id(), nowMs));
+  }
+
   private void put(PlanLimit put, @Nullable Limit continued) {
+    BudgetCounters counted = countedSum(put);
     Limit limit = editor().put(put, requireNonNull(currentPeriod(put)));
     if (continued != null) {
-      account.takeOverUsage(continued, limit, nowMs);
+      account.takeOverUsage(continued, limit, counted, nowMs);
     }
   }
 

@@ -158,8 +158,36 @@ public record CreditPools(Account account) {
         && (place.isSoft() || !pool.isGathered() || credits.handedOnInRound() != pool.round())) {
       return !place.isSoft();
     }
-    long taken = pool.taken() + (place.isSoft() ? pool.counters().held() : 0);
-    return (credits.shares() > 0 && taken < pool.pool().cap())
+    return hasSpare(place, pool.taken() + (place.isSoft() ? pool.counters().held() : 0));
+  }
+
+  /**
+   * A split workspace's old soft budgets that may keep credit for open holds. Those end without
+   * telling home, so only a census shows that no more credit is to come.
+   */
+  public List<Budget> keptForSoftHolds(long timeMs) {
+    if (!account.hasCredit() || !account.isShared()) {
+      return List.of();
+    }
+    return all().stream()
+        .filter(place -> place.isSoft() && isSuperseded(place, timeMs))
+        .filter(place -> hasSpare(place, place.allotment.taken()))
+        .map(Place::budget)
+        .toList();
+  }
+
+  /** Whether the budget has something to hand on, if a census finds so much used and held. */
+  public boolean hasSpareBeside(Budget budget, long usage) {
+    var place = new Place(account.limitSet().limit(budget.limit()), account.peek(budget));
+    return hasSpare(place, usage);
+  }
+
+  /** An unspent grant of the period itself leaves room too, but it does not move on. */
+  private static boolean hasSpare(Place place, long taken) {
+    Credits credits = place.credits();
+    return (credits.shares() > 0
+            && taken < place.allotment.pool().cap()
+            && place.spending(taken).beyond() < credits.shares())
         || (credits.rollover().upTo() > 0 && place.spending(taken).unspentSize() > 0);
   }
 

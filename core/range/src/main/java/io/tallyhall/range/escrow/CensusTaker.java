@@ -149,12 +149,28 @@ final class CensusTaker {
     return counts;
   }
 
+  /** Must be applied before the census answers anyone, who would miss that credit. */
+  List<Command> spareCredit(Account account, CensusRound complete) {
+    List<Command> notes = new ArrayList<>(0);
+    for (Budget budget : account.credits().keptForSoftHolds(ledger.timeMs())) {
+      Census.Total total = complete.sum(account).total(budget);
+      if (total != null) {
+        long used = Math.max(total.standing().used(), account.peek(budget).taken());
+        Units usage = new Units(budget, Exactness.add(used, total.standing().held()));
+        if (account.credits().hasSpareBeside(budget, usage.amount())) {
+          notes.add(new Command.TakeOver(account.first(), account.name(), usage, 0));
+        }
+      }
+    }
+    return notes;
+  }
+
   Recall recall(Account account) {
     boolean gathered = !gathering.awaitsGathering(account, exactness);
     if (!node.usesFormat6()) {
       return gathered ? Recall.ALL : Recall.NONE;
     }
-    return new Recall(gathered ? exactness.exactThroughMs(account) : 0, waits.exchangeNanos());
+    return new Recall(gathered ? exactness.mayDenyThroughMs(account) : 0, waits.exchangeNanos());
   }
 
   private boolean isResting() {
@@ -166,6 +182,7 @@ final class CensusTaker {
         && !isResting()
         && ((!waiting.isEmpty() && pace.allowsCensus(node.nanos(), waiting.size(), holders.size()))
             || gathering.wantsCensus()
+            || gathering.latestPutOffSinceMs() > exactness.creditCountedThroughMs(account)
             || alerts.isDue(account)
             || (debtsInDoubt && ledger.isUpgraded())
             || account.settledVersion() < account.limitSet().version());
@@ -288,6 +305,7 @@ final class CensusTaker {
     budgets.addAll(liveBudgets(account, nowMs));
     budgets.addAll(account.budgetsBeingCut());
     budgets.addAll(alerts.budgets(account));
+    budgets.addAll(account.credits().keptForSoftHolds(Math.max(nowMs, ledger.timeMs())));
     account.uncountedTakeovers().forEach(takeover -> budgets.add(takeover.from()));
     waiting.removeIf(reader -> !reader.openPeriods(account));
     waiting.forEach(reader -> budgets.addAll(reader.budgets(account, nowMs)));

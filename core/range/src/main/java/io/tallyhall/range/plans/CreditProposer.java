@@ -189,7 +189,7 @@ public final class CreditProposer {
                   command.takeBack(),
                   ended,
                   tallies,
-                  home.grounds(account, sinceMs)),
+                  home.groundsOfPools(account, sinceMs)),
               step);
       return COUNTED;
     }

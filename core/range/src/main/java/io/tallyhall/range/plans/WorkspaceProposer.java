@@ -1,5 +1,11 @@
 package io.tallyhall.range.plans;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import io.tallyhall.ledger.Outcome;
+import io.tallyhall.ledger.budget.ReturningUsage;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanLimit;
@@ -33,25 +39,78 @@ public final class WorkspaceProposer {
   private final LeaderTerm term;
   private final Escrow escrow;
 
+  /** The workspaces in which a change that nobody has asked for waits for a census. */
+  private final Set<String> beingCounted = new HashSet<>();
+
   WorkspaceProposer(LeaderTerm term, Escrow escrow) {
     this.term = term;
     this.escrow = escrow;
   }
 
+  /** False if the change needs no {@link ReturnCensus}. Otherwise one of the two runs later. */
+  public boolean countFirst(
+      WorkspaceChange request, @Nullable Plan plan, Consumer<List<ReturningUsage>> counted, Runnable failed) {
+    return countFirst(draft(request, plan), counted, failed);
+  }
+
+  private boolean countFirst(
+      WorkspaceCommand draft, Consumer<List<ReturningUsage>> counted, Runnable failed) {
+    Account account = term.ledger().accounts().find(draft.home(), draft.workspace());
+    if (account == null || !account.isShared()) {
+      return false;
+    }
+    long nowMs = term.time().nowMs();
+    Transition expected = draft.transition(account.limitSet(), nowMs, true);
+    List<Limit> returning =
+        expected.puts().stream()
+            .filter(put -> put.spec().soft() && expected.continuedBy(put) != null)
+            .flatMap(put -> Stream.ofNullable(account.returningWith(put, nowMs)))
+            .toList();
+    if (!returning.isEmpty()) {
+      escrow.home(account).await(new ReturnCensus(term, account, returning, counted, failed));
+    }
+    return !returning.isEmpty();
+  }
+
   /** Null once the command is submitted, and otherwise the refusal. */
-  public @Nullable Answer submit(WorkspaceChange request, @Nullable Plan plan, LogStep step) {
+  public @Nullable Answer submit(WorkspaceChange request, @Nullable Plan plan, List<ReturningUsage> counted, LogStep step) {
     if (request.action() instanceof WorkspaceChange.Put put
         && put.edit().timeZone() != null
         && !term.periods().knows(put.edit().timeZone())) {
       return LimitSet.UNKNOWN_ZONE;
     }
-    return submit(draft(request.position(), request.workspace(), Cause.ASKED, request, plan), step);
+    return submit(draft(request, plan), counted, step);
   }
 
-  /** The same, for a change that nobody has asked for. */
+  /** The same, for a change that nobody has asked for. It comes out short if its census fails. */
   @Nullable Answer submit(
       Position home, String workspace, Cause cause, @Nullable Plan plan, LogStep step) {
-    return submit(draft(home, workspace, cause, null, plan), step);
+    if (beingCounted.contains(workspace)) {
+      term.node().soon(() -> step.applied(Outcome.Plain.SHORT));
+      return null;
+    }
+    WorkspaceCommand draft = draft(home, workspace, cause, null, plan);
+    Runnable failed =
+        () -> {
+          beingCounted.remove(workspace);
+          step.applied(Outcome.Plain.SHORT);
+        };
+    Consumer<List<ReturningUsage>> counted =
+        usage -> {
+          beingCounted.remove(workspace);
+          if (!term.pipeline().owns(home) || !term.time().isKnown() || submit(draft, usage, step) != null) {
+            failed.run();
+          }
+        };
+    if (!countFirst(draft, counted, failed)) {
+      return submit(draft, List.of(), step);
+    }
+    beingCounted.add(workspace);
+    return null;
+  }
+
+  private WorkspaceCommand draft(WorkspaceChange request, @Nullable Plan plan) {
+    return draft(request.position(), request.workspace(), Cause.ASKED, request, plan);
   }
 
   private WorkspaceCommand draft(
@@ -64,10 +123,10 @@ public final class WorkspaceProposer {
     long retentionMs =
         Math.max(LEAST_RETENTION_MS, nowMs - term.node().records().remembersSinceMs(nowMs));
     return new WorkspaceCommand(
-        home, workspace, cause, request, plan, retentionMs, List.of(), DenialGrounds.NONE);
+        home, workspace, cause, request, plan, retentionMs, List.of(), DenialGrounds.NONE, List.of());
   }
 
-  private @Nullable Answer submit(WorkspaceCommand draft, LogStep step) {
+  private @Nullable Answer submit(WorkspaceCommand draft, List<ReturningUsage> counted, LogStep step) {
     Account account = term.ledger().accounts().find(draft.home(), draft.workspace());
     Transition expected =
         draft.transition(
@@ -89,7 +148,7 @@ public final class WorkspaceProposer {
     }
     DenialGrounds grounds =
         account != null && account.isShared() ? gather(account, expected) : DenialGrounds.NONE;
-    term.pipeline().submit(draft.with(periods, grounds), step);
+    term.pipeline().submit(draft.with(periods, grounds, counted), step);
     return null;
   }
 
@@ -102,7 +161,11 @@ public final class WorkspaceProposer {
       if (continued != null && account.hasPeriod(continued.id(), nowMs)) {
         home.makeExact(account.budgetAt(continued.id(), nowMs));
       }
+      Limit returning = account.returningWith(put, nowMs);
+      if (continued != null && returning != null && !put.spec().soft()) {
+        home.makeExact(account.budgetAt(returning.id(), nowMs));
+      }
     }
-    return home.grounds(account, nowMs);
+    return home.groundsOfPools(account, nowMs);
   }
 }
