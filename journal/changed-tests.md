@@ -484,3 +484,4 @@ These changes were not listed above:
 | `RestoredUsage` and `AcknowledgedWork` exempt soft limits from the bound on what is used and held | As strict for hard limits |
 | `UsageRules` no longer skips a subject's past size after a deletion | Stricter |
 | `StarvedFollowerTest` | Stricter. Its demand is no longer expected to fail |
+| `RolloverTest` runs a late excess on a split soft limit, which it skipped | Stricter. It asserts the right behaviour and is expected to fail |

@@ -2,12 +2,12 @@ package io.tallyhall.ledger;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.ResizeRule;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;

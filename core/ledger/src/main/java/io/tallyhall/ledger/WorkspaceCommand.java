@@ -2,10 +2,6 @@ package io.tallyhall.ledger;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tallyhall.ledger.limits.Limit;
-import io.tallyhall.ledger.budget.BudgetCounters;
-import io.tallyhall.ledger.budget.Budget;
-import io.tallyhall.ledger.budget.ReturningUsage;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanLimit;
@@ -14,7 +10,11 @@ import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.BudgetCounters;
+import io.tallyhall.ledger.budget.ReturningUsage;
 import io.tallyhall.ledger.claims.DenialGrounds;
+import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Moment;
 import io.tallyhall.ledger.limits.Period;
@@ -40,7 +40,7 @@ public record WorkspaceCommand(
     long retentionMs,
     List<CurrentPeriod> periods,
     DenialGrounds grounds,
- List<ReturningUsage> returning)
+    List<ReturningUsage> returning)
     implements Command.OfPlans {
   /** The order is part of the disk format. */
   public enum Cause {
@@ -75,7 +75,8 @@ public record WorkspaceCommand(
     };
   }
 
-  public WorkspaceCommand with(List<CurrentPeriod> newPeriods, DenialGrounds newGrounds, List<ReturningUsage> counted) {
+  public WorkspaceCommand with(
+      List<CurrentPeriod> newPeriods, DenialGrounds newGrounds, List<ReturningUsage> counted) {
     return new WorkspaceCommand(
         home, workspace, cause, request, plan, retentionMs, newPeriods, newGrounds, counted);
   }
@@ -104,7 +105,7 @@ public record WorkspaceCommand(
         .optional(request, WorkspaceChange::write)
         .optional(plan, Plan::write);
     grounds.write(out.varint(retentionMs).list(periods, CurrentPeriod::write));
- out.list(returning, ReturningUsage::write);
+    out.list(returning, ReturningUsage::write);
   }
 
   static WorkspaceCommand read(Position home, ByteReader in) {
@@ -117,7 +118,8 @@ public record WorkspaceCommand(
             in.optional(Plan::read),
             in.varint(),
             in.list(CurrentPeriod::read),
-            DenialGrounds.read(in), in.list(ReturningUsage::read));
+            DenialGrounds.read(in),
+            in.list(ReturningUsage::read));
     if (command.cause != Cause.DUE
         && (command.cause == Cause.ASKED ? command.request : command.plan) == null) {
       throw new MalformedException("a change of a workspace lacks its content");

@@ -141,7 +141,9 @@ class ReplacedSoftLimitTest {
             case 4 -> Decide.release(SHOP, open.isEmpty() ? key : open.removeFirst());
             case 5 -> Decide.commit(SHOP, open.isEmpty() ? key : open.removeFirst(), tokens(10));
             case 6 -> new Request.Grant(SHOP, "tokens", key, amount, Answer.NEVER);
-            case 7 -> WorkspaceChange.put(SHOP, EDIT.anchoredAt(new WorkspaceEdit.Anchor(anchorMs, "UTC")), 0);
+            case 7 ->
+                WorkspaceChange.put(
+                    SHOP, EDIT.anchoredAt(new WorkspaceEdit.Anchor(anchorMs, "UTC")), 0);
             default -> WorkspaceChange.put(SHOP, EDIT.onPlan(plan), 0);
           };
       Status status = decided(rig, request).status();

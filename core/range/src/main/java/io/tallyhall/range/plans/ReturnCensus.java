@@ -16,7 +16,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Counts the soft limits that a change will put again, which must not take over their own usage. */
+/**
+ * Counts the soft limits that a change will put again, which must not take over their own usage.
+ */
 final class ReturnCensus extends CensusWaiter {
   private static final Answer COUNTED = new Answer.Usage(List.of());
 

@@ -1,19 +1,15 @@
 package io.tallyhall.range.plans;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
-import io.tallyhall.ledger.Outcome;
-import io.tallyhall.ledger.budget.ReturningUsage;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.WorkspaceCommand;
 import io.tallyhall.ledger.WorkspaceCommand.Cause;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.ReturningUsage;
 import io.tallyhall.ledger.claims.DenialGrounds;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
@@ -26,7 +22,11 @@ import io.tallyhall.range.leader.LogStep;
 import io.tallyhall.range.leader.PeriodOpener;
 import io.tallyhall.range.leader.RangeRefusals;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Logs the changes of a whole workspace, with what apply cannot work out: periods and grounds. */
@@ -49,7 +49,10 @@ public final class WorkspaceProposer {
 
   /** False if the change needs no {@link ReturnCensus}. Otherwise one of the two runs later. */
   public boolean countFirst(
-      WorkspaceChange request, @Nullable Plan plan, Consumer<List<ReturningUsage>> counted, Runnable failed) {
+      WorkspaceChange request,
+      @Nullable Plan plan,
+      Consumer<List<ReturningUsage>> counted,
+      Runnable failed) {
     return countFirst(draft(request, plan), counted, failed);
   }
 
@@ -73,7 +76,8 @@ public final class WorkspaceProposer {
   }
 
   /** Null once the command is submitted, and otherwise the refusal. */
-  public @Nullable Answer submit(WorkspaceChange request, @Nullable Plan plan, List<ReturningUsage> counted, LogStep step) {
+  public @Nullable Answer submit(
+      WorkspaceChange request, @Nullable Plan plan, List<ReturningUsage> counted, LogStep step) {
     if (request.action() instanceof WorkspaceChange.Put put
         && put.edit().timeZone() != null
         && !term.periods().knows(put.edit().timeZone())) {
@@ -98,7 +102,9 @@ public final class WorkspaceProposer {
     Consumer<List<ReturningUsage>> counted =
         usage -> {
           beingCounted.remove(workspace);
-          if (!term.pipeline().owns(home) || !term.time().isKnown() || submit(draft, usage, step) != null) {
+          if (!term.pipeline().owns(home)
+              || !term.time().isKnown()
+              || submit(draft, usage, step) != null) {
             failed.run();
           }
         };
@@ -123,10 +129,19 @@ public final class WorkspaceProposer {
     long retentionMs =
         Math.max(LEAST_RETENTION_MS, nowMs - term.node().records().remembersSinceMs(nowMs));
     return new WorkspaceCommand(
-        home, workspace, cause, request, plan, retentionMs, List.of(), DenialGrounds.NONE, List.of());
+        home,
+        workspace,
+        cause,
+        request,
+        plan,
+        retentionMs,
+        List.of(),
+        DenialGrounds.NONE,
+        List.of());
   }
 
-  private @Nullable Answer submit(WorkspaceCommand draft, List<ReturningUsage> counted, LogStep step) {
+  private @Nullable Answer submit(
+      WorkspaceCommand draft, List<ReturningUsage> counted, LogStep step) {
     Account account = term.ledger().accounts().find(draft.home(), draft.workspace());
     Transition expected =
         draft.transition(
