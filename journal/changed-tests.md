@@ -485,3 +485,8 @@ These changes were not listed above:
 | `UsageRules` no longer skips a subject's past size after a deletion | Stricter |
 | `StarvedFollowerTest` | Stricter. Its demand is no longer expected to fail |
 | `RolloverTest` runs a late excess on a split soft limit, which it skipped | Stricter. It asserts the right behaviour and is expected to fail |
+
+## `bench`'s model of credit
+
+After a new grant had ceased to pay for earlier work, `BenchTest` failed once: its `Wallet` still dealt all usage out by expiry. It now has the new rule too.
+With that, 60 customers ran for 72 s through a restart and a pause with no violation. No second model has checked this change.

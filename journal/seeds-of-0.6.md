@@ -121,3 +121,5 @@ Of the 4,500 from 72033100, six failed:
 | 72035675 | `212d156e` | A trial's folder took part after a merge. [Partly open](bugs/trial-folder-after-a-merge.md) |
 | 72036301 | `5f44ce45` | A whole cluster stayed down after a power cut. [Fixed](bugs/unknown-lane-stops-recovery.md) |
 | 72037562 | `365f8ba8` | `adopt` refused a folder on which no node had ever been ready, which the simulated operator did not expect. Open: we have not looked at whether that node had votes |
+
+Seed 72038388 at `1df1a799` is open too. A node with lanes was ready while one lane still waited for a range that its damaged disk had forgotten. That lane had probably become ready before any peer told it of the range.

@@ -4,7 +4,10 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.PlanLimit;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What one customer's limit must allow, if its calls are made one at a time. Its periods are
@@ -21,6 +24,10 @@ final class Wallet {
   private record Lot(String key, long expiresAtMs, long share) {}
 
   private List<Lot> lots = new ArrayList<>();
+
+  /** What each lot had paid when a later one came, which pays for no earlier work. */
+  private final Map<String, Long> paidBeforeAGrant = new LinkedHashMap<>();
+
   private PlanLimit terms;
   private long periodEndMs;
   private long lastEndMs;
@@ -65,6 +72,12 @@ final class Wallet {
   }
 
   void grant(String key, long amount, long expiresAtMs) {
+    for (Lot lot : left()) {
+      long paid = sharesOf(lot.key, lots) - lot.share;
+      if (paid > 0) {
+        paidBeforeAGrant.merge(lot.key, paid, Math::max);
+      }
+    }
     lots.add(new Lot(key, expiresAtMs, amount));
     lots.sort(BY_TURN);
   }
@@ -79,6 +92,7 @@ final class Wallet {
   private void endPeriod() {
     long unspent = Math.max(0, terms.size() - used);
     lots = left();
+    paidBeforeAGrant.clear();
     used = 0;
     periodEndMs += PERIOD_MS;
     long balance = takeBack(ROLLOVER);
@@ -89,9 +103,16 @@ final class Wallet {
   private List<Lot> left() {
     List<Lot> left = new ArrayList<>();
     long unpaid = Math.max(0, used - terms.size());
+    Map<String, Long> paidFirst = new HashMap<>();
+    for (var earlier : paidBeforeAGrant.entrySet()) {
+      long paid = Math.min(unpaid, Math.min(earlier.getValue(), sharesOf(earlier.getKey(), lots)));
+      paidFirst.put(earlier.getKey(), paid);
+      unpaid -= paid;
+    }
     for (Lot lot : lots) {
-      left.add(new Lot(lot.key, lot.expiresAtMs, Math.max(0, lot.share - unpaid)));
-      unpaid = Math.max(0, unpaid - lot.share);
+      long rest = lot.share - paidFirst.getOrDefault(lot.key, 0L);
+      left.add(new Lot(lot.key, lot.expiresAtMs, Math.max(0, rest - unpaid)));
+      unpaid = Math.max(0, unpaid - rest);
     }
     return left;
   }
