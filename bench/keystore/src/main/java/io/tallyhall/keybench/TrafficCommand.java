@@ -106,7 +106,10 @@ final class TrafficCommand implements Runnable {
                     undecided.incrementAndGet();
                   } else if (!(decision.answer() instanceof Answer.Allowed allowed)
                       || (old && allowed.decidedAtMs() != history.timeMs(number))) {
-                    wrong.incrementAndGet();
+                    if (wrong.incrementAndGet() == 1) {
+                      System.err.println(
+                          "The first wrong answer: " + key + " got " + decision.answer());
+                    }
                   } else if (old) {
                     replayed.incrementAndGet();
                   }
