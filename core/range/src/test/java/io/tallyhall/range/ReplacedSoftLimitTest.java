@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Home hears of a soft limit's holds only from a census. No answer may show that. */
 class ReplacedSoftLimitTest {
@@ -76,7 +77,7 @@ class ReplacedSoftLimitTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 3})
   void creditThatItsHoldsGaveBackCanBeSpentAtOnce(int range) {
-    Rig rig = justAfterHoldsGaveCreditBack();
+    Rig rig = justAfterHoldsGaveCreditBack(10);
 
     assertThat(rig.charge(rig.keyIn(range), 4_900).status()).isEqualTo(Status.ALLOWED);
     assertThat(rig.charge(rig.keyIn(range), 101).status()).isEqualTo(Status.DENIED);
@@ -85,13 +86,23 @@ class ReplacedSoftLimitTest {
 
   @Test
   void aCheckSeesThatCreditAtOnce() {
-    assertThat(justAfterHoldsGaveCreditBack().ask(Decide.check(SHOP, tokens(4_900))).status())
+    assertThat(justAfterHoldsGaveCreditBack(10).ask(Decide.check(SHOP, tokens(4_900))).status())
         .isEqualTo(Status.ALLOWED);
   }
 
   @Test
   void aReadSeesThatCreditAtOnce() {
-    assertThat(justAfterHoldsGaveCreditBack().usage().limit()).isEqualTo(5_000);
+    assertThat(justAfterHoldsGaveCreditBack(10).usage().limit()).isEqualTo(5_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only clocks tell whether a census began after a request",
+      withExceptions = AssertionError.class)
+  void thatCreditCanBeSpentEvenIfTheClockHasNotMovedSinceTheLastCensus() {
+    Rig rig = justAfterHoldsGaveCreditBack(0);
+
+    assertThat(rig.charge(rig.keyIn(0), 4_900).status()).isEqualTo(Status.ALLOWED);
   }
 
   @ParameterizedTest
@@ -161,14 +172,15 @@ class ReplacedSoftLimitTest {
   }
 
   /** Until then, home has had all the grounds that it needs to deny. */
-  private static Rig justAfterHoldsGaveCreditBack() {
+  private static Rig justAfterHoldsGaveCreditBack(long msSinceCensus) {
     Rig rig = onSoftPlan(4);
     rig.ask(new Request.Grant(SHOP, "tokens", "paid", 500, Answer.NEVER));
     List<String> holds = hold(rig, 100);
     moveTo(rig, "big");
     rig.pass(10);
     assertThat(rig.charge(rig.keyIn(3), 4_900).status()).isEqualTo(Status.DENIED);
-    rig.pass(10);
+    assertThat(rig.usage().limit()).isEqualTo(4_700);
+    rig.pass(msSinceCensus);
     holds.forEach(key -> rig.ask(Decide.release(SHOP, key)));
     return rig;
   }
