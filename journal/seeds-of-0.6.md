@@ -123,3 +123,5 @@ Of the 4,500 from 72033100, six failed:
 | 72037562 | `365f8ba8` | `adopt` refused a folder on which no node had ever been ready, which the simulated operator did not expect. Open: we have not looked at whether that node had votes |
 
 Seed 72038388 at `1df1a799` is open too. A node with lanes was ready while one lane still waited for a range that its damaged disk had forgotten. That lane had probably become ready before any peer told it of the range.
+
+In seed 72038763 at `f83e089d`, a range of three had removed a silent lane, and lost a second voter 2.6 s later, before it had a new one. It then waited, as it must, but the check demanded progress. We have not traced why the lane was silent.
