@@ -97,3 +97,19 @@ Here the nodes have one lane each, and the rest of the machine was busy. These a
 | 40,000 workspaces | 172; 173; 228, at 7.1 to 9.4 | 426; 380; 398, at 20 to 22 | 771; 906; 827, at 6.1 to 7.1 |
 
 Single HTTP calls on three nodes of three cores ran at 54,000, 60,000 and 60,000 a second, in turn with 0.5.0's 36,000, 51,000 and 49,000.
+
+## On 32 cores
+
+These are three rounds of `yardstick --seconds 4` at `515de3cf`. Tallyhall had 8 and 32 connections and three probes. The peers had only closed loops.
+**Other tenants held the VM up by 475 to 675 core-seconds in each round,** against 20 or less in earlier runs, which slowed every system.
+
+| Thousands of decisions a second, and µs of CPU | Valkey, once | PostgreSQL | Tallyhall |
+|---|--:|--:|--:|
+| One limit | 320, at 5.5 | 353; 206; 265, at 25 to 26 | 2,081; 1,571; 2,190, at 6.8 to 7.6 |
+| 40,000 workspaces | 241, at 7.2 | 254; 477; 308, at 25 to 31 | 1,252; 1,398; 1,711, at 8.3 to 9.4 |
+
+**Five times the best peer is not shown.** These rounds give 4.9 to 6.9 times on one limit, and 2.9 to 5.6 on many. But PostgreSQL reached 523,000 and 550,000 earlier that day, and against those the ratios are 3.0 to 4.2, and 2.3 to 3.1.
+Only one probe of 18 held a p99 of 10 ms, at 166,000 a second. Four earlier probes on a quiet host, from 467,000 up, failed too. The cause is not traced.
+
+Single HTTP calls ran once each. With 24 shared cores they reached 132,000 a second, against 0.5.0's earlier 104,000. With eight cores for each node they reached 80,000, against 67,000.
+One node's peak was last measured before the final steps: 1,490,000 on twelve cores and 672,000 on three. One lane ran for 89% of the time and the others for about half, since a single cluster moves no range between lanes.
