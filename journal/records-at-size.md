@@ -119,3 +119,5 @@ On the 12 shared cores, six nodes led a split of 170 million keys after 6.3, 5.2
 The 35-day ratio was to be measured again, and failed. Its generators had one core each, and most fell 15 s behind. The store had also been stopped before its merges were done.
 **One of those runs counted some answers as wrong, and that is not traced.** The generator counts every final answer but `allowed` as wrong, and did not print which it got.
 The guess is `voided`, for calls that their client had given up.
+The generator now prints its first wrong answer. Two more runs with 630 million keys at `484a4ebb`, one of them with one core for the generator, had none, and neither fell behind.
+Nor had two with 40 million keys, in one of which we paused the generator twice for 10 s. So it is neither reproduced nor explained.
