@@ -59,3 +59,8 @@ The older left 145,816 and 3,342 requests without a final answer, and once ran o
 
 Those runs say nothing about the worst second on a sound machine, or about whether the [9% of CPU](cost-of-0.6.md#with-the-last-features) has been won back. Having no beat explains only about a third of that rise.
 In two of the newer build's runs the old generation's collector showed a wait of about 30 s for a core, which we have not traced.
+
+## With all the changes
+
+[In turn with 0.5.0](../docs/performance.md#a-split-on-one-machine), with clean audits, the worst second was under 25 ms in two runs of three. The median rose by about a third and the CPU by 9%.
+The host held the new build up by 124, 21 and 53 core-seconds, and the old one by 31, 3 and 5. Which change bought what was not timed.
