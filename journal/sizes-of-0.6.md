@@ -35,3 +35,13 @@ Their sockets grew from about 150 to 1,400, while other nodes had 200 to 480. Th
 
 The ranges that stayed down were probably those that had lost a replica in the power cut, and had not been repaired in the 75 s since, for want of the directory.
 [The control plane under load](control-plane-under-load.md) has the causes, the fixes and a second run.
+
+## Does the split stay smooth in the whole fleet?
+
+[24 servers](rig-of-0.6.md) give each server the load and the callers' connections that it has among 200. They cannot show what grows with the fleet: a directory that hears 200 busy nodes,
+callers that each hold routes to all of them, slices that land on servers which have never spoken, and the slowest of 200 unequal machines. One machine holds neither the 2,000,000 requests a second nor their packets.
+So one visit to 200 servers and 112 generators is to answer three questions.
+
+1. What is the hot workspace's worst second in `brief.json`, and is anything left undecided?
+2. How soon is it normal after two servers lose power, and after a zone is cut off for 12 s?
+3. Is everything decided at 4,000,000 requests a second?
