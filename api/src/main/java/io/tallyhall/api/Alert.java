@@ -25,7 +25,7 @@ public record Alert(
   public void write(ByteWriter out) {
     id.write(out);
     out.u8(type.ordinal()).varint(raisedAtMs).string(workspace).varint(percent);
-    usage.write(out);
+    usage.write(LimitUsage.Form.WHOLE, out);
   }
 
   public static Alert read(ByteReader in) {
@@ -35,6 +35,6 @@ public record Alert(
         in.varint(),
         in.string(),
         in.upTo(LimitExtras.HIGHEST_PERCENT),
-        LimitUsage.read(in));
+        LimitUsage.read(LimitUsage.Form.WHOLE, in));
   }
 }

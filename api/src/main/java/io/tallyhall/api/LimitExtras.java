@@ -23,7 +23,7 @@ public record LimitExtras(List<Integer> alertAt, long rollover) {
   private static final int ALL_FLAGS = ALERT_AT | ROLLOVER;
 
   public LimitExtras {
-    Rules.checkRange("rollover", rollover, 0, Rules.MAX_AMOUNT, "");
+    Rules.checkRange("rollover", rollover, 0, Rules.MAX_AMOUNT);
     alertAt.forEach(LimitExtras::checkPercent);
     alertAt = alertAt.stream().distinct().sorted().toList();
     Rules.check(

@@ -141,8 +141,7 @@ public record LimitSpec(
   }
 
   private static int checkEvery(long units) {
-    Rules.check(units >= 1 && units <= MOST_UNITS, "every must be from 1 to " + MOST_UNITS);
-    return (int) units;
+    return (int) Rules.checkRange("every", units, 1, MOST_UNITS);
   }
 
   /** Whether it has a single period. */
@@ -236,10 +235,7 @@ public record LimitSpec(
     out.string(meter)
         .varint(period.ordinal() + (hasOptions() ? OPTIONS_FOLLOW : 0L))
         .string(timeZone)
-        .bool(anchorMs != null);
-    if (anchorMs != null) {
-      out.fixed64(anchorMs);
-    }
+        .optional(anchorMs, (ms, to) -> to.fixed64(ms));
     if (hasOptions()) {
       out.varint(
           per.ordinal()

@@ -35,38 +35,19 @@ public record LimitUsage(
     long refunded,
     @Nullable Window window,
     boolean soft) {
-  public LimitUsage(
-      String name,
-      String meter,
-      long limit,
-      long used,
-      long held,
-      long nextLimit,
-      long periodStartMs,
-      long periodEndMs,
-      boolean closed,
-      boolean deleted,
-      long overage,
-      long falling,
-      long refunded) {
-    this(
-        name,
-        meter,
-        limit,
-        used,
-        held,
-        nextLimit,
-        periodStartMs,
-        periodEndMs,
-        closed,
-        deleted,
-        overage,
-        falling,
-        refunded,
-        null,
-        false);
+  /** How much of a row is written. Each form adds fields to the end of the one before. */
+  public enum Form {
+    RELEASE_0_5,
+    UNDER_A_CUT,
+    WITH_REFUNDS,
+    WHOLE;
+
+    private boolean has(Form other) {
+      return compareTo(other) >= 0;
+    }
   }
 
+  /** With the fields that release 0.5.0 had. */
   public LimitUsage(
       String name,
       String meter,
@@ -92,54 +73,9 @@ public record LimitUsage(
         deleted,
         overage,
         0,
-        0);
-  }
-
-  public LimitUsage(
-      String name,
-      String meter,
-      long limit,
-      long used,
-      long held,
-      long nextLimit,
-      long periodStartMs,
-      long periodEndMs,
-      boolean closed,
-      boolean deleted) {
-    this(name, meter, limit, used, held, nextLimit, periodStartMs, periodEndMs, closed, deleted, 0);
-  }
-
-  /** Of a live limit with no overage. */
-  public LimitUsage(
-      String name,
-      String meter,
-      long limit,
-      long used,
-      long held,
-      long nextLimit,
-      long periodStartMs,
-      long periodEndMs,
-      boolean closed) {
-    this(name, meter, limit, used, held, nextLimit, periodStartMs, periodEndMs, closed, false);
-  }
-
-  public LimitUsage with(@Nullable Window work) {
-    return new LimitUsage(
-        name,
-        meter,
-        limit,
-        used,
-        held,
-        nextLimit,
-        periodStartMs,
-        periodEndMs,
-        closed,
-        deleted,
-        overage,
-        falling,
-        refunded,
-        work,
-        soft);
+        0,
+        null,
+        false);
   }
 
   public long inWindow() {
@@ -155,13 +91,33 @@ public record LimitUsage(
     return limit - falling - used - held - overage - inWindow();
   }
 
-  public void write(ByteWriter out) {
-    out.string(name).string(meter).varint(limit).varint(used).varint(held).varint(nextLimit);
-    out.varint(periodStartMs).varint(periodEndMs).bool(closed).bool(deleted);
-    out.varint(overage).varint(falling).varint(refunded).optional(window, Window::write).bool(soft);
+  /** The shortest that loses nothing. */
+  public Form form() {
+    if (window != null || soft) {
+      return Form.WHOLE;
+    } else if (refunded > 0) {
+      return Form.WITH_REFUNDS;
+    }
+    return falling > 0 ? Form.UNDER_A_CUT : Form.RELEASE_0_5;
   }
 
-  public static LimitUsage read(ByteReader in) {
+  /** A form that has no window counts its work as used. */
+  public void write(Form form, ByteWriter out) {
+    out.string(name).string(meter).varint(limit);
+    out.varint(form == Form.WHOLE ? used : used + inWindow()).varint(held).varint(nextLimit);
+    out.varint(periodStartMs).varint(periodEndMs).bool(closed).bool(deleted).varint(overage);
+    if (form.has(Form.UNDER_A_CUT)) {
+      out.varint(falling);
+    }
+    if (form.has(Form.WITH_REFUNDS)) {
+      out.varint(refunded);
+    }
+    if (form == Form.WHOLE) {
+      out.optional(window, Window::write).bool(soft);
+    }
+  }
+
+  public static LimitUsage read(Form form, ByteReader in) {
     return new LimitUsage(
         in.string(),
         in.string(),
@@ -174,9 +130,9 @@ public record LimitUsage(
         in.bool(),
         in.bool(),
         in.varint(),
-        in.varint(),
-        in.varint(),
-        in.optional(Window::read),
-        in.bool());
+        form.has(Form.UNDER_A_CUT) ? in.varint() : 0,
+        form.has(Form.WITH_REFUNDS) ? in.varint() : 0,
+        form == Form.WHOLE ? in.optional(Window::read) : null,
+        form == Form.WHOLE && in.bool());
   }
 }

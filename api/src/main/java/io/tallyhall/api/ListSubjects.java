@@ -5,9 +5,7 @@ public record ListSubjects(String workspace, Position position, int max)
     implements Request.SubjectRead {
   public ListSubjects {
     Rules.checkWorkspace(workspace);
-    Rules.checkRange("page_size", max, 1, Rules.MAX_PAGE, "");
-    Rules.check(
-        position.workspace() == Position.home(workspace).workspace(),
-        "cursor belongs to another workspace");
+    Rules.checkRange("page_size", max, 1, Rules.MAX_PAGE);
+    Rules.checkCursor(workspace, position);
   }
 }

@@ -18,6 +18,20 @@ public enum Op {
     return this == CHARGE || this == RESERVE;
   }
 
+  /** Whether it is a charge, a reserve or a record. */
+  public boolean takesBudget() {
+    return admits() || this == RECORD;
+  }
+
+  /** Whether it may name a subject and a member. */
+  public boolean takesParty() {
+    return takesBudget() || this == CHECK;
+  }
+
+  public boolean needsAmounts() {
+    return takesParty() || this == REPORT;
+  }
+
   /** Whether the call never changes anything. */
   public boolean onlyReads() {
     return this == CHECK || this == LOOKUP;

@@ -17,7 +17,7 @@ public record Plan(String name, List<PlanLimit> limits, boolean itemise, long ve
 
   public Plan {
     Rules.checkName("plan", name);
-    Rules.checkRange("the number of limits", limits.size(), 0, MAX_LIMITS, "");
+    Rules.checkRange("the number of limits", limits.size(), 0, MAX_LIMITS);
     limits = limits.stream().sorted(Comparator.comparing(PlanLimit::name)).toList();
     for (int i = 1; i < limits.size(); i++) {
       Rules.check(

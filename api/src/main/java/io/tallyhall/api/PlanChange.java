@@ -5,7 +5,7 @@ import io.tallyhall.api.bytes.ByteWriter;
 
 /** Puts, deletes or applies a plan; answered by its {@link PlanView}. */
 public record PlanChange(String plan, Action action, ChangeTerms terms)
-    implements Request.LimitChange {
+    implements ChangeTerms.Carrier {
   /** The plans lie where this workspace's home is, or would be. They are no part of it. */
   public static final String NEIGHBOUR = "/plans";
 
@@ -59,26 +59,11 @@ public record PlanChange(String plan, Action action, ChangeTerms terms)
   }
 
   @Override
-  public long changeId() {
-    return terms.changeId();
-  }
-
-  @Override
-  public String key() {
-    return terms.key();
-  }
-
-  @Override
-  public long ticket() {
-    return terms.ticket();
-  }
-
-  @Override
   public PlanChange withTicket(long newTicket) {
     return new PlanChange(plan, action, terms.withTicket(newTicket));
   }
 
-  /** As {@link Request.PutLimit#withKey}. */
+  @Override
   public PlanChange withKey(String newKey) {
     return new PlanChange(plan, action, terms.withKey(newKey, writeContent(new ByteWriter())));
   }

@@ -2,6 +2,10 @@ package io.tallyhall.api;
 
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
 
 /** One limit of a {@link Plan}: what a PUT of it would give. */
 public record PlanLimit(String name, LimitSpec spec, long size) {
@@ -12,6 +16,37 @@ public record PlanLimit(String name, LimitSpec spec, long size) {
 
   public PlanLimit with(LimitSpec other) {
     return new PlanLimit(name, other, size);
+  }
+
+  /** All but its name, as JSON has them. Options that it does not use are left out. */
+  public Map<String, Object> toFields() {
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put("limit", size);
+    fields.put("period", spec.period().name().toLowerCase(Locale.ROOT));
+    fields.put("meter", spec.meter());
+    fields.put("time_zone", spec.timeZone());
+    if (spec.anchorMs() != null) {
+      fields.put("anchor", Instant.ofEpochMilli(spec.anchorMs()).toString());
+    }
+    if (!spec.isPooled()) {
+      fields.put("per", spec.per().toString());
+    }
+    if (spec.every() > 1) {
+      fields.put("every", spec.every());
+    }
+    if (spec.sliding()) {
+      fields.put("sliding", true);
+    }
+    if (spec.soft()) {
+      fields.put("soft", true);
+    }
+    if (spec.extras().rollover() > 0) {
+      fields.put("rollover", spec.extras().rollover());
+    }
+    if (spec.extras().hasAlerts()) {
+      fields.put("alert_at", spec.extras().alertAt());
+    }
+    return fields;
   }
 
   void write(ByteWriter out) {

@@ -4,13 +4,12 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import java.security.DigestException;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 
 /** Works out positions: the first bytes of the SHA-256 of the encoded names. */
 final class PositionHasher {
   private static final PerThread<PositionHasher> OF_THREAD = new PerThread<>(PositionHasher::new);
 
-  private final MessageDigest sha = sha256();
+  private final MessageDigest sha = Sha256.newDigest();
   private final ByteWriter fields = new ByteWriter();
   private final byte[] digest = new byte[32];
 
@@ -43,14 +42,6 @@ final class PositionHasher {
       return new ByteReader(digest, 0, sha.digest(digest, 0, digest.length));
     } catch (DigestException e) {
       throw new AssertionError("the buffer holds a SHA-256 digest", e);
-    }
-  }
-
-  private static MessageDigest sha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every JDK has SHA-256", e);
     }
   }
 }

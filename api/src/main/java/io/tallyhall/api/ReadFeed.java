@@ -15,7 +15,7 @@ public record ReadFeed(
   public static final int DEFAULT_ROWS = 5_000;
 
   public ReadFeed {
-    Rules.checkRange("page_size", max, 1, MAX_ROWS, "");
+    Rules.checkRange("page_size", max, 1, MAX_ROWS);
     Rules.check(
         through == null
             || (cursor != null

@@ -1,7 +1,5 @@
 package io.tallyhall.api;
 
-import io.tallyhall.api.bytes.ByteReader;
-import io.tallyhall.api.bytes.ByteWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -46,11 +44,6 @@ public sealed interface Request {
    */
   final class Decide implements OnWorkspace {
     private static final long ASKS_TIME = -1;
-
-    // The flags of the options.
-    private static final int HAS_PARTY = 1;
-    private static final int HAS_OFFSET = 2;
-    private static final int HAS_LABELS = 4;
 
     private final Op op;
     private final WorkspaceName workspace;
@@ -112,7 +105,7 @@ public sealed interface Request {
       this(op, workspace, key, amounts, ttlMs, finishOnly, firstSentAtMs, "");
     }
 
-    private Decide(
+    Decide(
         Op op,
         WorkspaceName workspace,
         byte[] key,
@@ -122,30 +115,7 @@ public sealed interface Request {
         long firstSentAtMs,
         String owner) {
       workspace.check();
-      if (op == Op.CHECK) {
-        Rules.check(key.length == 0, "key does not belong in a check");
-      } else {
-        Rules.checkText("key", key);
-      }
-      if (op.admits() || op == Op.CHECK || op == Op.RECORD || op == Op.REPORT) {
-        Rules.check(!amounts.isEmpty(), "amounts must name at least one meter");
-      } else if (op == Op.REFUND) {
-        Rules.check(
-            amounts.isEmpty() || !amounts.isZero(),
-            "amounts must refund something; leave it out to refund all");
-      } else if (op != Op.COMMIT) {
-        Rules.check(amounts.isEmpty(), "amounts does not belong in this call");
-      }
-      if (op == Op.RESERVE || op == Op.EXTEND || op == Op.REPORT) {
-        Rules.checkRange("ttl_ms", ttlMs, 1, Rules.MAX_TTL_MS, "");
-      } else {
-        Rules.check(ttlMs == 0, "ttl_ms belongs only in reserve, extend and report");
-      }
-      Rules.check(op.admits() || !finishOnly, "finish_only belongs only in charge and reserve");
-      if (!owner.isEmpty()) {
-        Rules.check(op == Op.RESERVE, "owner belongs only in reserve");
-        Rules.checkOwner(owner);
-      }
+      DecideRules.check(op, key, amounts, ttlMs, finishOnly, owner);
       this.op = op;
       this.workspace = workspace;
       this.key = key;
@@ -204,35 +174,6 @@ public sealed interface Request {
       return new Decide(Op.REFUND, workspace, key, amounts, 0, false, 0);
     }
 
-    /** Reads what {@link #write} wrote. */
-    public static Decide read(Op op, ByteReader in) {
-      Decide read = readCommonFields(op, in);
-      return op == Op.REPORT ? read.reporting(in.bool(), Amounts.read(in)) : read;
-    }
-
-    private static Decide readCommonFields(Op op, ByteReader in) {
-      return new Decide(
-          op,
-          WorkspaceName.read(in),
-          in.bytes(),
-          Amounts.read(in),
-          in.varint(),
-          in.bool(),
-          in.varint(),
-          op == Op.RESERVE ? Rules.decode(in.bytes()) : "");
-    }
-
-    /** Every field but the {@link #op}, in the order of the binary protocol. */
-    public void write(ByteWriter out) {
-      amounts.write(out.raw(workspace.encoded, 0, workspace.encoded.length).bytes(key));
-      out.varint(ttlMs).bool(finishOnly).varint(firstSentAtMs);
-      if (op == Op.RESERVE) {
-        out.string(owner);
-      } else if (op == Op.REPORT) {
-        growTo.write(out.bool(isFinal));
-      }
-    }
-
     public Op op() {
       return op;
     }
@@ -240,6 +181,10 @@ public sealed interface Request {
     @Override
     public String workspace() {
       return workspace.text;
+    }
+
+    WorkspaceName workspaceName() {
+      return workspace;
     }
 
     public String key() {
@@ -322,12 +267,8 @@ public sealed interface Request {
     }
 
     /** Only for a request that nobody has seen yet. */
-    private Decide reporting(boolean ends, Amounts sizes) {
-      Rules.check(op == Op.REPORT, "final and hold belong only in report");
-      Rules.check(!ends || sizes.isEmpty(), "hold does not belong in a final report");
-      Rules.check(
-          sizes.isEmpty() || amounts.toMap().keySet().containsAll(sizes.toMap().keySet()),
-          "hold must name only meters that amounts names");
+    Decide reporting(boolean ends, Amounts sizes) {
+      DecideRules.checkReport(op, amounts, ends, sizes);
       isFinal = ends;
       growTo = sizes;
       return this;
@@ -351,10 +292,8 @@ public sealed interface Request {
       return with(finishOnly, firstSentAtMs, owner).setLabels(newLabels);
     }
 
-    private Decide setLabels(Labels newLabels) {
-      Rules.check(
-          newLabels.isEmpty() || op.admits() || op == Op.RECORD,
-          "labels belongs only in charge, reserve and record");
+    Decide setLabels(Labels newLabels) {
+      DecideRules.checkLabels(op, newLabels);
       labels = newLabels;
       return this;
     }
@@ -369,40 +308,13 @@ public sealed interface Request {
       return with(finishOnly, firstSentAtMs, owner).placed(party, onward.offset());
     }
 
-    /** Whether it has fields that {@link #write} leaves to {@link #writeOptions}. */
+    /** Whether it has any of the fields that few calls have. */
     public boolean hasOptions() {
       return !party.isNone() || offset != 0 || !labels.isEmpty();
     }
 
-    public void writeOptions(ByteWriter out) {
-      out.varint(
-          (party.isNone() ? 0 : HAS_PARTY)
-              | (offset == 0 ? 0 : HAS_OFFSET)
-              | (labels.isEmpty() ? 0 : HAS_LABELS));
-      if (!party.isNone()) {
-        party.write(out);
-      }
-      if (offset != 0) {
-        out.varint(offset);
-      }
-      if (!labels.isEmpty()) {
-        labels.write(out);
-      }
-    }
-
-    /** Only for a request that has just been {@link #read}. */
-    public Decide readOptions(ByteReader in) {
-      int flags = in.upTo(HAS_PARTY | HAS_OFFSET | HAS_LABELS);
-      return placed(
-              (flags & HAS_PARTY) == 0 ? Party.NONE : Party.read(in),
-              (flags & HAS_OFFSET) == 0 ? 0 : in.varint())
-          .setLabels((flags & HAS_LABELS) == 0 ? Labels.NONE : Labels.read(in));
-    }
-
-    private Decide placed(Party newParty, long newOffset) {
-      Rules.check(
-          newParty.isNone() || op.admits() || op == Op.RECORD || op == Op.CHECK,
-          "subject and member belong only in charge, reserve, record and check");
+    Decide placed(Party newParty, long newOffset) {
+      DecideRules.checkParty(op, newParty);
       party = newParty;
       offset = newOffset;
       return this;
@@ -529,7 +441,7 @@ public sealed interface Request {
 
   /** A PUT or DELETE of a limit, an override, a whole workspace or a plan. */
   sealed interface LimitChange extends OnWorkspace
-      permits PutLimit, DeleteLimit, SetOverride, WorkspaceChange, PlanChange {
+      permits PutLimit, DeleteLimit, SetOverride, ChangeTerms.Carrier {
     String name();
 
     /** The same in every resend, so that a late copy cannot undo a later change. 0 for none. */
@@ -542,6 +454,9 @@ public sealed interface Request {
     long ticket();
 
     LimitChange withTicket(long newTicket);
+
+    /** Under an idempotency key: any request with the same key and content is a copy of it. */
+    LimitChange withKey(String newKey);
 
     default TakeTicket ticketRequest() {
       return new TakeTicket(workspace());
@@ -611,8 +526,7 @@ public sealed interface Request {
       Rules.checkWorkspace(workspace);
       Rules.checkName("name", name);
       Rules.checkAmount("limit", size);
-      Rules.checkAmount("if_version", ifVersion == null ? 0 : ifVersion);
-      checkChangeKey(key, changeId);
+      ChangeTerms.check(ifVersion, changeId, key);
     }
 
     @Override
@@ -630,10 +544,10 @@ public sealed interface Request {
       return key.isEmpty() ? put : put.withKey(key);
     }
 
-    /** Under an idempotency key: any request with the same key and content is a copy of it. */
+    @Override
     public PutLimit withKey(String newKey) {
       long id =
-          changeIdOf(
+          ChangeTerms.idOf(
               newKey,
               name,
               replace ? "REPLACE" : "PUT",
@@ -676,8 +590,7 @@ public sealed interface Request {
     public DeleteLimit {
       Rules.checkWorkspace(workspace);
       Rules.checkName("name", name);
-      Rules.checkAmount("if_version", ifVersion == null ? 0 : ifVersion);
-      checkChangeKey(key, changeId);
+      ChangeTerms.check(ifVersion, changeId, key);
     }
 
     @Override
@@ -685,10 +598,10 @@ public sealed interface Request {
       return new DeleteLimit(workspace, name, ifVersion, changeId, key, newTicket);
     }
 
-    /** As {@link PutLimit#withKey}. */
+    @Override
     public DeleteLimit withKey(String newKey) {
       return new DeleteLimit(
-          workspace, name, ifVersion, changeIdOf(newKey, name, "DELETE", ifVersion), newKey);
+          workspace, name, ifVersion, ChangeTerms.idOf(newKey, name, "DELETE", ifVersion), newKey);
     }
   }
 
@@ -756,10 +669,8 @@ public sealed interface Request {
 
     public ListHolds {
       Rules.checkWorkspace(workspace);
-      Rules.checkRange("page_size", max, 1, Rules.MAX_PAGE, "");
-      Rules.check(
-          position.workspace() == Position.home(workspace).workspace(),
-          "cursor belongs to another workspace");
+      Rules.checkRange("page_size", max, 1, Rules.MAX_PAGE);
+      Rules.checkCursor(workspace, position);
     }
   }
 
@@ -767,16 +678,14 @@ public sealed interface Request {
   record ReadAllotments(String workspace, Position position) implements OnWorkspace {
     public ReadAllotments {
       Rules.checkWorkspace(workspace);
-      Rules.check(
-          position.workspace() == Position.home(workspace).workspace(),
-          "cursor belongs to another workspace");
+      Rules.checkCursor(workspace, position);
     }
   }
 
   /** One range's workspaces from {@code position} on; answered by {@link Answer.Workspaces}. */
   record ListWorkspaces(Position position, int max) implements Request {
     public ListWorkspaces {
-      Rules.checkRange("page_size", max, 1, Rules.MAX_PAGE, "");
+      Rules.checkRange("page_size", max, 1, Rules.MAX_PAGE);
     }
   }
 
@@ -790,19 +699,6 @@ public sealed interface Request {
     @Override
     public Position position() {
       return request.position();
-    }
-  }
-
-  /** Stored changes are known by this hash, so what goes into it is part of the disk format. */
-  private static long changeIdOf(String key, String name, @Nullable Object... content) {
-    Rules.checkText("key", key);
-    return Position.of(key, name + Arrays.toString(content)).keyLow();
-  }
-
-  private static void checkChangeKey(String key, long changeId) {
-    if (!key.isEmpty()) {
-      Rules.checkText("key", key);
-      Rules.check(changeId != 0, "a change with a key needs a change_id");
     }
   }
 }

@@ -111,6 +111,18 @@ public final class Rules {
     }
   }
 
+  static void checkCursor(String workspace, Position cursor) {
+    check(
+        cursor.workspace() == Position.home(workspace).workspace(),
+        "cursor belongs to another workspace");
+  }
+
+  /** Returns the value. */
+  public static long checkRange(String field, long value, long min, long max) {
+    checkRange(field, value, min, max, "");
+    return value;
+  }
+
   static void checkRange(String field, long value, long min, long max, String unit) {
     if (value < min || value > max) {
       throw new InvalidRequestException(field + " must be from " + min + " to " + max + unit);

@@ -48,6 +48,7 @@ public record SetOverride(
   }
 
   /** Under an idempotency key, which is the party's and the limit's own. */
+  @Override
   public SetOverride withKey(String newKey) {
     Rules.checkText("key", newKey);
     return new SetOverride(workspace, party, name, size, size == null ? -1 : size + 1, newKey, 0);

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Changes a whole workspace in one step; answered by a {@link WorkspaceView}. */
 public record WorkspaceChange(String workspace, Action action, ChangeTerms terms)
-    implements Request.LimitChange {
+    implements ChangeTerms.Carrier {
   /** In place of a limit's name. */
   public static final String WHOLE = "/";
 
@@ -44,26 +44,11 @@ public record WorkspaceChange(String workspace, Action action, ChangeTerms terms
   }
 
   @Override
-  public long changeId() {
-    return terms.changeId();
-  }
-
-  @Override
-  public String key() {
-    return terms.key();
-  }
-
-  @Override
-  public long ticket() {
-    return terms.ticket();
-  }
-
-  @Override
   public WorkspaceChange withTicket(long newTicket) {
     return new WorkspaceChange(workspace, action, terms.withTicket(newTicket));
   }
 
-  /** As {@link Request.PutLimit#withKey}. */
+  @Override
   public WorkspaceChange withKey(String newKey) {
     return new WorkspaceChange(
         workspace, action, terms.withKey(newKey, writeAction(new ByteWriter())));

@@ -2,6 +2,7 @@ package io.tallyhall.wire;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.DecideBytes;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Party;
@@ -49,7 +50,7 @@ final class DecisionCodec implements FeatureCodec {
       return false;
     } else if (r.hasOptions()) {
       writeFields(r, out.u8(WITH_OPTIONS));
-      r.writeOptions(out);
+      DecideBytes.writeOptions(r, out);
     } else {
       writeFields(r, out);
     }
@@ -58,10 +59,10 @@ final class DecisionCodec implements FeatureCodec {
 
   private static void writeFields(Request.Decide r, ByteWriter out) {
     if (r.fromMs() != 0) {
-      r.write(out.u8(EXTEND_FROM));
+      DecideBytes.write(r, out.u8(EXTEND_FROM));
       out.varint(r.fromMs());
     } else {
-      r.write(out.u8(r.asksTime() ? ASK_TIME : r.op().ordinal()));
+      DecideBytes.write(r, out.u8(r.asksTime() ? ASK_TIME : r.op().ordinal()));
     }
   }
 
@@ -74,21 +75,21 @@ final class DecisionCodec implements FeatureCodec {
     if (call == null) {
       throw new MalformedException("only a decision call has options");
     }
-    return call.readOptions(in);
+    return DecideBytes.readOptions(call, in);
   }
 
   private static Request.@Nullable Decide readFields(int tag, ByteReader in) {
     if (tag < OPS.length) {
-      return Request.Decide.read(OPS[tag], in);
+      return DecideBytes.read(OPS[tag], in);
     }
     return switch (tag) {
       case EXTEND_WITH_ID -> {
-        Request.Decide extend = Request.Decide.read(Op.EXTEND, in);
+        Request.Decide extend = DecideBytes.read(Op.EXTEND, in);
         in.skip(Long.BYTES);
         yield extend;
       }
-      case ASK_TIME -> Request.Decide.read(Op.EXTEND, in).askingTime();
-      case EXTEND_FROM -> Request.Decide.read(Op.EXTEND, in).countingFrom(in.varint());
+      case ASK_TIME -> DecideBytes.read(Op.EXTEND, in).askingTime();
+      case EXTEND_FROM -> DecideBytes.read(Op.EXTEND, in).countingFrom(in.varint());
       default -> null;
     };
   }
@@ -97,46 +98,46 @@ final class DecisionCodec implements FeatureCodec {
   public boolean write(Answer answer, int version, ByteWriter out) {
     if (answer instanceof Answer.Allowed a) {
       out.u8(ALLOWED).varint(a.decidedAtMs());
-      Fields.writeOptional(a.hold(), out, DecisionCodec::writeHold);
+      out.optional(a.hold(), DecisionCodec::writeHold);
       out.bool(a.replayed());
     } else if (answer instanceof Answer.Denied a) {
       boolean namesParty = a.subject() != null || a.member() != null;
       out.u8(namesParty ? DENIED_TO_PARTY : DENIED).varint(a.decidedAtMs()).string(a.limit());
       out.varint(a.resetsAtMs()).bool(a.replayed());
       if (namesParty) {
-        Fields.writeOptional(a.subject(), out, Fields::writeString);
-        Fields.writeOptional(a.member(), out, Fields::writeString);
+        out.optional(a.subject(), Fields::writeString);
+        out.optional(a.member(), Fields::writeString);
       }
     } else if (answer instanceof Answer.Committed a) {
       a.amounts().write(out.u8(COMMITTED));
       a.shortfall().write(out);
       out.bool(a.replayed());
-      Fields.writeOptional(a.decidedAtMs(), out, Fields::writeNumber);
+      out.optional(a.decidedAtMs(), Fields::writeNumber);
     } else if (answer instanceof Answer.Closed a) {
       out.u8(CLOSED).u8(a.status().ordinal()).bool(a.replayed());
     } else if (answer instanceof Answer.Reported a) {
       a.amounts().write(out.u8(REPORTED));
       writeHold(a.hold(), out);
-      Fields.writeOptional(a.grown(), out, (grown, to) -> to.bool(grown));
-      Fields.writeOptional(a.decidedAtMs(), out, Fields::writeNumber);
+      out.optional(a.grown(), (grown, to) -> to.bool(grown));
+      out.optional(a.decidedAtMs(), Fields::writeNumber);
     } else if (answer instanceof Answer.Refunded a) {
       writeRefunded(a, out.u8(REFUNDED));
     } else if (answer instanceof Answer.Extended a) {
       out.u8(EXTENDED).varint(a.expiresAtMs());
     } else if (answer instanceof Answer.Conflict a) {
       out.u8(CONFLICT).string(a.message());
-      Fields.writeOptional(a.hold(), out, (state, to) -> to.u8(state.ordinal()));
+      out.optional(a.hold(), (state, to) -> to.u8(state.ordinal()));
     } else if (answer instanceof Answer.Found a) {
       boolean hasMore =
           (!a.party().isNone() || a.refund() != null) && version > Hello.OLDEST_VERSION;
       a.amounts().write(out.u8(hasMore ? FOUND_WITH_MORE : FOUND).u8(a.decision().ordinal()));
-      Fields.writeOptional(a.hold(), out.varint(a.decidedAtMs()), DecisionCodec::writeHold);
+      out.varint(a.decidedAtMs()).optional(a.hold(), DecisionCodec::writeHold);
       a.committed().write(out);
       a.shortfall().write(out);
-      Fields.writeOptional(a.limit(), out, Fields::writeString);
+      out.optional(a.limit(), Fields::writeString);
       if (hasMore) {
         a.party().write(out);
-        Fields.writeOptional(a.refund(), out, DecisionCodec::writeRefunded);
+        out.optional(a.refund(), DecisionCodec::writeRefunded);
       }
     } else if (answer instanceof Answer.Onward a && version > Hello.OLDEST_VERSION) {
       out.u8(ONWARD).varint(a.offset());
@@ -160,23 +161,17 @@ final class DecisionCodec implements FeatureCodec {
       case ALLOWED -> new Answer.Allowed(in.varint(), readHold(in), in.bool());
       case DENIED -> readDenied(in);
       case DENIED_TO_PARTY ->
-          readDenied(in)
-              .naming(
-                  Fields.readOptional(in, ByteReader::string),
-                  Fields.readOptional(in, ByteReader::string));
+          readDenied(in).naming(in.optional(ByteReader::string), in.optional(ByteReader::string));
       case COMMITTED ->
           new Answer.Committed(
-              Amounts.read(in),
-              Amounts.read(in),
-              in.bool(),
-              Fields.readOptional(in, ByteReader::varint));
+              Amounts.read(in), Amounts.read(in), in.bool(), in.optional(ByteReader::varint));
       case CLOSED -> new Answer.Closed(in.oneOf(STATUSES), in.bool());
       case REPORTED ->
           new Answer.Reported(
               Amounts.read(in),
               new Answer.HoldView(in.oneOf(HOLD_STATES), in.varint()),
-              Fields.readOptional(in, ByteReader::bool),
-              Fields.readOptional(in, ByteReader::varint));
+              in.optional(ByteReader::bool),
+              in.optional(ByteReader::varint));
       case REFUNDED -> readRefunded(in);
       case EXTENDED -> new Answer.Extended(in.varint());
       case CONFLICT -> new Answer.Conflict(in.string(), in.bool() ? in.oneOf(HOLD_STATES) : null);
@@ -212,7 +207,7 @@ final class DecisionCodec implements FeatureCodec {
         readHold(in),
         Amounts.read(in),
         Amounts.read(in),
-        Fields.readOptional(in, ByteReader::string));
+        in.optional(ByteReader::string));
   }
 
   static @Nullable Op opOf(int tag) {

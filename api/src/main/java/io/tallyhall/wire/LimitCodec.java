@@ -3,10 +3,12 @@ package io.tallyhall.wire;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.LimitUsage.Form;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.UsageWindow;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Changes of limits, grants, and reads of them and of usage. */
@@ -27,36 +29,36 @@ final class LimitCodec implements FeatureCodec {
 
   // The tags of answers.
   private static final int GRANTED = 9;
-  private static final int USAGE = 10;
   private static final int LIMIT = 11;
   private static final int LIMITS = 12;
   private static final int GRANTS = 17;
   private static final int TICKET = 21;
-  private static final int USAGE_OF_ANY_KIND = 28;
-  private static final int USAGE_UNDER_A_CUT = 25;
-  private static final int USAGE_WITH_REFUNDS = 53;
+
+  /** For each {@link Form}, in order. */
+  private static final List<Integer> USAGE = List.of(10, 25, 53, 28);
+
+  private static final Form[] FORMS = Form.values();
 
   @Override
   public boolean write(Request request, ByteWriter out) {
     if (request instanceof Request.ReadUsage r) {
       boolean byKind = r.ended() != null && !r.ended().kinds().isEmpty();
       out.u8(byKind ? READ_USAGE_BY_KIND : READ_USAGE).string(r.workspace());
-      Fields.writeOptional(r.atMs(), out, Fields::writeNumber);
+      out.optional(r.atMs(), Fields::writeNumber);
       out.bool(r.includeDeleted());
-      Fields.writeOptional(
-          r.ended(), out, byKind ? UsageWindow::writeWithKinds : UsageWindow::write);
+      out.optional(r.ended(), byKind ? UsageWindow::writeWithKinds : UsageWindow::write);
     } else if (request instanceof Request.PutLimit r) {
       r.spec()
           .write(
               out.u8(r.spec().hasOptions() ? PUT_WITH_OPTIONS : PUT_LIMIT)
                   .string(r.workspace())
                   .string(r.name()));
-      Fields.writeOptional(r.ifVersion(), out.varint(r.size()), Fields::writeNumber);
+      out.varint(r.size()).optional(r.ifVersion(), Fields::writeNumber);
       out.fixed64(r.changeId());
       writeTicket(r, out.bool(r.replace()).string(r.key()));
     } else if (request instanceof Request.DeleteLimit r) {
       out.u8(DELETE_LIMIT).string(r.workspace()).string(r.name());
-      Fields.writeOptional(r.ifVersion(), out, Fields::writeNumber);
+      out.optional(r.ifVersion(), Fields::writeNumber);
       out.fixed64(r.changeId());
       writeTicket(r, out.string(r.key()));
     } else if (request instanceof Request.TakeTicket r && r.party().isNone()) {
@@ -79,17 +81,16 @@ final class LimitCodec implements FeatureCodec {
       case READ_USAGE, READ_USAGE_BY_KIND ->
           new Request.ReadUsage(
               Fields.readText(in),
-              Fields.readOptional(in, ByteReader::varint),
+              in.optional(ByteReader::varint),
               in.bool(),
-              Fields.readOptional(
-                  in, tag == READ_USAGE ? UsageWindow::read : UsageWindow::readWithKinds));
+              in.optional(tag == READ_USAGE ? UsageWindow::read : UsageWindow::readWithKinds));
       case PUT_LIMIT, PUT_WITH_OPTIONS ->
           new Request.PutLimit(
               Fields.readText(in),
               in.string(),
               LimitSpec.read(in),
               in.varint(),
-              Fields.readOptional(in, ByteReader::varint),
+              in.optional(ByteReader::varint),
               in.fixed64(),
               in.bool(),
               Fields.readText(in),
@@ -98,7 +99,7 @@ final class LimitCodec implements FeatureCodec {
           new Request.DeleteLimit(
               Fields.readText(in),
               in.string(),
-              Fields.readOptional(in, ByteReader::varint),
+              in.optional(ByteReader::varint),
               in.fixed64(),
               Fields.readText(in),
               readTicket(in));
@@ -115,24 +116,8 @@ final class LimitCodec implements FeatureCodec {
   public boolean write(Answer answer, int version, ByteWriter out) {
     if (answer instanceof Answer.Granted a) {
       out.u8(GRANTED).varint(a.amount()).varint(a.periodStartMs()).bool(a.replayed());
-    } else if (answer instanceof Answer.Usage a
-        && version > Hello.OLDEST_VERSION
-        && a.limits().stream().anyMatch(row -> row.window() != null || row.soft())) {
-      out.u8(USAGE_OF_ANY_KIND).list(a.limits(), LimitUsage::write);
-    } else if (answer instanceof Answer.Usage a
-        && version > Hello.OLDEST_VERSION
-        && a.limits().stream().anyMatch(row -> row.refunded() > 0)) {
-      out.u8(USAGE_WITH_REFUNDS)
-          .list(
-              a.limits(),
-              (row, to) -> writeUsage(row, to).varint(row.falling()).varint(row.refunded()));
-    } else if (answer instanceof Answer.Usage a
-        && version > Hello.OLDEST_VERSION
-        && a.limits().stream().anyMatch(row -> row.falling() > 0)) {
-      out.u8(USAGE_UNDER_A_CUT)
-          .list(a.limits(), (row, to) -> writeUsage(row, to).varint(row.falling()));
     } else if (answer instanceof Answer.Usage a) {
-      out.u8(USAGE).list(a.limits(), LimitCodec::writeUsage);
+      writeUsage(a.limits(), version, out);
     } else if (answer instanceof Answer.Limit a) {
       writeLimit(a, version, out.u8(LIMIT));
     } else if (answer instanceof Answer.Limits a) {
@@ -151,14 +136,11 @@ final class LimitCodec implements FeatureCodec {
   public @Nullable Answer readAnswer(int tag, ByteReader in) {
     return switch (tag) {
       case GRANTED -> new Answer.Granted(in.varint(), in.varint(), in.bool());
-      case USAGE, USAGE_UNDER_A_CUT, USAGE_WITH_REFUNDS ->
-          new Answer.Usage(in.list(row -> readUsage(row, tag)));
-      case USAGE_OF_ANY_KIND -> new Answer.Usage(in.list(LimitUsage::read));
       case LIMIT -> readLimit(in);
       case LIMITS -> new Answer.Limits(in.list(LimitCodec::readLimit));
       case TICKET -> new Answer.Ticket(in.fixed64());
       case GRANTS -> new Answer.Grants(in.list(LimitCodec::readGrant));
-      default -> null;
+      default -> readUsage(tag, in);
     };
   }
 
@@ -193,32 +175,17 @@ final class LimitCodec implements FeatureCodec {
     return new Answer.Grant(in.string(), in.string(), in.varint(), in.varint());
   }
 
-  /** A client of release 0.5.0 reads the work in a window as used. */
-  private static ByteWriter writeUsage(LimitUsage usage, ByteWriter out) {
-    out.string(usage.name()).string(usage.meter());
-    out.varint(usage.limit())
-        .varint(usage.used() + usage.inWindow())
-        .varint(usage.held())
-        .varint(usage.nextLimit());
-    out.varint(usage.periodStartMs()).varint(usage.periodEndMs()).bool(usage.closed());
-    out.bool(usage.deleted());
-    return out.varint(usage.overage());
+  private static void writeUsage(List<LimitUsage> rows, int version, ByteWriter out) {
+    Form form =
+        version > Hello.OLDEST_VERSION
+            ? rows.stream().map(LimitUsage::form).max(Form::compareTo).orElse(Form.RELEASE_0_5)
+            : Form.RELEASE_0_5;
+    out.u8(USAGE.get(form.ordinal())).list(rows, (row, to) -> row.write(form, to));
   }
 
-  private static LimitUsage readUsage(ByteReader in, int tag) {
-    return new LimitUsage(
-        in.string(),
-        in.string(),
-        in.varint(),
-        in.varint(),
-        in.varint(),
-        in.varint(),
-        in.varint(),
-        in.varint(),
-        in.bool(),
-        in.bool(),
-        in.varint(),
-        tag == USAGE ? 0 : in.varint(),
-        tag == USAGE_WITH_REFUNDS ? in.varint() : 0);
+  /** Null, with nothing read, if the tag is another answer's. */
+  static Answer.@Nullable Usage readUsage(int tag, ByteReader in) {
+    int form = USAGE.indexOf(tag);
+    return form < 0 ? null : new Answer.Usage(in.list(row -> LimitUsage.read(FORMS[form], row)));
   }
 }

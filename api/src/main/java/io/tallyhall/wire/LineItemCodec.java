@@ -34,10 +34,10 @@ final class LineItemCodec implements FeatureCodec {
   public boolean write(Request request, ByteWriter out) {
     if (request instanceof ReadFeed r) {
       FeedSelection selection = r.selection();
-      Fields.writeOptional(selection.workspace(), out.u8(READ_FEED), Fields::writeString);
+      out.u8(READ_FEED).optional(selection.workspace(), Fields::writeString);
       out.varint(selection.part()).varint(selection.parts());
-      Fields.writeOptional(r.cursor(), out, (cursor, to) -> to.string(cursor.toText(selection)));
-      Fields.writeOptional(r.through(), out.varint(r.max()), Position::write);
+      out.optional(r.cursor(), (cursor, to) -> to.string(cursor.toText(selection)));
+      out.varint(r.max()).optional(r.through(), Position::write);
     } else if (request instanceof ReadHistory r) {
       out.u8(READ_HISTORY).string(r.workspace()).u8(r.by().ordinal());
       r.position().write(out.list(r.group(), Fields::writeString));
@@ -53,12 +53,12 @@ final class LineItemCodec implements FeatureCodec {
       case READ_FEED ->
           ReadFeed.of(
                   new FeedSelection(
-                      Fields.readOptional(in, Fields::readText),
+                      in.optional(Fields::readText),
                       in.upTo(Integer.MAX_VALUE),
                       in.upTo(Integer.MAX_VALUE)),
-                  Fields.readOptional(in, ByteReader::string),
+                  in.optional(ByteReader::string),
                   in.upTo(Integer.MAX_VALUE))
-              .upTo(Fields.readOptional(in, Position::read));
+              .upTo(in.optional(Position::read));
       case READ_HISTORY ->
           new ReadHistory(
               Fields.readText(in),
@@ -95,8 +95,8 @@ final class LineItemCodec implements FeatureCodec {
   private static void writeRow(FeedRow row, ByteWriter out) {
     out.string(row.id()).u8(row.type().ordinal()).string(row.workspace()).string(row.key());
     row.amounts().write(out);
-    Fields.writeOptional(row.subject(), out.varint(row.decidedAtMs()), Fields::writeString);
-    Fields.writeOptional(row.member(), out, Fields::writeString);
+    out.varint(row.decidedAtMs()).optional(row.subject(), Fields::writeString);
+    out.optional(row.member(), Fields::writeString);
     row.labels().write(out);
   }
 
@@ -108,8 +108,8 @@ final class LineItemCodec implements FeatureCodec {
         in.string(),
         Amounts.read(in),
         in.varint(),
-        Fields.readOptional(in, ByteReader::string),
-        Fields.readOptional(in, ByteReader::string),
+        in.optional(ByteReader::string),
+        in.optional(ByteReader::string),
         Labels.read(in));
   }
 
@@ -124,7 +124,7 @@ final class LineItemCodec implements FeatureCodec {
     }
     out.list(labels.keySet(), Labels::write).list(meters.keySet(), Fields::writeString);
     out.raw(rows.array(), 0, rows.size()).varint(page.sinceMs());
-    Fields.writeOptional(page.next(), out, Position::write);
+    out.optional(page.next(), Position::write);
     out.varint(page.merges());
   }
 
@@ -138,7 +138,7 @@ final class LineItemCodec implements FeatureCodec {
     return new HistoryPage(
         in.list(row -> new HistoryPage.Row(row.varint(), row.oneOf(labels), readSums(meters, row))),
         in.varint(),
-        Fields.readOptional(in, Position::read),
+        in.optional(Position::read),
         in.varint());
   }
 

@@ -63,7 +63,7 @@ final class ListingCodec implements FeatureCodec {
     if (answer instanceof Answer.Holds a) {
       boolean withLimits = !a.holds().isEmpty() && a.holds().get(0).limits() != null;
       out.u8(withLimits ? HOLDS_WITH_LIMITS : HOLDS).list(a.holds(), ListingCodec::writeOpenHold);
-      Fields.writeOptional(a.next(), out, Position::write);
+      out.optional(a.next(), Position::write);
     } else if (answer instanceof Answer.Workspaces a
         && version > Hello.OLDEST_VERSION
         && !a.deleted().isEmpty()) {
@@ -73,11 +73,11 @@ final class ListingCodec implements FeatureCodec {
           .optional(a.next(), Position::write);
     } else if (answer instanceof Answer.Workspaces a) {
       out.u8(WORKSPACES).list(a.withDeleted(), Fields::writeString);
-      Fields.writeOptional(a.next(), out, Position::write);
+      out.optional(a.next(), Position::write);
     } else if (answer instanceof Answer.Allotments a) {
       out.u8(ALLOTMENTS).varint(a.range());
       out.list(a.shares(), (s, to) -> to.string(s.limit()).varint(s.free()).varint(s.used()));
-      Fields.writeOptional(a.next(), out, Position::write);
+      out.optional(a.next(), Position::write);
     } else {
       return false;
     }
@@ -90,8 +90,7 @@ final class ListingCodec implements FeatureCodec {
       case HOLDS -> readHolds(in, false);
       case HOLDS_WITH_LIMITS -> readHolds(in, true);
       case WORKSPACES ->
-          new Answer.Workspaces(
-              in.list(ByteReader::string), Fields.readOptional(in, Position::read));
+          new Answer.Workspaces(in.list(ByteReader::string), in.optional(Position::read));
       case WORKSPACES_WITH_DELETED ->
           new Answer.Workspaces(
               in.list(ByteReader::string),
@@ -101,7 +100,7 @@ final class ListingCodec implements FeatureCodec {
           new Answer.Allotments(
               in.varint(),
               in.list(from -> new Answer.Share(from.string(), from.varint(), from.varint())),
-              Fields.readOptional(in, Position::read));
+              in.optional(Position::read));
       default -> null;
     };
   }
@@ -116,7 +115,7 @@ final class ListingCodec implements FeatureCodec {
 
   private static Answer readHolds(ByteReader in, boolean withLimits) {
     return new Answer.Holds(
-        in.list(each -> readOpenHold(each, withLimits)), Fields.readOptional(in, Position::read));
+        in.list(each -> readOpenHold(each, withLimits)), in.optional(Position::read));
   }
 
   private static Answer.OpenHold readOpenHold(ByteReader in, boolean withLimits) {

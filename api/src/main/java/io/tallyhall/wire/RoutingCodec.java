@@ -49,7 +49,7 @@ final class RoutingCodec implements FeatureCodec {
   public boolean write(Answer answer, int version, ByteWriter out) {
     if (answer instanceof Answer.Retry a) {
       out.u8(RETRY).u8(a.status().ordinal()).string(a.message()).varint(a.retryAfterMs());
-      Fields.writeOptional(a.route(), out, RoutingCodec::writeRoute);
+      out.optional(a.route(), RoutingCodec::writeRoute);
     } else if (answer instanceof Answer.Refused a
         && a.meter() != null
         && version > Hello.OLDEST_VERSION) {
@@ -70,10 +70,7 @@ final class RoutingCodec implements FeatureCodec {
       case NO_LIMIT_ON_METER -> new Answer.Refused(Status.NO_LIMIT, in.string(), in.string());
       case RETRY ->
           new Answer.Retry(
-              in.oneOf(STATUSES),
-              in.string(),
-              in.varint(),
-              Fields.readOptional(in, RoutingCodec::readRoute));
+              in.oneOf(STATUSES), in.string(), in.varint(), in.optional(RoutingCodec::readRoute));
       case REFUSED -> new Answer.Refused(in.oneOf(STATUSES), in.string());
       case ROUTES -> new Answer.Routes(in.list(RoutingCodec::readRoute));
       default -> null;
@@ -83,7 +80,7 @@ final class RoutingCodec implements FeatureCodec {
   private static void writeRoute(Route route, ByteWriter out) {
     route.bounds().write(out.varint(route.range()));
     out.varint(route.generation()).varint(route.term());
-    Fields.writeOptional(route.leader(), out, Fields::writeString);
+    out.optional(route.leader(), Fields::writeString);
     out.list(route.replicas(), Fields::writeString);
   }
 
@@ -98,7 +95,7 @@ final class RoutingCodec implements FeatureCodec {
         bounds,
         in.varint(),
         in.varint(),
-        Fields.readOptional(in, ByteReader::string),
+        in.optional(ByteReader::string),
         in.list(ByteReader::string));
   }
 }

@@ -27,13 +27,13 @@ final class SubjectCodec implements FeatureCodec {
   public boolean write(Request request, ByteWriter out) {
     if (request instanceof ReadSubject r) {
       r.party().write(out.u8(READ_SUBJECT).string(r.workspace()));
-      Fields.writeOptional(r.atMs(), out, Fields::writeNumber);
+      out.optional(r.atMs(), Fields::writeNumber);
     } else if (request instanceof ListSubjects r) {
       r.position().write(out.u8(LIST_SUBJECTS).string(r.workspace()));
       out.varint(r.max());
     } else if (request instanceof SetOverride r) {
       r.party().write(out.u8(SET_OVERRIDE).string(r.workspace()));
-      Fields.writeOptional(r.size(), out.string(r.name()), Fields::writeNumber);
+      out.string(r.name()).optional(r.size(), Fields::writeNumber);
       out.fixed64(r.changeId()).string(r.key()).fixed64(r.ticket());
     } else if (request instanceof Request.TakeTicket r) {
       r.party().write(out.u8(TAKE_TICKET).string(r.workspace()));
@@ -47,8 +47,7 @@ final class SubjectCodec implements FeatureCodec {
   public @Nullable Request readRequest(int tag, ByteReader in) {
     return switch (tag) {
       case READ_SUBJECT ->
-          new ReadSubject(
-              Fields.readText(in), Party.read(in), Fields.readOptional(in, ByteReader::varint));
+          new ReadSubject(Fields.readText(in), Party.read(in), in.optional(ByteReader::varint));
       case LIST_SUBJECTS ->
           new ListSubjects(Fields.readText(in), Position.read(in), in.upTo(Integer.MAX_VALUE));
       case SET_OVERRIDE ->
@@ -56,7 +55,7 @@ final class SubjectCodec implements FeatureCodec {
               Fields.readText(in),
               Party.read(in),
               in.string(),
-              Fields.readOptional(in, ByteReader::varint),
+              in.optional(ByteReader::varint),
               in.fixed64(),
               Fields.readText(in),
               in.fixed64());
@@ -75,23 +74,23 @@ final class SubjectCodec implements FeatureCodec {
             page.subjects(),
             (subject, to) ->
                 AnswerCodec.write(new Answer.Usage(subject.usage()), to.string(subject.name())));
-    Fields.writeOptional(page.next(), out, Position::write);
+    out.optional(page.next(), Position::write);
     return true;
   }
 
   @Override
   public @Nullable Answer readAnswer(int tag, ByteReader in) {
     return tag == SUBJECTS
-        ? new Answer.Subjects(
-            in.list(SubjectCodec::readSubject), Fields.readOptional(in, Position::read))
+        ? new Answer.Subjects(in.list(SubjectCodec::readSubject), in.optional(Position::read))
         : null;
   }
 
   private static Answer.Subject readSubject(ByteReader in) {
     String name = in.string();
-    if (new LimitCodec().readAnswer(in.u8(), in) instanceof Answer.Usage usage) {
-      return new Answer.Subject(name, usage.limits());
+    Answer.Usage usage = LimitCodec.readUsage(in.u8(), in);
+    if (usage == null) {
+      throw new MalformedException("a subject comes with its usage");
     }
-    throw new MalformedException("a subject comes with its usage");
+    return new Answer.Subject(name, usage.limits());
   }
 }

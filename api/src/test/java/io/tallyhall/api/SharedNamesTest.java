@@ -32,9 +32,9 @@ class SharedNamesTest {
       Amounts asked = amounts.get(random.nextInt(amounts.size()));
       Request.Decide sent = Request.Decide.charge(workspace, key, asked);
       ByteWriter out = new ByteWriter();
-      sent.write(out);
+      DecideBytes.write(sent, out);
 
-      Request.Decide read = Request.Decide.read(Op.CHARGE, new ByteReader(out.toArray()));
+      Request.Decide read = DecideBytes.read(Op.CHARGE, new ByteReader(out.toArray()));
 
       assertThat(read).isEqualTo(sent).hasSameHashCodeAs(sent);
       assertThat(List.of(read.workspace(), read.key())).containsExactly(workspace, key);
@@ -60,15 +60,15 @@ class SharedNamesTest {
 
     Position.home("shop\ud800");
     ByteWriter out = new ByteWriter();
-    Request.Decide.charge("shop?", "k", ONE).write(out);
-    assertThat(Request.Decide.read(Op.CHARGE, new ByteReader(out.toArray())).workspace())
+    DecideBytes.write(Request.Decide.charge("shop?", "k", ONE), out);
+    assertThat(DecideBytes.read(Op.CHARGE, new ByteReader(out.toArray())).workspace())
         .isEqualTo("shop?");
   }
 
   private static void assertRefused(String workspace, byte[] key, String meter, String message) {
     ByteWriter out = new ByteWriter().string(workspace).bytes(key);
     out.varint(1).string(meter).varint(1).varint(0).bool(false).varint(0);
-    assertThatThrownBy(() -> Request.Decide.read(Op.CHARGE, new ByteReader(out.toArray())))
+    assertThatThrownBy(() -> DecideBytes.read(Op.CHARGE, new ByteReader(out.toArray())))
         .isInstanceOf(InvalidRequestException.class)
         .hasMessageContaining(message);
   }

@@ -162,7 +162,7 @@ class FramesTest {
           new Answer.Retry(Status.MOVING, "moving", 12, ROUTE),
           new Answer.Refused(Status.NO_LIMIT, "none"),
           new Answer.Granted(1, -2, true),
-          new Answer.Usage(List.of(new LimitUsage("a", "b", 1, 2, 3, 4, 5, 6, false, true))),
+          new Answer.Usage(List.of(new LimitUsage("a", "b", 1, 2, 3, 4, 5, 6, false, true, 0))),
           LIMIT,
           new Answer.Limits(List.of(LIMIT)),
           new Answer.Holds(List.of(new Answer.OpenHold("k", AMOUNTS, 1, 2)), POSITION),
@@ -187,7 +187,7 @@ class FramesTest {
           new Answer.Subjects(
               List.of(
                   new Answer.Subject(
-                      "s", List.of(new LimitUsage("a", "b", 1, 2, 3, 4, 5, 6, false)))),
+                      "s", List.of(new LimitUsage("a", "b", 1, 2, 3, 4, 5, 6, false, false, 0)))),
               null),
           new FeedPage(
               List.of(
@@ -213,12 +213,27 @@ class FramesTest {
           new Answer.Workspaces(List.of("a"), List.of("b"), null),
           new Answer.Refunded(AMOUNTS, 1, true),
           new Answer.Usage(
-              List.of(new LimitUsage("a", "b", 1, 2, 3, 4, 5, 6, false, true, 7, 8, 9))),
+              List.of(
+                  new LimitUsage("a", "b", 1, 2, 3, 4, 5, 6, false, true, 7, 8, 9, null, false))),
           new Answer.Balances(List.of(new Answer.Balance("k", 4, 5, 3))),
           new Answer.Usage(
               List.of(
-                  new LimitUsage("a", "b", 1, 0, 3, 4, 5, 6, false)
-                      .with(new Window(90, 7, new Window(70, 8, Window.EMPTY))))),
+                  new LimitUsage(
+                      "a",
+                      "b",
+                      1,
+                      0,
+                      3,
+                      4,
+                      5,
+                      6,
+                      false,
+                      false,
+                      0,
+                      0,
+                      0,
+                      new Window(90, 7, new Window(70, 8, Window.EMPTY)),
+                      false))),
           new Answer.TakenBack(3, true));
 
   /** Requests, and answers to the invalid ones, by id. */
@@ -450,7 +465,9 @@ class FramesTest {
     LongFunction<Answer> usage =
         falling ->
             new Answer.Usage(
-                List.of(new LimitUsage("a", "b", 9, 2, 7, 4, 5, 6, false, false, 0, falling, 0)));
+                List.of(
+                    new LimitUsage(
+                        "a", "b", 9, 2, 7, 4, 5, 6, false, false, 0, falling, 0, null, false)));
     for (int version : new int[] {2, 3}) {
       ByteWriter out = new ByteWriter();
       AnswerCodec.write(usage.apply(5), version, out);

@@ -1,6 +1,7 @@
 package io.tallyhall.audit;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.DecideBytes;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
@@ -29,8 +30,8 @@ final class RefusedKeys {
   void add(AuditedWorkspace workspace, Exchange refused) {
     workspaces.add(workspace);
     Request.Decide request = refused.decide();
-    request.write(attempts.u8(request.op().ordinal()));
-    request.writeOptions(attempts);
+    DecideBytes.write(request, attempts.u8(request.op().ordinal()));
+    DecideBytes.writeOptions(request, attempts);
     attempts.fixed64(refused.start()).fixed64(refused.end()).bool(refused.status() == Status.BUSY);
     if (workspaces.size() == KEYS_PER_CHUNK) {
       endChunk();
@@ -43,7 +44,7 @@ final class RefusedKeys {
     for (Chunk chunk; (chunk = chunks.poll()) != null; ) {
       ByteReader in = new ByteReader(chunk.attempts());
       for (AuditedWorkspace workspace : chunk.workspaces()) {
-        Request sent = Request.Decide.read(in.oneOf(Op.values()), in).readOptions(in);
+        Request sent = DecideBytes.readOptions(DecideBytes.read(in.oneOf(Op.values()), in), in);
         Exchange refused = new Exchange(sent, in.fixed64());
         long end = in.fixed64();
         Status status = in.bool() ? Status.BUSY : Status.MOVING;

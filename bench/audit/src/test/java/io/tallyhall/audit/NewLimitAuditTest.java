@@ -39,7 +39,9 @@ class NewLimitAuditTest {
     history
         .sent(new Request.PutLimit("w", "tokens", spec, 100, null, 1), putAt)
         .answered(new Answer.Limit("tokens", spec, 100, 1), putAt + MILLI);
-    var row = new LimitUsage("tokens", "tokens", 100, 0, 0, 100, startMs, startMs + MINUTE, true);
+    var row =
+        new LimitUsage(
+            "tokens", "tokens", 100, 0, 0, 100, startMs, startMs + MINUTE, true, false, 0);
     long readAt = (NOON + 5 * MINUTE) * MILLI;
     history
         .sent(new Request.ReadUsage("w", startMs), readAt)

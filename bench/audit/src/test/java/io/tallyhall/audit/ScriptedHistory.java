@@ -84,6 +84,16 @@ abstract class ScriptedHistory {
     return new Answer.Usage(
         List.of(
             new LimitUsage(
-                "tokens", "tokens", limit, used, held, limit, NOON, NOON + MINUTE, false)));
+                "tokens",
+                "tokens",
+                limit,
+                used,
+                held,
+                limit,
+                NOON,
+                NOON + MINUTE,
+                false,
+                false,
+                0)));
   }
 }

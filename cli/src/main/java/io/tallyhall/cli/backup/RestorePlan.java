@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tallyhall.api.RecordKey;
+import io.tallyhall.api.Sha256;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.cli.backup.BackupManifest.RecordsFile;
@@ -19,7 +20,6 @@ import io.tallyhall.range.periods.NodeCalendar;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +43,7 @@ record RestorePlan(long id, MergeInput input, MergeReport report) {
     }
     BackupManifest manifest = backup.manifest();
     List<LoggedChange> changes = new ArrayList<>(options.changes());
-    options.limits().forEach(row -> changes.add(ChangeLine.undated(row.place(), row.toPut())));
+    options.limits().forEach(row -> changes.add(ChangeLine.undated(row.place(), row.toPut(null))));
     MergeInput input =
         new MergeInput(
             work,
@@ -102,12 +102,7 @@ record RestorePlan(long id, MergeInput input, MergeReport report) {
     if (input.work().isEmpty() && input.changes().isEmpty()) {
       return backupId;
     }
-    MessageDigest digest;
-    try {
-      digest = MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every JVM has SHA-256", e);
-    }
+    MessageDigest digest = Sha256.newDigest();
     input.work().encode(digest::update);
     ByteWriter rest =
         new ByteWriter().fixed64(backupId).varint(input.timeMs()).varint(input.clockErrorMs());

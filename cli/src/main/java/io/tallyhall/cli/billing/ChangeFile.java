@@ -149,16 +149,7 @@ public record ChangeFile(String thousands, @Nullable ZoneId zone) {
   }
 
   private Request.PutLimit put(LimitRow row, Map<String, String> fields) {
-    var put =
-        new Request.PutLimit(
-            row.workspace(),
-            row.name(),
-            row.spec(),
-            row.limit(),
-            whole(fields, "if_version"),
-            0,
-            row.replace(),
-            "");
+    var put = row.toPut(whole(fields, "if_version"));
     return has(fields, "key") ? put.withKey(headerKey(fields)) : put;
   }
 

@@ -5,10 +5,10 @@ import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import java.time.DateTimeException;
-import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One limit as a person wrote it, checked.
@@ -67,11 +68,7 @@ public record LimitRow(
    */
   public static LimitRow parse(String place, Map<String, String> fields, String thousands) {
     UnaryOperator<String> field = key -> fields.getOrDefault(key, "");
-    for (String required : REQUIRED) {
-      if (field.apply(required).isEmpty()) {
-        throw new InvalidRequestException(required + " is missing");
-      }
-    }
+    REQUIRED.forEach(required -> LogFile.given(fields, required));
     String name = field.apply("name");
     Rules.checkWorkspace(field.apply("workspace"));
     Rules.checkName("name", name);
@@ -108,40 +105,15 @@ public record LimitRow(
     Map<String, Object> fields = new LinkedHashMap<>();
     fields.put("workspace", workspace);
     fields.put("name", name);
-    fields.put("limit", limit);
-    fields.put("period", spec.period().name().toLowerCase(Locale.ROOT));
-    fields.put("meter", spec.meter());
-    fields.put("time_zone", spec.timeZone());
-    if (spec.anchorMs() != null) {
-      fields.put("anchor", Instant.ofEpochMilli(spec.anchorMs()).toString());
-    }
-    if (!spec.isPooled()) {
-      fields.put("per", spec.per().toString());
-    }
-    if (spec.every() > 1) {
-      fields.put("every", spec.every());
-    }
-    if (spec.sliding()) {
-      fields.put("sliding", true);
-    }
-    if (spec.soft()) {
-      fields.put("soft", true);
-    }
-    if (spec.extras().rollover() > 0) {
-      fields.put("rollover", spec.extras().rollover());
-    }
-    if (spec.extras().hasAlerts()) {
-      fields.put("alert_at", spec.extras().alertAt());
-    }
+    fields.putAll(new PlanLimit(name, spec, limit).toFields());
     if (replace) {
       fields.put("replace", true);
     }
     return fields;
   }
 
-  public Request.PutLimit toPut() {
-    var put = new Request.PutLimit(workspace, name, spec, limit, null, 0);
-    return replace ? put.replacing() : put;
+  public Request.PutLimit toPut(@Nullable Long ifVersion) {
+    return new Request.PutLimit(workspace, name, spec, limit, ifVersion, 0, replace, "");
   }
 
   /** This row, allowed to replace a limit. */
@@ -205,7 +177,7 @@ public record LimitRow(
   }
 
   /** An anchor with no offset is local to the zone; one with no zone follows its offset. */
-  private static LimitSpec spec(String meter, PeriodKind period, String zone, String anchor) {
+  static LimitSpec spec(String meter, PeriodKind period, String zone, String anchor) {
     LimitSpec calendar = new LimitSpec(meter, period, zone.isEmpty() ? "UTC" : zone, null);
     ZoneId zoneId = knownZone(calendar.timeZone());
     if (anchor.isEmpty()) {

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.PlanLimit;
@@ -39,21 +40,7 @@ public final class PlanFields {
 
   /** A date or time without an offset is in that zone, or in UTC if it is empty. */
   public static OffsetDateTime anchor(String text, String zone) {
-    Map<String, String> monthly =
-        Map.of(
-            "workspace",
-            "any",
-            "name",
-            "any",
-            "limit",
-            "0",
-            "period",
-            "month",
-            "anchor",
-            text,
-            "time_zone",
-            zone);
-    LimitSpec spec = LimitRow.parse("", monthly, "").spec();
+    LimitSpec spec = LimitRow.spec("any", PeriodKind.MONTH, zone, text);
     return Instant.ofEpochMilli(requireNonNull(spec.anchorMs()))
         .atZone(ZoneId.of(spec.timeZone()))
         .toOffsetDateTime();
@@ -73,7 +60,7 @@ public final class PlanFields {
         }
       }
       limit.putAll(Map.of("workspace", "any", "name", each.getKey()));
-      limits.add(LimitRow.parse("", limit, "").toPut().terms());
+      limits.add(LimitRow.parse("", limit, "").toPut(null).terms());
     }
     return PlanChange.put(
         new Plan(name, limits, isTrue(fields, "itemise"), 0), isTrue(fields, "default"), 0);

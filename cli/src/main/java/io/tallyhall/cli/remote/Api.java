@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP API, for any number of threads. */
@@ -38,6 +39,10 @@ final class Api {
     }
   }
 
+  interface Asking<T> {
+    T ask() throws IOException;
+  }
+
   private final Endpoints endpoints;
   private volatile boolean resentInDoubt;
 
@@ -47,6 +52,18 @@ final class Api {
 
   Endpoints endpoints() {
     return endpoints;
+  }
+
+  /** Null if it is refused with one of those statuses. */
+  static <T> @Nullable T unless(Asking<T> call, String... statuses) throws IOException {
+    try {
+      return call.ask();
+    } catch (Refusal refusal) {
+      if (Stream.of(statuses).noneMatch(refusal::is)) {
+        throw refusal;
+      }
+      return null;
+    }
   }
 
   static ObjectNode body() {
@@ -93,10 +110,15 @@ final class Api {
     }
   }
 
-  /** A call about one key, such as "commit". */
-  JsonNode decide(String op, JsonNode body) throws IOException {
+  /** The same for a workspace's list, as if it were one page. */
+  JsonNode getWhole(String workspace, String list) throws IOException {
+    return body().set(list, JSON.valueToTree(getAll(workspacePath(workspace) + "/" + list, list)));
+  }
+
+  /** A call about one key, such as "commit". Fields that are null are left out. */
+  JsonNode decide(String op, ObjectNode body) throws IOException {
     Call.Kind kind = op.equals("lookup") ? Call.Kind.READ : Call.Kind.DECISION;
-    return run(new Call(kind, "POST", "/v1/" + op, Map.of(), body));
+    return run(new Call(kind, "POST", "/v1/" + op, Map.of(), body.removeNulls()));
   }
 
   /**

@@ -30,6 +30,10 @@ public final class CustomerCommand {
     @Parameters(paramLabel = "WORKSPACE")
     String workspace = "";
 
+    JsonNode read(Api api) throws IOException {
+      return api.get(Api.workspacePath(workspace) + "?include_deleted=true");
+    }
+
     @Override
     void show(JsonNode answer, PrintWriter out) {
       TextTable.print(
@@ -54,7 +58,7 @@ public final class CustomerCommand {
   static final class Show extends OnWorkspace {
     @Override
     JsonNode ask(Api api) throws IOException {
-      return api.get(Api.workspacePath(workspace) + "?include_deleted=true");
+      return read(api);
     }
   }
 
@@ -120,18 +124,11 @@ public final class CustomerCommand {
 
     /** That of an anchor without an offset. */
     private String zone(Api api) throws IOException {
-      try {
-        return timeZone != null
-            ? timeZone
-            : api.get(Api.workspacePath(workspace) + "?include_deleted=true")
-                .path("time_zone")
-                .asText();
-      } catch (Api.Refusal refusal) {
-        if (refusal.is("not_found")) {
-          return "";
-        }
-        throw refusal;
+      if (timeZone != null) {
+        return timeZone;
       }
+      JsonNode settings = Api.unless(() -> read(api), "not_found");
+      return settings == null ? "" : settings.path("time_zone").asText();
     }
   }
 

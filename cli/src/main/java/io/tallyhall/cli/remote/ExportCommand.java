@@ -102,18 +102,13 @@ public final class ExportCommand extends RemoteCommand {
 
   /** A deleted workspace's last period must still be invoiced. */
   private static List<String> withDeleted(Api api) throws IOException {
-    try {
-      return api.getAll("/v1/workspaces?include_deleted=true", "workspaces").stream()
-          .map(JsonNode::asText)
-          .distinct()
-          .toList();
-    } catch (Api.Refusal refusal) {
-      if (!refusal.is("invalid")) {
-        throw refusal;
-      }
-      // A node of 0.5.0, whose cluster can have deleted none.
-      return WorkspaceCommands.Workspaces.list(api);
-    }
+    List<JsonNode> all =
+        Api.unless(
+            () -> api.getAll("/v1/workspaces?include_deleted=true", "workspaces"), "invalid");
+    // A node of 0.5.0 refuses that, and its cluster can have deleted none.
+    return all == null
+        ? WorkspaceCommands.Workspaces.list(api)
+        : all.stream().map(JsonNode::asText).distinct().toList();
   }
 
   private List<UsageRow> inWindow(Api api, SetAside setAside) throws IOException {
@@ -194,14 +189,7 @@ public final class ExportCommand extends RemoteCommand {
   /** Null if the workspace has never had the limit that is asked for. */
   private static @Nullable List<UsageRow> readWindow(UsageReads reads, String workspace)
       throws IOException {
-    try {
-      return reads.of(workspace);
-    } catch (Api.Refusal refusal) {
-      if (refusal.is("no_limit")) {
-        return null;
-      }
-      throw refusal;
-    }
+    return Api.unless(() -> reads.of(workspace), "no_limit");
   }
 
   private static String spelt(Set<PeriodKind> kinds) {
@@ -266,14 +254,7 @@ public final class ExportCommand extends RemoteCommand {
   /** Null if none of its limits reaches back that far, as with rate limits. */
   private static @Nullable List<UsageRow> readAt(UsageReads reads, String workspace)
       throws IOException {
-    try {
-      return reads.of(workspace);
-    } catch (Api.Refusal refusal) {
-      if (refusal.is("invalid")) {
-        return null;
-      }
-      throw refusal;
-    }
+    return Api.unless(() -> reads.of(workspace), "invalid");
   }
 
   private List<UsageRow> rows(Map<String, List<UsageRow>> byWorkspace) {

@@ -81,7 +81,7 @@ public final class KeyCommands {
 
     @Override
     ObjectNode body(List<String> amounts) {
-      return super.body(amounts).put("subject", subject).put("member", member).removeNulls();
+      return super.body(amounts).put("subject", subject).put("member", member);
     }
   }
 
@@ -91,14 +91,8 @@ public final class KeyCommands {
 
     @Override
     JsonNode ask(Api api) throws IOException {
-      try {
-        return api.decide("lookup", body(List.of()));
-      } catch (Api.Refusal refusal) {
-        if (!refusal.is("not_found")) {
-          throw refusal;
-        }
-        return grants(api);
-      }
+      JsonNode found = Api.unless(() -> api.decide("lookup", body(List.of())), "not_found");
+      return found == null ? grants(api) : found;
     }
 
     /** Grants have keys of their own, which a look-up does not see. */
@@ -194,10 +188,7 @@ public final class KeyCommands {
     @Override
     JsonNode ask(Api api) throws IOException {
       ObjectNode body = labels.addTo(body(amounts));
-      if (ttlMs != null) {
-        body.put("ttl_ms", ttlMs);
-      }
-      return api.decide("reserve", owner == null ? body : body.put("owner", owner));
+      return api.decide("reserve", body.put("ttl_ms", ttlMs).put("owner", owner));
     }
 
     /** A replay of a hold that has ended must not let a script go on to the work. */
@@ -253,7 +244,7 @@ public final class KeyCommands {
     @Override
     JsonNode ask(Api api) throws IOException {
       ObjectNode body = with(body(amounts), "hold", sizes).put("final", isFinal);
-      return api.decide("report", ttlMs == null ? body : body.put("ttl_ms", ttlMs));
+      return api.decide("report", body.put("ttl_ms", ttlMs));
     }
 
     @Override

@@ -114,11 +114,7 @@ public final class SubjectsCommand {
 
     @Override
     JsonNode ask(Api api) throws IOException {
-      return Api.body()
-          .set(
-              "subjects",
-              Api.JSON.valueToTree(
-                  api.getAll(Api.workspacePath(workspace) + "/subjects", "subjects")));
+      return api.getWhole(workspace, "subjects");
     }
 
     @Override

@@ -42,21 +42,12 @@ final class UsageReads {
   }
 
   private void readTogether(List<String> workspaces) throws IOException {
-    JsonNode answers;
-    try {
-      answers =
-          api.read(
-                  "/v1/usage" + query,
-                  Api.body().set("workspaces", Api.JSON.valueToTree(workspaces)))
-              .path("answers");
-    } catch (Api.Refusal refusal) {
-      // A node of 0.5.0 lacks the call, and a bad query is best explained by a single read.
-      if (refusal.is("not_found") || refusal.is("invalid")) {
-        return;
-      }
-      throw refusal;
-    }
-    for (int i = 0; i < Math.min(answers.size(), workspaces.size()); i++) {
+    JsonNode body = Api.body().set("workspaces", Api.JSON.valueToTree(workspaces));
+    // A node of 0.5.0 lacks the call, and a bad query is best explained by a single read.
+    JsonNode answers =
+        Api.unless(
+            () -> api.read("/v1/usage" + query, body).path("answers"), "not_found", "invalid");
+    for (int i = 0; answers != null && i < Math.min(answers.size(), workspaces.size()); i++) {
       String workspace = workspaces.get(i);
       JsonNode answer = answers.get(i);
       switch (answer.path("status").asText()) {

@@ -16,12 +16,6 @@ import picocli.CommandLine.Parameters;
 public final class WorkspaceCommands {
   private WorkspaceCommands() {}
 
-  static JsonNode readUsage(Api api, String workspace, @Nullable Instant at, boolean includeDeleted)
-      throws IOException {
-    String query = "?include_deleted=" + includeDeleted + (at == null ? "" : "&at=" + at);
-    return api.get(Api.workspacePath(workspace) + "/usage" + query);
-  }
-
   static void printUsage(Iterable<JsonNode> rows, PrintWriter out) {
     TextTable.print(
         out,
@@ -108,7 +102,8 @@ public final class WorkspaceCommands {
 
     @Override
     JsonNode ask(Api api) throws IOException {
-      return readUsage(api, workspace, at, includeDeleted);
+      String query = "?include_deleted=" + includeDeleted + (at == null ? "" : "&at=" + at);
+      return api.get(Api.workspacePath(workspace) + "/usage" + query);
     }
 
     @Override
@@ -124,10 +119,7 @@ public final class WorkspaceCommands {
 
     @Override
     JsonNode ask(Api api) throws IOException {
-      return Api.body()
-          .set(
-              "holds",
-              Api.JSON.valueToTree(api.getAll(Api.workspacePath(workspace) + "/holds", "holds")));
+      return api.getWhole(workspace, "holds");
     }
 
     @Override

@@ -65,7 +65,7 @@ final class LimitCommandCodec {
         put.spec().write(start(tag, change, out).string(put.name()));
         writeVersion(put.ifVersion(), out.varint(put.size())).fixed64(put.changeId());
         if (!change.version1()) {
-          writePeriod(change.period(), out.bool(put.replace()).string(put.key()));
+          out.bool(put.replace()).string(put.key()).optional(change.period(), Period::write);
         }
       }
       case Request.DeleteLimit delete -> {
@@ -99,13 +99,6 @@ final class LimitCommandCodec {
         in.fixed64(),
         !version1 && in.bool(),
         version1 ? "" : in.string());
-  }
-
-  private static void writePeriod(@Nullable Period period, ByteWriter out) {
-    out.bool(period != null);
-    if (period != null) {
-      period.write(out);
-    }
   }
 
   private static ByteWriter writeVersion(@Nullable Long version, ByteWriter out) {

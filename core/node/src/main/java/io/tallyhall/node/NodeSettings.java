@@ -49,10 +49,10 @@ public record NodeSettings(
     Rules.checkText("zone", zone);
     Rules.checkText("host", host);
     seeds = List.copyOf(seeds);
-    check(replicas == 3 || replicas == 5, "replicas must be 3 or 5");
-    check(retentionMs >= MIN_RETENTION_MS, "retention must be at least 24 hours");
-    check(founders >= 0, "founders cannot be negative");
-    check(founders <= 1 || !seeds.isEmpty(), "seeds are needed unless founders is 1");
+    Rules.check(replicas == 3 || replicas == 5, "replicas must be 3 or 5");
+    Rules.check(retentionMs >= MIN_RETENTION_MS, "retention must be at least 24 hours");
+    Rules.check(founders >= 0, "founders cannot be negative");
+    Rules.check(founders <= 1 || !seeds.isEmpty(), "seeds are needed unless founders is 1");
   }
 
   /** For a cluster that founds itself, with the default limit on jumps of the clocks. */
@@ -108,11 +108,5 @@ public record NodeSettings(
         testing,
         moveIsVouchedFor,
         placement);
-  }
-
-  private static void check(boolean condition, String message) {
-    if (!condition) {
-      throw new InvalidRequestException(message);
-    }
   }
 }

@@ -195,7 +195,7 @@ final class AnswerJson {
     objects("usage", subject.usage(), this::usage);
   }
 
-  private void party(@Nullable String subject, @Nullable String member) throws IOException {
+  void party(@Nullable String subject, @Nullable String member) throws IOException {
     if (subject != null) {
       json.writeStringField("subject", subject);
     }

@@ -32,7 +32,9 @@ final class CallerTickets {
 
   private CallerTickets() {}
 
-  static void change(HttpCall call, Request.LimitChange change) {
+  static void change(HttpCall call, Request.LimitChange unkeyed) {
+    String key = call.headerKey();
+    Request.LimitChange change = key == null ? unkeyed : unkeyed.withKey(key);
     if (isWanted(call.headers())) {
       call.ask(
           change.ticketRequest(),

@@ -14,25 +14,19 @@ final class CustomerEndpoints {
   private CustomerEndpoints() {}
 
   static void addTo(Routes routes) {
-    routes.add(
-        "PUT " + WORKSPACE, Routes.Guard.TOKEN, call -> CallerTickets.change(call, put(call)));
-    routes.add(
+    routes.change("PUT " + WORKSPACE, call -> put(call));
+    routes.relay(
         "GET " + WORKSPACE + "?include_deleted",
-        Routes.Guard.TOKEN,
         call ->
-            call.relay(
-                new ReadWorkspace(
-                    call.variable("workspace"), call.flagQuery("include_deleted", false))));
-    routes.add(
+            new ReadWorkspace(
+                call.variable("workspace"), call.flagQuery("include_deleted", false)));
+    routes.change(
         "DELETE " + WORKSPACE + "?purge&if_version",
-        Routes.Guard.TOKEN,
         call ->
-            CallerTickets.change(
+            change(
                 call,
-                change(
-                    call,
-                    new WorkspaceChange.Delete(call.flagQuery("purge", false)),
-                    call.ifVersion())));
+                new WorkspaceChange.Delete(call.flagQuery("purge", false)),
+                call.ifVersion()));
   }
 
   private static WorkspaceChange put(HttpCall call) {
@@ -57,8 +51,6 @@ final class CustomerEndpoints {
   private static WorkspaceChange change(
       HttpCall call, WorkspaceChange.Action action, @Nullable Long ifVersion) {
     ChangeTerms terms = ChangeTerms.of(ThreadLocalRandom.current().nextLong()).onlyAt(ifVersion);
-    var change = new WorkspaceChange(call.variable("workspace"), action, terms);
-    String key = call.headerKey();
-    return key == null ? change : change.withKey(key);
+    return new WorkspaceChange(call.variable("workspace"), action, terms);
   }
 }

@@ -40,10 +40,9 @@ final class DecisionEndpoints {
     ThreadLocal<DenialWaits> waits =
         ThreadLocal.withInitial(() -> new DenialWaits(System::nanoTime));
     for (Op op : Op.values()) {
-      routes.add(
-          "POST /v1/" + TextForms.OPS.of(op), Routes.Guard.TOKEN, call -> single(op, call, waits));
+      routes.add("POST /v1/" + TextForms.OPS.of(op), call -> single(op, call, waits));
     }
-    routes.add("POST /v1/batch", Routes.Guard.TOKEN, DecisionEndpoints::batch);
+    routes.add("POST /v1/batch", DecisionEndpoints::batch);
   }
 
   private static List<String> fieldsOf(Op op) {
@@ -59,9 +58,7 @@ final class DecisionEndpoints {
           case CHECK -> Stream.of("amounts");
         };
     Stream<String> of =
-        op.admits() || op == Op.RECORD || op == Op.CHECK
-            ? Stream.of("workspace", "subject", "member")
-            : Stream.of("workspace");
+        op.takesParty() ? Stream.of("workspace", "subject", "member") : Stream.of("workspace");
     return Stream.concat(Stream.concat(of, own), Stream.of("include_usage", "first_sent_at"))
         .toList();
   }
@@ -116,7 +113,7 @@ final class DecisionEndpoints {
 
   private static void batch(HttpCall call) {
     JsonNode items = call.body().only("requests").list("requests");
-    JsonFields.within("the length of requests", items.size(), 0, MAX_BATCH);
+    Rules.checkRange("the length of requests", items.size(), 0, MAX_BATCH);
     Consumer<CallResult> answers =
         StreamedBatch.isAskedFor(call.headers())
             ? new StreamedBatch(call, items.size())
@@ -152,7 +149,6 @@ final class DecisionEndpoints {
   }
 
   private static Request.Decide parse(Op op, JsonFields body, String key) {
-    boolean needsAmounts = op.admits() || op == Op.CHECK || op == Op.RECORD || op == Op.REPORT;
     long defaultTtlMs = op == Op.RESERVE || op == Op.REPORT ? Rules.DEFAULT_TTL_MS : 0;
     Long firstSentAtMs = body.optionalInstant("first_sent_at");
     Request.Decide request =
@@ -160,7 +156,7 @@ final class DecisionEndpoints {
             op,
             body.text("workspace"),
             key,
-            needsAmounts || body.has("amounts") ? body.amounts("amounts") : Amounts.NONE,
+            op.needsAmounts() || body.has("amounts") ? body.amounts("amounts") : Amounts.NONE,
             op == Op.EXTEND || body.has("ttl_ms") ? body.whole("ttl_ms") : defaultTtlMs,
             body.flag("finish_only"),
             // 0 means "not given", and 1970 or before is as much too old as its first millisecond.

@@ -36,7 +36,6 @@ final class GateEndpoint {
     Consumer<Status> counter = metrics.gatewayCalls("http");
     routes.add(
         "GET /v1/gate?deny&key_header",
-        Routes.Guard.TOKEN,
         call -> {
           HttpResponseStatus denial = denialCode(call.query("deny"));
           gateways.pass(

@@ -186,14 +186,7 @@ final class JsonFields {
   }
 
   long whole(String name, long min, long max) {
-    return within(name, whole(name), min, max);
-  }
-
-  static long within(String name, long value, long min, long max) {
-    if (value < min || value > max) {
-      throw new InvalidRequestException(name + " must be from " + min + " to " + max);
-    }
-    return value;
+    return Rules.checkRange(name, whole(name), min, max);
   }
 
   @Nullable Long optionalWhole(String name) {

@@ -8,6 +8,7 @@ import io.tallyhall.api.PlanLimit;
 import java.io.IOException;
 import java.time.OffsetDateTime;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** What defines a limit, as the JSON of a PUT or of a plan has it. */
@@ -35,33 +36,8 @@ final class LimitFields {
   }
 
   static void write(PlanLimit limit, JsonGenerator json) throws IOException {
-    LimitSpec spec = limit.spec();
-    json.writeNumberField("limit", limit.size());
-    json.writeStringField("period", TextForms.PERIODS.of(spec.period()));
-    json.writeStringField("meter", spec.meter());
-    json.writeStringField("time_zone", spec.timeZone());
-    if (spec.anchorMs() != null) {
-      new AnswerJson(json).instant("anchor", spec.anchorMs());
-    }
-    if (!spec.isPooled()) {
-      json.writeStringField("per", spec.per().toString());
-    }
-    if (spec.every() > 1) {
-      json.writeNumberField("every", spec.every());
-    }
-    if (spec.sliding()) {
-      json.writeBooleanField("sliding", true);
-    }
-    if (spec.soft()) {
-      json.writeBooleanField("soft", true);
-    }
-    if (spec.extras().rollover() > 0) {
-      json.writeNumberField("rollover", spec.extras().rollover());
-    }
-    if (spec.extras().hasAlerts()) {
-      int[] percentages = spec.extras().alertAt().stream().mapToInt(Integer::intValue).toArray();
-      json.writeFieldName("alert_at");
-      json.writeArray(percentages, 0, percentages.length);
+    for (Map.Entry<String, Object> field : limit.toFields().entrySet()) {
+      json.writeObjectField(field.getKey(), field.getValue());
     }
   }
 

@@ -7,6 +7,7 @@ import io.tallyhall.api.HistoryPage;
 import io.tallyhall.api.HistorySum;
 import io.tallyhall.api.ReadFeed;
 import io.tallyhall.api.ReadHistory;
+import io.tallyhall.api.Rules;
 import java.util.List;
 
 /** The feed, and usage by hour and day. Each answer is gathered from as many ranges as it takes. */
@@ -14,13 +15,9 @@ final class LineItemEndpoints {
   private LineItemEndpoints() {}
 
   static void addTo(Routes routes) {
-    routes.add(
-        "GET /v1/feed?cursor&workspace&part&page_size",
-        Routes.Guard.TOKEN,
-        LineItemEndpoints::fillFeed);
+    routes.add("GET /v1/feed?cursor&workspace&part&page_size", LineItemEndpoints::fillFeed);
     routes.add(
         "GET /v1/workspaces/{workspace}/usage/history?by&group",
-        Routes.Guard.TOKEN,
         call -> addHistory(call, historyRequest(call), new HistorySum()));
   }
 
@@ -32,7 +29,7 @@ final class LineItemEndpoints {
         call.query("cursor"),
         size == null
             ? ReadFeed.DEFAULT_ROWS
-            : (int) JsonFields.within("page_size", size, 1, ReadFeed.MAX_ROWS));
+            : (int) Rules.checkRange("page_size", size, 1, ReadFeed.MAX_ROWS));
   }
 
   private static void fillFeed(HttpCall call) {

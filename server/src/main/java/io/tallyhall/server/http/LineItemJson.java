@@ -27,12 +27,7 @@ final class LineItemJson {
           json.writeStringField("key", row.key());
           fields.amounts("amounts", row.amounts());
           fields.instant("decided_at", row.decidedAtMs());
-          if (row.subject() != null) {
-            json.writeStringField("subject", row.subject());
-          }
-          if (row.member() != null) {
-            json.writeStringField("member", row.member());
-          }
+          fields.party(row.subject(), row.member());
           if (!row.labels().isEmpty()) {
             write(row.labels(), json);
           }

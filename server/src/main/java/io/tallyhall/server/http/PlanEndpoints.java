@@ -18,21 +18,18 @@ final class PlanEndpoints {
   private PlanEndpoints() {}
 
   static void addTo(Routes routes) {
-    Routes.Guard token = Routes.Guard.TOKEN;
-    routes.add("GET /v1/plans", token, call -> call.relay(new ReadPlans(null)));
-    routes.add("GET " + PLAN, token, call -> call.relay(new ReadPlans(call.variable("plan"))));
-    routes.add("PUT " + PLAN, token, PlanEndpoints::put);
-    routes.add(
+    routes.relay("GET /v1/plans", call -> new ReadPlans(null));
+    routes.relay("GET " + PLAN, call -> new ReadPlans(call.variable("plan")));
+    routes.change("PUT " + PLAN, PlanEndpoints::put);
+    routes.change(
         "DELETE " + PLAN + "?if_version",
-        token,
         call -> change(call, PlanChange.Verb.DELETE, call.ifVersion()));
-    routes.add(
+    routes.change(
         "POST " + PLAN + "/apply?if_version",
-        token,
         call -> change(call, PlanChange.Verb.APPLY, call.ifVersion()));
   }
 
-  private static void put(HttpCall call) {
+  private static PlanChange put(HttpCall call) {
     JsonFields body = call.body().only("limits", "default", "itemise", "if_version");
     JsonFields byName = body.object("limits");
     List<PlanLimit> limits =
@@ -41,7 +38,8 @@ final class PlanEndpoints {
             .map(name -> limit(byName, name))
             .toList();
     Plan plan = new Plan(call.variable("plan"), limits, body.flag("itemise"), 0);
-    change(call, new PlanChange.Put(plan, body.flag("default")), body.optionalWhole("if_version"));
+    return change(
+        call, new PlanChange.Put(plan, body.flag("default")), body.optionalWhole("if_version"));
   }
 
   private static PlanLimit limit(JsonFields byName, String name) {
@@ -53,10 +51,9 @@ final class PlanEndpoints {
     }
   }
 
-  private static void change(HttpCall call, PlanChange.Action action, @Nullable Long ifVersion) {
+  private static PlanChange change(
+      HttpCall call, PlanChange.Action action, @Nullable Long ifVersion) {
     ChangeTerms terms = ChangeTerms.of(ThreadLocalRandom.current().nextLong()).onlyAt(ifVersion);
-    var change = new PlanChange(call.variable("plan"), action, terms);
-    String key = call.headerKey();
-    CallerTickets.change(call, key == null ? change : change.withKey(key));
+    return new PlanChange(call.variable("plan"), action, terms);
   }
 }

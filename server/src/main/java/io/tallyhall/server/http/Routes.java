@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.api.Request;
 import io.tallyhall.server.security.Access;
 import io.tallyhall.server.security.Scope;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The table of endpoints, and the matching of a request's method and URL against it. */
@@ -62,6 +64,21 @@ final class Routes {
 
   private final List<Endpoint> endpoints = new ArrayList<>();
   private final Map<String, Found> byPlainUrl = new HashMap<>();
+
+  /** For a call that any token may make, if it may make the requests in it. */
+  void add(String pattern, Consumer<HttpCall> handler) {
+    add(pattern, Guard.TOKEN, handler);
+  }
+
+  /** For a call that is one request, and has that one's answer. */
+  void relay(String pattern, Function<HttpCall, Request> parse) {
+    add(pattern, call -> call.relay(parse.apply(call)));
+  }
+
+  /** The same for a change, whose key and ticket come in headers. */
+  void change(String pattern, Function<HttpCall, Request.LimitChange> parse) {
+    add(pattern, call -> CallerTickets.change(call, parse.apply(call)));
+  }
 
   /** The pattern reads like {@code GET /v1/things/{name}?cursor&page_size}. */
   void add(String pattern, Guard guard, Consumer<HttpCall> handler) {

@@ -17,16 +17,14 @@ final class SubjectEndpoints {
   private SubjectEndpoints() {}
 
   static void addTo(Routes routes) {
-    routes.add("GET " + SUBJECTS + "?cursor&page_size", Routes.Guard.TOKEN, SubjectEndpoints::list);
+    routes.add("GET " + SUBJECTS + "?cursor&page_size", SubjectEndpoints::list);
     for (String party :
         List.of(SUBJECTS + "/{subject}", SUBJECTS + "/{subject}/members/{member}")) {
-      routes.add("GET " + party + "/usage?at", Routes.Guard.TOKEN, SubjectEndpoints::usage);
-      routes.add(
+      routes.relay("GET " + party + "/usage?at", SubjectEndpoints::usage);
+      routes.change(
           "PUT " + party + "/limits/{name}",
-          Routes.Guard.TOKEN,
           call -> override(call, call.body().only("limit").whole("limit")));
-      routes.add(
-          "DELETE " + party + "/limits/{name}", Routes.Guard.TOKEN, SubjectEndpoints::endOverride);
+      routes.change("DELETE " + party + "/limits/{name}", SubjectEndpoints::endOverride);
     }
   }
 
@@ -34,29 +32,25 @@ final class SubjectEndpoints {
     return Party.of(call.variable("subject"), call.query("member"));
   }
 
-  private static void usage(HttpCall call) {
-    call.relay(
-        new ReadSubject(
-            call.variable("workspace"), party(call), WorkspaceEndpoints.instant(call, "at")));
+  private static ReadSubject usage(HttpCall call) {
+    return new ReadSubject(
+        call.variable("workspace"), party(call), WorkspaceEndpoints.instant(call, "at"));
   }
 
-  private static void endOverride(HttpCall call) {
+  private static SetOverride endOverride(HttpCall call) {
     if (call.content().length > 0) {
       call.body().only();
     }
-    override(call, null);
+    return override(call, null);
   }
 
-  private static void override(HttpCall call, @Nullable Long size) {
-    var change =
-        new SetOverride(
-            call.variable("workspace"),
-            party(call),
-            WorkspaceEndpoints.limitName(call),
-            size,
-            ThreadLocalRandom.current().nextLong());
-    String key = call.headerKey();
-    CallerTickets.change(call, key == null ? change : change.withKey(key));
+  private static SetOverride override(HttpCall call, @Nullable Long size) {
+    return new SetOverride(
+        call.variable("workspace"),
+        party(call),
+        WorkspaceEndpoints.limitName(call),
+        size,
+        ThreadLocalRandom.current().nextLong());
   }
 
   private static void list(HttpCall call) {

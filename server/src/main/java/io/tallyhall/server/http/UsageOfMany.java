@@ -35,7 +35,7 @@ final class UsageOfMany {
 
   static void read(HttpCall call, Function<String, Request> readOf) {
     JsonNode names = call.body().only("workspaces").list("workspaces");
-    JsonFields.within("the number of workspaces", names.size(), 1, Rules.MAX_PAGE);
+    Rules.checkRange("the number of workspaces", names.size(), 1, Rules.MAX_PAGE);
     if (!names.valueStream().allMatch(JsonNode::isTextual)) {
       throw new InvalidRequestException("each of workspaces must be a string");
     }

@@ -3,6 +3,7 @@ package io.tallyhall.server.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.tallyhall.api.Status;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.function.Consumer;
 
 /** Answers a batch with one JSON object, once every call in it has ended. */
@@ -33,12 +34,6 @@ final class WholeBatch implements Consumer<CallResult> {
 
   private void write(JsonGenerator json) throws IOException {
     json.writeStringField("status", TextForms.STATUSES.of(Status.OK));
-    json.writeArrayFieldStart("answers");
-    for (CallResult result : results) {
-      json.writeStartObject();
-      result.write(json);
-      json.writeEndObject();
-    }
-    json.writeEndArray();
+    new AnswerJson(json).objects("answers", Arrays.asList(results), result -> result.write(json));
   }
 }

@@ -18,8 +18,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,42 +53,28 @@ final class WorkspaceEndpoints {
   private WorkspaceEndpoints() {}
 
   static void addTo(Routes routes, RunningNode node) {
-    BiConsumer<String, Function<HttpCall, Request>> relay =
-        (pattern, parse) ->
-            routes.add(pattern, Routes.Guard.TOKEN, call -> call.relay(parse.apply(call)));
-    routes.add(
-        "PUT " + LIMIT, Routes.Guard.TOKEN, call -> CallerTickets.change(call, putLimit(call)));
-    routes.add(
-        "DELETE " + LIMIT + "?if_version",
-        Routes.Guard.TOKEN,
-        call -> CallerTickets.change(call, deleteLimit(call)));
-    routes.add("POST " + LIMIT + "/grants", Routes.Guard.TOKEN, WorkspaceEndpoints::grant);
-    relay.accept(
+    routes.change("PUT " + LIMIT, call -> putLimit(call));
+    routes.change("DELETE " + LIMIT + "?if_version", call -> deleteLimit(call));
+    routes.add("POST " + LIMIT + "/grants", WorkspaceEndpoints::grant);
+    routes.relay(
         "GET " + LIMIT + "/grants",
         call -> new Request.ListGrants(workspace(call), limitName(call)));
-    relay.accept(
+    routes.relay(
         "DELETE " + LIMIT + "/grants/{key}",
         call -> new Request.TakeBack(workspace(call), limitName(call), call.variable("key")));
-    relay.accept("GET " + WORKSPACE + "/grants?key", WorkspaceEndpoints::findGrants);
-    relay.accept("GET " + WORKSPACE + "/limits", call -> new Request.ListLimits(workspace(call)));
-    relay.accept("GET " + WORKSPACE + USAGE, call -> usage(call, workspace(call)));
+    routes.relay("GET " + WORKSPACE + "/grants?key", WorkspaceEndpoints::findGrants);
+    routes.relay("GET " + WORKSPACE + "/limits", call -> new Request.ListLimits(workspace(call)));
+    routes.relay("GET " + WORKSPACE + USAGE, call -> usage(call, workspace(call)));
     routes.add(
-        "POST /v1" + USAGE,
-        Routes.Guard.TOKEN,
-        call -> UsageOfMany.read(call, workspace -> usage(call, workspace)));
+        "POST /v1" + USAGE, call -> UsageOfMany.read(call, workspace -> usage(call, workspace)));
     SubjectEndpoints.addTo(routes);
     CustomerEndpoints.addTo(routes);
     PlanEndpoints.addTo(routes);
-    routes.add("GET " + LIMIT, Routes.Guard.TOKEN, WorkspaceEndpoints::getLimit);
+    routes.add("GET " + LIMIT, WorkspaceEndpoints::getLimit);
     routes.add(
-        "GET /v1/workspaces?cursor&page_size&include_deleted",
-        Routes.Guard.TOKEN,
-        call -> workspaces(call, node));
-    routes.add(
-        "GET " + WORKSPACE + "/holds?cursor&page_size",
-        Routes.Guard.TOKEN,
-        WorkspaceEndpoints::holds);
-    relay.accept(
+        "GET /v1/workspaces?cursor&page_size&include_deleted", call -> workspaces(call, node));
+    routes.add("GET " + WORKSPACE + "/holds?cursor&page_size", WorkspaceEndpoints::holds);
+    routes.relay(
         "GET " + WORKSPACE + "/allotments?cursor",
         call ->
             new Request.ReadAllotments(
@@ -101,27 +85,21 @@ final class WorkspaceEndpoints {
     JsonFields body = call.body();
     String name = limitName(call);
     PlanLimit terms = LimitFields.parse(body, name, "if_version", "replace");
-    var put =
-        new Request.PutLimit(
-            workspace(call),
-            name,
-            terms.spec(),
-            terms.size(),
-            body.optionalWhole("if_version"),
-            ThreadLocalRandom.current().nextLong(),
-            body.flag("replace"),
-            "");
-    String key = call.headerKey();
-    return key == null ? put : put.withKey(key);
+    return new Request.PutLimit(
+        workspace(call),
+        name,
+        terms.spec(),
+        terms.size(),
+        body.optionalWhole("if_version"),
+        ThreadLocalRandom.current().nextLong(),
+        body.flag("replace"),
+        "");
   }
 
   private static Request.LimitChange deleteLimit(HttpCall call) {
     Long ifVersion = call.ifVersion();
-    var delete =
-        new Request.DeleteLimit(
-            workspace(call), limitName(call), ifVersion, ThreadLocalRandom.current().nextLong());
-    String key = call.headerKey();
-    return key == null ? delete : delete.withKey(key);
+    return new Request.DeleteLimit(
+        workspace(call), limitName(call), ifVersion, ThreadLocalRandom.current().nextLong());
   }
 
   private static void grant(HttpCall call) {
@@ -275,6 +253,6 @@ final class WorkspaceEndpoints {
     Long size = call.wholeQuery("page_size");
     return size == null
         ? DEFAULT_PAGE
-        : (int) JsonFields.within("page_size", size, 1, Rules.MAX_PAGE);
+        : (int) Rules.checkRange("page_size", size, 1, Rules.MAX_PAGE);
   }
 }

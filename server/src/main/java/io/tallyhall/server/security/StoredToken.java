@@ -1,14 +1,11 @@
 package io.tallyhall.server.security;
 
 import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.api.Sha256;
 import io.tallyhall.cluster.admin.TokenTerms;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,13 +29,7 @@ public record StoredToken(String name, String hash, Access.Granted access) {
   }
 
   public static String hash(String secret) {
-    try {
-      return HexFormat.of()
-          .formatHex(
-              MessageDigest.getInstance("SHA-256").digest(secret.getBytes(StandardCharsets.UTF_8)));
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every JDK has SHA-256", e);
-    }
+    return Sha256.hex(secret);
   }
 
   public static String settingKey(String name) {

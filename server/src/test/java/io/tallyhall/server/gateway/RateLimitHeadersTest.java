@@ -24,8 +24,8 @@ class RateLimitHeadersTest {
   private static Answer left(String name, long amount) {
     return new Answer.Usage(
         List.of(
-            new LimitUsage(name, "requests", 100, 100 - amount, 0, 100, 0, 60_000, false),
-            new LimitUsage("other", "tokens", 0, 0, 0, 0, 0, Answer.NEVER, false)));
+            new LimitUsage(name, "requests", 100, 100 - amount, 0, 100, 0, 60_000, false, false, 0),
+            new LimitUsage("other", "tokens", 0, 0, 0, 0, 0, Answer.NEVER, false, false, 0)));
   }
 
   @Test

@@ -32,7 +32,8 @@ class DenialWaitsTest {
 
   @Test
   void waitsForTheLastOfTheLimitsThatAreUsedUp() {
-    LimitUsage otherMeter = new LimitUsage("o", "o", 1, 1, 0, 1, 0, NOW + 2 * MONTH, false);
+    LimitUsage otherMeter =
+        new LimitUsage("o", "o", 1, 1, 0, 1, 0, NOW + 2 * MONTH, false, false, 0);
     usage = List.of(limit(10, 10, 0, 10, MINUTE), limit(10, 10, 0, 10, MONTH), otherMeter);
     assertThat(waitFor(1)).hasValue(MONTH);
     usage = List.of(limit(10, 10, 0, 10, MINUTE), limit(99, 10, 0, 99, MONTH));
@@ -45,7 +46,7 @@ class DenialWaitsTest {
     assertThat(waitFor(9)).as("more than the whole limit").isEmpty();
     usage = List.of(limit(10, 10, 0, 4, MINUTE));
     assertThat(waitFor(5)).as("cut from the next period on").isEmpty();
-    usage = List.of(new LimitUsage("l", "t", 10, 10, 0, 10, 0, Answer.NEVER, false));
+    usage = List.of(new LimitUsage("l", "t", 10, 10, 0, 10, 0, Answer.NEVER, false, false, 0));
     assertThat(waitFor(1)).as("a lifetime limit").isEmpty();
     usage = List.of(limit(20, 0, 0, 4, MINUTE), limit(10, 10, 0, 10, MONTH));
     assertThat(waitFor(5)).as("a grant that ends before the month does").isEmpty();
@@ -53,7 +54,10 @@ class DenialWaitsTest {
 
   @Test
   void whatACutWillTakeMakesNoRoom() {
-    usage = List.of(new LimitUsage("l", "t", 10, 1, 9, 5, 0, NOW + MONTH, false, false, 0, 5, 0));
+    usage =
+        List.of(
+            new LimitUsage(
+                "l", "t", 10, 1, 9, 5, 0, NOW + MONTH, false, false, 0, 5, 0, null, false));
     holds.addAll(List.of(hold(3, 90_000), hold(3, 5_000), hold(3, 20_000)));
     assertThat(waitFor(1)).hasValue(20_000 + SLACK);
     assertThat(waitFor(5)).hasValue(MONTH);
@@ -189,7 +193,7 @@ class DenialWaitsTest {
   }
 
   private static LimitUsage limit(long size, long used, long held, long next, long endsInMs) {
-    return new LimitUsage("l", "t", size, used, held, next, 1, NOW + endsInMs, false);
+    return new LimitUsage("l", "t", size, used, held, next, 1, NOW + endsInMs, false, false, 0);
   }
 
   private static Answer.OpenHold hold(long amount, long expiresInMs) {

@@ -248,21 +248,23 @@ public final class HttpJson {
             .map(
                 it ->
                     new LimitUsage(
-                            it.name(),
-                            it.meter(),
-                            it.limit(),
-                            it.used(),
-                            it.held(),
-                            requireNonNullElse(it.nextLimit(), it.limit()),
-                            millis(it.periodStart()),
-                            millis(it.periodEnd()),
-                            it.closed(),
-                            false,
-                            it.overage())
-                        .with(
-                            it.inWindow() == null
-                                ? null
-                                : new Window(Answer.NEVER, it.inWindow(), Window.EMPTY)))
+                        it.name(),
+                        it.meter(),
+                        it.limit(),
+                        it.used(),
+                        it.held(),
+                        requireNonNullElse(it.nextLimit(), it.limit()),
+                        millis(it.periodStart()),
+                        millis(it.periodEnd()),
+                        it.closed(),
+                        false,
+                        it.overage(),
+                        0,
+                        0,
+                        it.inWindow() == null
+                            ? null
+                            : new Window(Answer.NEVER, it.inWindow(), Window.EMPTY),
+                        false))
             .toList());
   }
 

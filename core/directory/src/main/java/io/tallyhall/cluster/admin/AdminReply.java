@@ -116,24 +116,8 @@ public sealed interface AdminReply {
     /** With these nodes, and all the ranges that now wait. */
     public Health withoutRoom(List<FullNode> full, int unavailableRanges, List<Wait> unavailable) {
       boolean degraded = !full.isEmpty() || state.equals("degraded");
-      return new Health(
-          stateOf(unavailableRanges == ranges, !unavailable.isEmpty(), degraded),
-          stale,
-          partial,
-          nodes,
-          nodesUp,
-          ranges,
-          underReplicated,
-          directoryUnderReplicated,
-          moving,
-          merging,
-          unavailableRanges,
-          directoryLeader,
-          unavailable,
-          recovering,
-          slow,
-          full,
-          expired);
+      String newState = stateOf(unavailableRanges == ranges, !unavailable.isEmpty(), degraded);
+      return with(newState, stale, partial, unavailableRanges, unavailable, full);
     }
 
     /** While a restore is unfinished. A range that waits is the graver news, and stays. */
@@ -168,6 +152,16 @@ public sealed interface AdminReply {
     }
 
     private Health with(String state, boolean stale, boolean partial, List<Wait> unavailable) {
+      return with(state, stale, partial, unavailableRanges, unavailable, full);
+    }
+
+    private Health with(
+        String state,
+        boolean stale,
+        boolean partial,
+        int unavailableRanges,
+        List<Wait> unavailable,
+        List<FullNode> full) {
       return new Health(
           state,
           stale,

@@ -31,8 +31,8 @@ public sealed interface AdminRequest {
       implements TicketedChange {
     public Split {
       Rules.checkWorkspace(given("workspace", workspace));
-      checkRange("ways", ways, 1, MAX_WAYS);
-      checkRange("stall_ms", stallMs, 0, MAX_STALL_MS);
+      Rules.checkRange("ways", ways, 1, MAX_WAYS);
+      Rules.checkRange("stall_ms", stallMs, 0, MAX_STALL_MS);
     }
   }
 
@@ -51,7 +51,7 @@ public sealed interface AdminRequest {
     public Move {
       Rules.checkText("from", given("from", from));
       Rules.checkText("to", given("to", to));
-      checkRange("stall_ms", stallMs, 0, MAX_STALL_MS);
+      Rules.checkRange("stall_ms", stallMs, 0, MAX_STALL_MS);
       if (from.equals(to)) {
         throw new InvalidRequestException("to must differ from from");
       }
@@ -132,7 +132,8 @@ public sealed interface AdminRequest {
 
     public PutSetting {
       Rules.checkText("key", given("key", key));
-      checkRange("the length of value", value == null ? 0 : value.length(), 0, MAX_SETTING_LENGTH);
+      Rules.checkRange(
+          "the length of value", value == null ? 0 : value.length(), 0, MAX_SETTING_LENGTH);
     }
   }
 
@@ -141,11 +142,5 @@ public sealed interface AdminRequest {
       throw new InvalidRequestException(field + " is required");
     }
     return value;
-  }
-
-  private static void checkRange(String field, long value, long min, long max) {
-    if (value < min || value > max) {
-      throw new InvalidRequestException(field + " must be from " + min + " to " + max);
-    }
   }
 }

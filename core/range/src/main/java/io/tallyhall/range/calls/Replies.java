@@ -55,7 +55,7 @@ final class Replies {
       LimitSet limitSet,
       boolean fresh) {
     Party party = Details.partyOf(details);
-    boolean repeats = !fresh && (request.op().admits() || request.op() == Op.RECORD);
+    boolean repeats = !fresh && request.op().takesBudget();
     if (repeats && !(state instanceof KeyRecord.Voided) && !party.equals(request.party())) {
       return mismatch("this key was used with " + party);
     }

@@ -1,7 +1,6 @@
 package io.tallyhall.range.leader;
 
 import io.tallyhall.api.Answer;
-import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.bytes.Prefetch;
@@ -182,7 +181,6 @@ public abstract class RangeAttempt {
 
   /** Whether it is a charge, a reserve or a record. */
   public final boolean takesBudget() {
-    return request instanceof Request.Decide decide
-        && (decide.op().admits() || decide.op() == Op.RECORD);
+    return request instanceof Request.Decide decide && decide.op().takesBudget();
   }
 }

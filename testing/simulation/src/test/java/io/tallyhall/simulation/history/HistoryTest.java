@@ -218,7 +218,8 @@ class HistoryTest {
     answer(charge("a", 3), allowed());
     end(replace, new Answer.Limit("bill", hourly, 100, 3));
     LimitUsage empty =
-        new LimitUsage("bill", "tokens", 100, 0, 0, 100, START_MS, START_MS + 3_600_000, false);
+        new LimitUsage(
+            "bill", "tokens", 100, 0, 0, 100, START_MS, START_MS + 3_600_000, false, false, 0);
     answer(new Request.ReadUsage("w", nowMs, true), usage(empty, row("tokens", 10, 3, 0)));
     assertThatThrownBy(history::check).hasMessageContaining("the work under this name is 0");
   }
@@ -340,7 +341,8 @@ class HistoryTest {
   private static Answer usage(long limit, long used, long held) {
     return new Answer.Usage(
         List.of(
-            new LimitUsage("tokens", "tokens", limit, used, held, limit, 0, Answer.NEVER, false)));
+            new LimitUsage(
+                "tokens", "tokens", limit, used, held, limit, 0, Answer.NEVER, false, false, 0)));
   }
 
   private static Request read() {
