@@ -10,10 +10,11 @@ read_options() {
 
 exec_java() {
   # The JVM refuses to start with two collectors, so the user's takes the place of ours.
+  # The class archive fits only ours.
   local i collector='-XX:\+Use(Serial|Parallel|G1|Z|Shenandoah|Epsilon)GC'
   if [[ "${TALLYHALL_JAVA_OPTS:-} ${JAVA_TOOL_OPTIONS:-} ${JDK_JAVA_OPTIONS:-} ${_JAVA_OPTIONS:-}" =~ $collector ]]; then
     for i in "${!options[@]}"; do
-      [[ ! ${options[i]} =~ $collector ]] || unset 'options[i]'
+      [[ ! ${options[i]} =~ $collector|SharedArchiveFile ]] || unset 'options[i]'
     done
   fi
   set -f

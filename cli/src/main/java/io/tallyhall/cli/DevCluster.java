@@ -147,11 +147,7 @@ final class DevCluster implements AutoCloseable {
         // Its last run had this very folder, which it locks.
         thisStart.add(NodeCommand.VOUCH_FOR_MOVE);
       }
-      Process process =
-          new ProcessBuilder(thisStart)
-              .redirectErrorStream(true)
-              .redirectOutput(ProcessBuilder.Redirect.appendTo(layout.log(node).toFile()))
-              .start();
+      Process process = startNode(thisStart, layout.log(node));
       processes.add(process);
       members.add(
           new Member(
@@ -167,6 +163,17 @@ final class DevCluster implements AutoCloseable {
     Path draft = layout.folder().resolve(LISTING + ".new");
     JSON.writerWithDefaultPrettyPrinter().writeValue(draft.toFile(), Map.of("nodes", members));
     Files.move(draft, layout.folder().resolve(LISTING), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private static Process startNode(List<String> command, Path log) throws IOException {
+    // To name a missing archive would lose the JDK's own.
+    ClassArchive.ofLauncher()
+        .filter(archive -> Files.notExists(archive.file()))
+        .ifPresent(archive -> command.remove(archive.jvmOption()));
+    var builder = new ProcessBuilder(command).redirectErrorStream(true);
+    // This process makes it for all of them.
+    builder.environment().remove(ClassArchive.VARIABLE);
+    return builder.redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile())).start();
   }
 
   private void awaitReady() throws IOException, InterruptedException {

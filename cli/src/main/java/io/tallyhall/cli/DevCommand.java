@@ -72,6 +72,7 @@ final class DevCommand implements Callable<Integer> {
           "ready: %s%nconsole: %s/console/%ndata and logs: %s%n",
           String.join(" ", urls), urls.getFirst(), dir.toAbsolutePath());
       cluster.reportDeaths(System.err::println);
+      ClassArchive.ofLauncher().ifPresent(ClassArchive::prepareInBackground);
       Thread.currentThread().join();
     }
     return 0;

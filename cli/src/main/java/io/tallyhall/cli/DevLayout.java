@@ -1,11 +1,6 @@
 package io.tallyhall.cli;
 
-import static java.util.Objects.requireNonNull;
-
-import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -65,11 +60,14 @@ record DevLayout(
   /** It holds only absolute paths, and suits a data folder that is empty or used. */
   List<String> command(int node) throws IOException {
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(NodeJvm.java());
     boolean ownCollector = choosesCollector();
-    standardJvmOptions().stream()
+    NodeJvm.options().stream()
         .filter(option -> !ownCollector || !COLLECTOR.matcher(option).matches())
         .forEach(command::add);
+    if (!ownCollector) {
+      ClassArchive.ofLauncher().ifPresent(archive -> command.add(archive.jvmOption()));
+    }
     if (jvmOptions.stream().noneMatch(option -> option.startsWith("-XX:ActiveProcessorCount"))) {
       command.add("-D" + NodeCommand.NODES_OF_DEV + "=" + nodes);
     }
@@ -78,7 +76,7 @@ record DevLayout(
         IntStream.rangeClosed(1, Math.min(nodes, MAX_SEEDS))
             .mapToObj(this::peer)
             .collect(Collectors.joining(","));
-    Collections.addAll(command, "-cp", classPath(), Main.class.getName(), "node");
+    Collections.addAll(command, "-cp", NodeJvm.classPath(), Main.class.getName(), "node");
     Collections.addAll(command, "--name", name(node), "--data", data(node).toString());
     Collections.addAll(command, "--http", address(0, node), "--binary", binary(node));
     Collections.addAll(command, "--peer", peer(node), "--seeds", seeds);
@@ -113,20 +111,5 @@ record DevLayout(
 
   private String address(int block, int node) {
     return HOST + ":" + (port + block * nodes + node - 1);
-  }
-
-  private static String classPath() {
-    return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
-        .map(entry -> Path.of(entry).toAbsolutePath().toString())
-        .collect(Collectors.joining(File.pathSeparator));
-  }
-
-  private static List<String> standardJvmOptions() throws IOException {
-    try (InputStream file = requireNonNull(DevLayout.class.getResourceAsStream("node.options"))) {
-      return new String(file.readAllBytes(), StandardCharsets.UTF_8)
-          .lines()
-          .filter(line -> line.startsWith("-"))
-          .toList();
-    }
   }
 }

@@ -42,6 +42,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       DevCommand.class,
       NodeCommand.class,
+      PrepareCommand.class,
       InitCommand.class,
       AdoptCommand.class,
       CredentialsCommand.class,

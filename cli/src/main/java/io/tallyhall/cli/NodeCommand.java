@@ -242,6 +242,8 @@ final class NodeCommand implements Callable<Integer> {
     heap.startedServing(server::syncsPerLane);
     DiskCore.avoidFromNowOn();
     warmUp.firstRound().thenRun(BackgroundThreads::giveWayFromNowOn);
+    ClassArchive.ofLauncher()
+        .ifPresent(archive -> warmUp.whenThereIsRoom(archive::prepareInBackground));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server), "stop"));
     Thread.currentThread().join();
     return 0;

@@ -22,7 +22,7 @@ final class SettingSources implements CommandLine.IDefaultValueProvider {
 
   /** The launcher's and the other commands', which may share a node's environment. */
   private static final Set<String> OTHER_NAMES =
-      Set.of("config", "java-opts", "url", "token", "ca");
+      Set.of("config", "java-opts", "class-archive", "url", "token", "ca");
 
   /** What Kubernetes sets for each service, whose name may begin with ours. */
   private static final Pattern OF_A_SERVICE =

@@ -115,6 +115,13 @@ public final class WarmUp {
     return firstRound;
   }
 
+  /** Runs other preparations after the first round, if the rehearsal goes on beside the node. */
+  public void whenThereIsRoom(Runnable preparation) {
+    if (besideNode) {
+      var _ = begun.runAfterBoth(firstRound, preparation);
+    }
+  }
+
   /** What the rehearsal has allocated so far. */
   public long allocatedBytes() {
     return allocatedBytes;

@@ -3,6 +3,8 @@ package io.tallyhall.server.security;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.IdentityCipherSuiteFilter;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -10,9 +12,14 @@ import io.tallyhall.files.TextFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 
 /**
  * A node's copy of its cluster's credentials, as {@link CertificateAuthority} wrote them.
@@ -39,6 +46,7 @@ public record Credentials(
   static final String FORWARDING_TOKEN = "forwarding.token";
 
   private static final String PROTOCOL = "TLSv1.3";
+  private static final List<String> FOR_CALLERS = List.of(PROTOCOL, "TLSv1.2");
 
   private static final ApplicationProtocolConfig HTTP_2 =
       new ApplicationProtocolConfig(
@@ -78,11 +86,9 @@ public record Credentials(
     List<X509Certificate> authority = Pem.certificates(folder.resolve(AUTHORITY));
     List<X509Certificate> chain = Pem.certificates(folder.resolve(CERTIFICATE));
     var forCallers =
-        SslContextBuilder.forServer(key, chain)
-            .keyStoreType(KEY_STORE)
-            .protocols(PROTOCOL, "TLSv1.2");
+        SslContextBuilder.forServer(key, chain).keyStoreType(KEY_STORE).protocols(FOR_CALLERS);
     return new Credentials(
-        forCallers.sslProvider(SslProvider.JDK).build(),
+        jdkServer(key, chain),
         forCallers.sslProvider(provider).build(),
         forCallers.applicationProtocolConfig(HTTP_2).build(),
         SslContextBuilder.forServer(key, chain)
@@ -104,6 +110,32 @@ public record Credentials(
         TextFile.readToken(folder.resolve(ADMIN_TOKEN_HASH)),
         TextFile.readToken(folder.resolve(FORWARDING_TOKEN)),
         Validity.of(folder.resolve(CERTIFICATE), folder.resolve(AUTHORITY)));
+  }
+
+  /** Netty's builder would load all of Bouncy Castle for this, which takes 0.2 s of each start. */
+  private static SslContext jdkServer(PrivateKey key, List<X509Certificate> chain)
+      throws IOException {
+    try {
+      char[] noPassword = {};
+      KeyStore store = KeyStore.getInstance(KEY_STORE);
+      store.load(null, null);
+      store.setKeyEntry("node", key, noPassword, chain.toArray(X509Certificate[]::new));
+      var keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+      keys.init(store, noPassword);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(keys.getKeyManagers(), new TrustManager[0], null);
+      return new JdkSslContext(
+          context,
+          /* isClient= */ false,
+          /* ciphers= */ null,
+          IdentityCipherSuiteFilter.INSTANCE,
+          ApplicationProtocolConfig.DISABLED,
+          ClientAuth.NONE,
+          FOR_CALLERS.toArray(String[]::new),
+          /* startTls= */ false);
+    } catch (GeneralSecurityException e) {
+      throw new IOException("the node's key cannot be used for TLS: " + e.getMessage(), e);
+    }
   }
 
   @Override
