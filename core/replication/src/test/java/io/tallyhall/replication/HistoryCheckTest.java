@@ -1,5 +1,8 @@
 package io.tallyhall.replication;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.tallyhall.api.Bounds;
 import static io.tallyhall.replication.TestCluster.RANGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -98,6 +101,71 @@ class HistoryCheckTest {
     assertThat(b.view(RANGE).unheard()).containsExactly(4L, 5L);
     assertThat(cluster.serving(child)).isEmpty();
     assertThat(List.of(a, c)).noneMatch(node -> node.hasRecord(TRIED_KEY));
+  }
+
+  @Test
+  void itIsKeptOutOnceItsOnlyRangeHasBeenMergedAway() throws IOException {
+    long right = leaveTheSecondNodeOnlyAChild();
+    TestCluster trial = tryOutTheChild();
+    mergeAwayFromTheSecondNode(right);
+
+    putBack(trial.node(b.id).backUp());
+    cluster.run(10_000);
+    assertThat(b.view(right).waitsFor()).isEqualTo(ReplicaView.Wait.RIVALS);
+    assertThat(b.view(right).unheard()).containsExactly(a.id, c.id);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyThoseWhoHaveTheMergedRangeCanClearAnOldReplica(boolean tried) throws IOException {
+    long right = leaveTheSecondNodeOnlyAChild();
+    Map<String, byte[]> folder = tried ? tryOutTheChild().node(b.id).backUp() : b.backUp();
+    mergeAwayFromTheSecondNode(right);
+    cluster.lead(RANGE, host -> host.addLearner(RANGE, 5));
+    cluster.lead(RANGE, host -> host.promote(RANGE, 5));
+    cluster.lead(RANGE, host -> host.transferLeadership(RANGE, 4));
+    for (TestNode node : List.of(a, c)) {
+      cluster.lead(RANGE, host -> host.remove(RANGE, node.id));
+    }
+    cluster.run(5_000);
+
+    putBack(folder);
+    ReplicaView merged = cluster.node(4).view(RANGE);
+    for (int report = 0; report < 4; report++) {
+      cluster.run(3_000);
+      b.host().merges().dropAbsorbedBy(RANGE, Bounds.ALL, merged.generation(), merged.voters());
+    }
+    assertThat(b.host().peersOfAnotherHistory()).isEqualTo(tried ? List.of(4L, 5L) : List.of());
+    assertThat(b.host().view(right) != null).isEqualTo(tried);
+  }
+
+  private long leaveTheSecondNodeOnlyAChild() {
+    long right = cluster.split(RANGE, 1_000);
+    cluster.add(1_000, 1_005);
+    replaceTheSecondNodeIn(RANGE);
+    return right;
+  }
+
+  private TestCluster tryOutTheChild() throws IOException {
+    TestCluster trial = startTrial();
+    trial.node(4).kill();
+    trial.add(TRIED_KEY, TRIED_KEY + 5);
+    trial.run(1_000);
+    return trial;
+  }
+
+  private void mergeAwayFromTheSecondNode(long right) {
+    replaceTheSecondNodeIn(right);
+    cluster.lead(RANGE, host -> host.merges().seal(RANGE, right));
+    cluster.lead(RANGE, host -> host.merges().absorb(RANGE, right));
+    cluster.run(2_000);
+  }
+
+  private void replaceTheSecondNodeIn(long group) {
+    cluster.lead(group, host -> host.addLearner(group, 4));
+    cluster.lead(group, host -> host.promote(group, 4));
+    cluster.lead(group, host -> host.remove(group, b.id));
+    cluster.run(3_000);
   }
 
   @Test

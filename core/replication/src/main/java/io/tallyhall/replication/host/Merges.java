@@ -27,7 +27,7 @@ import java.util.function.Consumer;
  */
 public final class Merges {
   /** Leaves room in an entry for the rest of an {@link Absorption}. */
-  private static final int MOST_IMAGE_BYTES = Replica.MAX_COMMAND_BYTES - (16 << 10);
+  private static final int MOST_IMAGE_BYTES = Replica.MAX_COMMAND_BYTES - (64 << 10);
 
   private final HostContext host;
   private final ReplicaRegistry replicas;
@@ -93,7 +93,8 @@ public final class Merges {
       return false;
     }
     List<byte[]> image = piecesOf(stateOf(right).machine().freeze());
-    var merge = new Absorption(rightGroup, right.raft().applied(), stateOf(right).config(), image);
+    List<Long> signers = Absorption.signersOf(right.raft().appliedHistory());
+    var merge = new Absorption(rightGroup, right.raft().applied(), stateOf(right).config(), signers, image);
     return fits(image) && left.proposeAlone(AppliedState.ABSORB, merge.encode());
   }
 
@@ -129,7 +130,7 @@ public final class Merges {
   /** Drops the replicas here that this range, as the directory lists it, shows to be absorbed. */
   public void dropAbsorbedBy(long group, Bounds bounds, long generation, List<Long> voters) {
     if (replicas.histories().agreesWithHalfOf(voters)) {
-      replicas.absorbed().supersededBy(group, bounds, generation);
+      replicas.absorbed().supersededBy(group, bounds, generation, gone -> replicas.histories().isConfirmed(gone, voters));
     }
   }
 

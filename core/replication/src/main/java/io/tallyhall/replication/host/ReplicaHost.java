@@ -445,7 +445,7 @@ public final class ReplicaHost {
         && state != null
         && replica.raft().leader() == Raft.NOBODY
         && state.config().generation() < generation
-        && replicas.histories().agreesWithHalfOf(voters)) {
+        && replicas.histories().mayDrop(replica, voters)) {
       // An old disk that asks must still learn of the voters that this replica knew.
       replicas.drop(replica, replica.raft().appliedMembership());
     }

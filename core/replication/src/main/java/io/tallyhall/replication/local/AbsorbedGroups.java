@@ -1,5 +1,6 @@
 package io.tallyhall.replication.local;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Bounds;
@@ -84,13 +85,13 @@ public final class AbsorbedGroups {
   }
 
   /** A range keeps its first position for life, so one that has lost it to a later one is gone. */
-  public void supersededBy(long group, Bounds bounds, long generation) {
+  public void supersededBy(long group, Bounds bounds, long generation, Predicate<LocalReplica> mayGo) {
     for (LocalReplica other : replicas.all()) {
       Bounds had = other.positions();
       if (had != null
           && other.group() != group
           && bounds.contains(had.first())
-          && requireNonNull(other.state()).config().generation() < generation) {
+          && requireNonNull(other.state()).config().generation() < generation && mayGo.test(other)) {
         ended.add(other.group());
       }
     }
@@ -142,7 +143,7 @@ public final class AbsorbedGroups {
       return false;
     }
     LocalReplica replica = replicas.get(envelope.group());
-    if (replica != null && replica.calledGoneBy(from)) {
+    if (replica != null && replica.calledGoneBy(from) && replicas.histories().isConfirmed(replica, List.of(from))) {
       ended.add(replica.group());
     }
     return true;

@@ -1,5 +1,6 @@
 package io.tallyhall.replication.local;
 
+import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.platform.LaneVerdicts;
@@ -79,6 +80,10 @@ public final class HistoryCheck {
   private final LaneVerdicts verdicts;
   private final Map<Long, Peer> peers = new TreeMap<>();
   private final Set<Long> rivals = new TreeSet<>();
+
+  /** The ranges on the disk whose last commit no peer has yet been seen to share. */
+  private final Set<Long> unconfirmed = new HashSet<>();
+
   private Set<Long> members = Set.of();
 
   private long questions;
@@ -97,6 +102,9 @@ public final class HistoryCheck {
     if (host.peers().allReadFormat6() && replicas.any(one -> one.state() != null)) {
       verdicts.noteDataAtStart();
     }
+    replicas.all().stream()
+        .filter(replica -> replica.lastSignature() != null)
+        .forEach(replica -> unconfirmed.add(replica.group()));
     askMembers();
     exchangeVerdicts();
     // The network may not have been up for those.
@@ -176,12 +184,27 @@ public final class HistoryCheck {
    */
   public boolean agreesWithHalfOf(List<Long> voters) {
     List<Long> others = voters.stream().filter(node -> !accepts(node)).toList();
-    for (long node : others) {
-      peer(node).heardTick = tick;
-      ask(node, peer(node), PATIENCE);
-    }
-    // Voters agree all too easily once the disputed group has been merged away.
+    others.forEach(this::askOutsider);
     return 2 * others.size() <= voters.size() && !hasADispute();
+  }
+
+  /** Asks those nodes if it is not. One that has nothing to compare agrees, but does not confirm. */
+  public boolean isConfirmed(LocalReplica replica, List<Long> nodes) {
+    if (!unconfirmed.contains(replica.group())) {
+      return true;
+    }
+    nodes.stream().filter(node -> node != host.self()).forEach(this::askOutsider);
+    return false;
+  }
+
+  /** For a replica that those voters have removed. */
+  public boolean mayDrop(LocalReplica replica, List<Long> voters) {
+    return agreesWithHalfOf(voters) && isConfirmed(replica, voters);
+  }
+
+  private void askOutsider(long node) {
+    peer(node).heardTick = tick;
+    ask(node, peer(node), PATIENCE);
   }
 
   /** Whether any replica here {@link #isDisputed}. */
@@ -201,6 +224,9 @@ public final class HistoryCheck {
   }
 
   void stepped(LocalReplica replica) {
+    if (!unconfirmed.isEmpty() && replica.raft().leader() != Raft.NOBODY) {
+      unconfirmed.remove(replica.group());
+    }
     for (long node : replica.raft().disownedBy()) {
       if (peer(node).disowned.add(replica.group())) {
         judge(node);
@@ -255,7 +281,7 @@ public final class HistoryCheck {
     peer.heardTick = tick;
     switch (HistoryMessage.decode(bytes)) {
       case Question question -> {
-        send(from, answer(question));
+        send(from, HistoryEvidence.answer(replicas, question, verdicts.lanes()));
         if (!accepts(peer) || question.accuses()) {
           ask(from, peer, 1);
         }
@@ -274,36 +300,10 @@ public final class HistoryCheck {
         || !host.peers().allReadFormat6()) {
       return;
     }
-    List<Claim> claims = new ArrayList<>();
-    for (LocalReplica replica : replicas.all()) {
-      replica.raft().marks().forEach(mark -> claims.add(new Claim(replica.group(), mark)));
-    }
+    Question question = HistoryEvidence.question(replicas, ++questions, peer.isRival());
     peer.askedTick = tick;
-    ticksPerQuestion = Math.max(TICKS_PER_QUESTION, claims.size() / CLAIMS_PER_TICK);
-    send(node, new Question(run(), ++questions, peer.isRival(), claims));
-  }
-
-  private Answer answer(Question question) {
-    List<Claim> refuted = new ArrayList<>();
-    Set<Claim> earlier = new LinkedHashSet<>();
-    for (Claim claim : question.claims()) {
-      LocalReplica replica = replicas.get(claim.group());
-      if (replica == null || replica.state() == null) {
-        continue;
-      }
-      if (replica.raft().refutes(claim.mark())) {
-        refuted.add(claim);
-      } else if (replica.raft().committed() < claim.mark().entry().index()) {
-        earlier.add(new Claim(claim.group(), replica.raft().marks().getFirst()));
-      }
-    }
-    return new Answer(
-        question.askerRun(),
-        question.number(),
-        run(),
-        refuted,
-        List.copyOf(earlier),
-        verdicts.lanes());
+    ticksPerQuestion = Math.max(TICKS_PER_QUESTION, question.claims().size() / CLAIMS_PER_TICK);
+    send(node, question);
   }
 
   private void weigh(Peer peer, Answer answer) {
@@ -317,7 +317,9 @@ public final class HistoryCheck {
     peer.lanes = answer.lanes();
     answer.refuted().stream().filter(this::isCommitted).forEach(c -> peer.conflicts.add(c.group()));
     answer.earlier().stream().filter(this::isRefuted).forEach(c -> peer.conflicts.add(c.group()));
+    peer.conflicts.addAll(answer.endedOtherwise());
     if (!peer.isRival()) {
+      answer.confirmed().forEach(unconfirmed::remove);
       answer.refuted().forEach(this::dropUncommitted);
     }
   }

@@ -1,5 +1,7 @@
 package io.tallyhall.replication.local;
 
+import io.tallyhall.raft.History;
+import io.tallyhall.replication.state.RangeSignature;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Bounds;
@@ -190,6 +192,21 @@ public final class LocalReplica implements Replica, RaftHost {
         .findFirst()
         .map(entry -> Seal.decode(entry.command()))
         .orElse(seal());
+  }
+
+  /**
+   * The last that this range has committed, if any. A sealed range gives none, since what lingers
+   * of it after the merge may still elect a leader.
+   */
+  public @Nullable RangeSignature lastSignature() {
+    Bounds bounds = positions();
+    if (bounds == null || lastLoggedSeal() != null) {
+      return null;
+    }
+    long signer = raft.marks().getFirst().signer();
+    return signer == History.UNSIGNED
+        ? null
+        : new RangeSignature(bounds.first(), requireNonNull(state).config().generation(), signer);
   }
 
   long mergedAt() {

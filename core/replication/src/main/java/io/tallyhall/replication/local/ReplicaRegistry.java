@@ -286,7 +286,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     if (endsTurn
         && removedBy != null
         && (replica.state() == null
-            || (!replica.hasUnapplied() && histories.agreesWithHalfOf(removedBy.voters())))) {
+            || (!replica.hasUnapplied() && histories.mayDrop(replica, removedBy.voters())))) {
       drop(replica, removedBy);
       return false;
     }
@@ -342,7 +342,8 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   public void installed(long group, GroupConfig config) {
     tombstones.remove(group);
     if (config.merges().mergedAt() > 0) {
-      absorbed.supersededBy(group, config.bounds(), config.generation());
+      // The snapshot would have been refused if it refuted any of them.
+      absorbed.supersededBy(group, config.bounds(), config.generation(), _ -> true);
     }
   }
 

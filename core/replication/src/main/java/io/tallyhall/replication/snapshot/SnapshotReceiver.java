@@ -1,5 +1,6 @@
 package io.tallyhall.replication.snapshot;
 
+import io.tallyhall.replication.state.RangeSignature;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Bounds;
@@ -218,7 +219,12 @@ public final class SnapshotReceiver implements IncomingSnapshot.Destination {
     return replica.group() != Groups.DIRECTORY
         && replicas.any(
             other ->
-                other.overlaps(header.config().bounds()) && replicas.histories().isDisputed(other));
+                other.overlaps(header.config().bounds()) && (replicas.histories().isDisputed(other) || (other.group() != replica.group() && refutes(header, other))));
+  }
+
+  private static boolean refutes(SnapshotHeader header, LocalReplica other) {
+    RangeSignature last = other.lastSignature();
+    return last != null && header.config().refutes(last);
   }
 
   /** Its import would claim to have made whole the records of positions that it no longer owns. */

@@ -68,7 +68,7 @@ public final class AppliedState {
     if (seal == null || seal.generation() != config.generation()) {
       throw new IllegalStateException("merge " + entry + " was made for another generation");
     }
-    config = config.widened(right.config());
+    config = config.widened(right.config(), right.signers());
     machine.absorb(right.config().bounds(), right.image().iterator());
   }
 

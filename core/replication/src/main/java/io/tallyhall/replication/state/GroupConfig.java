@@ -35,6 +35,16 @@ public record GroupConfig(Bounds bounds, long generation, List<LogId> splits, Me
         && merges.endMergedAt() <= seal.generation();
   }
 
+  /** Whether this shows that the other range, which made that signature, is no more. */
+  public boolean supersedes(RangeSignature other) {
+    return bounds.contains(other.first()) && generation > other.generation();
+  }
+
+  /** Whether it also shows that the signature is of another history. */
+  public boolean refutes(RangeSignature other) {
+    return supersedes(other) && merges.absorbed().refute(other);
+  }
+
   GroupConfig nextGeneration() {
     return new GroupConfig(bounds, generation + 1, splits, merges);
   }
@@ -44,16 +54,20 @@ public record GroupConfig(Bounds bounds, long generation, List<LogId> splits, Me
         bounds,
         generation + 1,
         splits,
-        new MergeMarks(merges.mergedAt(), merges.endMergedAt(), seal));
+        new MergeMarks(merges.mergedAt(), merges.endMergedAt(), seal, merges.absorbed()));
   }
 
-  GroupConfig widened(GroupConfig right) {
+  GroupConfig widened(GroupConfig right, List<Long> itsSigners) {
     long next = Math.max(generation, right.generation) + 1;
+    List<RangeSignature> ended =
+        itsSigners.stream().map(one -> new RangeSignature(right.bounds.first(), next, one)).toList();
+    AbsorbedSignatures absorbed =
+        merges.absorbed().plus(right.merges.absorbed()).plus(new AbsorbedSignatures(ended, 0));
     return new GroupConfig(
         new Bounds(bounds.first(), right.bounds.last()),
         next,
         splits,
-        new MergeMarks(next, right.merges.endMergedAt(), null));
+        new MergeMarks(next, right.merges.endMergedAt(), null, absorbed));
   }
 
   GroupConfig ofChild(Bounds child) {
@@ -61,7 +75,7 @@ public record GroupConfig(Bounds bounds, long generation, List<LogId> splits, Me
         child,
         generation + 1,
         List.of(),
-        child.last().equals(bounds.last()) ? merges : merges.cutAnew());
+        merges.ofPiece(child, !child.last().equals(bounds.last())));
   }
 
   /** The parent, once {@code split} has taken everything from {@code firstLost} on. */
@@ -69,8 +83,8 @@ public record GroupConfig(Bounds bounds, long generation, List<LogId> splits, Me
     List<LogId> kept =
         new ArrayList<>(splits.subList(splits.size() < SPLITS_KEPT ? 0 : 1, splits.size()));
     kept.add(split);
-    return new GroupConfig(
-        new Bounds(bounds.first(), firstLost.previous()), generation + 1, kept, merges.cutAnew());
+    var rest = new Bounds(bounds.first(), firstLost.previous());
+    return new GroupConfig(rest, generation + 1, kept, merges.ofPiece(rest, true));
   }
 
   public void write(ByteWriter out) {
