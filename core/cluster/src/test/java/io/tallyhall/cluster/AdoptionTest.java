@@ -61,11 +61,32 @@ class AdoptionTest {
   }
 
   @Test
+  void aNodeThatVotesButWasNeverReadyComesAlong() throws IOException {
+    TestNode wiped = cluster.node("n3");
+    wiped.kill();
+    wiped.disk = new MemoryDisk(cluster.random.split());
+    wiped.start();
+    cluster.await(
+        "its first vote",
+        60_000,
+        () -> cluster.groups().stream().anyMatch(group -> group.voters().contains(wiped.id())));
+    assertThat(wiped.isReady()).isFalse();
+
+    cluster.nodes.forEach(TestNode::kill);
+    cluster.nodes.forEach(node -> node.adoptAs("move"));
+    cluster.nodes.forEach(TestNode::start);
+    cluster.await(
+        "a leader where it votes",
+        60_000,
+        () -> wiped.host.views().stream().anyMatch(view -> view.leader() != 0));
+  }
+
+  @Test
   void aBadNameOrAnUnusedFolderChangesNothing() {
     var empty = new MemoryDisk(cluster.random.split());
     assertThatThrownBy(() -> Adoption.of(empty, "move"))
         .isInstanceOf(IOException.class)
-        .hasMessageContaining("no node has ever been ready");
+        .hasMessageContaining("no node has joined a cluster");
     assertThatThrownBy(() -> Adoption.of(empty, "New York")).hasMessageContaining("must match");
     assertThat(empty.list()).isEmpty();
   }

@@ -42,8 +42,8 @@ public record Adoption(String node, long cluster, boolean isRepeat) {
       throw new IllegalArgumentException("the name must match " + NAME);
     }
     Content found = NodeFile.readAnyNode(disk);
-    if (found == null || found.admission() == null || !found.settled()) {
-      throw new IOException("no node has ever been ready on this folder");
+    if (found == null || found.admission() == null) {
+      throw new IOException("no node has joined a cluster on this folder");
     }
     return adopt(disk, found, name);
   }
