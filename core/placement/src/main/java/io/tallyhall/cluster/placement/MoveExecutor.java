@@ -1,5 +1,6 @@
 package io.tallyhall.cluster.placement;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.cluster.net.Member;
@@ -142,8 +143,17 @@ public final class MoveExecutor {
       }
     } else if (!site.host().hasCaughtUp(group, move.to())
         || view.voters().stream().anyMatch(failureDetector::isDead)) {
+      List<Long> dead = view.voters().stream().filter(failureDetector::isDead).toList();
+      Optional<Long> replaced =
+          dead.stream()
+              .filter(voter -> to == null || LaneRules.mayJoin(to, voter, view, site.book()))
+              .findFirst();
+      if (!dead.isEmpty() && replaced.isEmpty()) {
+        // A move between a node's lanes would leave the group a voter short.
+        return Move.State.ABANDONED;
+      }
       // A learner that was vouched for could be promoted first, but then no voter could be spared.
-      removeDeadVoter(move, view);
+      replaced.ifPresent(voter -> removeDeadVoter(move, voter));
     } else if (callersHaveConnected(move, lease) && mayHandOff(move, lease)) {
       site.host().swap(group, move.to(), move.from());
     }
@@ -155,23 +165,13 @@ public final class MoveExecutor {
    * but not before the copy is complete, since it would be needed if another voter failed
    * meanwhile.
    */
-  private void removeDeadVoter(Move move, ReplicaView view) {
-    view.voters().stream()
-        .filter(failureDetector::isDead)
-        .findFirst()
-        .ifPresent(
-            dead ->
-                site.rpc()
-                    .call(
-                        move.to(),
-                        HAS_COPY,
-                        move,
-                        LEASE_MILLIS,
-                        copy -> {
-                          if (copy != null && copy.complete()) {
-                            site.host().remove(move.group(), dead);
-                          }
-                        }));
+  private void removeDeadVoter(Move move, long dead) {
+    site.rpc().call(move.to(), HAS_COPY, move, LEASE_MILLIS,
+        copy -> {
+          if (copy != null && copy.complete()) {
+            site.host().remove(move.group(), dead);
+          }
+        });
   }
 
   private Move.State finish(Move move, ReplicaView view, Lease lease, boolean spareVoter) {

@@ -119,6 +119,19 @@ class LanesTest {
   }
 
   @Test
+  void aMoveBetweenLanesRemovesNoDeadVoter() {
+    lanes = 1;
+    start(3);
+    lanes = 3;
+    restart(machine(0));
+    assertThat(world.runUntil(() -> hasLearners(machine(1)), 60 * SECOND)).isTrue();
+
+    machine(2).cutPower();
+    world.runUntil(() -> hasAPair(machine(1)), 60 * SECOND);
+    assertThat(hasAPair(machine(1))).as(cluster::describe).isFalse();
+  }
+
+  @Test
   void aLostLaneIsRebuiltEvenIfTheNodeNoLongerWantsIt() {
     start(3);
     deleteLane(machine(2));
@@ -244,6 +257,14 @@ class LanesTest {
 
   private static List<Node> lanesOf(Machine machine) {
     return requireNonNull(machine.process()).nodes();
+  }
+
+  private static boolean hasLearners(Machine machine) {
+    return machine.replicas().stream().anyMatch(view -> !view.learners().isEmpty());
+  }
+
+  private static boolean hasAPair(Machine machine) {
+    return machine.replicas().stream().anyMatch(view -> view.voters().size() == 2);
   }
 
   private static Set<Long> groupsOf(Machine machine) {
