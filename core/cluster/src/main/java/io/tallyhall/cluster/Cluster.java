@@ -331,6 +331,10 @@ public final class Cluster implements ReplicaListener {
     return hasCaughtUp() && !isRestoring();
   }
 
+  public boolean isBehind() {
+    return member != null && member.isBehind();
+  }
+
   public boolean hasCaughtUp() {
     return member != null && identity.isMember() && member.isReady();
   }

@@ -299,6 +299,10 @@ final class MemberServices {
     return readiness.isReady();
   }
 
+  boolean isBehind() {
+    return readiness.isBehind();
+  }
+
   boolean knowsSettings() {
     return file.content().settled() || (reporter.lastReply() != null && base.settings.isUpToDate());
   }

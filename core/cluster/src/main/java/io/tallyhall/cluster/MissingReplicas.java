@@ -26,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * Finds the groups that count on this node's vote, though it has no replica of them. Its own disk
  * cannot tell: it may have missed a split, or be old or damaged.
  *
- * <p>Any peer is believed, and the directory if a peer is silent. One of them may have missed this
- * node's removal, so the next round asks for those groups' descriptors, and the newest decides.
+ * <p>Any peer is believed, and the directory if a peer is silent or none is known. One of them may
+ * have missed this node's removal, so the next round asks for those groups' descriptors, and the
+ * newest decides.
  */
 final class MissingReplicas {
   /** Release 0.5.0 answers, and reads, only the first two. */
@@ -97,6 +98,7 @@ final class MissingReplicas {
   private final class Round {
     private final List<Long> doubted = missing.stream().limit(DirectoryProtocol.PAGE).toList();
     private final Set<Long> named = new TreeSet<>();
+    private final boolean asksStrangers = replicas.peers().isEmpty();
     private final Set<Long> unheard;
     private final boolean returns;
     private final Consumer<List<Long>> done;
@@ -131,7 +133,7 @@ final class MissingReplicas {
 
     /** A joiner has nothing to forget, and all of a large cluster's would swamp the directory. */
     private void askTheDirectory() {
-      if (doubted.isEmpty() && !(returns && someAreSilent)) {
+      if (doubted.isEmpty() && !(returns && (someAreSilent || asksStrangers))) {
         end();
         return;
       }

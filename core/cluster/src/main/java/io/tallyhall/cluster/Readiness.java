@@ -103,6 +103,11 @@ final class Readiness {
         && availability.isAvailable();
   }
 
+  /** A new identity has forgotten nothing, and may take one copy after another. */
+  boolean isBehind() {
+    return returns && !host.isCaughtUp();
+  }
+
   boolean takesLoad() {
     MemberStatus status = reporter.status();
     // Once is enough. A new node would otherwise close itself during each copy that it takes.

@@ -77,6 +77,23 @@ class ReadinessTest {
   }
 
   @Test
+  void soDoesOneThatHasHeardOnlyFromNodesOutsideThatRange() {
+    TestCluster cluster = new TestCluster();
+    RangeDescriptor range = forgetTheOnlyRangeOfN4(cluster, 2);
+    TestNode node = cluster.node("n4");
+    cluster.nodes.stream()
+        .filter(other -> !other.equals(node) && range.voters().contains(other.id()))
+        .forEach(voter -> cluster.severed.add(List.of(node.address, voter.address)));
+    node.start();
+    cluster.run(20_000);
+    assertThat(node.isReady()).isFalse();
+
+    cluster.severed.clear();
+    cluster.await("it is ready", 20_000, node::isReady);
+    assertThat(node.host.machine(range.group())).isNotNull();
+  }
+
+  @Test
   void soDoesOneWhoseDiskIsFromBeforeItWasFirstReady() {
     TestCluster cluster = new TestCluster();
     cluster.placement = NO_BALANCING;
@@ -123,10 +140,14 @@ class ReadinessTest {
     assertThat(stale.host.view(range.group()).voters()).contains(former.id());
   }
 
-  /** It is no founder, since those make their first ranges again. */
   private static RangeDescriptor forgetTheOnlyRangeOfN4(TestCluster cluster) {
+    return forgetTheOnlyRangeOfN4(cluster, 1);
+  }
+
+  /** It is no founder, since those make their first ranges again. */
+  private static RangeDescriptor forgetTheOnlyRangeOfN4(TestCluster cluster, int joiners) {
     cluster.placement = NO_BALANCING;
-    TestNode node = cluster.plan(3).startAll().plan(1).startAll().node("n4");
+    TestNode node = cluster.plan(3).startAll().plan(joiners).startAll().node("n4");
     long group = giveOneRangeTo(cluster, node).group();
     node.kill();
     node.disk.list().stream()

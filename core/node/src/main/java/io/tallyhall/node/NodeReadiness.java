@@ -9,8 +9,12 @@ import java.util.function.BooleanSupplier;
  * lane is. Lanes that join later, as all do at the end of an upgrade, therefore take no node out.
  */
 public final class NodeReadiness {
-  /** One lane at one instant. */
-  public record OfLane(boolean joined, boolean ready, boolean hasRanges) {}
+  /**
+   * One lane at one instant.
+   *
+   * @param behind it may have a range to make up, which it can learn of after it became ready
+   */
+  public record OfLane(boolean joined, boolean ready, boolean behind, boolean hasRanges) {}
 
   private final BooleanSupplier admitsLanes;
   private volatile boolean hasBeenReady;
@@ -23,6 +27,7 @@ public final class NodeReadiness {
     if (!hasBeenReady) {
       boolean allMayJoin = admitsLanes.getAsBoolean();
       if (!lanes.getFirst().ready()
+          || lanes.stream().anyMatch(OfLane::behind)
           || lanes.stream().anyMatch(lane -> !lane.ready() && (lane.joined() || allMayJoin))) {
         return false;
       }

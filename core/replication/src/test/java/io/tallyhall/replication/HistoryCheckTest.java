@@ -1,11 +1,9 @@
 package io.tallyhall.replication;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tallyhall.api.Bounds;
 import static io.tallyhall.replication.TestCluster.RANGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.api.Bounds;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.raft.History;
 import io.tallyhall.raft.Message;
@@ -15,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Folders from a trial beside idle ranges, splits, uncommitted tails and an upgrade. */
 class HistoryCheckTest {

@@ -1,6 +1,5 @@
 package io.tallyhall.cluster.placement;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.cluster.net.Member;
@@ -11,6 +10,7 @@ import io.tallyhall.replication.ReplicaView;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The leader's side of a {@link Move}: add a learner, wait for its copy, promote it, hand over
@@ -166,12 +166,17 @@ public final class MoveExecutor {
    * meanwhile.
    */
   private void removeDeadVoter(Move move, long dead) {
-    site.rpc().call(move.to(), HAS_COPY, move, LEASE_MILLIS,
-        copy -> {
-          if (copy != null && copy.complete()) {
-            site.host().remove(move.group(), dead);
-          }
-        });
+    site.rpc()
+        .call(
+            move.to(),
+            HAS_COPY,
+            move,
+            LEASE_MILLIS,
+            copy -> {
+              if (copy != null && copy.complete()) {
+                site.host().remove(move.group(), dead);
+              }
+            });
   }
 
   private Move.State finish(Move move, ReplicaView view, Lease lease, boolean spareVoter) {

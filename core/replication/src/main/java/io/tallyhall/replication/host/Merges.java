@@ -94,7 +94,8 @@ public final class Merges {
     }
     List<byte[]> image = piecesOf(stateOf(right).machine().freeze());
     List<Long> signers = Absorption.signersOf(right.raft().appliedHistory());
-    var merge = new Absorption(rightGroup, right.raft().applied(), stateOf(right).config(), signers, image);
+    var merge =
+        new Absorption(rightGroup, right.raft().applied(), stateOf(right).config(), signers, image);
     return fits(image) && left.proposeAlone(AppliedState.ABSORB, merge.encode());
   }
 
@@ -130,7 +131,10 @@ public final class Merges {
   /** Drops the replicas here that this range, as the directory lists it, shows to be absorbed. */
   public void dropAbsorbedBy(long group, Bounds bounds, long generation, List<Long> voters) {
     if (replicas.histories().agreesWithHalfOf(voters)) {
-      replicas.absorbed().supersededBy(group, bounds, generation, gone -> replicas.histories().isConfirmed(gone, voters));
+      replicas
+          .absorbed()
+          .supersededBy(
+              group, bounds, generation, gone -> replicas.histories().isConfirmed(gone, voters));
     }
   }
 

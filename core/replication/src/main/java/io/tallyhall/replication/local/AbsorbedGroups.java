@@ -1,6 +1,5 @@
 package io.tallyhall.replication.local;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Bounds;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,13 +85,15 @@ public final class AbsorbedGroups {
   }
 
   /** A range keeps its first position for life, so one that has lost it to a later one is gone. */
-  public void supersededBy(long group, Bounds bounds, long generation, Predicate<LocalReplica> mayGo) {
+  public void supersededBy(
+      long group, Bounds bounds, long generation, Predicate<LocalReplica> mayGo) {
     for (LocalReplica other : replicas.all()) {
       Bounds had = other.positions();
       if (had != null
           && other.group() != group
           && bounds.contains(had.first())
-          && requireNonNull(other.state()).config().generation() < generation && mayGo.test(other)) {
+          && requireNonNull(other.state()).config().generation() < generation
+          && mayGo.test(other)) {
         ended.add(other.group());
       }
     }
@@ -143,7 +145,9 @@ public final class AbsorbedGroups {
       return false;
     }
     LocalReplica replica = replicas.get(envelope.group());
-    if (replica != null && replica.calledGoneBy(from) && replicas.histories().isConfirmed(replica, List.of(from))) {
+    if (replica != null
+        && replica.calledGoneBy(from)
+        && replicas.histories().isConfirmed(replica, List.of(from))) {
       ended.add(replica.group());
     }
     return true;

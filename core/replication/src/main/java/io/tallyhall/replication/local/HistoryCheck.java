@@ -1,6 +1,5 @@
 package io.tallyhall.replication.local;
 
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.platform.LaneVerdicts;
@@ -9,8 +8,7 @@ import io.tallyhall.raft.Raft;
 import io.tallyhall.replication.local.HistoryMessage.Answer;
 import io.tallyhall.replication.local.HistoryMessage.Claim;
 import io.tallyhall.replication.local.HistoryMessage.Question;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -188,7 +186,9 @@ public final class HistoryCheck {
     return 2 * others.size() <= voters.size() && !hasADispute();
   }
 
-  /** Asks those nodes if it is not. One that has nothing to compare agrees, but does not confirm. */
+  /**
+   * Asks those nodes if it is not. One that has nothing to compare agrees, but does not confirm.
+   */
   public boolean isConfirmed(LocalReplica replica, List<Long> nodes) {
     if (!unconfirmed.contains(replica.group())) {
       return true;

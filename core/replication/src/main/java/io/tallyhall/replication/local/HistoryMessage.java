@@ -1,9 +1,9 @@
 package io.tallyhall.replication.local;
 
-import io.tallyhall.replication.state.RangeSignature;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.raft.History;
+import io.tallyhall.replication.state.RangeSignature;
 import java.util.List;
 
 /** What two nodes say to compare their histories; see {@link HistoryCheck}. */
@@ -35,14 +35,16 @@ sealed interface HistoryMessage {
    * @param accuses the asker takes the receiver for a rival, which may not know of that
    * @param claims each replica's last commit, and the signatures after it
    */
-  record Question(long askerRun, long number, boolean accuses, List<Claim> claims, List<Signed> signed)
+  record Question(
+      long askerRun, long number, boolean accuses, List<Claim> claims, List<Signed> signed)
       implements HistoryMessage {}
 
   /**
    * @param run the sender's
    * @param refuted the claims in whose place the sender has committed another entry
    * @param earlier its last commit in each group where that is too early to judge a claim by
-   * @param confirmed the groups whose last commit is in its own history, as far as any node can tell
+   * @param confirmed the groups whose last commit is in its own history, as far as any node can
+   *     tell
    * @param endedOtherwise those whose place a range has taken that knows no such signature
    * @param lanes the identities of the sender's node
    */
@@ -65,7 +67,8 @@ sealed interface HistoryMessage {
               .fixed64(m.askerRun())
               .varint(m.number())
               .bool(m.accuses())
-              .list(m.claims(), Claim::write).list(m.signed(), Signed::write);
+              .list(m.claims(), Claim::write)
+              .list(m.signed(), Signed::write);
       case Answer m -> {
         out.bool(true).fixed64(m.askerRun()).varint(m.number()).fixed64(m.run());
         out.list(m.refuted(), Claim::write).list(m.earlier(), Claim::write);
@@ -86,7 +89,10 @@ sealed interface HistoryMessage {
             in.fixed64(),
             in.list(Claim::read),
             in.list(Claim::read),
-            in.list(ByteReader::fixed64), in.list(ByteReader::fixed64), in.list(ByteReader::fixed64))
-        : new Question(in.fixed64(), in.varint(), in.bool(), in.list(Claim::read), in.list(Signed::read));
+            in.list(ByteReader::fixed64),
+            in.list(ByteReader::fixed64),
+            in.list(ByteReader::fixed64))
+        : new Question(
+            in.fixed64(), in.varint(), in.bool(), in.list(Claim::read), in.list(Signed::read));
   }
 }

@@ -1,12 +1,11 @@
 package io.tallyhall.replication.local;
 
-import io.tallyhall.raft.History;
-import io.tallyhall.replication.state.RangeSignature;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.raft.Entry;
+import io.tallyhall.raft.History;
 import io.tallyhall.raft.LogId;
 import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.Message;
@@ -29,6 +28,7 @@ import io.tallyhall.replication.persistence.ReplicaLogRecord.Voted;
 import io.tallyhall.replication.persistence.SavedReplica;
 import io.tallyhall.replication.state.Absorption;
 import io.tallyhall.replication.state.AppliedState;
+import io.tallyhall.replication.state.RangeSignature;
 import io.tallyhall.replication.state.SnapshotHeader;
 import io.tallyhall.replication.state.Split;
 import java.util.ArrayDeque;

@@ -1,6 +1,5 @@
 package io.tallyhall.replication.snapshot;
 
-import io.tallyhall.replication.state.RangeSignature;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Bounds;
@@ -13,6 +12,7 @@ import io.tallyhall.replication.persistence.SnapshotFiles;
 import io.tallyhall.replication.snapshot.SnapshotMessage.Kind;
 import io.tallyhall.replication.state.AppliedState;
 import io.tallyhall.replication.state.GroupConfig;
+import io.tallyhall.replication.state.RangeSignature;
 import io.tallyhall.replication.state.SnapshotHeader;
 import io.tallyhall.storage.Shortage;
 import io.tallyhall.storage.records.RecordImport;
@@ -219,7 +219,9 @@ public final class SnapshotReceiver implements IncomingSnapshot.Destination {
     return replica.group() != Groups.DIRECTORY
         && replicas.any(
             other ->
-                other.overlaps(header.config().bounds()) && (replicas.histories().isDisputed(other) || (other.group() != replica.group() && refutes(header, other))));
+                other.overlaps(header.config().bounds())
+                    && (replicas.histories().isDisputed(other)
+                        || (other.group() != replica.group() && refutes(header, other))));
   }
 
   private static boolean refutes(SnapshotHeader header, LocalReplica other) {

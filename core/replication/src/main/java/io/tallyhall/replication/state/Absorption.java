@@ -1,8 +1,8 @@
 package io.tallyhall.replication.state;
 
-import io.tallyhall.raft.History;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.raft.History;
 import io.tallyhall.raft.LogId;
 import io.tallyhall.raft.Membership;
 import java.util.List;
@@ -14,7 +14,8 @@ import java.util.List;
  * @param sealed an entry of that group at which it had this state
  * @param signers of its log until then
  */
-public record Absorption(long group, LogId sealed, GroupConfig config, List<Long> signers, List<byte[]> image) {
+public record Absorption(
+    long group, LogId sealed, GroupConfig config, List<Long> signers, List<byte[]> image) {
   /** The tombstone of an absorbed group. No membership can come after it. */
   public static final Membership GONE =
       new Membership(new LogId(Long.MAX_VALUE, Long.MAX_VALUE), List.of(), List.of());
@@ -38,6 +39,10 @@ public record Absorption(long group, LogId sealed, GroupConfig config, List<Long
   public static Absorption decode(byte[] command) {
     ByteReader in = new ByteReader(command);
     return new Absorption(
-        in.fixed64(), LogId.read(in), GroupConfig.read(in), in.list(ByteReader::fixed64), in.list(ByteReader::bytes));
+        in.fixed64(),
+        LogId.read(in),
+        GroupConfig.read(in),
+        in.list(ByteReader::fixed64),
+        in.list(ByteReader::bytes));
   }
 }

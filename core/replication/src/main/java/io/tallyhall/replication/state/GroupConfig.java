@@ -60,7 +60,9 @@ public record GroupConfig(Bounds bounds, long generation, List<LogId> splits, Me
   GroupConfig widened(GroupConfig right, List<Long> itsSigners) {
     long next = Math.max(generation, right.generation) + 1;
     List<RangeSignature> ended =
-        itsSigners.stream().map(one -> new RangeSignature(right.bounds.first(), next, one)).toList();
+        itsSigners.stream()
+            .map(one -> new RangeSignature(right.bounds.first(), next, one))
+            .toList();
     AbsorbedSignatures absorbed =
         merges.absorbed().plus(right.merges.absorbed()).plus(new AbsorbedSignatures(ended, 0));
     return new GroupConfig(

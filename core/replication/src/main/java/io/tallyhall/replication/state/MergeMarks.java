@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param mergedAt the generation of the last merge into this range or an ancestor; 0 if none
  * @param endMergedAt the same, as it was when the cut at the range's end was made
  */
-public record MergeMarks(long mergedAt, long endMergedAt, @Nullable Seal seal, AbsorbedSignatures absorbed) {
+public record MergeMarks(
+    long mergedAt, long endMergedAt, @Nullable Seal seal, AbsorbedSignatures absorbed) {
   static final MergeMarks NONE = new MergeMarks(0, 0, null, AbsorbedSignatures.NONE);
 
   /** For a piece of a split. */
   MergeMarks ofPiece(Bounds piece, boolean endsAtANewCut) {
-    return new MergeMarks(mergedAt, endsAtANewCut ? mergedAt : endMergedAt, null, absorbed.within(piece));
+    return new MergeMarks(
+        mergedAt, endsAtANewCut ? mergedAt : endMergedAt, null, absorbed.within(piece));
   }
 
   void write(ByteWriter out) {
@@ -29,6 +31,10 @@ public record MergeMarks(long mergedAt, long endMergedAt, @Nullable Seal seal, A
   }
 
   static MergeMarks read(ByteReader in) {
-    return new MergeMarks(in.varint(), in.varint(), in.bool() ? Seal.decode(in.bytes()) : null, AbsorbedSignatures.read(in));
+    return new MergeMarks(
+        in.varint(),
+        in.varint(),
+        in.bool() ? Seal.decode(in.bytes()) : null,
+        AbsorbedSignatures.read(in));
   }
 }
