@@ -1,5 +1,7 @@
 package io.tallyhall.cluster.directory;
 
+import java.util.function.Consumer;
+import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.directory.DirectoryProtocol.ListedNode;
@@ -99,19 +101,11 @@ record DirectoryQueries(
   }
 
   /** Some of the ranges that may have no leader. In a large cluster, each costs new connections. */
-  List<RangeDescriptor> doubted() {
-    List<Report> reports =
-        state.members().stream()
-            .map(listed -> liveness.report(listed.member().id()))
-            .filter(Objects::nonNull)
-            .toList();
-    Stream<RangeDescriptor> orphans =
-        state.ranges().all().stream().filter(range -> !liveness.isUp(range.leader()));
-    List<RangeDescriptor> doubted =
-        LeaderInquiry.rangesToAskAbout(reports, orphans, state.ranges()::get);
-    return liveness.hasRelays()
-        ? doubted.stream().limit(DOUBTED_AMONG_STRANGERS).toList()
-        : doubted;
+  void findLeaderless(RpcEndpoint rpc, Consumer<Set<Long>> done) {
+    NodeReports reports = reports();
+    List<RangeDescriptor> doubted = LeaderInquiry.doubted(withReported(listedGroups(), reports), reports);
+    int most = liveness.hasRelays() ? DOUBTED_AMONG_STRANGERS : doubted.size();
+    LeaderInquiry.ask(rpc, doubted.stream().limit(most).toList(), reports, done);
   }
 
   AdminReply.Health health(ReplicationPolicy policy, Set<Long> leaderless) {
@@ -119,30 +113,44 @@ record DirectoryQueries(
     boolean stale = isStale();
     List<Member> staying =
         state.members().stream().filter(listed -> !listed.draining()).map(Listed::member).toList();
-    HealthCheck healthCheck = new HealthCheck(this::name, new FailureDomains(staying), leaderless);
+    NodeReports reports = reports();
     RoomCheck roomCheck = new RoomCheck();
-    for (Listed listed : state.members()) {
-      long node = listed.member().id();
-      Report report = liveness.report(node);
-      if (liveness.isUp(node)) {
-        healthCheck.up(node, report);
-        roomCheck.up(node, report);
-      } else {
-        healthCheck.silent(listed.member());
-      }
-    }
-    List<RangeDescriptor> ranges = new ArrayList<>(Stream.ofNullable(directory).toList());
-    ranges.addAll(state.ranges().within(Bounds.ALL, Integer.MAX_VALUE));
+    state.members().stream()
+        .map(listed -> listed.member().id())
+        .filter(reports::isUp)
+        .forEach(node -> roomCheck.up(node, liveness.report(node)));
+    List<RangeDescriptor> ranges = listedGroups();
     AdminReply.Health health =
-        healthCheck.health(
+        new HealthCheck(reports, new FailureDomains(staying), leaderless).health(
             state.names().size(),
-            healthCheck.withReported(ranges).stream()
-                .filter(range -> !state.ranges().isAbsorbed(range))
-                .toList(),
+            withReported(ranges, reports),
             policy.wanted(state.names().size()),
             leaderName());
     health = roomCheck.addTo(health, ranges);
     return stale ? health.unconfirmed(false) : health;
+  }
+
+  private NodeReports reports() {
+    var reports = new NodeReports(this::name);
+    for (Listed listed : state.members()) {
+      long node = listed.member().id();
+      if (liveness.isUp(node)) {
+        reports.up(node, liveness.report(node));
+      } else {
+        reports.silent(listed.member());
+      }
+    }
+    return reports;
+  }
+
+  private List<RangeDescriptor> listedGroups() {
+    List<RangeDescriptor> groups = new ArrayList<>(Stream.ofNullable(directory).toList());
+    groups.addAll(state.ranges().within(Bounds.ALL, Integer.MAX_VALUE));
+    return groups;
+  }
+
+  private List<RangeDescriptor> withReported(List<RangeDescriptor> listed, NodeReports reports) {
+    return reports.withReported(listed).stream().filter(range -> !state.ranges().isAbsorbed(range)).toList();
   }
 
   private boolean isStale() {

@@ -119,8 +119,8 @@ public final class DirectoryService {
     readRanges(DirectoryProtocol.LIST_RANGES, DirectoryQueries::ranges);
     read(DirectoryProtocol.LIST_NODES, DirectoryQueries::nodes);
     read(DirectoryProtocol.FIND_SEATS, DirectoryQueries::seats);
-    var inquiry = new LeaderInquiry(rpc, host);
-    client.serve(DirectoryProtocol.HEALTH, From.LEADER, (_, reply) -> health(inquiry, reply));
+    LeaderInquiry.serve(rpc, host);
+    client.serve(DirectoryProtocol.HEALTH, From.LEADER, (_, reply) -> health(rpc, reply));
     SpareFolderCheck.serve(rpc, client);
     rpc.serve(
         ABSENT,
@@ -170,16 +170,18 @@ public final class DirectoryService {
     return state != null && state.isGone(node);
   }
 
-  private void health(LeaderInquiry inquiry, Consumer<AdminReply.@Nullable Health> reply) {
+  private void health(RpcEndpoint rpc, Consumer<AdminReply.@Nullable Health> reply) {
     AdminReply.Health kept = health.kept();
     if (kept != null && client.isRelayed()) {
       reply.accept(kept);
       return;
     }
     DirectoryState state = state();
-    inquiry.ask(
-        state == null ? List.of() : queries(state).doubted(),
-        liveness::isUp,
+    if (state == null) {
+      reply.accept(null);
+      return;
+    }
+    queries(state).findLeaderless(rpc,
         leaderless -> {
           DirectoryState later = state();
           reply.accept(

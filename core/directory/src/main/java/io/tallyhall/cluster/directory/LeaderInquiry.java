@@ -35,83 +35,59 @@ public final class LeaderInquiry {
       new RpcMethod<>("knows-leaders", Ids.class, Ids.class);
   private static final long TIMEOUT_MILLIS = 200;
 
-  private final RpcEndpoint rpc;
+  private LeaderInquiry() {}
 
-  LeaderInquiry(RpcEndpoint rpc, ReplicaHost host) {
-    this.rpc = rpc;
+  static void serve(RpcEndpoint rpc, ReplicaHost host) {
     rpc.serve(
         KNOWS_LEADERS,
         asked -> new Ids(asked.ids().stream().filter(id -> hasLeader(host.view(id))).toList()));
   }
 
-  /**
-   * The ranges of which some replica has reported that it knows no leader, and none that it leads.
-   */
-  public static Set<Long> doubtedIn(Collection<Report> reports) {
-    Set<Long> doubted =
-        reports.stream()
-            .flatMap(report -> report.stuck().stream())
-            .filter(stuck -> stuck.waitsFor() == ReplicaView.Wait.LEADER)
-            .map(StuckReplica::group)
-            .collect(toCollection(TreeSet::new));
-    doubted.remove(Groups.DIRECTORY);
-    reports.forEach(report -> report.led().forEach(range -> doubted.remove(range.group())));
-    return doubted;
+  /** The ranges that may have no leader, by the reports of the running nodes. */
+  public static List<RangeDescriptor> doubted(
+      List<RangeDescriptor> ranges, NodeReports reports) {
+    return ranges.stream()
+        .filter(range -> range.group() != Groups.DIRECTORY && reports.doubtTheLeaderOf(range))
+        .limit(DirectoryProtocol.PAGE)
+        .toList();
   }
 
   /**
-   * Up to a page of the doubted ranges. A split's child is not listed until it has had a leader.
-   *
-   * @param orphans those whose listed leader is down
+   * Gives those of the ranges for which a voter answers, and none knows a leader. A voter that does
+   * not answer may know the listed one, unless that is down.
    */
-  static List<RangeDescriptor> rangesToAskAbout(
-      Collection<Report> reports,
-      Stream<RangeDescriptor> orphans,
-      LongFunction<@Nullable RangeDescriptor> listed) {
-    Set<Long> doubted = doubtedIn(reports);
-    orphans.forEach(range -> doubted.add(range.group()));
-    Stream<@Nullable RangeDescriptor> reported =
-        reports.stream()
-            .flatMap(report -> report.stuck().stream())
-            .filter(stuck -> doubted.contains(stuck.group()))
-            .map(StuckReplica::descriptor);
-    Map<Long, RangeDescriptor> newest = new TreeMap<>();
-    Stream.concat(doubted.stream().map(listed::apply), reported)
-        .filter(Objects::nonNull)
-        .forEach(
-            range ->
-                newest.merge(
-                    range.group(),
-                    range,
-                    (old, now) -> now.generation() > old.generation() ? now : old));
-    return newest.values().stream().limit(DirectoryProtocol.PAGE).toList();
-  }
-
-  /** Gives those of the ranges whose running voters have all answered that they know no leader. */
-  void ask(List<RangeDescriptor> ranges, LongPredicate isUp, Consumer<Set<Long>> done) {
-    Map<Long, List<Long>> groupsByVoter = new TreeMap<>();
-    Set<Long> leaderless = new TreeSet<>();
+  public static void ask(
+      RpcEndpoint rpc, List<RangeDescriptor> ranges, NodeReports reports, Consumer<Set<Long>> done) {
+    Map<Long, List<RangeDescriptor>> byVoter = new TreeMap<>();
     for (RangeDescriptor range : ranges) {
-      for (long voter : range.voters().stream().filter(isUp::test).toList()) {
-        groupsByVoter.computeIfAbsent(voter, _ -> new ArrayList<>()).add(range.group());
-        leaderless.add(range.group());
+      for (long voter : range.voters().stream().filter(reports::isUp).toList()) {
+        byVoter.computeIfAbsent(voter, _ -> new ArrayList<>()).add(range);
       }
     }
-    Set<Long> unheard = new TreeSet<>(groupsByVoter.keySet());
+    Set<Long> answered = new TreeSet<>();
+    Set<Long> led = new TreeSet<>();
+    Set<Long> unheard = new TreeSet<>(byVoter.keySet());
     if (unheard.isEmpty()) {
-      done.accept(leaderless);
+      done.accept(Set.of());
     }
-    groupsByVoter.forEach(
-        (voter, groups) ->
+    byVoter.forEach(
+        (voter, asked) ->
             rpc.call(
                 voter,
                 KNOWS_LEADERS,
-                new Ids(groups),
+                new Ids(asked.stream().map(RangeDescriptor::group).toList()),
                 TIMEOUT_MILLIS,
                 known -> {
-                  (known == null ? groups : known.ids()).forEach(leaderless::remove);
+                  for (RangeDescriptor range : asked) {
+                    if (known == null ? reports.isUp(range.leader()) : known.ids().contains(range.group())) {
+                      led.add(range.group());
+                    } else if (known != null) {
+                      answered.add(range.group());
+                    }
+                  }
                   if (unheard.remove(voter) && unheard.isEmpty()) {
-                    done.accept(leaderless);
+                    answered.removeAll(led);
+                    done.accept(answered);
                   }
                 }));
   }

@@ -25,12 +25,12 @@ import org.junit.jupiter.api.Test;
 class DiagnosisTest {
   private static final Arrears NO_ARREARS = new Arrears(List.of(), List.of());
   private static final long RANGE = 7;
+  private static final RangeDescriptor LED_BY_2 = new RangeDescriptor(RANGE, Bounds.ALL, 1, 1, 2, List.of(2L, 3L, 4L), List.of());
   private static final StuckReplica LEADERLESS = stuck(ReplicaView.Wait.LEADER, false);
   private static final StuckReplica WAITS_FOR_1 = stuck(ReplicaView.Wait.PEERS, false, 1L);
 
   private final Set<Long> leaderless = new HashSet<>();
-  private final HealthCheck healthCheck =
-      new HealthCheck(node -> "n" + node, new FailureDomains(List.of()), leaderless);
+  private final NodeReports reports = new NodeReports(node -> "n" + node);
 
   @Test
   void aLearnerIsAdvisedWhenTheVotersElectNobody() {
@@ -58,7 +58,7 @@ class DiagnosisTest {
   @Test
   void aRestartedVoterIsNamedThoughItsRangeDecides() {
     up(2, WAITS_FOR_1);
-    List.of(3, 4, 5).forEach(node -> healthCheck.up(node, null));
+    List.of(3, 4, 5).forEach(node -> reports.up(node, null));
 
     Health health = health(List.of(1L, 2L, 3L, 4L, 5L), List.of());
 
@@ -116,7 +116,7 @@ class DiagnosisTest {
   @Test
   void aVoterThatLacksKeyRecordsIsNoReplicaOfThem() {
     List<Long> voters = List.of(2L, 3L, 4L);
-    List.of(3, 4).forEach(node -> healthCheck.up(node, null));
+    List.of(3, 4).forEach(node -> reports.up(node, null));
     up(2, List.of(), List.of(RANGE));
     assertThat(health(voters, List.of()).underReplicated()).isOne();
     assertThat(health(voters, List.of()).unavailable()).isEmpty();
@@ -140,7 +140,7 @@ class DiagnosisTest {
 
   @Test
   void aVoterThatIsStillCatchingUpIsMissing() {
-    List.of(3, 4).forEach(node -> healthCheck.up(node, null));
+    List.of(3, 4).forEach(node -> reports.up(node, null));
     up(2, stuck(ReplicaView.Wait.BEST_LOG, false, 3L));
 
     assertThat(health(List.of(2L, 3L, 4L), List.of()).underReplicated()).isOne();
@@ -148,7 +148,7 @@ class DiagnosisTest {
 
   @Test
   void aReportFromBeforeTheDeadVotersRemovalLeadsToNoAdvice() {
-    List.of(3, 4).forEach(node -> healthCheck.up(node, null));
+    List.of(3, 4).forEach(node -> reports.up(node, null));
     up(2, WAITS_FOR_1);
 
     assertThat(health(List.of(2L, 3L, 4L), List.of()).recovering()).isEmpty();
@@ -160,10 +160,10 @@ class DiagnosisTest {
         List.of(new RangeDescriptor(RANGE, Bounds.ALL, 1, 1, 2, List.of(2L, 3L, 4L), List.of()));
     leading(2, 1, NO_ARREARS);
     List.of(3, 4).forEach(node -> up(node, LEADERLESS));
-    assertThat(healthCheck.health(5, led, 3, "n2").unavailable()).isEmpty();
+    assertThat(check().health(5, led, 3, "n2").unavailable()).isEmpty();
 
     up(2, LEADERLESS);
-    assertThat(healthCheck.health(5, led, 3, "n2").unavailable()).hasSize(1);
+    assertThat(check().health(5, led, 3, "n2").unavailable()).hasSize(1);
   }
 
   @Test
@@ -177,7 +177,7 @@ class DiagnosisTest {
   @Test
   void runningVotersThatHaveNoReplicaToAnswerAreNoMajority() {
     up(2, stuck(ReplicaView.Wait.PEERS, false, 3L, 4L));
-    List.of(3, 4).forEach(node -> healthCheck.up(node, null));
+    List.of(3, 4).forEach(node -> reports.up(node, null));
 
     assertThat(healthLedBy2().unavailableRanges()).isEqualTo(1);
   }
@@ -185,7 +185,7 @@ class DiagnosisTest {
   @Test
   void votersWithoutAReplicaAreNoMajorityOfARangeWithNoListedLeader() {
     up(2, stuck(ReplicaView.Wait.PEERS, false, 3L, 4L));
-    List.of(3, 4).forEach(node -> healthCheck.up(node, null));
+    List.of(3, 4).forEach(node -> reports.up(node, null));
 
     assertThat(health(List.of(2L, 3L, 4L), List.of()).unavailableRanges()).isEqualTo(1);
   }
@@ -193,9 +193,11 @@ class DiagnosisTest {
   @Test
   void aRangeThatOnlyItsDeadLeaderHadIsUnavailable() {
     List.of(3, 4).forEach(node -> missing(node, 2, List.of()));
+    inquire(LED_BY_2);
     assertThat(healthLedBy2().unavailable()).map(Wait::nodes).containsExactly(List.of("n2"));
 
     missing(3, 2, List.of(new RangeLoad(RANGE, 0, 0, 0, 0)));
+    inquire(LED_BY_2);
     assertThat(healthLedBy2().unavailable()).isEmpty();
   }
 
@@ -207,7 +209,8 @@ class DiagnosisTest {
     leading(2, 0, NO_ARREARS);
     up(3, LEADERLESS);
 
-    Wait wait = healthCheck.health(3, List.of(parent, child), 3, "n2").unavailable().getLast();
+    inquire(child);
+    Wait wait = check().health(3, List.of(parent, child), 3, "n2").unavailable().getLast();
 
     assertThat(wait.range()).isEqualTo(child.group());
     assertThat(wait.nodes()).containsExactly("n1");
@@ -227,17 +230,15 @@ class DiagnosisTest {
   @Test
   void theVotersOfAChildThatWasNeverListedAreAskedToo() {
     StuckReplica child = leaderlessIn(1);
-    List<Report> reports = List.of(report(3, List.of(child), List.of()));
-
-    assertThat(LeaderInquiry.rangesToAskAbout(reports, Stream.empty(), _ -> null))
-        .containsExactly(child.descriptor());
+    up(3, child);
+    assertThat(LeaderInquiry.doubted(reports.withReported(List.of()), reports)).containsExactly(child.descriptor());
   }
 
   @Test
   void soAreThoseOfARangeWhoseLeaderIsDownThoughTheyReportNothingOfIt() {
     var orphan = new RangeDescriptor(RANGE, Bounds.ALL, 1, 1, 1, List.of(1L, 2L, 3L), List.of());
 
-    assertThat(LeaderInquiry.rangesToAskAbout(List.of(), Stream.of(orphan), _ -> orphan))
+    assertThat(LeaderInquiry.doubted(List.of(orphan), reports))
         .containsExactly(orphan);
   }
 
@@ -269,7 +270,7 @@ class DiagnosisTest {
   @Test
   void aVoterThatOnlyItsLeaderKnowsToBeBehindIsMissing() {
     leading(2, 1, new Arrears(List.of(new Arrears.Voter(4, List.of(RANGE))), List.of()));
-    List.of(3, 4).forEach(node -> healthCheck.up(node, null));
+    List.of(3, 4).forEach(node -> reports.up(node, null));
 
     assertThat(healthLedBy2().state()).isEqualTo("degraded");
     assertThat(healthLedBy2().underReplicated()).isEqualTo(1);
@@ -278,14 +279,14 @@ class DiagnosisTest {
   @Test
   void aRangeWhoseLeaderCommitsNothingIsUnavailable() {
     leading(2, 1, new Arrears(List.of(), List.of(RANGE)));
-    List.of(3, 4).forEach(node -> healthCheck.up(node, null));
+    List.of(3, 4).forEach(node -> reports.up(node, null));
 
     assertThat(healthLedBy2().unavailable()).map(Wait::nodes).containsExactly(List.of("n2"));
   }
 
   @Test
   void aPartialAnswerIsNeverHealthy() {
-    List.of(2, 3, 4).forEach(node -> healthCheck.up(node, null));
+    List.of(2, 3, 4).forEach(node -> reports.up(node, null));
 
     assertThat(healthLedBy2().unconfirmed(false).state()).isEqualTo("healthy");
     assertThat(healthLedBy2().unconfirmed(true).state()).isEqualTo("degraded");
@@ -295,7 +296,7 @@ class DiagnosisTest {
   void aStalledChildOfASplitIsCountedThoughNobodyHasListedIt() {
     long child = RANGE + 1;
     leading(2, 1, new Arrears(List.of(), List.of(child)));
-    List.of(3, 4).forEach(node -> healthCheck.up(node, null));
+    List.of(3, 4).forEach(node -> reports.up(node, null));
 
     Health health = healthLedBy2();
 
@@ -312,14 +313,14 @@ class DiagnosisTest {
     var directory =
         new RangeDescriptor(Groups.DIRECTORY, Bounds.ALL, 1, 1, 0, List.of(1L, 3L, 4L), List.of());
 
-    Health health = healthCheck.health(4, List.of(pair, directory), 3, null);
+    Health health = check().health(4, List.of(pair, directory), 3, null);
 
     assertThat(health.unavailable()).hasSize(2).allMatch(wait -> wait.vouch() == null);
   }
 
   private void leading(long node, int ranges, Arrears arrears) {
     var load = new Load(0, 0, 0, 0, ranges, ranges, true, 1, false, null, 0, 0);
-    healthCheck.up(
+    reports.up(
         node,
         new Report(
             member(node),
@@ -338,7 +339,7 @@ class DiagnosisTest {
   }
 
   private void missing(long node, long silent, List<RangeLoad> led) {
-    healthCheck.up(
+    reports.up(
         node,
         new Report(
             member(node),
@@ -356,9 +357,18 @@ class DiagnosisTest {
             false));
   }
 
+  private HealthCheck check() {
+    return new HealthCheck(reports, new FailureDomains(List.of()), leaderless);
+  }
+
+  /** No voter knows a leader, if asked. */
+  private void inquire(RangeDescriptor range) {
+    leaderless.clear();
+    LeaderInquiry.doubted(List.of(range), reports).forEach(each -> leaderless.add(each.group()));
+  }
+
   private Health healthLedBy2() {
-    var range = new RangeDescriptor(RANGE, Bounds.ALL, 1, 1, 2, List.of(2L, 3L, 4L), List.of());
-    return healthCheck.health(3, List.of(range), 3, "n2");
+    return check().health(3, List.of(LED_BY_2), 3, "n2");
   }
 
   private static Member member(long node) {
@@ -379,7 +389,7 @@ class DiagnosisTest {
   }
 
   private void up(long node, List<StuckReplica> stuck, List<Long> lackingRecords) {
-    healthCheck.up(node, report(node, stuck, lackingRecords));
+    reports.up(node, report(node, stuck, lackingRecords));
   }
 
   private static Report report(long node, List<StuckReplica> stuck, List<Long> lackingRecords) {
@@ -401,6 +411,6 @@ class DiagnosisTest {
 
   private Health health(List<Long> voters, List<Long> learners) {
     var range = new RangeDescriptor(RANGE, Bounds.ALL, 1, 1, 0, voters, learners);
-    return healthCheck.health(5, List.of(range), 3, "n2");
+    return check().health(5, List.of(range), 3, "n2");
   }
 }

@@ -3,7 +3,7 @@ package io.tallyhall.cluster.operations;
 import io.tallyhall.cluster.directory.DirectoryClient;
 import io.tallyhall.cluster.directory.DirectoryCommand;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
-import io.tallyhall.cluster.directory.HealthCheck;
+import io.tallyhall.cluster.directory.WaitAdvice;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.raft.Arbiter.Claim;
@@ -72,7 +72,7 @@ public final class PairArbiter {
     if (claim.sharesALearner()) {
       askLearners.run();
     } else if (pair.group() == Groups.DIRECTORY
-        && HealthCheck.tieBreaker(pair.electors()) != self) {
+        && WaitAdvice.tieBreaker(pair.electors()) != self) {
       verdict.accept(VouchOutcome.OTHERS_RIGHT);
     } else if (pair.group() == Groups.DIRECTORY) {
       askLearners.run();

@@ -1,5 +1,6 @@
 package io.tallyhall.cluster.operations;
 
+import io.tallyhall.cluster.directory.NodeReports;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.directory.DirectoryProtocol.ListedNode;
@@ -153,16 +154,18 @@ public final class SurveyedListings {
     survey(
         members,
         survey -> {
-          HealthCheck healthCheck =
-              new HealthCheck(
-                  book::nameOf,
-                  new FailureDomains(members),
-                  LeaderInquiry.doubtedIn(survey.reports().values()));
-          survey.reports().forEach(healthCheck::up);
-          members.stream().filter(survey::isSilent).forEach(healthCheck::silent);
+          var reports = new NodeReports(book::nameOf);
+          survey.reports().forEach(reports::up);
+          members.stream().filter(survey::isSilent).forEach(reports::silent);
+          LeaderInquiry.ask(rpc, LeaderInquiry.doubted(reports.withReported(knownGroups()), reports), reports,
+              leaderless -> reply.accept(healthBy(survey, reports, leaderless, members, listed)));
+        });
+  }
+
+  private AdminReply.Health healthBy(Survey survey, NodeReports reports, Set<Long> leaderless, List<Member> members, AdminReply.@Nullable Health listed) {
           RoomCheck roomCheck = new RoomCheck();
           survey.reports().forEach(roomCheck::up);
-          List<RangeDescriptor> known = healthCheck.withReported(knownGroups());
+          List<RangeDescriptor> known = reports.withReported(knownGroups());
           // A replica of the directory that does not lead may be old, and lack members.
           boolean isConfirmed = listed != null && listed.directoryLeader() != null;
           int named = (int) members.stream().map(Member::name).distinct().count();
@@ -176,7 +179,7 @@ public final class SurveyedListings {
                   .filter(group -> whole || group.voters().stream().allMatch(survey::asked))
                   .toList();
           AdminReply.Health found =
-              healthCheck.health(
+              new HealthCheck(reports, new FailureDomains(members), leaderless).health(
                   whole ? nodes : survey.size(),
                   judged,
                   policy.wanted(nodes),
@@ -188,9 +191,7 @@ public final class SurveyedListings {
               !whole
                   || mayMissRanges(survey)
                   || (!isConfirmed && nodes < listings.lastCountOfMembers());
-          reply.accept(
-              roomCheck.addTo(whole ? found : worseOf(found, listed), judged).unconfirmed(partial));
-        });
+          return               roomCheck.addTo(whole ? found : worseOf(found, listed), judged).unconfirmed(partial);
   }
 
   private boolean mayMissRanges(Survey survey) {

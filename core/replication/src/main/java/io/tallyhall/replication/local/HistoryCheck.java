@@ -319,8 +319,8 @@ public final class HistoryCheck {
     answer.earlier().stream().filter(this::isRefuted).forEach(c -> peer.conflicts.add(c.group()));
     peer.conflicts.addAll(answer.endedOtherwise());
     if (!peer.isRival()) {
-      answer.confirmed().forEach(unconfirmed::remove);
       answer.refuted().forEach(this::dropUncommitted);
+      answer.confirmed().forEach(unconfirmed::remove);
     }
   }
 
