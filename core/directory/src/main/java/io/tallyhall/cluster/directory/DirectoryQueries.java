@@ -1,7 +1,5 @@
 package io.tallyhall.cluster.directory;
 
-import java.util.function.Consumer;
-import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.directory.DirectoryProtocol.ListedNode;
@@ -16,6 +14,7 @@ import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.RangeLoad;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RangePage;
 import io.tallyhall.cluster.routes.ReplicationPolicy;
@@ -26,6 +25,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -103,7 +103,8 @@ record DirectoryQueries(
   /** Some of the ranges that may have no leader. In a large cluster, each costs new connections. */
   void findLeaderless(RpcEndpoint rpc, Consumer<Set<Long>> done) {
     NodeReports reports = reports();
-    List<RangeDescriptor> doubted = LeaderInquiry.doubted(withReported(listedGroups(), reports), reports);
+    List<RangeDescriptor> doubted =
+        LeaderInquiry.doubted(withReported(listedGroups(), reports), reports);
     int most = liveness.hasRelays() ? DOUBTED_AMONG_STRANGERS : doubted.size();
     LeaderInquiry.ask(rpc, doubted.stream().limit(most).toList(), reports, done);
   }
@@ -121,11 +122,12 @@ record DirectoryQueries(
         .forEach(node -> roomCheck.up(node, liveness.report(node)));
     List<RangeDescriptor> ranges = listedGroups();
     AdminReply.Health health =
-        new HealthCheck(reports, new FailureDomains(staying), leaderless).health(
-            state.names().size(),
-            withReported(ranges, reports),
-            policy.wanted(state.names().size()),
-            leaderName());
+        new HealthCheck(reports, new FailureDomains(staying), leaderless)
+            .health(
+                state.names().size(),
+                withReported(ranges, reports),
+                policy.wanted(state.names().size()),
+                leaderName());
     health = roomCheck.addTo(health, ranges);
     return stale ? health.unconfirmed(false) : health;
   }
@@ -150,7 +152,9 @@ record DirectoryQueries(
   }
 
   private List<RangeDescriptor> withReported(List<RangeDescriptor> listed, NodeReports reports) {
-    return reports.withReported(listed).stream().filter(range -> !state.ranges().isAbsorbed(range)).toList();
+    return reports.withReported(listed).stream()
+        .filter(range -> !state.ranges().isAbsorbed(range))
+        .toList();
   }
 
   private boolean isStale() {

@@ -181,12 +181,16 @@ public final class DirectoryService {
       reply.accept(null);
       return;
     }
-    queries(state).findLeaderless(rpc,
-        leaderless -> {
-          DirectoryState later = state();
-          reply.accept(
-              later == null ? null : health.renew(() -> queries(later).health(policy, leaderless)));
-        });
+    queries(state)
+        .findLeaderless(
+            rpc,
+            leaderless -> {
+              DirectoryState later = state();
+              reply.accept(
+                  later == null
+                      ? null
+                      : health.renew(() -> queries(later).health(policy, leaderless)));
+            });
   }
 
   private <Q, R> void read(RpcMethod<Q, R> method, BiFunction<DirectoryQueries, Q, R> answer) {

@@ -1,37 +1,18 @@
 package io.tallyhall.cluster.directory;
 
-import static io.tallyhall.cluster.directory.NodeReports.nodesOf;
 import static io.tallyhall.cluster.directory.NodeReports.MAX_WAITS;
-import io.tallyhall.cluster.directory.NodeReports.StuckOn;
-import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.joining;
-import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.toSet;
+import static io.tallyhall.cluster.directory.NodeReports.nodesOf;
 
 import io.tallyhall.cluster.admin.AdminReply;
-import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
 import io.tallyhall.cluster.directory.DirectoryProtocol.StuckReplica;
-import io.tallyhall.cluster.load.SlowResource;
-import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.directory.NodeReports.StuckOn;
 import io.tallyhall.cluster.routes.RangeDescriptor;
-import io.tallyhall.replication.Arrears;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.LongFunction;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +52,10 @@ public final class HealthCheck {
       boolean isRange = group.group() != Groups.DIRECTORY;
       List<Long> lacking = reports.votersLackingRecords(group);
       long missing =
-          Stream.of(lacking, nodesOf(stuck, HealthCheck::isRecovering), reports.liveVotersBehind(group))
+          Stream.of(
+                  lacking,
+                  nodesOf(stuck, HealthCheck::isRecovering),
+                  reports.liveVotersBehind(group))
               .flatMap(List::stream)
               .distinct()
               .count();
@@ -89,7 +73,7 @@ public final class HealthCheck {
           waits.add(wait.get());
         }
       } else if (recovering.size() < MAX_WAITS) {
-advice.waitOfARecoveringVoter(group, stuck).ifPresent(recovering::add);
+        advice.waitOfARecoveringVoter(group, stuck).ifPresent(recovering::add);
       }
     }
     for (long child : reports.stalledOutside(groups)) {
@@ -107,7 +91,7 @@ advice.waitOfARecoveringVoter(group, stuck).ifPresent(recovering::add);
         underReplicated,
         directoryUnderReplicated,
         moving,
-reports.merging(),
+        reports.merging(),
         unavailable,
         directoryLeader,
         waits,
@@ -209,5 +193,4 @@ reports.merging(),
   private static boolean isRecovering(StuckReplica stuck) {
     return stuck.waitsFor().isRecovery();
   }
-
 }

@@ -1,10 +1,6 @@
 package io.tallyhall.cluster.directory;
 
-import static java.util.stream.Collectors.toCollection;
-
 import io.tallyhall.cluster.directory.DirectoryProtocol.Ids;
-import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
-import io.tallyhall.cluster.directory.DirectoryProtocol.StuckReplica;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.RangeDescriptor;
@@ -13,17 +9,12 @@ import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.host.ReplicaHost;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
-import java.util.function.LongPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,8 +35,7 @@ public final class LeaderInquiry {
   }
 
   /** The ranges that may have no leader, by the reports of the running nodes. */
-  public static List<RangeDescriptor> doubted(
-      List<RangeDescriptor> ranges, NodeReports reports) {
+  public static List<RangeDescriptor> doubted(List<RangeDescriptor> ranges, NodeReports reports) {
     return ranges.stream()
         .filter(range -> range.group() != Groups.DIRECTORY && reports.doubtTheLeaderOf(range))
         .limit(DirectoryProtocol.PAGE)
@@ -57,7 +47,10 @@ public final class LeaderInquiry {
    * not answer may know the listed one, unless that is down.
    */
   public static void ask(
-      RpcEndpoint rpc, List<RangeDescriptor> ranges, NodeReports reports, Consumer<Set<Long>> done) {
+      RpcEndpoint rpc,
+      List<RangeDescriptor> ranges,
+      NodeReports reports,
+      Consumer<Set<Long>> done) {
     Map<Long, List<RangeDescriptor>> byVoter = new TreeMap<>();
     for (RangeDescriptor range : ranges) {
       for (long voter : range.voters().stream().filter(reports::isUp).toList()) {
@@ -79,7 +72,9 @@ public final class LeaderInquiry {
                 TIMEOUT_MILLIS,
                 known -> {
                   for (RangeDescriptor range : asked) {
-                    if (known == null ? reports.isUp(range.leader()) : known.ids().contains(range.group())) {
+                    if (known == null
+                        ? reports.isUp(range.leader())
+                        : known.ids().contains(range.group())) {
                       led.add(range.group());
                     } else if (known != null) {
                       answered.add(range.group());

@@ -1,38 +1,22 @@
 package io.tallyhall.cluster.directory;
 
 import static io.tallyhall.cluster.directory.NodeReports.nodesOf;
-import static io.tallyhall.cluster.directory.NodeReports.MAX_WAITS;
-import io.tallyhall.cluster.directory.NodeReports.StuckOn;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.toSet;
 
 import io.tallyhall.cluster.admin.AdminReply;
-import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
 import io.tallyhall.cluster.directory.DirectoryProtocol.StuckReplica;
-import io.tallyhall.cluster.load.SlowResource;
-import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.directory.NodeReports.StuckOn;
 import io.tallyhall.cluster.routes.RangeDescriptor;
-import io.tallyhall.replication.Arrears;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.LongFunction;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -133,7 +117,8 @@ public final class WaitAdvice {
       return advise(group, List.of(), text, group.voters().getFirst(), false);
     }
     boolean hasDamage =
-        !nodesOf(stuck, StuckReplica::damaged).isEmpty() || !reports.votersLackingRecords(group).isEmpty();
+        !nodesOf(stuck, StuckReplica::damaged).isEmpty()
+            || !reports.votersLackingRecords(group).isEmpty();
     return waitForSilentNode(group, stuck)
         // A learner's vote is needed if its promotion is in the logs but not yet committed.
         .or(() -> waitForSilentNode(group, reports.stuckAmong(group, group.learners())))
@@ -141,10 +126,7 @@ public final class WaitAdvice {
         .orElseGet(
             () ->
                 down.isEmpty() || !hasDamage
-                    ? waitOf(
-                        group,
-                        nodesOf(stuck, _ -> true),
-                        ELECTION)
+                    ? waitOf(group, nodesOf(stuck, _ -> true), ELECTION)
                     : waitOf(
                         group,
                         down,
@@ -183,7 +165,8 @@ public final class WaitAdvice {
         Stream.concat(needed.stream(), unheard).distinct().filter(reports::isExpired).toList();
     String text =
         "a connection that an expired certificate prevents: restart %s with a renewed one";
-    long gone = reports.downAmong(group.voters()).stream().filter(node -> !reports.isExpired(node)).count();
+    long gone =
+        reports.downAmong(group.voters()).stream().filter(node -> !reports.isExpired(node)).count();
     boolean helps = !nodes.isEmpty() && 2 * gone < group.voters().size();
     return helps ? Optional.of(waitOf(group, nodes, text)) : Optional.empty();
   }
@@ -194,7 +177,9 @@ public final class WaitAdvice {
         .filter(each -> !reports.downAmong(each.stuck().unheard()).isEmpty())
         .filter(each -> !each.stuck().damaged() || hasSoundMajority(group))
         .min(Comparator.comparing(each -> each.stuck().damaged()))
-        .map(each -> advise(group, reports.downAmong(each.stuck().unheard()), text, each.node(), false));
+        .map(
+            each ->
+                advise(group, reports.downAmong(each.stuck().unheard()), text, each.node(), false));
   }
 
   private boolean hasSoundMajority(RangeDescriptor group) {
@@ -211,7 +196,8 @@ public final class WaitAdvice {
     for (StuckOn each : stuck) {
       List<Long> pair = each.stuck().electors();
       if (pair.size() == 2 && pair.contains(each.node()) && !reports.downAmong(pair).isEmpty()) {
-        return Optional.of(explainPair(group, reports.downAmong(pair), each.node(), isDirectoryDown));
+        return Optional.of(
+            explainPair(group, reports.downAmong(pair), each.node(), isDirectoryDown));
       }
     }
     return Optional.empty();
@@ -283,5 +269,4 @@ public final class WaitAdvice {
   private String describe(long node) {
     return (reports.isReplaced(node) ? "the former disk of " : "") + reports.name(node);
   }
-
 }

@@ -18,14 +18,14 @@ import io.tallyhall.replication.ReplicaView;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Node 1 is down in every case. */
 class DiagnosisTest {
   private static final Arrears NO_ARREARS = new Arrears(List.of(), List.of());
   private static final long RANGE = 7;
-  private static final RangeDescriptor LED_BY_2 = new RangeDescriptor(RANGE, Bounds.ALL, 1, 1, 2, List.of(2L, 3L, 4L), List.of());
+  private static final RangeDescriptor LED_BY_2 =
+      new RangeDescriptor(RANGE, Bounds.ALL, 1, 1, 2, List.of(2L, 3L, 4L), List.of());
   private static final StuckReplica LEADERLESS = stuck(ReplicaView.Wait.LEADER, false);
   private static final StuckReplica WAITS_FOR_1 = stuck(ReplicaView.Wait.PEERS, false, 1L);
 
@@ -231,15 +231,15 @@ class DiagnosisTest {
   void theVotersOfAChildThatWasNeverListedAreAskedToo() {
     StuckReplica child = leaderlessIn(1);
     up(3, child);
-    assertThat(LeaderInquiry.doubted(reports.withReported(List.of()), reports)).containsExactly(child.descriptor());
+    assertThat(LeaderInquiry.doubted(reports.withReported(List.of()), reports))
+        .containsExactly(child.descriptor());
   }
 
   @Test
   void soAreThoseOfARangeWhoseLeaderIsDownThoughTheyReportNothingOfIt() {
     var orphan = new RangeDescriptor(RANGE, Bounds.ALL, 1, 1, 1, List.of(1L, 2L, 3L), List.of());
 
-    assertThat(LeaderInquiry.doubted(List.of(orphan), reports))
-        .containsExactly(orphan);
+    assertThat(LeaderInquiry.doubted(List.of(orphan), reports)).containsExactly(orphan);
   }
 
   @Test

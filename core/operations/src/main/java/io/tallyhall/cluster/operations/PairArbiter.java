@@ -71,8 +71,7 @@ public final class PairArbiter {
     Runnable askLearners = () -> ask(claim.learners(), request, verdict);
     if (claim.sharesALearner()) {
       askLearners.run();
-    } else if (pair.group() == Groups.DIRECTORY
-        && WaitAdvice.tieBreaker(pair.electors()) != self) {
+    } else if (pair.group() == Groups.DIRECTORY && WaitAdvice.tieBreaker(pair.electors()) != self) {
       verdict.accept(VouchOutcome.OTHERS_RIGHT);
     } else if (pair.group() == Groups.DIRECTORY) {
       askLearners.run();

@@ -1,6 +1,5 @@
 package io.tallyhall.cluster.operations;
 
-import io.tallyhall.cluster.directory.NodeReports;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.directory.DirectoryProtocol.ListedNode;
@@ -8,6 +7,7 @@ import io.tallyhall.cluster.directory.DirectoryProtocol.NodeListing;
 import io.tallyhall.cluster.directory.FailureDomains;
 import io.tallyhall.cluster.directory.HealthCheck;
 import io.tallyhall.cluster.directory.LeaderInquiry;
+import io.tallyhall.cluster.directory.NodeReports;
 import io.tallyhall.cluster.directory.RoomCheck;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
@@ -157,41 +157,48 @@ public final class SurveyedListings {
           var reports = new NodeReports(book::nameOf);
           survey.reports().forEach(reports::up);
           members.stream().filter(survey::isSilent).forEach(reports::silent);
-          LeaderInquiry.ask(rpc, LeaderInquiry.doubted(reports.withReported(knownGroups()), reports), reports,
+          LeaderInquiry.ask(
+              rpc,
+              LeaderInquiry.doubted(reports.withReported(knownGroups()), reports),
+              reports,
               leaderless -> reply.accept(healthBy(survey, reports, leaderless, members, listed)));
         });
   }
 
-  private AdminReply.Health healthBy(Survey survey, NodeReports reports, Set<Long> leaderless, List<Member> members, AdminReply.@Nullable Health listed) {
-          RoomCheck roomCheck = new RoomCheck();
-          survey.reports().forEach(roomCheck::up);
-          List<RangeDescriptor> known = reports.withReported(knownGroups());
-          // A replica of the directory that does not lead may be old, and lack members.
-          boolean isConfirmed = listed != null && listed.directoryLeader() != null;
-          int named = (int) members.stream().map(Member::name).distinct().count();
-          int nodes = Math.max(named, isConfirmed ? survey.nodesHeard() : survey.size());
-          boolean whole =
-              routes.isWhole()
-                  && members.stream().allMatch(member -> survey.asked(member.id()))
-                  && (listed == null || listed.nodes() <= nodes);
-          List<RangeDescriptor> judged =
-              known.stream()
-                  .filter(group -> whole || group.voters().stream().allMatch(survey::asked))
-                  .toList();
-          AdminReply.Health found =
-              new HealthCheck(reports, new FailureDomains(members), leaderless).health(
-                  whole ? nodes : survey.size(),
-                  judged,
-                  policy.wanted(nodes),
-                  listed == null ? null : listed.directoryLeader());
-          if (listed == null && judged.stream().noneMatch(it -> it.group() == Groups.DIRECTORY)) {
-            found = found.withDirectory(UNHEARD_DIRECTORY);
-          }
-          boolean partial =
-              !whole
-                  || mayMissRanges(survey)
-                  || (!isConfirmed && nodes < listings.lastCountOfMembers());
-          return               roomCheck.addTo(whole ? found : worseOf(found, listed), judged).unconfirmed(partial);
+  private AdminReply.Health healthBy(
+      Survey survey,
+      NodeReports reports,
+      Set<Long> leaderless,
+      List<Member> members,
+      AdminReply.@Nullable Health listed) {
+    RoomCheck roomCheck = new RoomCheck();
+    survey.reports().forEach(roomCheck::up);
+    List<RangeDescriptor> known = reports.withReported(knownGroups());
+    // A replica of the directory that does not lead may be old, and lack members.
+    boolean isConfirmed = listed != null && listed.directoryLeader() != null;
+    int named = (int) members.stream().map(Member::name).distinct().count();
+    int nodes = Math.max(named, isConfirmed ? survey.nodesHeard() : survey.size());
+    boolean whole =
+        routes.isWhole()
+            && members.stream().allMatch(member -> survey.asked(member.id()))
+            && (listed == null || listed.nodes() <= nodes);
+    List<RangeDescriptor> judged =
+        known.stream()
+            .filter(group -> whole || group.voters().stream().allMatch(survey::asked))
+            .toList();
+    AdminReply.Health found =
+        new HealthCheck(reports, new FailureDomains(members), leaderless)
+            .health(
+                whole ? nodes : survey.size(),
+                judged,
+                policy.wanted(nodes),
+                listed == null ? null : listed.directoryLeader());
+    if (listed == null && judged.stream().noneMatch(it -> it.group() == Groups.DIRECTORY)) {
+      found = found.withDirectory(UNHEARD_DIRECTORY);
+    }
+    boolean partial =
+        !whole || mayMissRanges(survey) || (!isConfirmed && nodes < listings.lastCountOfMembers());
+    return roomCheck.addTo(whole ? found : worseOf(found, listed), judged).unconfirmed(partial);
   }
 
   private boolean mayMissRanges(Survey survey) {

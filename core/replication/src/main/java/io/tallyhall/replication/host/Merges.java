@@ -66,15 +66,15 @@ public final class Merges {
         && host.nanos() >= putOffUntilNanos
         && left != null
         && right != null
-        && left.mayReshape()
-        && right.mayReshape()
+        && left.reshaping().mayBegin()
+        && right.reshaping().mayBegin()
         && stateOf(left).bounds().last().equals(stateOf(right).bounds().first().previous())
         && left.raft().membership().voters().equals(right.raft().membership().voters())
         && isSound(left)
         && isSound(right)
         && stateOf(left).machine().mayAbsorb(stateOf(right).machine())
         && stateOf(right).machine().mayLogSplit()
-        && right.proposeAlone(AppliedState.SEAL, sealFor(left).encode());
+        && right.reshaping().proposeAlone(AppliedState.SEAL, sealFor(left).encode());
   }
 
   /**
@@ -86,7 +86,7 @@ public final class Merges {
     LocalReplica right = replicas.get(rightGroup);
     if (left == null
         || right == null
-        || !left.mayReshape()
+        || !left.reshaping().mayBegin()
         || !sealFor(left).equals(right.seal())
         || !right.raft().membership().voters().stream().allMatch(right.raft()::hasWholeLog)
         || !stateOf(left).machine().mayAbsorb(stateOf(right).machine())) {
@@ -96,7 +96,7 @@ public final class Merges {
     List<Long> signers = Absorption.signersOf(right.raft().appliedHistory());
     var merge =
         new Absorption(rightGroup, right.raft().applied(), stateOf(right).config(), signers, image);
-    return fits(image) && left.proposeAlone(AppliedState.ABSORB, merge.encode());
+    return fits(image) && left.reshaping().proposeAlone(AppliedState.ABSORB, merge.encode());
   }
 
   /**
@@ -105,9 +105,9 @@ public final class Merges {
   public boolean callOff(Seal seal) {
     LocalReplica left = replicas.get(seal.into());
     return left != null
-        && left.mayReshape()
+        && left.reshaping().mayBegin()
         && sealFor(left).equals(seal)
-        && left.proposeAlone(AppliedState.CALL_OFF, new byte[0]);
+        && left.reshaping().proposeAlone(AppliedState.CALL_OFF, new byte[0]);
   }
 
   /** Whether a replica here {@link GroupConfig#rulesOut rules out} that merge. */
@@ -125,7 +125,7 @@ public final class Merges {
     LocalReplica right = replicas.get(group);
     return right != null
         && seal.equals(right.seal())
-        && right.proposeAlone(AppliedState.CALL_OFF, new byte[0]);
+        && right.reshaping().proposeAlone(AppliedState.CALL_OFF, new byte[0]);
   }
 
   /** Drops the replicas here that this range, as the directory lists it, shows to be absorbed. */

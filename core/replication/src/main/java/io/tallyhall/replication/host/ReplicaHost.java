@@ -379,23 +379,26 @@ public final class ReplicaHost {
   }
 
   public boolean addLearner(long group, long node) {
-    return ifServing(group, replica -> replica.proposeChange(Membership.Change.ADD_LEARNER, node));
+    return ifServing(
+        group, replica -> replica.reshaping().proposeChange(Membership.Change.ADD_LEARNER, node));
   }
 
   /** Also false unless the learner {@link #hasCaughtUp}. */
   public boolean promote(long group, long node) {
-    return ifServing(group, replica -> replica.proposeChange(Membership.Change.PROMOTE, node));
+    return ifServing(
+        group, replica -> replica.reshaping().proposeChange(Membership.Change.PROMOTE, node));
   }
 
   /** The same for a learner that replaces {@code voter}; see {@link Raft#swap}. */
   public boolean swap(long group, long learner, long voter) {
-    return ifServing(group, replica -> replica.proposeSwap(learner, voter));
+    return ifServing(group, replica -> replica.reshaping().proposeSwap(learner, voter));
   }
 
   /** Removes a voter or learner other than this node, which must hand over leadership first. */
   public boolean remove(long group, long node) {
     return node != host.self()
-        && ifServing(group, replica -> replica.proposeChange(Membership.Change.REMOVE, node));
+        && ifServing(
+            group, replica -> replica.reshaping().proposeChange(Membership.Change.REMOVE, node));
   }
 
   /** False unless this node serves the group and that voter {@link #hasCaughtUp}. */

@@ -7,7 +7,6 @@ import io.tallyhall.api.Position;
 import io.tallyhall.raft.Entry;
 import io.tallyhall.raft.History;
 import io.tallyhall.raft.LogId;
-import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.Message;
 import io.tallyhall.raft.PeerNodes;
 import io.tallyhall.raft.Raft;
@@ -30,13 +29,11 @@ import io.tallyhall.replication.state.Absorption;
 import io.tallyhall.replication.state.AppliedState;
 import io.tallyhall.replication.state.RangeSignature;
 import io.tallyhall.replication.state.SnapshotHeader;
-import io.tallyhall.replication.state.Split;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Joins one group's Raft replica to its state machine, the shared log and the network. */
@@ -74,6 +71,7 @@ public final class LocalReplica implements Replica, RaftHost {
   private final HostContext host;
   private final Owner owner;
   private final Raft raft;
+  private final Reshaping reshaping;
   private final Queue<Proposal> proposals = new ArrayDeque<>();
   private final Queue<AwaitingTime> awaitingTime = new ArrayDeque<>();
   private final RecordMarks recordMarks = new RecordMarks();
@@ -86,11 +84,6 @@ public final class LocalReplica implements Replica, RaftHost {
   private boolean handingOver;
 
   private @Nullable Runnable onHandingOver;
-
-  private long lastReshapingIndex;
-
-  /** The last step of a merge that it proposed. Nothing may follow one until it is applied. */
-  private LogId proposedAlone = LogId.NONE;
 
   private long widenedIndex;
   private Set<Long> goneFrom = Set.of();
@@ -131,6 +124,7 @@ public final class LocalReplica implements Replica, RaftHost {
     this.host = host;
     this.owner = owner;
     this.raft = Raft.start(group, host.self(), start, this, host.environment().random());
+    this.reshaping = new Reshaping(this, raft, host);
     this.markedIndex = raft.lastIndex();
     this.notedIndex = raft.committed();
     checkRestoredRecords();
@@ -150,6 +144,10 @@ public final class LocalReplica implements Replica, RaftHost {
   public Raft drive() {
     owner.wake(this);
     return raft;
+  }
+
+  public Reshaping reshaping() {
+    return reshaping;
   }
 
   /** It may win election after election, so it counts as leaderless until something commits. */
@@ -244,11 +242,6 @@ public final class LocalReplica implements Replica, RaftHost {
     return raft.isAboutToLead() ? host.self() : raft.successor();
   }
 
-  /** Whether this leader has logged a split or a change of members, and not yet applied it. */
-  boolean isReshaping() {
-    return isServing() && lastReshapingIndex > raft.applied().index();
-  }
-
   /** Says nothing of a seat here, since the asker may have had long outdated voters in mind. */
   public boolean isOnlyAskedAbout() {
     return wasMadeByAQuestion && raft().term() == 0;
@@ -269,22 +262,7 @@ public final class LocalReplica implements Replica, RaftHost {
 
   @Override
   public boolean canPropose() {
-    return isServing() && takesEntries();
-  }
-
-  private boolean takesEntries() {
-    return raft.canPropose()
-        && host.replicaLog().hasRoom()
-        && (proposedAlone.index() <= raft.applied().index() || proposedAlone.term() != raft.term());
-  }
-
-  /** For the steps of a merge. */
-  public boolean proposeAlone(int kind, byte[] command) {
-    if (!takesEntries()) {
-      return false;
-    }
-    proposedAlone = new LogId(raft.term(), drive().propose(kind, command));
-    return true;
+    return isServing() && reshaping.takesEntries();
   }
 
   /** Whether calls should wait here: for an election, or for a merge. */
@@ -350,36 +328,6 @@ public final class LocalReplica implements Replica, RaftHost {
     return host.peers().confirmOnlyVoter(group);
   }
 
-  public boolean proposeSplit(List<Position> points) {
-    Bounds bounds = positions();
-    if (bounds == null
-        || !mayReshape()
-        || !raft.hasAvailableQuorum()
-        || !Split.fits(bounds, points)
-        || !requireNonNull(state).machine().mayLogSplit()) {
-      return false;
-    }
-    Split split = Split.at(bounds, points, host.self(), host.environment().random());
-    lastReshapingIndex = drive().propose(AppliedState.SPLIT, split.encode());
-    return true;
-  }
-
-  public boolean proposeChange(Membership.Change change, long node) {
-    return proposeChange(raft -> raft.changeMembership(change, node));
-  }
-
-  public boolean proposeSwap(long learner, long voter) {
-    return proposeChange(raft -> raft.swap(learner, voter));
-  }
-
-  private boolean proposeChange(Predicate<Raft> change) {
-    if (!mayReshape() || !change.test(drive())) {
-      return false;
-    }
-    lastReshapingIndex = raft.lastIndex();
-    return true;
-  }
-
   /** Whether any split that this replica has yet to apply was committed after the node started. */
   boolean hasAppliedAllOlderSplits() {
     long applied = raft.applied().index();
@@ -389,11 +337,6 @@ public final class LocalReplica implements Replica, RaftHost {
             && raft.entriesAfter(applied).stream()
                 .noneMatch(
                     e -> e.kind() == AppliedState.SPLIT && raft.mayHaveAppliedBefore(e.index())));
-  }
-
-  /** One split or change at a time, so each is proposed for the bounds and members it will meet. */
-  public boolean mayReshape() {
-    return canPropose() && lastReshapingIndex <= raft.applied().index();
   }
 
   /** Applies a share of what is committed. Returns true if it stopped at a split. */
@@ -486,7 +429,7 @@ public final class LocalReplica implements Replica, RaftHost {
   private void leadIfServing() {
     leadingTerm = seal() == null ? raft.servingTerm() : 0;
     if (leadingTerm != 0) {
-      lastReshapingIndex = 0;
+      reshaping.beginTerm();
       requireNonNull(state).machine().lead(this);
     }
   }

@@ -133,7 +133,7 @@ public final class StateMemory implements StateBudget {
     Bounds bounds = replica == null ? null : replica.positions();
     return replica == null
             || bounds == null
-            || (isInterior(bounds, position) && !replica.isReshaping())
+            || (isInterior(bounds, position) && !replica.reshaping().isUnderWay())
         ? new Spread(1, 1, 0, freeBytes(group, 1))
         : workspaces.spread(group, position);
   }

@@ -96,13 +96,13 @@ final class WorkspaceRanges {
 
   /** An order is repeated while its own split is under way, and must not count twice. */
   boolean fitsSplit(LocalReplica parent, List<Position> points) {
-    return parent.isReshaping() || admit(parent, points) != null;
+    return parent.reshaping().isUnderWay() || admit(parent, points) != null;
   }
 
   /** Proposes the split if it fits, and counts it until it is applied. */
   boolean split(LocalReplica parent, List<Position> points) {
     Proposed split = admit(parent, points);
-    if (split == null || !parent.proposeSplit(points)) {
+    if (split == null || !parent.reshaping().proposeSplit(points)) {
       return false;
     }
     proposed.put(parent.group(), split);
@@ -116,7 +116,7 @@ final class WorkspaceRanges {
             split -> {
               LocalReplica parent = replicas.get(split.getKey());
               return parent == null
-                  || !parent.isReshaping()
+                  || !parent.reshaping().isUnderWay()
                   || !split.getValue().parent().equals(parent.positions());
             });
   }
