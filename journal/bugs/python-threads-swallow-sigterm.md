@@ -26,4 +26,15 @@ So a fix is possible, but only for the client's own threads. It was not kept: sc
 `test_expected_to_fail_a_scope_on_another_thread_cannot_take_sigterm` pins the cause.
 
 **Narrowed in 0.6.0.** A scope no longer has a thread of its own. A caller's thread starts one only for a process's first scope, and for a client's first call after 30 idle seconds.
-The old test sent no signal. `test_a_scope_on_another_thread_leaves_sigterm_to_the_main_one` sends SIGTERM to any caller that starts a thread, and otherwise to the process. It passes for a client in use, and is a strict expected failure for an idle one.
+The old test sent no signal. `test_a_scope_on_another_thread_leaves_sigterm_to_the_main_one` sends SIGTERM to any caller that starts a thread, and otherwise to the process. It passed only for a client in use.
+
+**Narrowed again.** The guess that blocking around the start "only moves the window" missed that the caller can look before it unblocks. It now passes any pending signal to the main thread first, and that test passes for an idle client too.
+With eight threads that each started one of the client's every millisecond, on two crowded cores, 262 of 900 real SIGTERMs were put off before, and 21 of 3,600 after.
+
+**Still left** is a signal that comes between that look and the unblocking. No system call does both at once, and a client has that gap about once in 30 s at most. No test forces it. These were considered, and not built:
+
+| Option | Why not |
+|---|---|
+| Leave the signals blocked in the caller's thread | Its subprocesses would inherit that, and ignore SIGTERM |
+| Make a thread with the client, which starts all others | A client that is made on another thread, or used after a fork, has the gap all the same. Python 3.12 would also warn at every fork |
+| Wake the main thread with a spare signal | A library would have to own a handler for the whole process |

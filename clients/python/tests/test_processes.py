@@ -98,7 +98,7 @@ assert finish(client.charge("parent", {ONE}))
 @pytest.mark.parametrize("ending", ["client.close()", "del client"])
 def test_a_client_that_is_closed_or_dropped_keeps_no_thread(node: Node, ending: str) -> None:
     node.run(f"""
-tallyhall._http.blocking_sender._IDLE_THREAD_SECONDS = 600
+tallyhall._http.blocking_sender.MAX_IDLE_SECONDS = 600
 client = tallyhall.Client(url)
 assert client.charge("w", {ONE}) and threading.active_count() > 1
 {ending}
@@ -327,18 +327,20 @@ assert not signal.pthread_sigmask(signal.SIG_BLOCK, ())
 """)
 
 
-@pytest.mark.parametrize(
-    "is_idle",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="an idle client must start its threads"
-            ),
-        ),
-    ],
-)
+def test_a_caller_keeps_its_own_mask_of_signals(node: Node) -> None:
+    node.run(f"""
+import signal
+from concurrent.futures import ThreadPoolExecutor
+def work():
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
+    with tallyhall.Client(url).reservation("w", {ONE}):
+        return signal.pthread_sigmask(signal.SIG_BLOCK, ())
+assert ThreadPoolExecutor().submit(work).result() == {{signal.SIGINT}}
+""")
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux tells the main thread by its id")
+@pytest.mark.parametrize("is_idle", [False, True])
 def test_a_scope_on_another_thread_leaves_sigterm_to_the_main_one(
     node: Node, is_idle: bool
 ) -> None:
@@ -348,7 +350,7 @@ def test_a_scope_on_another_thread_leaves_sigterm_to_the_main_one(
     """
     program = f"""
 import os, signal, sys, threading, time; {IMPORT}
-tallyhall._http.blocking_sender._IDLE_THREAD_SECONDS = 600
+tallyhall._http.blocking_sender.MAX_IDLE_SECONDS = 600
 signal.signal(signal.SIGTERM, lambda *_: print(has_woken_by_itself.is_set()) or sys.exit())
 client, has_woken_by_itself = tallyhall.Client({node.url!r}), threading.Event()
 if {not is_idle}:

@@ -12,10 +12,12 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from typing import Generic, TypeVar
 
 Item = TypeVar("Item")
+
+_STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
 
 
 def runtime() -> tuple[object, ...]:
@@ -63,7 +65,8 @@ def start_daemon(name: str, work: Callable[[], None]) -> bool:
         work()
 
     try:
-        threading.Thread(target=run, name=name, daemon=True).start()
+        with _passing_signals_on():
+            threading.Thread(target=run, name=name, daemon=True).start()
     except RuntimeError as error:
         if "new thread" not in str(error):
             raise
@@ -76,6 +79,27 @@ def _leave_signals_to_main_thread() -> None:
 
     Python then runs the handler only when the main thread wakes, which it may never do.
     """
-    # A green thread runs on the main one, whose id on Linux is the process's.
-    if sys.platform == "linux" and threading.get_native_id() != os.getpid():
-        signal.pthread_sigmask(signal.SIG_BLOCK, (signal.SIGTERM, signal.SIGINT))
+    if _is_beside_main_thread():
+        signal.pthread_sigmask(signal.SIG_BLOCK, _STOP_SIGNALS)
+
+
+@contextmanager
+def _passing_signals_on() -> Iterator[None]:
+    """A caller's thread blocks them only for a while, since its subprocesses would inherit that."""
+    if not _is_beside_main_thread():
+        yield
+        return
+    blocked = _STOP_SIGNALS - signal.pthread_sigmask(signal.SIG_BLOCK, _STOP_SIGNALS)
+    try:
+        yield
+    finally:
+        # Unlike `sigtimedwait`, `sigpending` lets no other thread run before the unblocking.
+        while blocked & signal.sigpending():
+            if taken := signal.sigtimedwait(blocked, 0):
+                signal.pthread_kill(threading.main_thread().ident or 0, taken.si_signo)
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, blocked)
+
+
+def _is_beside_main_thread() -> bool:
+    """A green thread runs on the main one, whose id on Linux is the process's."""
+    return sys.platform == "linux" and threading.get_native_id() != os.getpid()
