@@ -5,7 +5,7 @@ import { Nodes } from "./nodes.js";
 import type { ClientOptions } from "./options.js";
 import { type AnyAnswer, isUndecided, undecided } from "./replies.js";
 import { type Call, isDecision, isRead, safeForProxies } from "./request.js";
-import { isNode, isolatesRequests, sendsOnce } from "./runtime.js";
+import { checkNodeVersion, isNode, isolatesRequests, sendsOnce } from "./runtime.js";
 
 const OPTIONS = ["token", "timeoutMs", "fetch"];
 
@@ -50,6 +50,7 @@ export class Resender {
     if (options.token !== undefined) {
       headers.set("authorization", `Bearer ${options.token.trim()}`);
     }
+    checkNodeVersion();
     const send = options.fetch ?? (isNode() ? undefined : fetch);
     const exchange = send ? byFetch(send) : byNode();
     const http = { exchange, headers: Object.fromEntries(headers), logins: nodes.logins };

@@ -23,6 +23,14 @@ export function isNode(): boolean {
   );
 }
 
+/** npm only warns of a version that `engines` rules out. There, an exit could not log its bills. */
+export function checkNodeVersion(): void {
+  const node = globalThis.process;
+  if (isNode() && !node.getBuiltinModule) {
+    throw new Error(`tallyhall needs Node.js 20.16, or 22.3 or later, not ${node.version}`);
+  }
+}
+
 export function userAgent(): string | undefined {
   return (globalThis as { navigator?: { userAgent?: string } }).navigator?.userAgent;
 }
