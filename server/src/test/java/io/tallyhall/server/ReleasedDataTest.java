@@ -24,7 +24,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Folders that real nodes of 0.2.0, 0.3.0 and 0.4.0 left after {@code kill -9} and after a clean
+ * Folders that real nodes of 0.2.0 to 0.5.0 left after {@code kill -9} and after a clean
  * stop. Never write them again. The workspace {@code restarted} is in the checkpoint, and {@code
  * killed} only in the log. In each, the node:
  *
@@ -48,7 +48,9 @@ import org.junit.jupiter.params.provider.CsvSource;
   "3, killed, 2027-01-06T11:09:00Z",
   "3, stopped, 2027-01-06T11:09:00Z",
   "4, killed, 2027-01-06T16:58:34Z",
-  "4, stopped, 2027-01-06T16:58:34Z"
+  "4, stopped, 2027-01-06T16:58:34Z",
+  "5, killed, 2027-01-08T22:00:40Z",
+  "5, stopped, 2027-01-08T22:00:40Z"
 })
 class ReleasedDataTest {
   private static final long MONTH_START = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
