@@ -44,6 +44,7 @@ def _parser() -> argparse.ArgumentParser:
         type=Path,
         help="an earlier release's launcher: upgrade in place of faults",
     )
+    add("--old-clients", type=Path, help="that release's clients, as testing/upgrade/run installs")
     add(
         "--restores",
         type=int,
@@ -83,6 +84,7 @@ def main() -> int:
         faults=options.faults or list(feature_session.DECK if options.features else FAULTS),
         lulls=options.lulls,
         upgrade_from=options.upgrade_from,
+        old_clients=options.old_clients,
     )
     if options.restores:
         passed = _judge(backup_session.record(settings, options.restores))

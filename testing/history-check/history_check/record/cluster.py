@@ -8,6 +8,7 @@ import signal
 import socket
 import subprocess
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -18,10 +19,19 @@ class NotRecovered(Exception):
     pass
 
 
+def await_that(done: Callable[[], bool], problem: str) -> None:
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while not done():
+        if time.monotonic() > deadline:
+            raise NotRecovered(problem)
+        time.sleep(0.2)
+
+
 @dataclass
 class Node:
     name: str
     address: str
+    binary: str
     data: Path
     log: Path
     command: list[str]
@@ -95,6 +105,7 @@ class Cluster:
             Node(
                 name=node["name"],
                 address=node["http"].removeprefix("http://"),
+                binary=node["binary"],
                 data=Path(node["data"]),
                 log=Path(node["log"]),
                 command=node["command"],

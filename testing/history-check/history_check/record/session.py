@@ -43,6 +43,7 @@ class Settings:
     faults: list[str]
     lulls: float
     upgrade_from: Path | None
+    old_clients: Path | None
 
 
 def record(settings: Settings) -> Path:
@@ -157,10 +158,13 @@ class _Session:
 
     def _upgrade(self, old: Path) -> None:
         settings = self._settings
-        upgrade = Upgrade(self._cluster, old, settings.launcher, settings.folder / "backup")
-        for name, step in upgrade.steps(self._faults):
-            time.sleep(1)
-            self._strike(name, step)
+        upgrade = Upgrade(self._cluster, old, settings.launcher, settings.folder)
+        with contextlib.closing(upgrade):
+            if settings.old_clients:
+                upgrade.start_clients(settings.old_clients)
+            for name, step in upgrade.steps(self._faults):
+                time.sleep(1)
+                self._strike(name, step)
 
     def _reshape(self, name: str) -> None:
         """Runs beside another fault, which catches it half done."""
