@@ -490,3 +490,13 @@ These changes were not listed above:
 
 After a new grant had ceased to pay for earlier work, `BenchTest` failed once: its `Wallet` still dealt all usage out by expiry. It now has the new rule too.
 With that, 60 customers ran for 72 s through a restart and a pause with no violation. No second model has checked this change.
+
+## The upgrade from 0.5.0, and Python's SIGTERM
+
+No second model has checked these.
+
+| Change | Why |
+|---|---|
+| The upgrade waits for format 6 | Stricter. It waited for format 5, which 0.5.0 had already logged |
+| Its upgraded nodes merge after 3 s, and 0.5.0's clients run beside the callers | More load and more steps. No demand was removed |
+| `test_a_scope_on_another_thread_leaves_sigterm_to_the_main_one` | Its idle case is no longer expected to fail. It runs only on Linux, as the fix does, and now sets the idle time under the constant's real name |

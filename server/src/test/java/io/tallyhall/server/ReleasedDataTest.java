@@ -24,9 +24,9 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Folders that real nodes of 0.2.0 to 0.5.0 left after {@code kill -9} and after a clean
- * stop. Never write them again. The workspace {@code restarted} is in the checkpoint, and {@code
- * killed} only in the log. In each, the node:
+ * Folders that real nodes of 0.2.0 to 0.5.0 left after {@code kill -9} and after a clean stop.
+ * Never write them again. The workspace {@code restarted} is in the checkpoint, and {@code killed}
+ * only in the log. In each, the node:
  *
  * <ol>
  *   <li>Put 1,000 tokens a month and 5,000 a day, and granted the month 100.

@@ -20,12 +20,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Folders that 0.2.0 to 0.5.0 backed up into twice, once after each workspace's calls.
- * Never write them again. The server's {@code ReleasedDataTest} lists those calls.
+ * Folders that 0.2.0 to 0.5.0 backed up into twice, once after each workspace's calls. Never write
+ * them again. The server's {@code ReleasedDataTest} lists those calls.
  */
 class ReleasedBackupTest {
   @ParameterizedTest
-  @CsvSource({"1, 2027-01-05T19:28:46Z", "2, 2027-01-06T12:09:00Z", "3, 2027-01-06T17:58:34Z", "4, 2027-01-08T23:00:40Z"})
+  @CsvSource({
+    "1, 2027-01-05T19:28:46Z",
+    "2, 2027-01-06T12:09:00Z",
+    "3, 2027-01-06T17:58:34Z",
+    "4, 2027-01-08T23:00:40Z"
+  })
   void itRestoresWhole(int format, Instant anHourLater) throws IOException {
     Path stored = Path.of("src/test/resources/backup-format-" + format);
     MemoryAccess copy =
