@@ -27,6 +27,21 @@ I expected h11, which is pure Python, to be most of what was left. llhttp saved 
 The rest is mostly four wake-ups between the caller, the thread that owns the batcher, and the connection's thread. A lone caller could send for itself and skip them all. That was not built:
 a signal's exception could then leave the batcher half changed, and gevent's sockets cannot change threads. An earlier prototype ran the blocking client on an event loop, and took 550 to 720 µs.
 
+## On a machine of its own: a miss
+
+The aim was 600 µs. On an idle 32-core VM, [the figures](../docs/performance.md#the-clients) of a 5 s run miss it in Node.js, and once in three in blocking Python. I had expected an idle machine to give less than the trials above.
+
+Node.js makes only about 2,200 calls in such a run, and is still compiling. These ran on two crowded cores, against one node:
+
+| CPU of a call in Node.js, µs | Calls 1 to 600 | To 2,200 | To 3,800 |
+|---|--:|--:|--:|
+| The client | 705; 530 | 489; 410 | 208; 257 |
+| Bare `node:http` | 582; 375 | 428; 305 | 266; 166 |
+| A bare socket, which parses nothing | 120; 68 | 110; 77 | 45; 38 |
+
+So three quarters or more of a young process's cost is `node:http`, and a profile showed no function of ours above 2%. Only an HTTP client of our own would change that.
+It was not built, since it would lose the global agent, with its proxies and tracing.
+
 ## The gap behind an unanswered batch
 
 A batch waited 4 ms for each unanswered one. The trial did not count the first two, on three nodes.

@@ -5,7 +5,7 @@
 The lines that keep and bill holds were to fall from 2,880 to under 1,800. Rebuilt on reports, [Java's](java-scopes.md) and [Python's and TypeScript's](reporting-scopes.md) had 2,073.
 A model that had written none of them read the three side by side for a simpler design, keeping every promise in the docs and every assertion in the tests.
 
-**They now have 2,042 lines. I found no honest design under 1,800.**
+**That left 2,042 lines, and [2,113 at the release](#a-third-look). I found no honest design under 1,800.**
 
 | Java | Lines | Python | Lines | TypeScript | Lines |
 |---|--:|---|--:|---|--:|
@@ -54,6 +54,20 @@ These are estimates from reading, for the three clients together. None was built
 | An exit makes one last bill, and a later `use` is only reported as usual | 80 | A drain would lose its last second on a clean exit |
 
 The first two together would still leave about 1,840.
+
+## A third look
+
+Subjects and labels have since brought the same 17 files to **2,113 lines**: 888 in Java, 585 in Python and 640 in TypeScript.
+The count of 2,880 named no files. Their counterparts in 0.5.0 have 2,833 lines, or 2,861 with `resend-round.ts`. With that file and `_runner.py`, which drive the scopes, there are now 2,260.
+
+Another model read all 17 again, and also found no way to 1,800. It changed none of them.
+
+| Question | Answer |
+|---|---|
+| What could the server do once? | The first two changes above, which would leave about 1,910. It could also send each line for a restore with its answer, but a call with no answer needs a line too, so the clients would keep their writers. |
+| What do the two Python clients write twice? | None of the rules. Both run the same generators, and only `extend` has two forms. |
+| Which exit handling do reports make needless? | None that is left. It bills the last second of a clean exit, and logs what it cannot bill. Both are promised. |
+| What does a standard library already do? | Java's has no JSON, which costs about 35 lines here. Python's queues do not survive signals and green threads, and what stands in for them is not counted. |
 
 ## A retired Celery worker
 
