@@ -15,7 +15,7 @@
 **Test.** `FolderCopiesTest.silenceHandsNoMajorityToCopies` and `aCopyThatIsOlderThanItsRangesIsJudgedByTheirVoters`. The simulation starts copies behind a partition.
 
 **A fault of the first fix.** The operator's `vouch` for a move was kept only in memory, so a power cut before the node had saved its new home
-asked for another. The simulation found it in 6 of 600 seeds. The node file now has it, for that address only (`FolderCopiesTest.aVouchForAMoveOutlivesARestart`).
+asked for another. The simulation found it in 6 of 600 seeds. The node file now has it, for that address only (`MovedFoldersTest.aVouchForAMoveOutlivesARestart`).
 
 **A second one.** Two nodes moved and were vouched for. One became ready, and so stopped telling of its vouch, before the other had accepted it; the other
 then waited for ever (1 of 1,200 seeds). A claimant that has been ready at its new address now counts as one that was vouched for.

@@ -14,4 +14,4 @@
 
 **Cost.** Five small calls a second to each former address, at most four. The node file has a new field.
 
-**Test.** `FolderCopiesTest.aClusterThatWasLeftBehindStaysOutForGood` and `aTrialGivesWayOnceItCanReachTheLiveCluster`.
+**Test.** `MovedFoldersTest.aClusterThatWasLeftBehindStaysOutForGood` and `aTrialGivesWayOnceItCanReachTheLiveCluster`.

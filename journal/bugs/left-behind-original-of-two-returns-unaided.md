@@ -13,4 +13,4 @@ address, so that node can return. Holding back only the original's replicas was 
 
 **Cost.** One more field in the roll call, which a peer of 0.4.0 ignores. A folder that had an only replica needs the `vouch` even if the cluster has grown since.
 
-**Test.** `FolderCopiesTest.anOriginalWithAnOnlyReplicaReturnsOnlyOnAVouch`.
+**Test.** `MovedFoldersTest.anOriginalWithAnOnlyReplicaReturnsOnlyOnAVouch`.

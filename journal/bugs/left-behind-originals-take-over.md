@@ -12,4 +12,4 @@
 
 **Cost.** A majority that returns from silent successors needs a `vouch` for each node. The node file has a new field.
 
-**Test.** `FolderCopiesTest.originalsThatWereLeftBehindGainNothingFromSilence`, `originalsReturnOnAVouchOnceTheirSuccessorsAreSilent` and `noVouchCountsBesideASuccessorThatRuns`.
+**Test.** `MovedFoldersTest.originalsThatWereLeftBehindGainNothingFromSilence`, `originalsReturnOnAVouchOnceTheirSuccessorsAreSilent` and `noVouchCountsBesideASuccessorThatRuns`.

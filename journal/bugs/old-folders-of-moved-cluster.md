@@ -7,7 +7,7 @@
 **What is fixed.** It took no word from an operator, since refused connections [passed for proof](copies-beside-refusing-firewall.md). Now:
 
 - Folders that moved one at a time form no cluster. Each knows of the moves before its own, and the earlier ones would need a majority to return
-  (`FolderCopiesTest.foldersThatWereLeftBehindOneAtATimeFormNoCluster`).
+  (`MovedFoldersTest.foldersThatWereLeftBehindOneAtATimeFormNoCluster`).
 - Nodes that move all at once decide nothing until an operator has vouched, for each, that its old folder is gone for good.
 
 **What is left.** That operator is wrong, and the old folders start out of reach. No rule on the nodes can stop them. Stop a cluster, and consider two histories. In one, nothing happens and it is started again.

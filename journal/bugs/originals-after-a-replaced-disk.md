@@ -14,4 +14,4 @@ Also, an original that was ready when the call came lost its mark. Its heartbeat
 
 **Cost.** Originals that make a majority no longer return when their successors stop, until their `copy` files are deleted.
 
-**Test.** `FolderCopiesTest.aReplacedDiskDoesNotHideTheOriginals`, and `aClusterThatWasLeftBehindStaysOutForGood`, now at the ordinary latency.
+**Test.** `MovedFoldersTest.aReplacedDiskDoesNotHideTheOriginals`, and `aClusterThatWasLeftBehindStaysOutForGood`, now at the ordinary latency.

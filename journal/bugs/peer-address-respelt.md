@@ -12,4 +12,4 @@
 
 **Cost.** Four bytes in a frame.
 
-**Test.** `FolderCopiesTest.anAddressMayBeSpeltAnotherWay`, `PeerTransportTest.aRefusedRunsFramesDoNotCountBetweenItsGreetings`.
+**Test.** `MovedFoldersTest.anAddressMayBeSpeltAnotherWay`, `PeerTransportTest.aRefusedRunsFramesDoNotCountBetweenItsGreetings`.

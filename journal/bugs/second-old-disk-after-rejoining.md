@@ -7,7 +7,7 @@
 **Cause.** Its peers dropped its former runs when it was added again. So none knows the second copy's last run, and all know a run that it has bypassed.
 `ForkWatch.unconfirmedRun` keeps a trial's folder out on just those signs. No fix was tried, since a looser rule could lose charges.
 
-**Test.** `TrialFolderTest.aLaterCopyGoesOnAfterItsNodeRejoinedOnAnEarlierOne`.
+**Test.** `OldDiskIsNoTrialTest.aLaterCopyGoesOnAfterItsNodeRejoinedOnAnEarlierOne`.
 
 **It can be worse.** Once the other replicas have restarted too, the range stops, as in [two later seeds](../last-seeds.md).
 

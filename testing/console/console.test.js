@@ -203,13 +203,13 @@ test("does not give a reservation's time as its commit's", async () => {
   await putLimit("timed");
   const call = { workspace: "timed", key: "job", amounts: { tokens: 5 } };
   const reserved = await api("POST", "reserve", call);
+  // The console shows whole seconds, so the commit must come in another.
+  await page.waitForTimeout(1_100);
   await api("POST", "commit", call);
   await open("key?workspace=timed&key=job");
   await see("The commit's own time is not kept.");
-  assert.match(
-    await shown(),
-    new RegExp(`Reserved at[^]*${reserved.decided_at.slice(0, 16).replace("T", " ")}`, "i"),
-  );
+  const second = reserved.decided_at.replace("T", " ").replace(/(:00|\.\d+)?Z$/, " UTC");
+  assert.match(await shown(), new RegExp(`Reserved at[^]*${second}`, "i"));
   assert.doesNotMatch(await shown(), /Decided at/i);
   await screenshot("commit");
 });

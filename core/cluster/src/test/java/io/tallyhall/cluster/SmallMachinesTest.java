@@ -6,9 +6,12 @@ import io.tallyhall.api.Position;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A large cluster in which frames and handshakes take time, and somebody asks for its status every
@@ -53,6 +56,17 @@ class SmallMachinesTest {
     String lost = leaders.equals("zone0") ? "zone1" : "zone0";
     cluster.nodes.stream().filter(node -> node.zone.equals(lost)).forEach(cluster.cutOff::add);
     watch("a zone is cut off", 14, 10, 200);
+    softly.assertAll();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "its callers all ask the range's leader for the route",
+      withExceptions = AssertionError.class)
+  void theStallOfARelayWithManyCallersCostsFewHandshakes() {
+    form();
+    cluster.connections.work(busiestRelay(), 2 * SECOND_NANOS);
+    watch("a busy relay stalls", 8, 0, 8);
     softly.assertAll();
   }
 
@@ -106,6 +120,17 @@ class SmallMachinesTest {
   private void lookUpARoute() {
     cluster.nodes.forEach(
         node -> node.input(() -> node.cluster.finder().route(Position.home("w"))));
+  }
+
+  /** The last relay has only a few callers, whose handshakes would show nothing. */
+  private TestNode busiestRelay() {
+    return Collections.max(relays(), Comparator.comparingLong(this::callersOf));
+  }
+
+  private long callersOf(TestNode relay) {
+    return cluster.running().stream()
+        .filter(node -> node.cluster.base().directory.relays().indexOf(relay.id()) == 0)
+        .count();
   }
 
   private List<TestNode> relays() {

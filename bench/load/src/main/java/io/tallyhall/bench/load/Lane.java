@@ -92,6 +92,11 @@ public final class Lane {
     return System.nanoTime() - zeroNanos;
   }
 
+  /** How many attempts the library has repeated, over all the unmeasured calls. */
+  public long unmeasuredResends() {
+    return unmeasuredClient.resender().resends();
+  }
+
   /** Takes on {@code callerCount} of a group's callers, who send that fraction of its traffic. */
   void add(GroupPlan group, int callerCount, double fraction) {
     Client.Protocol protocol = group.group.client().protocolUsed();

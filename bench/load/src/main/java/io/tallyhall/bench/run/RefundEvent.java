@@ -64,11 +64,14 @@ final class RefundEvent {
     Request.Decide charge = Request.Decide.charge(tenant.workspace(), key, amounts);
     AuditedKey audited = lane.recorder.newKey(tenant.audited);
     audited.sent(charge, lane.now());
-    // The library resends unseen, so the answer may be the replay of an attempt that got none.
-    audited.sent(charge, lane.now());
+    long resendsBefore = lane.unmeasuredResends();
     return new UnmeasuredCall(
         charge,
         (answer, sentAt, now) -> {
+          if (lane.unmeasuredResends() > resendsBefore) {
+            // The answer may be the replay of an attempt that got none.
+            audited.sent(charge, sentAt);
+          }
           audited.answered(charge, answer, sentAt, now);
           if (answer instanceof Answer.Allowed allowed) {
             charged
