@@ -319,15 +319,6 @@ public sealed interface Command {
   /** Home learns from a census that the holders' overage comes to at least {@code overage}. */
   record Owe(Position home, String workspace, Units overage) implements OfEscrow {}
 
-  /**
-   * A census has found so much used and held of a soft budget that was replaced or has ended. Its
-   * successor takes that over, and awaits the credit that it leaves spare.
-   *
-   * @param limitSetVersion the census's; 0 if it is to finish no takeover
-   */
-  record TakeOver(Position home, String workspace, Units usage, long limitSetVersion)
-      implements OfEscrow {}
-
   /** The debit of a transfer: up to {@code units}, as far as they are free. */
   record Give(Position home, String workspace, HolderName peer, Units units) implements OfEscrow {}
 

@@ -7,17 +7,16 @@ import io.tallyhall.api.Status;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.Credit;
 import io.tallyhall.ledger.budget.CreditPools.Place;
 import io.tallyhall.ledger.budget.Handover;
 import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.ledger.budget.Spending;
-import io.tallyhall.ledger.budget.Standing;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,12 +67,15 @@ final class CreditChanges {
       return begins ? Outcome.Plain.DONE : Outcome.Plain.SHORT;
     }
     account = accounts.edit(account);
-    List<Place> soft = places().stream().filter(Place::isSoft).toList();
-    soft.forEach(place -> place.allotment().noteUsed(requireNonNull(tallyOf(place)).used()));
-    end(account.isShared() ? command.ended() : account.credits().endedBy(command.name(), nowMs));
-    places().forEach(this::handOn);
-    // Their work has just been counted. Later work must not spend what has ended or moved on.
-    soft.forEach(place -> place.allotment().endCut(account.roomVersion()));
+    Set<String> ended =
+        Set.copyOf(
+            account.isShared()
+                ? command.ended()
+                : account.credits().endedBy(command.name(), nowMs));
+    places()
+        .forEach(place -> handOn(new Place(place.limit(), account.peek(place.budget())), ended));
+    end(ended);
+
     Credit taken = account.credits().get(command.name(), key);
     return answer(taken == null ? 0 : taken.takenBack(), !begins);
   }
@@ -97,15 +99,21 @@ final class CreditChanges {
   }
 
   private boolean isCounted(Place place) {
-    return tallyOf(place) != null
-        && account.hasAllThatIsFree(
-            place.limit().id(), place.budget().periodStartMs(), command.grounds().at(nowMs));
+    return sumOf(place) != null
+        && (!account.isShared()
+            || account.knowsUsage(
+                place.limit().id(), place.budget().periodStartMs(), command.grounds().at(nowMs)));
   }
 
-  private void end(List<String> keys) {
-    Set<String> ended = Set.copyOf(keys);
-    Predicate<Credit> expired = it -> it.expiresAtMs() <= nowMs && ended.contains(it.key());
-    places().forEach(place -> account.adjust(place.budget(), spending(place).afterEnding(expired)));
+  private void expire(Place place, Set<String> ended, long throughMs) {
+    account.adjust(
+        place.budget(),
+        spending(place)
+            .afterEnding(it -> it.expiresAtMs() <= throughMs && ended.contains(it.key())));
+  }
+
+  private void end(Set<String> ended) {
+    places().forEach(place -> expire(place, ended, nowMs));
     places().stream()
         .flatMap(place -> place.credits().entries().stream())
         .filter(credit -> credit.isBeingTakenBack() && ended.contains(credit.key()))
@@ -123,18 +131,25 @@ final class CreditChanges {
   }
 
   /** Credit that has ended since the census must be counted first, or it could pay overage. */
-  private void handOn(Place old) {
-    if (account.credits().isSuperseded(old, nowMs) && old.credits().soonestEndMs() > nowMs) {
-      Budget current = account.budgetAt(requireNonNull(account.credits().heirOf(old)).id(), nowMs);
+  private void handOn(Place old, Set<String> ended) {
+    if (old.credits().isEmpty() || !account.credits().isSuperseded(old, nowMs)) {
+      return;
+    }
+    long fromMs = Math.min(nowMs, account.credits().movesFromMs(old));
+    expire(old, ended, fromMs);
+    if (old.credits().entries().stream()
+        .noneMatch(it -> it.share() > 0 && it.expiresAtMs() <= fromMs)) {
+      Budget next = account.credits().destinationOf(old, nowMs);
       Handover handover =
           Handover.of(
-              old.spending(taken(old)),
+              old.spending(old.allotment().taken()),
               idlePeriodsAfter(old),
-              account.peek(current).pool(),
+              account.peek(next).pool(),
               !mayGetSomeBack(old),
-              old.isSoft() ? nowMs : old.allotment().round());
+              old.allotment().round(),
+              nowMs);
       account.adjust(old.budget(), handover.from());
-      account.adjust(current, handover.to());
+      account.adjust(next, handover.to());
     }
   }
 
@@ -146,34 +161,37 @@ final class CreditChanges {
         : old.limit().spec().periodsIn(Math.min(nowMs, periods.gapAround(endMs).endMs()) - endMs);
   }
 
-  private long taken(Place place) {
-    return place.allotment().taken() + (place.isSoft() ? requireNonNull(tallyOf(place)).held() : 0);
-  }
-
   /** From a refund while the period lasts, or from a hold, even one that the census missed. */
   private boolean mayGetSomeBack(Place place) {
     Period period = place.allotment().period();
+
     return period.endMs() > nowMs
-        || (requireNonNull(tallyOf(place)).used() < taken(place)
+        || ((requireNonNull(sumOf(place)).openHolds() > 0
+                || used(place) < place.allotment().taken())
             && !Periods.isSettled(period, nowMs));
   }
 
   /** Nothing is admitted against credit from its end on, so the census has all that spent it. */
   private Spending spending(Place place) {
-    return place.spending(requireNonNull(tallyOf(place)).used());
+    return place.spending(used(place));
   }
 
-  private CreditCommand.@Nullable Tally tallyOf(Place place) {
-    if (account.isShared()) {
-      return command.tallies().stream()
-          .filter(tally -> tally.budget().equals(place.budget()))
-          .findAny()
-          .orElse(null);
-    }
-    Allotment own = place.allotment();
-    Standing standing =
-        account.kind(place.limit().id()).read(own.pool().cap(), own.counters(), own.repaid());
-    return new CreditCommand.Tally(place.budget(), standing.used(), standing.held());
+  private long used(Place place) {
+    Allotment pool = place.allotment();
+    return account
+        .kind(place.limit().id())
+        .read(pool.pool().cap(), requireNonNull(sumOf(place)), pool.repaid())
+        .used();
+  }
+
+  private @Nullable BudgetCounters sumOf(Place place) {
+    return !account.isShared()
+        ? place.allotment().counters()
+        : command.tallies().stream()
+            .filter(tally -> tally.budget().equals(place.budget()))
+            .map(CreditCommand.Tally::sum)
+            .findAny()
+            .orElse(null);
   }
 
   private Outcome answer(long amount, boolean replayed) {

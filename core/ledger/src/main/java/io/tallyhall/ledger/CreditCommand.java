@@ -4,6 +4,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.claims.DenialGrounds;
 import java.util.List;
 
@@ -30,14 +31,14 @@ public record CreditCommand(
   }
 
   /** One budget's usage over all holders. */
-  public record Tally(Budget budget, long used, long held) {
+  public record Tally(Budget budget, BudgetCounters sum) {
     private void write(ByteWriter out) {
       budget.write(out);
-      out.varint(used).varint(held);
+      sum.write(out);
     }
 
     private static Tally read(ByteReader in) {
-      return new Tally(Budget.read(in), in.varint(), in.varint());
+      return new Tally(Budget.read(in), BudgetCounters.read(in));
     }
   }
 

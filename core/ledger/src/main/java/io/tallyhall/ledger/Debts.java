@@ -28,14 +28,14 @@ final class Debts {
     }
   }
 
-  /** Gathers a restored budget that is in arrears, at any of its holders. */
+  /** Gathers a restored budget that must stay gathered, at any of its holders. */
   static void restore(Account account, int limit, Period period, long nowMs) {
     account.open(limit, period, nowMs);
     Allotment share = account.touch(limit, period.middleMs());
     if (account.isHome()) {
       raiseTo(account, limit, period.middleMs(), share.counters().overage());
     } else {
-      // Home's first round, which its arrears have begun.
+      // Home's first round.
       share.enterRound(1);
     }
   }

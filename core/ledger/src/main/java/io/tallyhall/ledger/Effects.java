@@ -4,10 +4,13 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.CallBack;
+import io.tallyhall.ledger.budget.Evidence;
 import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.claims.Ask;
 import io.tallyhall.ledger.claims.Claim;
+import io.tallyhall.ledger.claims.ClaimJudge;
 import io.tallyhall.ledger.claims.Needs;
 import io.tallyhall.ledger.claims.Verdict;
 import io.tallyhall.ledger.limits.Cost;
@@ -90,12 +93,9 @@ final class Effects {
       Claim.Line line = claim.lines().get(i);
       account.open(line.limit(), line.period(), claim.timeMs(), ledger.timeMs());
       Allotment allotment = account.touch(line.limit(), claim.timeMs());
-      long paid = claim.paid(account, i, verdict);
-      allotment.payClaim(-Math.max(paid, 0));
       account
           .kind(line.limit())
-          .count(allotment, claim.use(), line.held(), line.asked(), verdict.overage(i));
-      allotment.payClaim(Math.max(-paid, 0));
+          .countClaim(allotment, claim.use(), line.held(), line.asked(), verdict.overage(i));
       if (claim.use() == Use.END_HOLD) {
         noteFreedCredit(account);
       }
@@ -151,18 +151,48 @@ final class Effects {
     }
   }
 
-  /** Before the end of a hold is judged. */
-  void callBackCredit(Account account, Needs end) {
-    for (int i = 0; account.hasCredit() && i < end.lineCount(); i++) {
-      if (account.callBackCredit(
-          end.limit(i),
-          end.timeMs(),
-          end.held(account, i),
-          end.asked(account, i),
-          ledger.timeMs())) {
+  /** Before a hold's growth or end is judged. False if it cannot be judged yet. */
+  boolean callBackCredit(Account account, Needs onHold, Evidence evidence) {
+    if (!account.hasCredit() || isDeniedAnyway(account, onHold, evidence)) {
+      return true;
+    }
+    for (int i = 0; onHold.use().isAdmission() && i < onHold.lineCount(); i++) {
+      Allotment own = onHold.share(account, i);
+      // Another limit may yet deny the growth.
+      if (own != null
+          && !own.pool().credits().isLending()
+          && onHold.need(account, i) > own.free()) {
+        return false;
+      }
+    }
+    boolean known = true;
+    for (int i = 0; i < onHold.lineCount(); i++) {
+      CallBack.Result result =
+          new CallBack(account, evidence, ledger.timeMs())
+              .cover(
+                  onHold.limit(i),
+                  onHold.timeMs(),
+                  onHold.use(),
+                  onHold.held(account, i),
+                  onHold.asked(account, i));
+      known &= result != CallBack.Result.UNKNOWN;
+      if (result == CallBack.Result.MOVED) {
         ledger.accounts().measure(account);
       }
     }
+    return known;
+  }
+
+  private boolean isDeniedAnyway(Account account, Needs onHold, Evidence evidence) {
+    return onHold.use().isAdmission()
+        && ClaimJudge.decide(
+                    account,
+                    onHold,
+                    CallBack.withAllThatIsLent(evidence),
+                    ledger.blame(),
+                    ledger.timeMs())
+                .kind()
+            == Verdict.Kind.DENIED;
   }
 
   /** What a hold gives back to an ended period may have to move on. */

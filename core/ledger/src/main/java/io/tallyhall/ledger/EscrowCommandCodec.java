@@ -31,10 +31,6 @@ final class EscrowCommandCodec {
       case Command.Copy copy ->
           start(Tag.COPY, copy, out).varint(copy.first()).list(copy.verdicts(), Verdict::write);
       case Command.Owe owe -> owe.overage().write(start(Tag.OWE, owe, out));
-      case Command.TakeOver counted -> {
-        counted.usage().write(start(Tag.TAKE_OVER, counted, out));
-        out.varint(counted.limitSetVersion());
-      }
       case Command.Give give -> {
         give.peer().write(start(Tag.GIVE, give, out));
         give.units().write(out);
@@ -63,7 +59,6 @@ final class EscrowCommandCodec {
               DenialGrounds.read(in));
       case COPY -> new Command.Copy(at, in.string(), in.varint(), in.list(Verdict::read));
       case OWE -> new Command.Owe(at, in.string(), Units.read(in));
-      case TAKE_OVER -> new Command.TakeOver(at, in.string(), Units.read(in), in.varint());
       case GIVE -> new Command.Give(at, in.string(), HolderName.read(in), Units.read(in));
       case RECEIVE ->
           new Command.Receive(

@@ -97,7 +97,8 @@ final class HoldRules {
       HoldTerms hold, Cost asked, Command.Commit.Form form, Proof proof, long timeMs) {
     Account account = withPeriodsOf(hold);
     Cost work = hold.totalsWith(asked);
-    if (ClaimCommands.freesGathered(account, hold, work)) {
+    if (ClaimCommands.freesGathered(account, hold, work)
+        || (account.hasCredit() && !callBackCredit(account, hold.askToEnd(work), proof))) {
       return Outcome.Plain.SHORT;
     } else if (!hold.cost().covers(work)) {
       return commitExcess(account, hold, hold.committed(asked, form), form, proof);
@@ -123,7 +124,6 @@ final class HoldRules {
       work = fittedAsVersion1(account, hold, work, ledger.forWork(account, proof));
     }
     Ask ask = hold.askToEnd(work);
-    effects.callBackCredit(account, ask);
     PartyBudgets own = budgetsOf(account, hold);
     Verdict verdict = own.judge(ask, ledger.judgeAlone(account, ask, proof), hold.position());
     if (verdict == null) {
@@ -168,6 +168,9 @@ final class HoldRules {
       return Outcome.Plain.NOT_GROWN;
     }
     Ask ask = hold.askToGrow(size);
+    if (!callBackCredit(account, ask, proof)) {
+      return Outcome.Plain.SHORT;
+    }
     PartyBudgets own = budgetsOf(account, hold);
     Verdict verdict = own.judge(ask, ledger.judgeAlone(account, ask, proof), hold.position());
     if (verdict == null) {
@@ -178,6 +181,10 @@ final class HoldRules {
     effects.countAlone(account, ask, verdict);
     own.count(ask, null);
     return become(whole(hold).grownTo(size));
+  }
+
+  private boolean callBackCredit(Account account, Ask ask, Proof proof) {
+    return effects.callBackCredit(account, ask, ledger.forWork(account, proof));
   }
 
   private void countCoveredEnd(Account account, HoldTerms hold, @Nullable Cost work) {

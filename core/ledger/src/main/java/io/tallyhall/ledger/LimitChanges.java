@@ -28,6 +28,9 @@ final class LimitChanges {
   private final ResizeRule rule;
   private Account account;
 
+  /** What the command lacked, if it could not be judged. */
+  private Outcome lacking = Outcome.Plain.NO_PERIOD;
+
   LimitChanges(Ledger ledger, Account account, Command.Change change) {
     this.account = account;
 
@@ -42,7 +45,7 @@ final class LimitChanges {
     Outcome changed =
         RecordedChange.apply(
             ledger, account, change.request(), change.version1(), () -> make(change.request()));
-    return changed == null ? Outcome.Plain.NO_PERIOD : changed;
+    return changed == null ? lacking : changed;
   }
 
   /** Null if the change needs the current period, which is not at hand. */
@@ -72,6 +75,9 @@ final class LimitChanges {
           null);
     } else if (live != null && live.terms().equals(put.terms()) && !resumesCut(live)) {
       return live.view();
+    } else if (account.credits().isOnItsWayTo(put.name(), nowMs)) {
+      lacking = Outcome.Plain.SHORT;
+      return null;
     }
     String tooMany = limitSet.refusalToGrow(live == null ? 1 : 0, same == null ? 1 : 0);
     if (tooMany != null) {

@@ -7,7 +7,7 @@ import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.ledger.budget.Account;
-import io.tallyhall.ledger.budget.BudgetCounters;
+import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.ResizeRule;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
@@ -88,16 +88,11 @@ final class WorkspaceChanges {
       Limit continued = transition.continuedBy(put);
       if (currentPeriod(put) == null) {
         return null;
-      } else if (continued != null
-          && !account.hasAllThatIsFree(continued.id(), nowMs, command.grounds().at(nowMs))) {
+      } else if (account.credits().isOnItsWayTo(put.name(), nowMs)
+          || !account.countedFor(put, continued, nowMs).stream().allMatch(this::knowsUsage)) {
         lacking = Outcome.Plain.SHORT;
         return null;
       }
-    }
-    if (!transition.puts().stream()
-        .allMatch(put -> transition.continuedBy(put) == null || knowsOwnUsage(put))) {
-      lacking = Outcome.Plain.SHORT;
-      return null;
     }
     if (!transition.changesNothing()) {
       transition.deletes().forEach(name -> editor().delete(name));
@@ -110,29 +105,14 @@ final class WorkspaceChanges {
     return transition.settings().view();
   }
 
-  /** A limit that returns must not take over its own usage, which other holders may have. */
-  private boolean knowsOwnUsage(PlanLimit put) {
-    Limit returning = account.returningWith(put, nowMs);
-    if (returning == null || !account.isShared()) {
-      return true;
-    }
-    return put.spec().soft()
-        ? countedSum(put) != null
-        : account.hasAllThatIsFree(returning.id(), nowMs, command.grounds().at(nowMs));
-  }
-
-  private @Nullable BudgetCounters countedSum(PlanLimit put) {
-    Limit returning = account.returningWith(put, nowMs);
-    return returning == null
-        ? null
-        : command.sumOf(returning, account.budgetAt(returning.id(), nowMs));
+  private boolean knowsUsage(Budget budget) {
+    return account.knowsUsage(budget.limit(), nowMs, command.grounds().at(nowMs));
   }
 
   private void put(PlanLimit put, @Nullable Limit continued) {
-    BudgetCounters counted = countedSum(put);
     Limit limit = editor().put(put, requireNonNull(currentPeriod(put)));
     if (continued != null) {
-      account.takeOverUsage(continued, limit, counted, nowMs);
+      account.takeOverUsage(continued, limit, nowMs);
     }
   }
 

@@ -10,11 +10,7 @@ import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
-import io.tallyhall.ledger.budget.Budget;
-import io.tallyhall.ledger.budget.BudgetCounters;
-import io.tallyhall.ledger.budget.ReturningUsage;
 import io.tallyhall.ledger.claims.DenialGrounds;
-import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Moment;
 import io.tallyhall.ledger.limits.Period;
@@ -29,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * @param plan the one that the request names, the default, or the one that is applied
  * @param periods the current one of each limit that the leader expected it to put
  * @param grounds what shows that a budget whose usage is taken over lies wholly at home
- * @param returning of the soft limits that a split workspace puts again
  */
 public record WorkspaceCommand(
     Position home,
@@ -39,8 +34,7 @@ public record WorkspaceCommand(
     @Nullable Plan plan,
     long retentionMs,
     List<CurrentPeriod> periods,
-    DenialGrounds grounds,
-    List<ReturningUsage> returning)
+    DenialGrounds grounds)
     implements Command.OfPlans {
   /** The order is part of the disk format. */
   public enum Cause {
@@ -75,19 +69,9 @@ public record WorkspaceCommand(
     };
   }
 
-  public WorkspaceCommand with(
-      List<CurrentPeriod> newPeriods, DenialGrounds newGrounds, List<ReturningUsage> counted) {
+  public WorkspaceCommand with(List<CurrentPeriod> newPeriods, DenialGrounds newGrounds) {
     return new WorkspaceCommand(
-        home, workspace, cause, request, plan, retentionMs, newPeriods, newGrounds, counted);
-  }
-
-  /** Null unless a census has counted that budget since the limit last changed. */
-  @Nullable BudgetCounters sumOf(Limit limit, Budget budget) {
-    return returning.stream()
-        .filter(each -> each.budget().equals(budget) && each.limitVersion() == limit.version())
-        .map(ReturningUsage::sum)
-        .findAny()
-        .orElse(null);
+        home, workspace, cause, request, plan, retentionMs, newPeriods, newGrounds);
   }
 
   @Nullable Period periodOf(PlanLimit put) {
@@ -105,7 +89,6 @@ public record WorkspaceCommand(
         .optional(request, WorkspaceChange::write)
         .optional(plan, Plan::write);
     grounds.write(out.varint(retentionMs).list(periods, CurrentPeriod::write));
-    out.list(returning, ReturningUsage::write);
   }
 
   static WorkspaceCommand read(Position home, ByteReader in) {
@@ -118,8 +101,7 @@ public record WorkspaceCommand(
             in.optional(Plan::read),
             in.varint(),
             in.list(CurrentPeriod::read),
-            DenialGrounds.read(in),
-            in.list(ReturningUsage::read));
+            DenialGrounds.read(in));
     if (command.cause != Cause.DUE
         && (command.cause == Cause.ASKED ? command.request : command.plan) == null) {
       throw new MalformedException("a change of a workspace lacks its content");

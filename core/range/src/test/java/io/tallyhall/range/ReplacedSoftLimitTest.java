@@ -28,9 +28,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Home hears of a soft limit's holds only from a census. No answer may show that. */
+/** Home hears of a soft limit's holds only once it gathers the budget. No answer may show that. */
 class ReplacedSoftLimitTest {
   private static final LimitSpec HARD = SOFT.withSoft(false);
 
@@ -65,6 +64,8 @@ class ReplacedSoftLimitTest {
     hold(rig, 50);
     moveTo(rig, "big");
     rig.ranges.get(2).frozen = true;
+    // The old leader still knows both budgets exactly.
+    rig.ranges.getFirst().changeLeader(true);
     assertThat(rig.ask(WorkspaceChange.put(SHOP, EDIT.onPlan("soft"), 0)).status())
         .isEqualTo(Status.BUSY);
 
@@ -77,7 +78,7 @@ class ReplacedSoftLimitTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 3})
   void creditThatItsHoldsGaveBackCanBeSpentAtOnce(int range) {
-    Rig rig = justAfterHoldsGaveCreditBack(10);
+    Rig rig = justAfterHoldsGaveCreditBack();
 
     assertThat(rig.charge(rig.keyIn(range), 4_900).status()).isEqualTo(Status.ALLOWED);
     assertThat(rig.charge(rig.keyIn(range), 101).status()).isEqualTo(Status.DENIED);
@@ -86,23 +87,13 @@ class ReplacedSoftLimitTest {
 
   @Test
   void aCheckSeesThatCreditAtOnce() {
-    assertThat(justAfterHoldsGaveCreditBack(10).ask(Decide.check(SHOP, tokens(4_900))).status())
+    assertThat(justAfterHoldsGaveCreditBack().ask(Decide.check(SHOP, tokens(4_900))).status())
         .isEqualTo(Status.ALLOWED);
   }
 
   @Test
   void aReadSeesThatCreditAtOnce() {
-    assertThat(justAfterHoldsGaveCreditBack(10).usage().limit()).isEqualTo(5_000);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "only clocks tell whether a census began after a request",
-      withExceptions = AssertionError.class)
-  void thatCreditCanBeSpentEvenIfTheClockHasNotMovedSinceTheLastCensus() {
-    Rig rig = justAfterHoldsGaveCreditBack(0);
-
-    assertThat(rig.charge(rig.keyIn(0), 4_900).status()).isEqualTo(Status.ALLOWED);
+    assertThat(justAfterHoldsGaveCreditBack().usage().limit()).isEqualTo(5_000);
   }
 
   @ParameterizedTest
@@ -171,8 +162,8 @@ class ReplacedSoftLimitTest {
     return answers;
   }
 
-  /** Until then, home has had all the grounds that it needs to deny. */
-  private static Rig justAfterHoldsGaveCreditBack(long msSinceCensus) {
+  /** Until then, home has had all the grounds that it needs to deny. No time passes. */
+  private static Rig justAfterHoldsGaveCreditBack() {
     Rig rig = onSoftPlan(4);
     rig.ask(new Request.Grant(SHOP, "tokens", "paid", 500, Answer.NEVER));
     List<String> holds = hold(rig, 100);
@@ -180,7 +171,6 @@ class ReplacedSoftLimitTest {
     rig.pass(10);
     assertThat(rig.charge(rig.keyIn(3), 4_900).status()).isEqualTo(Status.DENIED);
     assertThat(rig.usage().limit()).isEqualTo(4_700);
-    rig.pass(msSinceCensus);
     holds.forEach(key -> rig.ask(Decide.release(SHOP, key)));
     return rig;
   }

@@ -5,8 +5,6 @@ import static io.tallyhall.range.PlansTest.decided;
 import static io.tallyhall.range.Rig.SHOP;
 import static io.tallyhall.range.Rig.tokens;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.ChangeTerms;
@@ -28,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A monthly limit of 100 whose unspent size rolls over, up to 250. */
 @ParameterizedClass
@@ -91,7 +88,7 @@ class RolloverTest {
     assertThat(limit()).isEqualTo(220);
     rig.pass(5_000);
     rig.ask(Request.Decide.commit(SHOP, held, tokens(10)));
-    rig.pass(monthly.soft() ? 1_500 : 0);
+
     assertThat(limit()).isEqualTo(350);
   }
 
@@ -108,20 +105,7 @@ class RolloverTest {
 
   @Test
   void aLateExcessCallsBackWhatHasRolledOverAndIsUnspent() {
-    assumeFalse(monthly.soft() && ways > 1, "the next test has this case");
-    assertThatALateExcessCallsCreditBack();
-  }
 
-  @Test
-  @ExpectedToFail(
-      value = "a split soft limit's holds end without home, which alone can call credit back",
-      withExceptions = AssertionError.class)
-  void aLateExcessCallsItBackOnASplitSoftLimitToo() {
-    assumeTrue(monthly.soft() && ways > 1, "the last test has the other cases");
-    assertThatALateExcessCallsCreditBack();
-  }
-
-  private void assertThatALateExcessCallsCreditBack() {
     rig.skipTo(startOf(2) - 60_000);
     String held = rig.keyIn(ways - 1);
     decided(rig, Request.Decide.reserve(SHOP, held, tokens(10), HOUR_MS));

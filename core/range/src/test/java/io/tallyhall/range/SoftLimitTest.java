@@ -138,19 +138,20 @@ class SoftLimitTest {
   }
 
   @Test
-  void aHardSuccessorAdmitsNothingUntilEveryHolderIsCounted() {
+  void aHardSuccessorIsNotPutUntilEveryHolderIsCounted() {
     Rig rig = withSoftLimit(4);
     rig.charge(rig.keyIn(3), 90);
     rig.ask(
         PlanChange.put(
             Plan.of("hard", new PlanLimit("tokens", SOFT.withSoft(false), 100)), false, 0));
     rig.ranges.get(2).frozen = true;
-    rig.send(WorkspaceChange.put(SHOP, WorkspaceEdit.NONE.onPlan("hard"), 0));
-    rig.pass(100);
+    var change = WorkspaceChange.put(SHOP, WorkspaceEdit.NONE.onPlan("hard"), 0);
+    assertThat(PlansTest.decided(rig, change).status()).isEqualTo(Status.BUSY);
     rig.ranges.getFirst().changeLeader(true);
-
-    assertThat(rig.charge(rig.keyIn(0), 50).status()).isIn(Status.BUSY, Status.UNKNOWN);
     rig.ranges.get(2).frozen = false;
+    assertRow(rig.usage(), 100, 90, 0, 0);
+    assertThat(PlansTest.decided(rig, change).status()).isEqualTo(Status.OK);
+    assertThat(rig.charge(rig.keyIn(0), 11).status()).isEqualTo(Status.DENIED);
     assertThat(rig.charge(rig.keyIn(0), 10).status()).isEqualTo(Status.ALLOWED);
     assertRow(rig.usage(), 10, 10, 0, 0);
   }

@@ -226,7 +226,7 @@ final class CreditReplay {
           && limitOf(current).spec().takesGrants()) {
         Spending taken = spending(old, old.takenAt(timeMs));
         Handover handover =
-            Handover.of(taken, budgets.idlePeriodsAfter(old), poolOf(current), false, -1);
+            Handover.of(taken, budgets.idlePeriodsAfter(old), poolOf(current), false, -1, timeMs);
         boolean leavesNoRoom = handover.from().capFor(handover.from().size()) <= taken.used();
         if (leavesNoRoom && old.workEndedBefore(timeMs) < old.work() && old.fitted() < old.work()) {
           doubts.add(

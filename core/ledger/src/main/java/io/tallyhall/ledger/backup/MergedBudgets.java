@@ -19,7 +19,6 @@ import io.tallyhall.ledger.budget.Credits;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.ledger.budget.Pool;
-import io.tallyhall.ledger.budget.Takeover;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
@@ -448,7 +447,7 @@ final class MergedBudgets {
     if (home == null) {
       return new PeriodLimit(size, size, size, Map.of(), Adjustments.NONE, cutsFall);
     }
-    Pool pool = imagedPoolOf(home, budget);
+    Pool pool = home.preview(budget.limit, budget.period.middleMs()).pool();
     Limit atHome = homesLimits().limit(budget.limit);
     boolean resized = atHome.size() != size && !replayed.contains(atHome.name());
     boolean current = budget.period.endMs() > homeTimeMs;
@@ -461,28 +460,6 @@ final class MergedBudgets {
         pool.grants(),
         pool.adjustments(),
         cutsFall || pool.falls());
-  }
-
-  /** With a takeover that still waited for its census. */
-  private Pool imagedPoolOf(Account home, MergedBudget budget) {
-    Pool pool = home.preview(budget.limit, budget.period.middleMs()).pool();
-    for (Takeover takeover : home.uncountedTakeovers()) {
-      MergedBudget from = find(takeover.from().limit(), takeover.from().periodStartMs());
-      if (from != null && takeover.to().equals(new Budget(budget.limit, budget.period.startMs()))) {
-        long used = Math.min(from.work(), home.peek(takeover.from()).pool().cap());
-        pool = pool.with(takeover.adjustments(home, used + from.takenAt(homeTimeMs) - from.work()));
-        pool =
-            new Pool(
-                pool.size(),
-                pool.cap(),
-                pool.cap() - pool.capFor(pool.size()),
-                0,
-                true,
-                pool.grants(),
-                pool.adjustments());
-      }
-    }
-    return pool;
   }
 
   /** Home is copied before its holders, so a cut that had settled by then binds them all. */
@@ -554,7 +531,9 @@ final class MergedBudgets {
           new RestoreItem.OfPeriod(
               workspace, budget.limit, budget.period, pool.withGrants(grants), counters));
     }
-    if ((counters.overage() > 0 || pool.falls()) && counters.held() > 0) {
+    boolean inArrears = !budget.isSoft() && (counters.overage() > 0 || pool.falls());
+    if ((inArrears && counters.held() > 0)
+        || (pool.credits().isLending() && counters.openHolds() > 0)) {
       items.add(
           new RestoreItem.OfDebt(Position.home(workspace), workspace, budget.limit, budget.period));
     }

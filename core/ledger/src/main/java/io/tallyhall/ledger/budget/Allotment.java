@@ -18,6 +18,8 @@ public final class Allotment {
   /** Set in a stored round if a debt follows, so that format 2 is format 3 with no debts. */
   private static final long DEBT_FOLLOWS = 1L << 62;
 
+  private static final long ELSEWHERE_FOLLOWS = 1L << 61;
+
   private final Period period;
   private NavigableMap<HolderName, TransferTotals> links = Collections.emptyNavigableMap();
   private Pool pool;
@@ -25,11 +27,11 @@ public final class Allotment {
   /** The pool's, so that the end of a hold reads no other object. */
   private boolean falls;
 
-  /**
-   * Whether a cut must wait for a census, since work that home has not heard of may need what is
-   * free.
-   */
+  /** Whether holders count work and holds with no budget, so that home may not know of them. */
   private boolean soft;
+
+  /** Of a soft budget. At home, what the other holders have told it. At those, minus that. */
+  private SoftUsage elsewhere = SoftUsage.NONE;
 
   private long free;
   private long used;
@@ -112,7 +114,7 @@ public final class Allotment {
 
   /** What freed budget must pay before any of it is free again. Unless 0, nothing is free here. */
   public long arrears() {
-    return debt - repaid + (falls ? pool.owed() : 0);
+    return soft ? 0 : debt - repaid + (falls ? pool.owed() : 0);
   }
 
   public BudgetCounters counters() {
@@ -175,16 +177,44 @@ public final class Allotment {
     }
   }
 
-  /** Makes every holder send what it frees to home, where it pays the arrears. */
+  /** Makes every holder end its holds through home. */
   public void gatherIfInArrears() {
-    if (arrears() > 0 && !isGathered()) {
+    if (mustStayGathered() && !isGathered()) {
       round++;
     }
   }
 
-  void keepAtHome(boolean isSoft) {
-    soft = isSoft;
-    enterRound(1);
+  /** What a hold frees must pay the arrears, and work beyond one may call back what is lent. */
+  public boolean mustStayGathered() {
+    return arrears() > 0 || pool.credits().isLending();
+  }
+
+  /** The kind is not stored with it. */
+  Allotment ofKind(LimitKind kind) {
+    soft = kind.isSoft();
+    if (kind.staysAtHome()) {
+      enterRound(1);
+    }
+    return this;
+  }
+
+  /** Away from home: whether nothing may be counted here unless home has counted it first. */
+  boolean countsThroughHome() {
+    return soft && isGathered();
+  }
+
+  void noteElsewhere(SoftUsage more) {
+    elsewhere = elsewhere.plus(more);
+  }
+
+  /** At home, all of a soft budget's usage that it knows. Elsewhere, what home does not know. */
+  private SoftUsage softUsage() {
+    return elsewhere.plus(new SoftUsage(work(), held));
+  }
+
+  private Standing softStanding() {
+    SoftUsage known = softUsage();
+    return SoftLimit.standing(pool.cap(), known.work(), known.held());
   }
 
   /** For a soft limit. */
@@ -193,11 +223,6 @@ public final class Allotment {
     openHolds += moreHolds;
     addOverage(work);
     raiseDebtTo(overage);
-  }
-
-  /** At a soft limit's home: a read has shown that much as used. */
-  public void noteUsed(long total) {
-    raiseDebtTo(total - used);
   }
 
   void hold(long amount) {
@@ -228,20 +253,26 @@ public final class Allotment {
     claimsPaid += amount;
   }
 
-  /** A budget in arrears stays gathered. */
   public void enterRound(long newRound) {
-    if (arrears() == 0 || newRound % 2 == 1) {
+    if (newRound % 2 == 1 || !mustStayGathered()) {
       round = Math.max(round, newRound);
     }
   }
 
   /**
    * Away from home: takes home's total and round, and returns all that is free if it is gathered.
+   * Of a soft budget it sends its usage instead.
    */
   public void follow(HolderName home, long homeRound, BigInteger homeGiven) {
     receive(home, homeGiven);
     enterRound(homeRound);
-    if (isGathered()) {
+    if (countsThroughHome()) {
+      SoftUsage untold = softUsage();
+      if (!untold.equals(SoftUsage.NONE)) {
+        setLink(home, link(home).giving(untold.asTransfer()));
+        noteElsewhere(untold.negated());
+      }
+    } else if (isGathered()) {
       give(home, free);
     }
   }
@@ -252,20 +283,25 @@ public final class Allotment {
     long given = Math.min(amount, free);
     if (given > 0) {
       take(given);
-      TransferTotals link = link(peer);
-      setLink(
-          peer, new TransferTotals(link.given().add(BigInteger.valueOf(given)), link.received()));
+      setLink(peer, link(peer).giving(BigInteger.valueOf(given)));
     }
   }
 
   public void receive(HolderName peer, BigInteger peerGiven) {
     TransferTotals link = link(peer);
-    long due = link.dueFrom(peerGiven);
-    if (due > 0) {
-      free += due;
+    if (link.lacks(peerGiven)) {
+      takeIn(link.unreceived(peerGiven));
       setLink(peer, new TransferTotals(link.given(), peerGiven));
       repay();
       payCut();
+    }
+  }
+
+  private void takeIn(BigInteger transfers) {
+    if (soft) {
+      noteElsewhere(SoftUsage.ofTransfers(transfers));
+    } else {
+      free += transfers.longValueExact();
     }
   }
 
@@ -291,7 +327,7 @@ public final class Allotment {
 
   /** At home, for a limit that is put. It may have handed its credit on while it was replaced. */
   void resume(Rollover rollover) {
-    Credits resumed = pool.credits().resumed().with(rollover);
+    Credits resumed = pool.credits().resumed().movedAt(0).with(rollover);
     if (!resumed.equals(pool.credits())) {
       setPool(pool.with(resumed));
     }
@@ -301,22 +337,42 @@ public final class Allotment {
     setPool(new Spending(pool, period, usage).booked());
   }
 
-  /** At home. The cap follows as it does a new size. */
+  /**
+   * At home. The cap follows as it does a new size. To cut a soft one, home must know its usage.
+   */
   void adjust(Pool changed, long limitSetVersion) {
+    // If a cut that has ended is still owed something, no holder has anything free.
+    boolean endsAtOnce = !pool.isBeingCut() && (soft || pool.owed() > 0);
     setPool(pool.withGrants(changed.grants()).with(changed.adjustments()));
     resize(pool.size(), ResizeRule.CUT_FALLS, limitSetVersion);
+    if (endsAtOnce) {
+      endCut(limitSetVersion);
+    }
   }
 
-  /**
-   * At home, with nothing free elsewhere: all that is used or held. Of a soft limit, what is known
-   * to be used.
-   */
+  /** If home {@link Account#knowsUsage knows the usage}: how much of the cap is used or held. */
   public long taken() {
-    return pool.cap() - free;
+    return Math.min(pool.cap(), usedAndHeld());
   }
 
-  /** Without what was refunded, or what credit has paid for. */
-  long ofSize(long usage) {
+  /** The most that this can be, whatever the other holders have done. */
+  long mostTaken() {
+    return soft ? pool.cap() : taken();
+  }
+
+  /** Like {@link #taken}, but with a soft budget's holds beyond the cap. */
+  long usedAndHeld() {
+    return soft ? softStanding().used() + softStanding().held() : pool.cap() - free;
+  }
+
+  /** The same with the overage, which makes the cap that would cover all. */
+  long demand() {
+    return usedAndHeld() + (soft ? softStanding().overage() : debt - repaid);
+  }
+
+  /** What is used and held, without what was refunded or what credit has paid for. */
+  long takenOfSize() {
+    long usage = usedAndHeld();
     long ofCredit = new Spending(pool, period, usage).paidByCredit();
     return Math.max(0, usage - pool.adjustments().refunded() - ofCredit);
   }
@@ -325,7 +381,7 @@ public final class Allotment {
   public void endCut(long limitSetVersion) {
     if (pool.isBeingCut() && pool.cutVersion() <= limitSetVersion) {
       if (soft) {
-        raiseDebtTo(overage);
+        raiseDebtTo(softStanding().work() - used);
       }
       payCut();
       long owed = pool.falls() ? pool.owed() : 0;
@@ -373,7 +429,7 @@ public final class Allotment {
   /** Moves a fraction of what is free into the allotment of a holder that a split is making. */
   Allotment divide(double fraction) {
     payCut();
-    long share = isGathered() ? 0 : Math.min(free, (long) (free * fraction));
+    long share = isGathered() || soft ? 0 : Math.min(free, (long) (free * fraction));
     take(share);
     Allotment child = unspent(period, Pool.NONE, share);
     child.round = round;
@@ -384,7 +440,9 @@ public final class Allotment {
   void absorb(HolderName holder, Allotment share) {
     TransferTotals own = link(holder);
     TransferTotals theirs = share.link(holder.home());
-    free += share.free + own.dueFrom(theirs.given()) + theirs.dueFrom(own.given());
+    free += share.free + theirs.dueFrom(own.given());
+    takeIn(own.unreceived(theirs.given()));
+    noteElsewhere(share.elsewhere);
     used += share.used;
     held += share.held;
     openHolds += share.openHolds;
@@ -406,6 +464,7 @@ public final class Allotment {
     copy.claimsPaid = claimsPaid;
     copy.debt = debt;
     copy.repaid = repaid;
+    copy.elsewhere = elsewhere;
     return copy;
   }
 
@@ -419,21 +478,28 @@ public final class Allotment {
           link.getKey().write(to);
           link.getValue().write(to);
         });
-    if (debt == 0) {
-      out.varint(round).varint(claimsPaid);
-    } else {
-      out.varint(round | DEBT_FOLLOWS).varint(claimsPaid).varint(debt).varint(repaid);
+    boolean hasElsewhere = !elsewhere.equals(SoftUsage.NONE);
+    out.varint(round | (debt == 0 ? 0 : DEBT_FOLLOWS) | (hasElsewhere ? ELSEWHERE_FOLLOWS : 0));
+    out.varint(claimsPaid);
+    if (debt != 0) {
+      out.varint(debt).varint(repaid);
+    }
+    if (hasElsewhere) {
+      elsewhere.write(out);
     }
   }
 
   static Allotment read(ByteReader in) {
     Allotment allotment = read(in, BudgetCounters::read);
     long round = in.varint();
-    allotment.round = round & ~DEBT_FOLLOWS;
+    allotment.round = round & ~(DEBT_FOLLOWS | ELSEWHERE_FOLLOWS);
     allotment.claimsPaid = in.varint();
     if ((round & DEBT_FOLLOWS) != 0) {
       allotment.debt = in.varint();
       allotment.repaid = in.varint();
+    }
+    if ((round & ELSEWHERE_FOLLOWS) != 0) {
+      allotment.elsewhere = SoftUsage.read(in);
     }
     return allotment;
   }

@@ -1,11 +1,16 @@
 package io.tallyhall.ledger.budget;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Answer;
 import io.tallyhall.ledger.limits.CreditEnds;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -16,20 +21,11 @@ import org.jspecify.annotations.Nullable;
  * in the current period of the live limit with its name and meter.
  */
 public record CreditPools(Account account) {
-  /**
-   * How often a split workspace looks whether holds on a soft limit still need an old period's
-   * credit.
-   */
-  private static final long RECOUNT_MS = 1_000;
 
   /** One period of one limit. */
   public record Place(Limit limit, Allotment allotment) {
     public Budget budget() {
       return new Budget(limit.id(), allotment.period().startMs());
-    }
-
-    public boolean isSoft() {
-      return limit.spec().soft();
     }
 
     public Credits credits() {
@@ -67,9 +63,7 @@ public record CreditPools(Account account) {
   /** Null while the name has no limit on that meter. */
   public @Nullable Limit heirOf(Place place) {
     Limit live = account.limitSet().live(place.limit.name());
-    return live != null && live.meter() == place.limit.meter() && live.spec().takesGrants()
-        ? live
-        : null;
+    return live != null && live.inheritsCreditOf(place.limit) ? live : null;
   }
 
   /** Whether its credit belongs in another period by then. */
@@ -81,12 +75,62 @@ public record CreditPools(Account account) {
 
   /**
    * Those of that name whose credit must end or move on by then, and whose usage must be known for
-   * that.
+   * that. They are in the order in which credit passes through them.
    */
   public List<Place> toSettle(String name, long timeMs) {
-    return of(name).stream()
-        .filter(place -> place.credits().soonestEndMs() <= timeMs || isSuperseded(place, timeMs))
+    Map<Budget, Place> places = new LinkedHashMap<>();
+    Limit heir = null;
+    long fromMs = timeMs;
+    boolean ends = false;
+    for (Place place : of(name)) {
+      boolean hasEnded = place.credits().soonestEndMs() <= timeMs;
+      if (isSuperseded(place, timeMs)) {
+        heir = heirOf(place);
+        fromMs = Math.min(fromMs, movesFromMs(place));
+        ends |= hasEnded;
+      }
+      if (hasEnded || isSuperseded(place, timeMs)) {
+        places.put(place.budget(), place);
+      }
+    }
+    if (heir != null && (ends || fromMs < account.preview(heir.id(), timeMs).period().startMs())) {
+      for (Period period : account.periods(heir.id()).periods()) {
+        if (period.endMs() > fromMs
+            && (period.endMs() <= timeMs || (ends && period.contains(timeMs)))) {
+          var passed = new Place(heir, account.peek(heir.id(), period.startMs()));
+          places.put(passed.budget(), passed);
+        }
+      }
+    }
+    return places.values().stream()
+        .sorted(
+            Comparator.comparing((Place place) -> place.limit.live())
+                .thenComparingLong(place -> place.budget().periodStartMs()))
         .toList();
+  }
+
+  /**
+   * From when what it has to spare may have been its heir's. A move can be late, and must skip no
+   * period whose work could have spent the credit.
+   */
+  public long movesFromMs(Place place) {
+    Limit heir = heirOf(place);
+    if (heir == null || !place.credits().outlastsItsPeriod()) {
+      return Answer.NEVER;
+    }
+    long endMs = heir.id() == place.limit.id() ? place.allotment.period().endMs() : 0;
+    return Math.max(Math.max(endMs, heir.liveSinceMs()), place.credits().movedAtMs());
+  }
+
+  /**
+   * The heir's first stored period from {@link #movesFromMs} on. Its current one must be stored.
+   */
+  public Budget destinationOf(Place place, long nowMs) {
+    int heir = requireNonNull(heirOf(place)).id();
+    long fromMs = Math.min(nowMs, movesFromMs(place));
+    return account.budgetAt(
+        heir,
+        account.hasPeriod(heir, fromMs) ? fromMs : account.periods(heir).gapAround(fromMs).endMs());
   }
 
   /** When some of it ends or must move on, or the period can give no more of it back. */
@@ -98,10 +142,11 @@ public record CreditPools(Account account) {
       // Charges change what is free unnoticed, so only a period that has handed on may go by that.
       if (place.credits().handedOnInRound() < 0 || mayHaveSpare(place)) {
         movesAtMs = heir.id() == place.limit.id() ? endMs : 0;
-      } else if (place.isSoft() && account.isShared() && place.allotment.free() > 0) {
-        movesAtMs = place.credits().handedOnInRound() + RECOUNT_MS;
-      } else if (endMs != Answer.NEVER) {
-        movesAtMs = endMs + Periods.SETTLING_MS + 1;
+
+      } else {
+        long settledMs = endMs == Answer.NEVER ? endMs : endMs + Periods.SETTLING_MS + 1;
+        movesAtMs =
+            Math.min(settledMs, account.preview(heir.id(), movesFromMs(place)).period().endMs());
       }
     }
     return Math.min(movesAtMs, place.credits().soonestEndMs());
@@ -139,12 +184,40 @@ public record CreditPools(Account account) {
     return account.hasCredit() && sources(limit, period).anyMatch(this::mayHaveSpare);
   }
 
-  /** The most that older periods can still hand on to this one. */
+  /** Whether a period that is over may still get credit, which would pay its overage. */
+  boolean mayReach(int limit, Period period) {
+    return account.hasCredit() && sources(limit, period).findAny().isPresent();
+  }
+
+  /** If so, a change of that limit must wait, as it would where the move takes no time. */
+  public boolean isOnItsWayTo(String name, long nowMs) {
+    Limit live = account.limitSet().live(name);
+    return account.isShared()
+        && live != null
+        && isAwaited(live.id(), account.preview(live.id(), nowMs).period());
+  }
+
+  boolean isAwaitedFromOthers(Place current, Place except) {
+    return sources(current.limit.id(), current.allotment.period())
+        .anyMatch(place -> !place.budget().equals(except.budget()) && mayHaveSpare(place));
+  }
+
+  /** Where a hold on that budget would call credit back from. Null if there is no such place. */
+  public @Nullable Budget borrowerOf(Budget budget, long nowMs) {
+    var lender = new Place(account.limitSet().limit(budget.limit()), account.peek(budget));
+    Limit heir = lender.credits().isLending() ? heirOf(lender) : null;
+    return heir != null && account.hasPeriod(heir.id(), nowMs)
+        ? account.budgetAt(heir.id(), nowMs)
+        : null;
+  }
+
+  /** The most that older periods can still hand on to this one, and that it can call back. */
   public long mostToCome(int limit, Period period) {
     return account.hasCredit()
         ? sources(limit, period)
-            .mapToLong(place -> place.credits().shares() + place.credits().rollover().upTo())
-            .sum()
+                .mapToLong(place -> place.credits().shares() + place.credits().rollover().upTo())
+                .sum()
+            + account.peek(new Budget(limit, period.startMs())).pool().credits().lent().sum()
         : 0;
   }
 
@@ -155,31 +228,10 @@ public record CreditPools(Account account) {
     if (!credits.outlastsItsPeriod() || credits.handedOnInRound() < 0) {
       return credits.outlastsItsPeriod();
     } else if (account.isShared()
-        && (place.isSoft() || !pool.isGathered() || credits.handedOnInRound() != pool.round())) {
-      return !place.isSoft();
+        && (!pool.isGathered() || credits.handedOnInRound() != pool.round())) {
+      return true;
     }
-    return hasSpare(place, pool.taken() + (place.isSoft() ? pool.counters().held() : 0));
-  }
-
-  /**
-   * A split workspace's old soft budgets that may keep credit for open holds. Those end without
-   * telling home, so only a census shows that no more credit is to come.
-   */
-  public List<Budget> keptForSoftHolds(long timeMs) {
-    if (!account.hasCredit() || !account.isShared()) {
-      return List.of();
-    }
-    return all().stream()
-        .filter(place -> place.isSoft() && isSuperseded(place, timeMs))
-        .filter(place -> hasSpare(place, place.allotment.taken()))
-        .map(Place::budget)
-        .toList();
-  }
-
-  /** Whether the budget has something to hand on, if a census finds so much used and held. */
-  public boolean hasSpareBeside(Budget budget, long usage) {
-    var place = new Place(account.limitSet().limit(budget.limit()), account.peek(budget));
-    return hasSpare(place, usage);
+    return hasSpare(place, pool.taken());
   }
 
   /** An unspent grant of the period itself leaves room too, but it does not move on. */
@@ -194,9 +246,7 @@ public record CreditPools(Account account) {
   private Stream<Place> sources(int limit, Period period) {
     return all().stream()
         .filter(place -> account.limitSet().limit(limit).equals(heirOf(place)))
-        .filter(
-            place ->
-                place.limit.id() != limit || place.allotment.period().startMs() < period.startMs());
+        .filter(place -> movesFromMs(place) < period.endMs());
   }
 
   private List<Place> find(Predicate<Limit> among, Predicate<Pool> wanted) {

@@ -23,9 +23,11 @@ import org.jspecify.annotations.Nullable;
  *     keeps its key known.
  * @param spent what stays in the limit of credit that has ended or moved on
  * @param handedOnInRound the pool's round when it last handed on what it did not need; -1 if it
- *     never has. A soft limit has no rounds, so there it is the time.
+ *     never has.
  * @param booked what grants and credit had paid when a later grant came. Usage spends this first.
  * @param lent what has moved on, and work beyond an open hold may call back
+ * @param movedAtMs when some last moved on or was called back; 0 if none has since it was the
+ *     current period
  */
 public record Credits(
     List<Credit> entries,
@@ -33,9 +35,10 @@ public record Credits(
     long handedOnInRound,
     Rollover rollover,
     KeyedAmounts booked,
-    KeyedAmounts lent) {
+    KeyedAmounts lent,
+    long movedAtMs) {
   public static final Credits NONE =
-      new Credits(List.of(), 0, -1, Rollover.NONE, KeyedAmounts.NONE, KeyedAmounts.NONE);
+      new Credits(List.of(), 0, -1, Rollover.NONE, KeyedAmounts.NONE, KeyedAmounts.NONE, 0);
 
   /** That have something left. As many keys of others stay known. */
   public static final int MAX_ENTRIES = 1_000;
@@ -53,12 +56,21 @@ public record Credits(
     return rollover.upTo() > 0 || shares() > 0;
   }
 
+  /** Whether work beyond one of its period's holds may call credit back. */
+  public boolean isLending() {
+    return movedAtMs != 0 && !lent.parts().isEmpty();
+  }
+
+  Credits movedAt(long timeMs) {
+    return new Credits(entries, spent, handedOnInRound, rollover, booked, lent, timeMs);
+  }
+
   private Credits copy(List<Credit> others, long nowSpent, long round, Rollover rest) {
-    return new Credits(others, nowSpent, round, rest, booked, lent);
+    return new Credits(others, nowSpent, round, rest, booked, lent, movedAtMs);
   }
 
   Credits with(KeyedAmounts nowBooked, KeyedAmounts nowLent) {
-    return new Credits(entries, spent, handedOnInRound, rollover, nowBooked, nowLent);
+    return new Credits(entries, spent, handedOnInRound, rollover, nowBooked, nowLent, movedAtMs);
   }
 
   public Credits with(Rollover other) {
@@ -121,6 +133,10 @@ public record Credits(
       unpaid -= paid;
     }
     return after;
+  }
+
+  Credits after(List<Credit> older) {
+    return copy(older, spent, -1, rollover).plus(entries);
   }
 
   public Credits plus(List<Credit> more) {
@@ -191,6 +207,7 @@ public record Credits(
     rollover.write(out);
     booked.write(out);
     lent.write(out);
+    out.varint(movedAtMs);
   }
 
   static Credits read(ByteReader in) {
@@ -201,7 +218,8 @@ public record Credits(
             in.varint() - 1,
             Rollover.read(in),
             KeyedAmounts.read(in),
-            KeyedAmounts.read(in));
+            KeyedAmounts.read(in),
+            in.varint());
     return read.equals(NONE) ? NONE : read;
   }
 }

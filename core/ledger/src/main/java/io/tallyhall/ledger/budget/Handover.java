@@ -10,17 +10,26 @@ import java.util.Map;
  */
 public record Handover(Pool from, Pool to) {
   /**
+   * Under this key, which no grant has, a period notes how much of what it lent was its own size.
+   */
+  private static final Credit OWN_SIZE = Credit.of("", 0, 0, 0);
+
+  /**
    * @param old with all that the old period has used or holds
    * @param idlePeriods how many periods after it nobody has opened
    * @param forGood whether no hold or refund could still give some back
    * @param round see {@link Credits#handedOnInRound}
    */
   public static Handover of(
-      Spending old, long idlePeriods, Pool current, boolean forGood, long round) {
+      Spending old, long idlePeriods, Pool current, boolean forGood, long round, long nowMs) {
     Pool pool = old.pool();
     Rollover rule = pool.credits().rollover();
     Credits unneeded = Credits.NONE.plus(pool.credits().leftAfter(old.beyond()));
-    Credits arrived = current.credits().plus(unneeded.entries());
+    // Only the first move has every key, and so the order of grants that are equally old.
+    Credits arrived =
+        pool.credits().movedAtMs() == 0
+            ? current.credits().after(unneeded.entries())
+            : current.credits().plus(unneeded.entries());
     long rolled = Math.clamp(rule.upTo() - arrived.rolledOver(), 0, old.unspentSize());
     if (rule.upTo() > 0) {
       long idle =
@@ -43,33 +52,51 @@ public record Handover(Pool from, Pool to) {
                 rolled < old.unspentSize() ? Rollover.NONE : rule.withoutGap());
     KeyedAmounts lent =
         kept.lent()
+            .with(List.of(OWN_SIZE.withShare(rolled)), Long::sum)
             .with(arrived.entries(), Long::sum)
             .with(negated(current.credits().entries()), Long::sum);
-    kept = kept.with(kept.booked(), forGood ? KeyedAmounts.NONE : lent);
+    kept =
+        kept.with(kept.booked(), forGood ? KeyedAmounts.NONE : lent).movedAt(forGood ? 0 : nowMs);
     Adjustments less = pool.adjustments().takingOver(pool.adjustments().takenOver() + rolled);
-    return new Handover(pool.with(less).with(kept), current.with(arrived));
+    return new Handover(pool.with(less).with(kept), current.with(arrived.movedAt(0)));
   }
 
   /**
    * The way back: up to {@code wanted} of what the old period lent, as far as it is still unspent.
+   * Its own size comes first, as if it had never moved.
    */
   static Handover back(Pool old, Spending current, long wanted, long nowMs) {
     Map<String, Long> lent = old.credits().lent().toMap();
+    List<Credit> unspent =
+        current.pool().credits().leftAfter(current.beyond()).stream()
+            .filter(left -> left.endsAtMs() > nowMs)
+            .map(left -> left.withShare(Math.min(left.share(), lent.getOrDefault(left.key(), 0L))))
+            .toList();
+    long ofSize =
+        Math.min(
+            Math.min(wanted, lent.getOrDefault(OWN_SIZE.key(), 0L)),
+            Credits.NONE.plus(unspent).rolledOver());
+    long lacking = wanted - ofSize;
     List<Credit> returning = new ArrayList<>();
-    long lacking = wanted;
-    for (Credit left : current.pool().credits().leftAfter(current.beyond())) {
-      long amount = Math.min(lacking, Math.min(left.share(), lent.getOrDefault(left.key(), 0L)));
-      if (amount > 0 && left.endsAtMs() > nowMs) {
-        returning.add(left.withShare(amount));
-        lacking -= amount;
+    for (Credit left : unspent) {
+      long first = left.isRollover() ? ofSize : 0;
+      long more = Math.min(lacking, left.share() - first);
+      lacking -= more;
+      if (first + more > 0) {
+        returning.add(left.withShare(first + more));
       }
     }
     if (returning.isEmpty()) {
       return new Handover(old, current.pool());
     }
-    Credits back = old.credits().plus(returning);
+    Credits back = old.credits().plus(returning).movedAt(nowMs);
     return new Handover(
-        old.with(back.with(back.booked(), back.lent().with(negated(returning), Long::sum))),
+        old.with(
+            back.with(
+                back.booked(),
+                back.lent()
+                    .with(negated(returning), Long::sum)
+                    .with(List.of(OWN_SIZE.withShare(-ofSize)), Long::sum))),
         current.pool().with(current.pool().credits().plus(negated(returning))));
   }
 

@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.budget;
 
+import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import java.util.LinkedHashMap;
@@ -28,6 +29,12 @@ public record KeyedAmounts(List<Part> parts) {
             .limit(Credits.MAX_ENTRIES)
             .map(it -> new Part(it.getKey(), it.getValue()))
             .toList());
+  }
+
+  long sum() {
+    return parts.stream()
+        .mapToLong(Part::amount)
+        .reduce(0, (sum, more) -> Math.min(sum + more, Rules.MAX_AMOUNT));
   }
 
   Map<String, Long> toMap() {

@@ -34,19 +34,37 @@ public interface LimitKind {
     return 0;
   }
 
-  /** Whether holds and work take no budget. Home then learns of them only from a census. */
+  /** Whether holds and work take no budget. Home then knows of them only while it is gathered. */
   default boolean isSoft() {
     return false;
   }
 
   /** Whether its budget is always gathered. */
   default boolean staysAtHome() {
-    return isSoft() || windowMs() > 0;
+    return windowMs() > 0;
   }
 
   /** What a granted request takes from what is free; negative for what it gives back. */
   default long paid(Use use, long held, long asked, long overage) {
     return need(use, held, asked) - overage;
+  }
+
+  /** Whether a hold of that size surely has the budget for that much work. */
+  default boolean isCovered(long held, long work) {
+    return need(Use.END_HOLD, held, work) <= 0;
+  }
+
+  /** At home, for a claim that it grants. */
+  default void payClaim(Allotment pool, Use use, long held, long asked, long overage) {
+    pool.payClaim(paid(use, held, asked, overage));
+  }
+
+  /** Enters such a claim in its holder's counters. */
+  default void countClaim(Allotment share, Use use, long held, long asked, long overage) {
+    long paid = paid(use, held, asked, overage);
+    share.payClaim(-Math.max(paid, 0));
+    count(share, use, held, asked, overage);
+    share.payClaim(Math.max(-paid, 0));
   }
 
   /** How much of that work counts on such a limit. */

@@ -74,7 +74,7 @@ public final class Periods {
   /** For reading only, in order of time. */
   public List<Allotment> all() {
     List<Allotment> all = new ArrayList<>(unpacked());
-    packed.entries().forEach(entry -> all.add(entry.unpack()));
+    packed.entries().forEach(entry -> all.add(entry.unpack().ofKind(kind)));
     all.sort(Comparator.comparingLong(allotment -> allotment.period().startMs()));
     return all;
   }
@@ -96,7 +96,7 @@ public final class Periods {
       return nearest.getValue();
     }
     PackedPeriods.Entry entry = packed.at(packed.startedBy(timeMs) - 1);
-    return entry != null && entry.period.contains(timeMs) ? entry.unpack() : null;
+    return entry != null && entry.period.contains(timeMs) ? entry.unpack().ofKind(kind) : null;
   }
 
   private @Nullable Period lastStartedBy(long timeMs) {
@@ -203,10 +203,7 @@ public final class Periods {
   }
 
   void keep(Allotment allotment) {
-    if (kind.staysAtHome()) {
-      allotment.keepAtHome(kind.isSoft());
-    }
-    byStart.put(allotment.period().startMs(), allotment);
+    byStart.put(allotment.period().startMs(), allotment.ofKind(kind));
   }
 
   Periods copy() {

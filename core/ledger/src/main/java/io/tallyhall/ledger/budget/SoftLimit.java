@@ -4,7 +4,8 @@ import io.tallyhall.api.Rules;
 
 /**
  * Denies nothing, so no holder needs any of its budget, which stays at home. Holders count all work
- * as overage, and the budget repays as much of it as it can.
+ * as overage, and the budget repays as much of it as it can. Home gathers it only to learn that
+ * usage.
  */
 final class SoftLimit implements LimitKind {
   static final LimitKind KIND = new SoftLimit();
@@ -25,6 +26,11 @@ final class SoftLimit implements LimitKind {
   }
 
   @Override
+  public boolean isCovered(long held, long work) {
+    return work == 0;
+  }
+
+  @Override
   public long shortfall(Use use, long need, long free, long room) {
     return 0;
   }
@@ -38,12 +44,29 @@ final class SoftLimit implements LimitKind {
     }
   }
 
-  /** Nothing bounds the holds, so their sum may even have wrapped around. */
+  @Override
+  public void payClaim(Allotment pool, Use use, long held, long asked, long overage) {
+    pool.noteElsewhere(SoftUsage.of(use, held, asked));
+  }
+
+  @Override
+  public void countClaim(Allotment share, Use use, long held, long asked, long overage) {
+    count(share, use, held, asked, overage);
+    share.noteElsewhere(SoftUsage.of(use, held, asked).negated());
+  }
+
   @Override
   public Standing read(long cap, BudgetCounters sum, long repaid) {
-    long work = sum.used() + sum.overage();
-    long used = Math.min(cap, work);
-    long held = sum.held() < 0 ? Rules.MAX_AMOUNT : Math.min(sum.held(), Rules.MAX_AMOUNT);
-    return new Standing(cap, used, held, work - used);
+    return standing(cap, sum.used() + sum.overage(), sum.held());
+  }
+
+  static Standing standing(long cap, long work, long held) {
+    long used = Math.min(cap, bounded(work));
+    return new Standing(cap, used, bounded(held), bounded(work - used));
+  }
+
+  /** Nothing bounds such a sum, so it may even have wrapped around. */
+  private static long bounded(long sum) {
+    return sum < 0 ? Rules.MAX_AMOUNT : Math.min(sum, Rules.MAX_AMOUNT);
   }
 }

@@ -14,7 +14,19 @@ public record TransferTotals(BigInteger given, BigInteger received) {
 
   /** How much of what the peer has given is not yet received here. */
   public long dueFrom(BigInteger peerGiven) {
-    return peerGiven.subtract(received).max(BigInteger.ZERO).longValueExact();
+    return unreceived(peerGiven).longValueExact();
+  }
+
+  public boolean lacks(BigInteger peerGiven) {
+    return received.compareTo(peerGiven) < 0;
+  }
+
+  BigInteger unreceived(BigInteger peerGiven) {
+    return peerGiven.subtract(received).max(BigInteger.ZERO);
+  }
+
+  TransferTotals giving(BigInteger more) {
+    return new TransferTotals(given.add(more), received);
   }
 
   public void write(ByteWriter out) {

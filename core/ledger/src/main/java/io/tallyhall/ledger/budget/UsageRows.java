@@ -18,7 +18,9 @@ public final class UsageRows {
   public static boolean hasItsLimit(Account account, int limit, Allotment pool, long timeMs) {
     return !pool.pool().isBeingCut()
         && !account.limitSet().hasEndedCredit(limit, timeMs)
-        && !(pool.period().contains(timeMs) && account.isAwaited(limit, pool.period()));
+        && !(pool.period().endMs() > timeMs
+            ? account.credits().isAwaited(limit, pool.period())
+            : account.credits().mayReach(limit, pool.period()));
   }
 
   /** Null if the limit was not live in that period, and has nothing to show for it. */

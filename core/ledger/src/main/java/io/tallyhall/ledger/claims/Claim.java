@@ -5,7 +5,6 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
-import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.ledger.budget.Refunded;
 import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.limits.Cost;
@@ -115,13 +114,6 @@ public record Claim(
   @Override
   public long asked(Account account, int line) {
     return lines.get(line).asked;
-  }
-
-  /** See {@link LimitKind#paid}. */
-  public long paid(Account account, int index, Verdict granted) {
-    Line line = lines.get(index);
-    LimitKind limitKind = account.kind(line.limit);
-    return limitKind.paid(use(), line.held, line.asked, granted.overage(index));
   }
 
   public boolean isReservation() {

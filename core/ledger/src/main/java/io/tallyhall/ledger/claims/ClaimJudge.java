@@ -42,22 +42,24 @@ public final class ClaimJudge {
       long need = needs.need(account, i);
 
       long room =
-          account.isAwaited(needs.limit(i), own.period())
-                  || (account.hasCredit() && missesItsCredit(needs, own, nowMs))
+          account.hasCredit()
+                  && (account.credits().isAwaited(needs.limit(i), own.period())
+                      || missesItsCredit(needs, own, nowMs))
               ? Long.MAX_VALUE
               : evidence.room(account, needs.limit(i), own);
       long free = own.free();
+      boolean waits = account.countsThroughHome(own);
       if (meetsEndedCredit(account, needs, i, nowMs)) {
         free = account.freeWithoutGrants(own);
         room = Long.MAX_VALUE;
         // Its work needs no budget, but the census would find that it had spent the credit.
-        boolean waits =
+        waits |=
             account.kind(needs.limit(i)).isSoft()
                 && !needs.use().holds()
                 && needs.asked(account, i) > 0;
-        unknown |= waits;
-        allFree &= !waits;
       }
+      unknown |= waits;
+      allFree &= !waits;
 
       LimitKind kind = account.kind(needs.limit(i));
       if (kind.windowMs() > 0) {

@@ -4,6 +4,7 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * When each limit's credit next ends. A holder cannot tell credit from the rest of its budget, so
@@ -22,8 +23,8 @@ public record CreditEnds(List<End> ends) {
     return soonestMs;
   }
 
-  boolean hasCome(int limit, long timeMs) {
-    return ends.stream().anyMatch(end -> end.limit == limit && end.atMs <= timeMs);
+  boolean hasCome(IntPredicate limits, long timeMs) {
+    return ends.stream().anyMatch(end -> end.atMs <= timeMs && limits.test(end.limit));
   }
 
   void write(ByteWriter out) {

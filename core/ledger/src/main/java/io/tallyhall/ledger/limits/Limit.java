@@ -139,11 +139,20 @@ public record Limit(
     return new Limit(id, name, meter, spec, createdAtMs, size, version, live, next, sizes);
   }
 
+  /** Of a live limit: when it was first put, or last came back. */
+  public long liveSinceMs() {
+    return switchesMs().reduce(createdAtMs, Math::max);
+  }
+
   public boolean hasAlerts() {
     return spec.extras().hasAlerts();
   }
 
   /** What a PUT would have to give to make it. */
+  public boolean inheritsCreditOf(Limit other) {
+    return name.equals(other.name) && meter == other.meter && spec.takesGrants();
+  }
+
   public PlanLimit terms() {
     return new PlanLimit(name, spec, size);
   }

@@ -98,7 +98,11 @@ public final class HoldSweeper {
     Cost totals = hold.totals();
     Account gathered = ledger.accountIfEndIsClaimed(hold, totals);
     // Totals that may come out short stay in the ledger as a waiting commit.
-    skippedAny |= totals != null && (gathered != null || !hold.cost().covers(totals));
+    skippedAny |=
+        totals != null
+            && (gathered != null
+                || !hold.cost().covers(totals)
+                || ledger.accounts().get(position, hold.rank()).hasCredit());
     if (!expiring.add(position)) {
       return;
     } else if (gathered == null || totals != null) {

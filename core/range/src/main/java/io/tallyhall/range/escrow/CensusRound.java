@@ -164,7 +164,7 @@ final class CensusRound {
       for (EscrowMessage.BudgetStatus status : answer.statuses()) {
         if (status.budget().equals(budget)
             && (status.round() != pool.round()
-                || pool.link(answer.holder()).dueFrom(status.link().given()) > 0)) {
+                || pool.link(answer.holder()).lacks(status.link().given()))) {
           return false;
         }
       }

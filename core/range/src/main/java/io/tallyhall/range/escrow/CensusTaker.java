@@ -118,51 +118,7 @@ final class CensusTaker {
   /** A cut must not stop above a hold that was overdue before the cut was made. */
   boolean settles(Account account, CensusRound complete) {
     return complete.settles(account)
-        && account.uncountedTakeovers().isEmpty()
         && (account.budgetsBeingCut().isEmpty() || !complete.countsOverdueAt(askedVersionSinceMs));
-  }
-
-  /** What cuts and takeovers must know of soft limits, whose work reaches home in no other way. */
-  List<Command> softCounts(Account account, CensusRound complete) {
-    if (account.settledVersion() >= complete.limitSetVersion) {
-      return List.of();
-    }
-    List<Command> counts = new ArrayList<>();
-    for (Census.Total total : complete.sum(account).totals()) {
-      Budget budget = total.budget();
-      if (account.kind(budget.limit()).isSoft()) {
-        counts.add(
-            new Command.Owe(
-                account.first(), account.name(), new Units(budget, total.sum().overage())));
-        if (account.uncountedTakeovers().stream().anyMatch(each -> each.from().equals(budget))
-            && !complete.countsOverdueAt(askedVersionSinceMs)) {
-          long usage = Exactness.add(total.standing().used(), total.standing().held());
-          counts.add(
-              new Command.TakeOver(
-                  account.first(),
-                  account.name(),
-                  new Units(budget, usage),
-                  complete.limitSetVersion));
-        }
-      }
-    }
-    return counts;
-  }
-
-  /** Must be applied before the census answers anyone, who would miss that credit. */
-  List<Command> spareCredit(Account account, CensusRound complete) {
-    List<Command> notes = new ArrayList<>(0);
-    for (Budget budget : account.credits().keptForSoftHolds(ledger.timeMs())) {
-      Census.Total total = complete.sum(account).total(budget);
-      if (total != null) {
-        long used = Math.max(total.standing().used(), account.peek(budget).taken());
-        Units usage = new Units(budget, Exactness.add(used, total.standing().held()));
-        if (account.credits().hasSpareBeside(budget, usage.amount())) {
-          notes.add(new Command.TakeOver(account.first(), account.name(), usage, 0));
-        }
-      }
-    }
-    return notes;
   }
 
   Recall recall(Account account) {
@@ -170,7 +126,7 @@ final class CensusTaker {
     if (!node.usesFormat6()) {
       return gathered ? Recall.ALL : Recall.NONE;
     }
-    return new Recall(gathered ? exactness.mayDenyThroughMs(account) : 0, waits.exchangeNanos());
+    return new Recall(gathered ? exactness.exactThroughMs(account) : 0, waits.exchangeNanos());
   }
 
   private boolean isResting() {
@@ -182,7 +138,6 @@ final class CensusTaker {
         && !isResting()
         && ((!waiting.isEmpty() && pace.allowsCensus(node.nanos(), waiting.size(), holders.size()))
             || gathering.wantsCensus()
-            || gathering.latestPutOffSinceMs() > exactness.creditCountedThroughMs(account)
             || alerts.isDue(account)
             || (debtsInDoubt && ledger.isUpgraded())
             || account.settledVersion() < account.limitSet().version());
@@ -246,6 +201,7 @@ final class CensusTaker {
     if (complete != null) {
       noteDuration(complete);
       Census sum = complete.sum(account);
+
       if (complete.countsDebts) {
         oweUnknownOverage(account, sum);
       }
@@ -305,8 +261,6 @@ final class CensusTaker {
     budgets.addAll(liveBudgets(account, nowMs));
     budgets.addAll(account.budgetsBeingCut());
     budgets.addAll(alerts.budgets(account));
-    budgets.addAll(account.credits().keptForSoftHolds(Math.max(nowMs, ledger.timeMs())));
-    account.uncountedTakeovers().forEach(takeover -> budgets.add(takeover.from()));
     waiting.removeIf(reader -> !reader.openPeriods(account));
     waiting.forEach(reader -> budgets.addAll(reader.budgets(account, nowMs)));
     beingCounted.addAll(waiting);

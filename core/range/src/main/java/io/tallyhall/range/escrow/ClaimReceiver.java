@@ -95,7 +95,7 @@ final class ClaimReceiver {
       if (!ExpiryMark.onlyFrees(account, batch.claims().get(i))) {
         long sinceMs = batch.sinceMs(i, time.nowMs());
         if (latestMs != 0
-            && exactness.mayDeny(account, sinceMs) != exactness.mayDeny(account, latestMs)) {
+            && exactness.isExactFor(account, sinceMs) != exactness.isExactFor(account, latestMs)) {
           submit(account, batch, from, i, latestMs);
           from = i;
           latestMs = 0;

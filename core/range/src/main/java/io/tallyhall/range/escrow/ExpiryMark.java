@@ -59,7 +59,10 @@ record ExpiryMark(Position last, long beforeMs) {
   static boolean onlyFrees(Account account, Claim claim) {
     boolean frees = claim.kind() == Claim.Kind.SETTLEMENT;
     for (int line = 0; frees && line < claim.lineCount(); line++) {
-      frees = claim.need(account, line) <= 0;
+      frees =
+          account
+              .kind(claim.limit(line))
+              .isCovered(claim.held(account, line), claim.asked(account, line));
     }
     return frees;
   }

@@ -84,7 +84,7 @@ public final class CreditProposer {
         RangeAttempt.of(
             new Request.ListLimits(account.name()), command.home(), Long.MAX_VALUE, ended);
     Count count = new Count(attempt, account, command, step);
-    count.gather(account);
+    count.gather(account, term.time().nowMs());
     escrow.home(account).await(count);
   }
 
@@ -163,8 +163,8 @@ public final class CreditProposer {
           .toList();
     }
 
-    void gather(Account account) {
-      budgets(account, sinceMs).forEach(escrow.home(account)::makeExact);
+    void gather(Account account, long timeMs) {
+      budgets(account, timeMs).forEach(escrow.home(account)::makeExact);
     }
 
     @Override
@@ -172,13 +172,13 @@ public final class CreditProposer {
       Home home = escrow.home(account);
       List<CreditCommand.Tally> tallies = new ArrayList<>();
       for (Budget budget : budgets(account, timeMs)) {
-        if (home.room(account, budget, sinceMs) > account.peek(budget).free()) {
-          gather(account);
+        if (home.room(account, budget, sinceMs) > account.peek(budget).free()
+            || account.peek(budget).pool().isBeingCut()) {
+          gather(account, timeMs);
           return null;
         }
         Census.Total total = requireNonNull(census.total(budget));
-        tallies.add(
-            new CreditCommand.Tally(budget, total.standing().used(), total.standing().held()));
+        tallies.add(new CreditCommand.Tally(budget, total.sum()));
       }
       term.pipeline()
           .submit(
@@ -189,7 +189,7 @@ public final class CreditProposer {
                   command.takeBack(),
                   ended,
                   tallies,
-                  home.groundsOfPools(account, sinceMs)),
+                  home.grounds(account, sinceMs)),
               step);
       return COUNTED;
     }

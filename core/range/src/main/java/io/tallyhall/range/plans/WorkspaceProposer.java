@@ -5,13 +5,10 @@ import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.WorkspaceChange;
-import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.WorkspaceCommand;
 import io.tallyhall.ledger.WorkspaceCommand.Cause;
 import io.tallyhall.ledger.budget.Account;
-import io.tallyhall.ledger.budget.ReturningUsage;
 import io.tallyhall.ledger.claims.DenialGrounds;
-import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.limits.Transition;
@@ -22,11 +19,7 @@ import io.tallyhall.range.leader.LogStep;
 import io.tallyhall.range.leader.PeriodOpener;
 import io.tallyhall.range.leader.RangeRefusals;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Logs the changes of a whole workspace, with what apply cannot work out: periods and grounds. */
@@ -39,80 +32,25 @@ public final class WorkspaceProposer {
   private final LeaderTerm term;
   private final Escrow escrow;
 
-  /** The workspaces in which a change that nobody has asked for waits for a census. */
-  private final Set<String> beingCounted = new HashSet<>();
-
   WorkspaceProposer(LeaderTerm term, Escrow escrow) {
     this.term = term;
     this.escrow = escrow;
   }
 
-  /** False if the change needs no {@link ReturnCensus}. Otherwise one of the two runs later. */
-  public boolean countFirst(
-      WorkspaceChange request,
-      @Nullable Plan plan,
-      Consumer<List<ReturningUsage>> counted,
-      Runnable failed) {
-    return countFirst(draft(request, plan), counted, failed);
-  }
-
-  private boolean countFirst(
-      WorkspaceCommand draft, Consumer<List<ReturningUsage>> counted, Runnable failed) {
-    Account account = term.ledger().accounts().find(draft.home(), draft.workspace());
-    if (account == null || !account.isShared()) {
-      return false;
-    }
-    long nowMs = term.time().nowMs();
-    Transition expected = draft.transition(account.limitSet(), nowMs, true);
-    List<Limit> returning =
-        expected.puts().stream()
-            .filter(put -> put.spec().soft() && expected.continuedBy(put) != null)
-            .flatMap(put -> Stream.ofNullable(account.returningWith(put, nowMs)))
-            .toList();
-    if (!returning.isEmpty()) {
-      escrow.home(account).await(new ReturnCensus(term, account, returning, counted, failed));
-    }
-    return !returning.isEmpty();
-  }
-
   /** Null once the command is submitted, and otherwise the refusal. */
-  public @Nullable Answer submit(
-      WorkspaceChange request, @Nullable Plan plan, List<ReturningUsage> counted, LogStep step) {
+  public @Nullable Answer submit(WorkspaceChange request, @Nullable Plan plan, LogStep step) {
     if (request.action() instanceof WorkspaceChange.Put put
         && put.edit().timeZone() != null
         && !term.periods().knows(put.edit().timeZone())) {
       return LimitSet.UNKNOWN_ZONE;
     }
-    return submit(draft(request, plan), counted, step);
+    return submit(draft(request, plan), step);
   }
 
-  /** The same, for a change that nobody has asked for. It comes out short if its census fails. */
+  /** The same, for a change that nobody has asked for. */
   @Nullable Answer submit(
       Position home, String workspace, Cause cause, @Nullable Plan plan, LogStep step) {
-    if (beingCounted.contains(workspace)) {
-      term.node().soon(() -> step.applied(Outcome.Plain.SHORT));
-      return null;
-    }
-    WorkspaceCommand draft = draft(home, workspace, cause, null, plan);
-    Runnable failed =
-        () -> {
-          beingCounted.remove(workspace);
-          step.applied(Outcome.Plain.SHORT);
-        };
-    Consumer<List<ReturningUsage>> counted =
-        usage -> {
-          beingCounted.remove(workspace);
-          if (!term.pipeline().owns(home)
-              || !term.time().isKnown()
-              || submit(draft, usage, step) != null) {
-            failed.run();
-          }
-        };
-    if (!countFirst(draft, counted, failed)) {
-      return submit(draft, List.of(), step);
-    }
-    beingCounted.add(workspace);
-    return null;
+    return submit(draft(home, workspace, cause, null, plan), step);
   }
 
   private WorkspaceCommand draft(WorkspaceChange request, @Nullable Plan plan) {
@@ -129,19 +67,10 @@ public final class WorkspaceProposer {
     long retentionMs =
         Math.max(LEAST_RETENTION_MS, nowMs - term.node().records().remembersSinceMs(nowMs));
     return new WorkspaceCommand(
-        home,
-        workspace,
-        cause,
-        request,
-        plan,
-        retentionMs,
-        List.of(),
-        DenialGrounds.NONE,
-        List.of());
+        home, workspace, cause, request, plan, retentionMs, List.of(), DenialGrounds.NONE);
   }
 
-  private @Nullable Answer submit(
-      WorkspaceCommand draft, List<ReturningUsage> counted, LogStep step) {
+  private @Nullable Answer submit(WorkspaceCommand draft, LogStep step) {
     Account account = term.ledger().accounts().find(draft.home(), draft.workspace());
     Transition expected =
         draft.transition(
@@ -163,7 +92,7 @@ public final class WorkspaceProposer {
     }
     DenialGrounds grounds =
         account != null && account.isShared() ? gather(account, expected) : DenialGrounds.NONE;
-    term.pipeline().submit(draft.with(periods, grounds, counted), step);
+    term.pipeline().submit(draft.with(periods, grounds), step);
     return null;
   }
 
@@ -172,15 +101,8 @@ public final class WorkspaceProposer {
     long nowMs = term.time().nowMs();
     Home home = escrow.home(account);
     for (PlanLimit put : expected.puts()) {
-      Limit continued = expected.continuedBy(put);
-      if (continued != null && account.hasPeriod(continued.id(), nowMs)) {
-        home.makeExact(account.budgetAt(continued.id(), nowMs));
-      }
-      Limit returning = account.returningWith(put, nowMs);
-      if (continued != null && returning != null && !put.spec().soft()) {
-        home.makeExact(account.budgetAt(returning.id(), nowMs));
-      }
+      account.countedFor(put, expected.continuedBy(put), nowMs).forEach(home::makeExact);
     }
-    return home.groundsOfPools(account, nowMs);
+    return home.grounds(account, nowMs);
   }
 }

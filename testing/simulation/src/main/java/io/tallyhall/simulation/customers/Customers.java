@@ -26,6 +26,7 @@ public final class Customers {
   private final TrialCustomer trial;
   private final AlertCustomer alerted;
   private final SavingCustomer saver;
+  private final StreamingCustomer streamer;
   private int unstarted;
   private boolean awaitsAlerts;
 
@@ -40,6 +41,7 @@ public final class Customers {
         new AlertCustomer(
             "alerted" + random.between(0, 999), world, random, callers, cluster.alerts);
     saver = new SavingCustomer("saver" + random.between(0, 999), world, random, callers);
+    streamer = new StreamingCustomer("streamer" + random.between(0, 999), world, random, callers);
     customers =
         IntStream.range(0, COUNT)
             .mapToObj(
@@ -62,12 +64,13 @@ public final class Customers {
     prepaid.putLimit(random.between(1_500, 4_000));
     trial.putLimit();
     saver.putLimit(random.between(1_500, 4_000));
+    streamer.putLimit(random.between(1_500, 4_000));
     alerted.putLimits(random.between(2_500, 6_000));
     await.accept("granting credit");
     return random.some(
         Stream.concat(
                 customers.stream().map(customer -> customer.name),
-                Stream.of(prepaid.name, trial.name, saver.name, alerted.name))
+                Stream.of(prepaid.name, trial.name, saver.name, streamer.name, alerted.name))
             .toList(),
         0.7);
   }
@@ -79,6 +82,9 @@ public final class Customers {
     spread(random.between(1, 6), durationNanos, prepaid::takeBackOrHold);
     spread(random.between(5, 40), durationNanos, saver::charge);
     spread(random.between(0, 8), durationNanos, saver::hold);
+    spread(random.between(0, 30), durationNanos, streamer::charge);
+    spread(random.between(4, 16), durationNanos, streamer::stream);
+    spread(random.between(0, 3), durationNanos, streamer::turnSoftOrHard);
     spread(random.between(10, 80), durationNanos, alerted::spend);
     spread(random.between(0, 4), durationNanos, alerted::grant);
     trial.grantTrial(
@@ -109,6 +115,7 @@ public final class Customers {
     prepaid.check();
     trial.check();
     saver.check();
+    streamer.check();
     alerted.read();
     await.accept("reading the customers' usage");
     awaitsAlerts = true;
@@ -122,6 +129,7 @@ public final class Customers {
         && plans.isIdle()
         && prepaid.hasNoHolds()
         && saver.hasNoHolds()
+        && streamer.hasNoHolds()
         && alerted.hasNoHolds()
         && (!awaitsAlerts || alerted.lackingAlerts().isEmpty());
   }

@@ -1,0 +1,196 @@
+package io.tallyhall.simulation.customers;
+
+import static io.tallyhall.simulation.world.World.SECOND;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Request;
+import io.tallyhall.simulation.load.Inquiry;
+import io.tallyhall.simulation.world.SeededRandom;
+import io.tallyhall.simulation.world.Violation;
+import io.tallyhall.simulation.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+
+/**
+ * A purely prepaid workspace whose holds grow and are exceeded, while its period ends and its limit
+ * turns soft or hard. Whichever period or limit counts the work, it is overage only if the credit
+ * has run out.
+ */
+final class StreamingCustomer {
+  private static final String METER = PriceList.METER;
+  private static final long TTL_MS = 600_000;
+  private static final long MINUTE_MS = 60_000;
+
+  /** An amount that was asked for, or may have taken credit, between two of the world's stamps. */
+  private record Flow(long start, long end, long amount) {}
+
+  final String name;
+  private final World world;
+  private final SeededRandom random;
+  private final Inquiry callers;
+  private final long credit;
+  private final List<Flow> work = new ArrayList<>();
+  private final List<Flow> released = new ArrayList<>();
+  private final List<Flow> denied = new ArrayList<>();
+  private final List<LimitUsage> bills = new ArrayList<>();
+  private long anchorMs;
+  private boolean soft;
+  private int openHolds;
+  private int keys;
+
+  StreamingCustomer(String name, World world, SeededRandom random, Inquiry callers) {
+    this.name = name;
+    this.world = world;
+    this.random = random;
+    this.callers = callers;
+    credit = random.between(500, 5_000);
+    soft = random.chance(0.5);
+  }
+
+  void putLimit(long endsInMs) {
+    anchorMs = world.epochMillis() + endsInMs;
+    put(
+        () ->
+            callers.askUndated(
+                new Request.Grant(name, METER, "paid", credit, Answer.NEVER), _ -> {}));
+  }
+
+  void turnSoftOrHard() {
+    soft = !soft;
+    put(() -> {});
+  }
+
+  void charge() {
+    long amount = random.scaleBetween(1, 200);
+    admit(Request.Decide.charge(name, "k" + ++keys, tokens(amount)), start -> bill(start, amount));
+  }
+
+  void stream() {
+    String key = "h" + ++keys;
+    long held = random.between(0, 200);
+    admit(
+        Request.Decide.reserve(name, key, tokens(held), TTL_MS),
+        start -> {
+          openHolds++;
+          world.after(random.between(0, 3 * SECOND), () -> end(key, start, held));
+        });
+  }
+
+  boolean hasNoHolds() {
+    return openHolds == 0;
+  }
+
+  /** Once every call has its answer. */
+  void check() {
+    for (Flow denial : denied) {
+      long taken =
+          sum(
+              Stream.concat(work.stream(), released.stream())
+                  .filter(flow -> flow.start < denial.end && flow.end > denial.start));
+      require(taken + denial.amount > credit, denial + " was denied beside " + taken);
+    }
+    readBillsFrom(anchorMs - MINUTE_MS);
+  }
+
+  /** A read of a period that has not begun is refused. */
+  private void readBillsFrom(long atMs) {
+    callers.ask(
+        new Request.ReadUsage(name, atMs, true),
+        answer -> {
+          if (answer instanceof Answer.Usage usage) {
+            bills.addAll(usage.limits());
+            readBillsFrom(atMs + MINUTE_MS);
+          } else {
+            callers.ask(
+                new Request.ListGrants(name, METER), left -> checkBills((Answer.Balances) left));
+          }
+        });
+  }
+
+  private void checkBills(Answer.Balances balances) {
+    long used = bills.stream().mapToLong(LimitUsage::used).sum();
+    long overage = bills.stream().mapToLong(LimitUsage::overage).sum();
+    long left = balances.grants().stream().mapToLong(Answer.Balance::left).sum();
+    require(
+        used + overage == sum(work.stream()) && used + left == credit,
+        "%d were done and %d are left, but it reads %s".formatted(sum(work.stream()), left, bills));
+    require(
+        overage == 0 || left <= sum(released.stream()),
+        "%d are left beside the overage of %s".formatted(left, bills));
+  }
+
+  private void end(String key, long start, long held) {
+    if (random.chance(0.2)) {
+      callers.askUndated(
+          Request.Decide.release(name, key),
+          _ -> {
+            released.add(new Flow(start, world.stamp(), held));
+            openHolds--;
+          });
+      return;
+    }
+    long total = held + random.scaleBetween(1, 1_000);
+    bill(start, held);
+    bill(world.stamp(), total - held);
+    Runnable commit =
+        () ->
+            callers.askUndated(
+                Request.Decide.commit(name, key, tokens(total)),
+                answer -> {
+                  require(answer instanceof Answer.Committed, key + " got " + answer);
+                  openHolds--;
+                });
+    if (random.chance(0.3)) {
+      callers.askUndated(
+          Request.Decide.report(name, key, tokens(held), TTL_MS).growingTo(tokens(total)),
+          _ -> commit.run());
+    } else {
+      commit.run();
+    }
+  }
+
+  private void put(Runnable done) {
+    LimitSpec spec = new LimitSpec(METER, PeriodKind.MINUTE, "UTC", anchorMs).withSoft(soft);
+    callers.ask(
+        new Request.PutLimit(name, METER, spec, 0, null, random.random().nextLong()).replacing(),
+        _ -> done.run());
+  }
+
+  private void admit(Request.Decide request, LongConsumer allowed) {
+    long start = world.stamp();
+    callers.askUndated(
+        request,
+        answer -> {
+          if (answer instanceof Answer.Denied) {
+            denied.add(new Flow(start, world.stamp(), request.amounts().get(METER)));
+          } else {
+            require(answer instanceof Answer.Allowed, request + " got " + answer);
+            allowed.accept(start);
+          }
+        });
+  }
+
+  private void bill(long start, long amount) {
+    work.add(new Flow(start, Long.MAX_VALUE, amount));
+  }
+
+  private static Amounts tokens(long amount) {
+    return Amounts.of(METER, amount);
+  }
+
+  private static long sum(Stream<Flow> flows) {
+    return flows.mapToLong(Flow::amount).sum();
+  }
+
+  private void require(boolean condition, String problem) {
+    if (!condition) {
+      throw new Violation("credit", "%s, with %d of credit: %s".formatted(name, credit, problem));
+    }
+  }
+}
