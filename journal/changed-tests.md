@@ -500,3 +500,20 @@ No second model has checked these.
 | The upgrade waits for format 6 | Stricter. It waited for format 5, which 0.5.0 had already logged |
 | Its upgraded nodes merge after 3 s, and 0.5.0's clients run beside the callers | More load and more steps. No demand was removed |
 | `test_a_scope_on_another_thread_leaves_sigterm_to_the_main_one` | Its idle case is no longer expected to fail. It runs only on Linux, as the fix does, and now sets the idle time under the constant's real name |
+
+## The looser tests, checked again
+
+A model that wrote none of these checks read each one against the manual.
+
+| Check | Verdict |
+|---|---|
+| `SmallMachinesTest`, 8 handshakes raised to 24 | **It hid a fault.** Its seed stalls a relay with few callers, and the busiest costs 80 or more. A new test stalls that one and demands the first bound of 8. It is [expected to fail](control-plane-under-load.md#a-stalled-relays-callers-still-dial-one-node) |
+| The `refund` event of `bench` | **Tightened.** A replay is excused only if the lane's library resent something while that charge was under way. Without a resend it is as strict as at first |
+| The console's time of a reservation | **Tightened.** The commit now comes in another second, and the text must match to the second, which is all that the console shows |
+| `Wallet` | Not looser, since it demands one exact answer. But it keeps sums as the product does, so the two could share a mistake. `WalletTest` now holds it to a model that spends at once, over 500 histories. That leaves out changes of plan |
+| `AlertCustomer`, on `final` in a freeze | Justified, and unchanged. It excuses an idle minute that a freeze touched, where the guide says "wholly during an outage". That minute begins among the faults, in a phase of a few seconds, so the check cannot tell whether the range was up at any moment of it |
+| `RestoredUsage`, on windows | **Still looser**, because the product may count such a key twice. The old bound needs a record of each key's verdict at home. The excuse covers only keys in flight during the backup, and never too little usage |
+| The history check's wallet, which was not listed | As strict. It spends at once, by the new rule |
+| The planted bug `snapshot-omits-absorbed-records` was deleted, which was not listed | **Narrower.** [No test caught it](merges.md) |
+
+`TrialFolderTest` and `FolderCopiesTest` are now five classes with the same tests.

@@ -70,3 +70,18 @@ But one machine was about four times as slow as the rest. It held up the foundin
 - One replica of the directory had 1,000 sockets, whether or not it led. It also held a slice of a split range; we did not find out who had dialled it.
 - Nodes still called themselves slow 522 times, and 3,558 copies were made. The directory's replicas still carry a full share of ranges.
 - A health check of 3,000 ranges takes 25 ms without the optimising compiler. A large cluster now reuses one for twenty times what it took, up to 2.5 s.
+
+## A stalled relay's callers still dial one node
+
+`SmallMachinesTest` stalls the first relay in its list, and counts 12 handshakes. Five of eight other seeds count 92 to 106. With 135 nodes the last relay has few callers, and stalling the busiest gives 80 or more on every seed.
+
+We guessed that the relay had been replaced, and it had not. The busy node was always the same one, whichever relay stalled. After one failed look-up, `RouteFinder` asks the range's own leader half the time, and all nodes look up one range.
+That may be who dialled the node with 1,000 sockets above.
+
+| Eight seeds, with the busiest relay stalled for 2 s | Most handshakes on a node | Its load | Seeds with a wrong `status` 10 s or more into a later fault |
+|---|---|---|---|
+| As it is | 80 to 106 | 58 to 77% | 0 |
+| Ask no stranger while the relay is awaited | 2 to 8 | 30 to 35% | 2 |
+| [Ask none until look-ups have failed for 7 s](../experiments/patient-route-finder.patch) | 2 to 8 | 30 to 35% | 3 |
+
+The first change would also never renew a route through a relay that answers but knows nothing. We did not trace whether the late reads come from the changes or by chance, so neither is in the product.
