@@ -19,6 +19,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -152,6 +153,29 @@ class RestoreCreditsTest extends LoggedCluster {
     refund(600);
 
     assertUndetermined(billing(work).withChanges(log), "how much had been used at take back");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 400", "false, 400", "true, 700", "false, 700"})
+  void soDoesOneWithinTheLogsClockErrorButNoOther(boolean refundsFirst, long apartMs)
+      throws IOException {
+    spend500OfCredit();
+    List<LoggedChange> log = new ArrayList<>(changes);
+    if (refundsFirst) {
+      refund(600);
+      source.pause(apartMs);
+    }
+    log.add(takeBack());
+    if (!refundsFirst) {
+      source.pause(apartMs);
+      refund(600);
+    }
+    if (apartMs < Restore.Options.CLOCK_ERROR_MS) {
+      assertUndetermined(billing(work).withChanges(log), "how much had been used at take back");
+    } else {
+      MemoryAccess copy = restore(billing(work).withChanges(log));
+      assertThat(bills(copy, rig.nowMs())).isEqualTo(bills(source, rig.nowMs()));
+    }
   }
 
   private void spend500OfCredit() throws IOException {

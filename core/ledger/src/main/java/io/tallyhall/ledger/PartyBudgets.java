@@ -147,6 +147,9 @@ public final class PartyBudgets {
                 asked,
                 fitted == null ? asked : fitted.on(limit.meter()),
                 Math.min(ledger.timeMs(), decidedAtMs));
+        if (LimitKind.ofOneCounter(limit.spec()).isSoft()) {
+          row(limit.spec().per()).repayAsOf(limit, periodOf(needs, line), asked, decidedAtMs);
+        }
       }
     }
     if (ofSubject != null) {

@@ -14,6 +14,7 @@ import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.PlanLimit;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.ReadSubject;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
@@ -26,6 +27,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -203,6 +205,49 @@ class SoftLimitTest {
         100,
         500,
         30);
+  }
+
+  /** They are more than one sweep ends, and beside a sliding limit each ends by a claim. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, WORKSPACE, false",
+    "4, WORKSPACE, false",
+    "4, WORKSPACE, true",
+    "1, SUBJECT, false",
+    "4, SUBJECT, false",
+    "4, SUBJECT, true"
+  })
+  void aCutDoesNotOvertakeTheWorkOfOverdueHolds(int ways, Per per, boolean claimed) {
+    Rig rig = new Rig();
+    put(rig, "tokens", SOFT.withPer(per), 1_000);
+    if (claimed) {
+      put(rig, "rate", LimitSpec.of("tokens", PeriodKind.DAY).withSliding(true), 9_000);
+    }
+    if (ways > 1) {
+      rig.split(ways);
+      rig.settle();
+    }
+    Party party =
+        IntStream.range(0, 100)
+            .mapToObj(i -> Party.of("user" + i))
+            .filter(
+                it ->
+                    rig.ranges
+                        .getLast()
+                        .bounds
+                        .contains(it.rowAt(Position.home(SHOP).workspace(), 0, Per.SUBJECT)))
+            .findFirst()
+            .orElseThrow();
+    for (int i = 0; i < 5 * Rig.EXPIRING_AT_ONCE; i++) {
+      rig.ask(Decide.reserve(SHOP, "held" + i, tokens(10), HOUR_MS).by(party));
+      rig.ask(Decide.report(SHOP, "held" + i, tokens(8), HOUR_MS));
+    }
+    rig.skipTo(rig.millis() + 2 * HOUR_MS);
+    PlansTest.decided(rig, new Request.PutLimit(SHOP, "tokens", SOFT.withPer(per), 100, null, 0));
+    rig.pass(1_000);
+    Request read =
+        per == Per.SUBJECT ? new ReadSubject(SHOP, party, null) : new Request.ReadUsage(SHOP, null);
+    assertRow(((Answer.Usage) rig.ask(read)).limits().getLast(), 800, 800, 0, 0);
   }
 
   static Rig withSoftLimit(int ways) {

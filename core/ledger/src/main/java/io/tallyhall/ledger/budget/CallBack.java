@@ -19,7 +19,7 @@ public record CallBack(Account home, Evidence evidence, long nowMs) {
   public static Evidence withAllThatIsLent(Evidence evidence) {
     return (account, limit, own) ->
         Math.min(evidence.room(account, limit, own), Rules.MAX_AMOUNT)
-            + own.pool().credits().lent().sum();
+            + own.pool().credits().mostToCallBack();
   }
 
   /**

@@ -217,7 +217,7 @@ public record CreditPools(Account account) {
         ? sources(limit, period)
                 .mapToLong(place -> place.credits().shares() + place.credits().rollover().upTo())
                 .sum()
-            + account.peek(new Budget(limit, period.startMs())).pool().credits().lent().sum()
+            + account.peek(new Budget(limit, period.startMs())).pool().credits().mostToCallBack()
         : 0;
   }
 

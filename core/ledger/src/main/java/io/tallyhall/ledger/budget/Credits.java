@@ -61,6 +61,10 @@ public record Credits(
     return movedAtMs != 0 && !lent.parts().isEmpty();
   }
 
+  long mostToCallBack() {
+    return isLending() ? lent.sum() : 0;
+  }
+
   Credits movedAt(long timeMs) {
     return new Credits(entries, spent, handedOnInRound, rollover, booked, lent, timeMs);
   }

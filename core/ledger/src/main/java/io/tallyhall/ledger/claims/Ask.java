@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.claims;
 
+import io.tallyhall.api.LimitSpec;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Use;
@@ -68,10 +69,11 @@ public record Ask(
   public Claim toClaim(Account account, long expiresAtMs) {
     LimitSet limitSet = account.limitSet();
     Claim.Line[] lines = new Claim.Line[limits.length];
-    boolean endsInAWindow = false;
+    boolean needsItsEnd = false;
     for (int i = 0; i < lines.length; i++) {
       int limit = limits[i];
-      endsInAWindow |= use == Use.END_HOLD && limitSet.limit(limit).spec().sliding();
+      LimitSpec spec = limitSet.limit(limit).spec();
+      needsItsEnd |= use == Use.END_HOLD && (spec.sliding() || (spec.soft() && !spec.isPooled()));
       Period period = account.peek(limit, timeMs).period();
       lines[i] =
           new Claim.Line(
@@ -84,6 +86,6 @@ public record Ask(
           case RECORD -> Claim.Kind.RECORD;
           case END_HOLD -> Claim.Kind.SETTLEMENT;
         };
-    return new Claim(kind, timeMs, endsInAWindow ? endsByMs : expiresAtMs, List.of(lines));
+    return new Claim(kind, timeMs, needsItsEnd ? endsByMs : expiresAtMs, List.of(lines));
   }
 }

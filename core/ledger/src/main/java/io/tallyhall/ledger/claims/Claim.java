@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * What home must know of a request to judge it. It has no key.
  *
  * @param timeMs the request's {@code decided_at}, which selects the periods
- * @param expiresAtMs when a new or growing hold will expire, or when one on a sliding limit ended;
- *     0 for anything else
+ * @param expiresAtMs when a new or growing hold will expire, or when one on a sliding limit or a
+ *     subject's soft one ended; 0 for anything else
  * @param refund null for any other kind
  */
 public record Claim(

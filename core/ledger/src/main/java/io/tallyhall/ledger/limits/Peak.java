@@ -12,7 +12,7 @@ import java.util.List;
  * @param cutIn the limit's version that ended it
  * @param lineageBegunIn the version before which every override had ended by then
  */
-public record Peak(long size, long periodEndMs, long cutIn, long lineageBegunIn) {
+public record Peak(long size, long periodEndMs, long cutIn, long lineageBegunIn, long cutAtMs) {
   private static final int MOST_KEPT = 8;
 
   /** Adds it, and drops those that it covers and those from before the last period. */
@@ -25,10 +25,10 @@ public record Peak(long size, long periodEndMs, long cutIn, long lineageBegunIn)
   }
 
   void write(ByteWriter out) {
-    out.varint(size).varint(periodEndMs).varint(cutIn).varint(lineageBegunIn);
+    out.varint(size).varint(periodEndMs).varint(cutIn).varint(lineageBegunIn).varint(cutAtMs);
   }
 
   static Peak read(ByteReader in) {
-    return new Peak(in.varint(), in.varint(), in.varint(), in.varint());
+    return new Peak(in.varint(), in.varint(), in.varint(), in.varint(), in.varint());
   }
 }

@@ -47,10 +47,10 @@ public record Sizes(
   }
 
   /** As that version of the limit leaves it, which is put in that period. */
-  Sizes putAs(Limit limit, Period current) {
+  Sizes putAs(Limit limit, Period current, long nowMs) {
     List<Peak> next =
         limit.size() < size
-            ? new Peak(size, current.endMs(), limit.version(), lineage.firstVersion())
+            ? new Peak(size, current.endMs(), limit.version(), lineage.firstVersion(), nowMs)
                 .after(peaks, current.startMs())
             : peaks;
     return new Sizes(lineage, size, fromMs, earlier, earlierLineage, next)

@@ -188,6 +188,21 @@ public final class SubjectRow {
     counter.refunded = counter.refunded.plus(refund);
   }
 
+  /** For work that has just been counted. A cut that was made after it ended does not bind it. */
+  public void repayAsOf(Limit limit, Period period, long work, long endedAtMs) {
+    for (Peak peak : requireNonNull(limit.sizes()).peaks()) {
+      Counter counter = endedAtMs < peak.cutAtMs() ? find(limit.id(), period.endMs()) : null;
+      if (counter != null && peak.periodEndMs() == counter.endMs && !overrides(limit)) {
+        counter.repay(Math.min(work, roomAt(peak, limit, counter)));
+      }
+    }
+  }
+
+  private static long roomAt(Peak peak, Limit limit, Counter counter) {
+    return Math.min(counter.refunded.room() + peak.size(), Rules.MAX_AMOUNT)
+        - taken(limit, counter);
+  }
+
   /** Turns overage into usage as far as there is room. Returns whether there was any. */
   public boolean repay(LimitSet limitSet, Undecided undecided) {
     boolean repaid = false;
@@ -213,9 +228,7 @@ public final class SubjectRow {
       Peak peak = peaks.get(i);
       if (peak.periodEndMs() == counter.endMs
           && counter.visitedIn < (counter.wasOverridden ? peak.lineageBegunIn() : peak.cutIn())) {
-        counter.repay(
-            Math.min(peak.size() + counter.refunded.room(), Rules.MAX_AMOUNT)
-                - taken(limit, counter));
+        counter.repay(roomAt(peak, limit, counter));
       }
     }
     counter.visitedIn = limit.version();
