@@ -39,8 +39,11 @@ Node.js makes only about 2,200 calls in such a run, and is still compiling. Thes
 | Bare `node:http` | 582; 375 | 428; 305 | 266; 166 |
 | A bare socket, which parses nothing | 120; 68 | 110; 77 | 45; 38 |
 
-So three quarters or more of a young process's cost is `node:http`, and a profile showed no function of ours above 2%. Only an HTTP client of our own would change that.
+So about three quarters of a young process's cost is `node:http`, and a profile showed no function of ours above 2%. Only an HTTP client of our own would change that.
 It was not built, since it would lose the global agent, with its proxies and tracing.
+
+Longer runs took turns on twelve reserved cores of a busy machine, against one cluster of three nodes. Node.js took 487, 314 and 326 µs over 30 s, and blocking Python 1,014, 469 and 623 over 15 s.
+So a warm Node.js meets the aim, and blocking Python does not do so reliably. Its next step would be to let a connection's thread end its own batch, which saves one of the four wake-ups. That was not built.
 
 ## The gap behind an unanswered batch
 
