@@ -155,8 +155,7 @@ final class MessageDispatcher {
   }
 
   private void receiveReport(long from, Report report) {
-    // The host applies what it can before it drops the replica: a split may be among it.
-    reports.noteRemoval(report, election.leader() != NOBODY).ifPresent(role::learnCommitted);
+    reports.noteRemoval(report, election.leader() != NOBODY);
     if (report.question().incarnation() == self.incarnation()) {
       role.catchUp().hear(from, report);
       if (!recovery.isDone()) {

@@ -57,8 +57,7 @@ final class Reports {
     }
   }
 
-  /** Returns the committed entry that removed this replica, if the report shows one. */
-  Optional<LogId> noteRemoval(Report report, boolean hasLeader) {
+  void noteRemoval(Report report, boolean hasLeader) {
     // A new learner may have asked a member that does not yet know that it was added.
     boolean isBeingAdded = log.isEmpty() && hasLeader && !report.question().equals(Question.IDLE);
     Membership settled = report.settled();
@@ -67,10 +66,9 @@ final class Reports {
         || report.recoveringRun() != 0
         || !log.settledMembership().since().isBefore(settled.since())
         || !excludes(settled)) {
-      return Optional.empty();
+      return;
     }
     removal = settled;
-    return Optional.of(settled.since());
   }
 
   @Nullable Membership removedBy() {

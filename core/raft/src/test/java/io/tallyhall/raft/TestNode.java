@@ -304,6 +304,10 @@ final class TestNode implements RaftHost, RaftClock, Pulses.Host<Raft> {
   private void turn() {
     asleep = false;
     Raft replica = raft();
+    Membership removal = replica.removedBy();
+    if (removal != null) {
+      replica.learnCommitted(removal.since());
+    }
     for (Entry entry = replica.nextCommitted(); entry != null; entry = replica.nextCommitted()) {
       digest = 31 * digest + Objects.hash(entry.id(), Arrays.hashCode(entry.command()));
       group.invariants.applied(id, entry.index(), digest);
@@ -316,7 +320,6 @@ final class TestNode implements RaftHost, RaftClock, Pulses.Host<Raft> {
     if (replica.hasRecovered()) {
       recoveredAt = Math.min(recoveredAt, disk.size());
     }
-    Membership removal = replica.removedBy();
     if (removal != null) {
       removedBy = removal;
       disk.write(new TestDisk.Dropped(removal));

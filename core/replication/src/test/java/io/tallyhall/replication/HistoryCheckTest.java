@@ -185,6 +185,50 @@ class HistoryCheckTest {
   }
 
   @Test
+  void aRemovalInTheSameTermCommitsNothingOfTheTrial() throws IOException {
+    TestCluster trial = startTrial();
+    trial.add(TRIED_KEY, TRIED_KEY + 5);
+    trial.run(1_000);
+    trial.loses = packet -> messageIn(packet) instanceof Message.Accepted;
+    trial.lead(RANGE, host -> host.addLearner(RANGE, 5));
+    trial.run(100);
+    ReplicaProgress tried = trial.node(b.id).host().progress(RANGE);
+    assertThat(tried.lastIndex()).isGreaterThan(tried.applied());
+    cluster.isolate(a);
+    cluster.run(3_000);
+    cluster.heal();
+    TestNode leader = cluster.awaitLeader(RANGE);
+    assertThat(leader.view(RANGE).term()).isEqualTo(tried.lastTerm());
+    for (int key = 0; key < 20; key++) {
+      cluster.add(key, key + 1);
+    }
+    replaceTheSecondNodeIn(RANGE);
+    cluster.lead(RANGE, host -> host.remove(RANGE, a.id));
+    cluster.run(3_000);
+
+    putBack(trial.node(b.id).backUp());
+    cluster.run(10_000);
+    assertThat(b.host().progress(RANGE).applied()).isEqualTo(tried.applied());
+  }
+
+  @Test
+  void aRealReplicaLearnsFromItsRemovalThatASplitIsCommitted() {
+    cluster.run(2_000);
+    long before = c.host().progress(RANGE).applied();
+    cluster.loses =
+        packet ->
+            packet.topic() == Peers.Topic.SNAPSHOT
+                || (packet.to() == c.id
+                    && packet.isRaftOf(RANGE)
+                    && messageIn(packet) instanceof Message.Append append
+                    && append.committed() > before);
+    long child = cluster.split(RANGE, 1_000);
+    cluster.lead(RANGE, host -> host.remove(RANGE, c.id));
+    cluster.await("the drop", () -> c.host().view(RANGE) == null);
+    assertThat(c.host().machine(child)).isNotNull();
+  }
+
+  @Test
   void aTrialOfTheUpgradeIsKeptOut() throws IOException {
     cluster.add(0, 10);
     TestCluster trial = startTrial(true);

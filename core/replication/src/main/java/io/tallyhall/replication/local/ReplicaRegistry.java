@@ -283,10 +283,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     histories.stepped(replica);
     commitNotes.stepped(replica);
     Membership removedBy = replica.raft().removedBy();
-    if (endsTurn
-        && removedBy != null
-        && (replica.state() == null
-            || (!replica.hasUnapplied() && histories.mayDrop(replica, removedBy.voters())))) {
+    if (endsTurn && removedBy != null && windUp(replica, removedBy)) {
       drop(replica, removedBy);
       return false;
     }
@@ -302,6 +299,18 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
       toStep.moveToEnd(replica);
     }
     return !split && (!endsTurn || replica.hasUnapplied());
+  }
+
+  /** A removed replica first applies what it can, which may be a split. True once it may go. */
+  private boolean windUp(LocalReplica replica, Membership removedBy) {
+    if (replica.state() == null) {
+      return true;
+    } else if (!histories.isConfirmed(replica, removedBy.voters())) {
+      // A trial's log has other entries in the same term.
+      return false;
+    }
+    replica.raft().learnCommitted(removedBy.since());
+    return !replica.hasUnapplied() && histories.agreesWithHalfOf(removedBy.voters());
   }
 
   /** A group that begins where a repaired replica was is younger than the damage. */
