@@ -57,6 +57,8 @@ final class Lull {
       progress.demand("falling asleep once holds have ended", this::isAsleep);
     }
     if (random.chance(0.5)) {
+      progress.demand(
+          "ending slow disk calls", () -> processes().noneMatch(SimulatedProcess::awaitsASlowDisk));
       silenceALeader(random.pick(cluster.machinesInService()));
     } else {
       long duration = random.between(SECOND, 6 * SECOND);

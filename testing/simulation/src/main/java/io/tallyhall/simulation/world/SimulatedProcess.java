@@ -59,6 +59,7 @@ public final class SimulatedProcess implements Clock {
   private long asleepSince = NEVER;
   private boolean wallClockSleeps;
   private long turnAt = NEVER;
+  private long workEndsAt;
   private int sleepingReplicas;
 
   SimulatedProcess(World world, Machine machine) {
@@ -149,6 +150,11 @@ public final class SimulatedProcess implements Clock {
   /** Of its first lane. */
   public long id() {
     return node().id();
+  }
+
+  /** A job that met a slow or hung disk can outlast that fault by many seconds. */
+  public boolean awaitsASlowDisk() {
+    return workEndsAt - world.elapsed() > 100 * MILLI;
   }
 
   public boolean isAlive() {
@@ -253,6 +259,7 @@ public final class SimulatedProcess implements Clock {
       long work = start + machine.diskDelay(random, slow) / 2;
       long end = work + machine.diskDelay(random, slow) / 2 + (lane == Lane.MERGE ? 5 * MILLI : 0);
       laneClearAt[lane.ordinal()] = end;
+      workEndsAt = Math.max(workEndsAt, end);
       Runnable[] callback = new Runnable[1];
       world.after(work - world.elapsed(), () -> run(() -> callback[0] = work(job, done, failed)));
       world.after(end - world.elapsed(), () -> input(_ -> callback[0].run()));
