@@ -517,3 +517,14 @@ A model that wrote none of these checks read each one against the manual.
 | The planted bug `snapshot-omits-absorbed-records` was deleted, which was not listed | **Narrower.** [No test caught it](merges.md) |
 
 `TrialFolderTest` and `FolderCopiesTest` are now five classes with the same tests.
+
+## Leaderless ranges, removals and hung disks
+
+No second model has checked these changes yet.
+
+| Test | Change | Why |
+|---|---|---|
+| `Lull` | It silences a leader only once no disk call has over 100 ms left. The limit of 3 s stands | A [hung disk](seeds-of-0.6.md#a-hung-disk-outlasted-its-fault) made the silence a second fault |
+| `DiagnosisTest` | Four cases go through `LeaderInquiry.doubted`, and expect the same | `HealthCheck` no longer guesses beside the inquiry |
+| Raft's `TestNode` | It calls `learnCommitted` for a removal | That is now the host's duty. `HistoryCheckTest.aRealReplicaLearnsFromItsRemovalThatASplitIsCommitted` tests the real host |
+| `AdoptionTest` | It expects another message for an unused folder | The rule changed |

@@ -63,13 +63,12 @@ The exit was safe, and for a while the simulation allowed it after a stand-in. R
 Now the process begins a later life by itself (`ReplicaHost.beginLife`). It starts each replica again from what a checkpoint would save, so the rules of a restart apply unchanged. Only the lane that was outranked does so, since each lane has lives of its own.
 The simulation no longer allows that exit anywhere, also not beside a true clone, so every seed with a clone tests the new path.
 
-## Still open
+## A hung disk outlasted its fault
 
-All are at `b93fecfb`. Seeds from 71500000 ran with `--faults=SPLIT,MOVE,JOIN,KILL,GRACEFUL_RESTART,POWER_CUT,COPIED_FOLDERS,NEW_ADDRESSES,OLD_DISK,REORDERING,STALLED_LINKS,FULL_DISK,CLOCK_JUMP,PARTITION`. The causes are read from traces, and no fix has confirmed them.
+Seed 71024457 at `b93fecfb`. A silenced leader was replaced, but its successor did not serve within 3 s. The third voter had had a full disk and needed snapshots, so we blamed the pause between copies.
 
-| Seeds | What happened |
-|---|---|
-| 71024457 | A silenced leader was replaced, but its successor did not serve in time. The third voter had had a full disk, and needed snapshots first |
+The snapshots had arrived at once, and waited to be stored. The simulation fixes a disk call's length when it is queued, so half a second of hung disk had blocked that node for nine. Two voters of three were thus at fault.
+The silence now waits for such calls. With only that change the seed passes on its build, and its silence begins 3.5 s later.
 
 Seed 71502981, in which a holder allowed a charge beside a debt during a cut, is [fixed](falling-cuts.md#a-cut-that-only-home-had-heard-of).
 
@@ -86,7 +85,7 @@ These have been seen since, and are not traced to their causes.
 
 | Seed | What happened |
 |---|---|
-| 82 at `279032eb` | At its second start, a trial's folder counted as taking part. Just before, a peer that shared no range with it had believed its word that the peer's own folder was an old copy |
+| 82 at `279032eb` | At its second start, a trial's folder counted as taking part. [Fixed](#a-removal-committed-a-trials-entries) |
 | 72024582 at `7c3bbfcf` | After `restore --work --accept-guesses`, a member had `used` 5 of a limit of 4, where one more should have been overage. The limit had been deleted and put again. [Fixed](bugs/restored-subjects-and-windows.md) |
 | 72024423 at `7c3bbfcf` | A node exited as displaced. Whether a folder had stood in for it was not looked at. One such exit came after some files of one lane were swapped. Nodes no longer exit for that |
 
@@ -118,10 +117,29 @@ Of the 4,500 from 72033100, six failed:
 | 72033554 | `c652e866` | The check of `status` [was wrong](changed-tests.md#a-split-that-surfaces-during-a-status) |
 | 72033972 | `85f19267` | A node stayed unready after a trial's folder had told of a removal. Fixed |
 | 72034984 | `0c435c76` | A node waited for a trial's settings. [Fixed](bugs/trial-folder-after-a-merge.md) |
-| 72035675 | `212d156e` | A trial's folder took part after a merge. [Partly open](bugs/trial-folder-after-a-merge.md) |
+| 72035675 | `212d156e` | A trial's folder took part after a merge. [Fixed](bugs/trial-folder-after-a-merge.md) |
 | 72036301 | `5f44ce45` | A whole cluster stayed down after a power cut. [Fixed](bugs/unknown-lane-stops-recovery.md) |
-| 72037562 | `365f8ba8` | `adopt` refused a folder on which no node had ever been ready, which the simulated operator did not expect. Open: we have not looked at whether that node had votes |
+| 72037562 | `365f8ba8` | `adopt` refused a folder on which no node had ever been ready. A node that is being rebuilt votes before that, so any folder that has joined is now adopted. Test: `AdoptionTest.aNodeThatVotesButWasNeverReadyComesAlong` |
 
-Seed 72038388 at `1df1a799` is open too. A node with lanes was ready while one lane still waited for a range that its damaged disk had forgotten. That lane had probably become ready before any peer told it of the range.
+## A lane took the word of strangers
 
-In seed 72038763 at `f83e089d`, a range of three had removed a silent lane, and lost a second voter 2.6 s later, before it had a new one. It then waited, as it must, but the check demanded progress. We have not traced why the lane was silent.
+Seed 72038388 at `1df1a799`. A lane came back on a disk with no replica, and its node was ready while that lane still waited for snapshots. The causes are read from the trace and the code.
+
+A member that knows no peer asks whomever it has heard for its ranges, and asked the directory only if one of those was silent. A lane hears its peers' first lanes, which share nothing with it, and so named nothing. It now always asks the directory.
+A lane's readiness also stood for good, though it learned of its ranges while the other lanes were still starting. A node's first readiness now needs every returning lane caught up at once.
+
+A test with lanes failed to stage this, since the lane's true peer called it at once. Tests: `ReadinessTest.soDoesOneThatHasHeardOnlyFromNodesOutsideThatRange` and `NodeReadinessTest`.
+
+## A move between lanes left a pair
+
+Seed 72038763 at `f83e089d`. A range on three nodes had removed a voter that was cut off, and stopped when a second was lost. We took it for a repair, and the check for too demanding.
+
+But three nodes have no place for a repair. The balancer was moving another node's replica between two of its lanes. A learner must hear from every voter, so the move removed the dead one, whose place that learner could never take.
+On three large servers, a node that was away for over 30 s could thus lose its seat for nothing. Such a move is now given up. Test: `LanesTest.aMoveBetweenLanesRemovesNoDeadVoter`.
+
+## A removal committed a trial's entries
+
+Seed 82 at `279032eb`. A removed replica takes all that it has from the term of its removal for committed, so that it can still apply a split. A trial uses the same terms, so its folder applied its own last entries on the word of a former member.
+That is inferred from the trace, and a test then showed it: `HistoryCheckTest.aRemovalInTheSameTermCommitsNothingOfTheTrial`. A removal now commits nothing until a peer has confirmed the replica's history.
+
+Our first guess was a warning just before: a node that shared no range with the trial's folder had believed that its own disk was old. That can still happen. It only makes that node more careful, and its replicas that have recovered go on.

@@ -281,8 +281,9 @@ public interface Raft {
   @Nullable RecoveryWait recoveryWait();
 
   /**
-   * A committed membership without this replica, once it has learned of one. The host then applies what that
-   * shows to be {@link #learnCommitted committed}, drops the replica and keeps this for good.
+   * A committed membership without this replica, once it has learned of one. The host then applies
+   * what that shows to be {@link #learnCommitted committed}, drops the replica and keeps this for
+   * good.
    */
   @Nullable Membership removedBy();
 

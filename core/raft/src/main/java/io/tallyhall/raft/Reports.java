@@ -2,7 +2,6 @@ package io.tallyhall.raft;
 
 import io.tallyhall.raft.Message.Question;
 import io.tallyhall.raft.Message.Report;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Tells other replicas what this one knows, and learns from their reports that it was removed. */
