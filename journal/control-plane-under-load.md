@@ -64,6 +64,11 @@ The audit of 3.95 million keys found no violation, but **it is incomplete again*
 But one machine was about four times as slow as the rest. It held up the founding by 20 s, and the generator that was pointed at it gave up before sending anything.
 `bench merge` leaves out shared workspaces when a part is missing. A copy of it that judged them from the other 39 parts found no violation either.
 
+## The third run
+
+Two questions were left that the same machines must answer. Is the audit clean when it is complete, with the hot workspace judged from all 40 parts?
+And with the absent nodes handed on between leaders, and [no sound node stepping aside in a zone's cut](sizes-of-0.6.md), is `status` right within 10 s and every request decided?
+
 ## Left open
 
 - In the zone's cut, some ranges lost their leader because one of their two remaining nodes stalled. The undecided requests are probably theirs.

@@ -45,3 +45,48 @@ So one visit to 200 servers and 112 generators is to answer three questions.
 1. What is the hot workspace's worst second in `brief.json`, and is anything left undecided?
 2. How soon is it normal after two servers lose power, and after a zone is cut off for 12 s?
 3. Is everything decided at 4,000,000 requests a second?
+
+### First, on one machine
+
+In `FullFleetTest -Dnodes=200`, the worst second was 1.1 to 1.5 times the usual one on three seeds. Thirty real nodes ran `brief.json --scale 0.004` on a machine that other work had filled, with a fifth of a core each.
+They left 87,000 requests unanswered, so that run showed only that the scripts worked, and that the audit of 735,000 keys stayed clean.
+
+### 200 servers, at `a3ab18ac`
+
+The servers had four cores and the 112 generators six, in three zones, with TLS and default settings. The three runs followed each other on one cluster, once each. **Every audit was complete, with no violation and no wrong denial.**
+
+| | `brief.json` | With faults | `--scale 2` |
+|---|--:|--:|--:|
+| Keys audited, millions | 141 | 195 | 282 |
+| Requests with no final answer | 0 | 0 | 3,005, all Quillbyte's |
+| The bare tail, ms | 27 | 28 | 48 |
+| Quillbyte's worst second in the ten from the split on, ms | 89 | 145 | 7,799 |
+| Its worst second after the warm-up, ms | 449 | 520 | 12,714 |
+| The fleet's worst second, ms | 50 | 4,325 | 897 |
+| CPU a decision, µs | 80 | | 47 |
+
+**The split is smooth now:** 3.3 and 5.2 bare tails, where it took 6.8 s. The goal of 6 bare tails is for the whole run, though, and that was missed, with 17.
+That second came 36 s after the split. One server that had many callers lost half its cores to its host then, while it was also compiling and collecting its old generation. The next worst second was the one after, with 93 ms.
+With 32 slices, a stall of any one of their leaders is 3% of the calls, so it sets the p99.
+
+In the second run the split came at 40 s. Two servers of one zone lost power at 59 and 60 s, and were started ten seconds later. Another zone was cut off from 94 to 107 s.
+
+| Slow seconds, over twice the usual p99 | Quillbyte | The fleet |
+|---|--:|--:|
+| After the power cut | 1 | 0 |
+| After the zone was cut off | 1 | 7 |
+| When it returned | 1 | 2 |
+
+**In the zone's cut, about 1% of the fleet's requests were refused for five seconds.** We guessed wrong three times.
+
+- *Dead relays held up the look-ups.* A simulated fleet of 200 that lost three of its four relays delayed no call by over 1.2 s.
+- *The two restarted servers did not vote yet.* Their logs showed them caught up 20 s before.
+- *The 675 snapshots at the cut's end were needless repairs.* They were the returning zone catching up.
+
+The refusals were `busy`, not `moving`. Within four seconds of the cut, 17 sound servers had called their own network slow and handed over all that they led, to servers that had just taken the lost zone's share.
+A node judges its network by the median round trip to four peers. If three of those were in the lost zone, their unanswered probes made that median. The refusals ended about when the first five-second probations did.
+Peers that are silent while others are heard no longer count. Among 24 simulated nodes, up to 5 of the 16 survivors stepped aside before, and none does now (`SlowNodeTest`).
+
+**At 4,000,000 a second the fleet had room, and Quillbyte's one range did not.** `--scale 2` also doubles Quillbyte, to 160,000 requests and 66,000 settlements a second, and the workload pins it to one range until second 50.
+Its leader ran out at about that rate, from second 32 on. Most calls still took under half a second, but a refused call backs off and then competes as a new one, so 2,965 passed their deadline of 15 s. The backlog was gone eight seconds after the split.
+The other 3,840,000 a second were all decided, on 0.85 of a core for the median node. Frames are fuller at that rate, so a decision costs less.

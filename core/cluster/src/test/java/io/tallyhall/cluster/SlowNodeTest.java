@@ -12,6 +12,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SlowNodeTest {
   private static final long MILLI = 1_000_000;
@@ -53,6 +54,20 @@ class SlowNodeTest {
     runWithNoSlowNode();
 
     assertThat(cluster.groups()).containsExactlyInAnyOrderElementsOf(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"zone0", "zone1", "zone2"})
+  void aZoneThatIsCutOffMakesNoSurvivorSlow(String zone) {
+    TestCluster fleet = new BusyFleet(24, 1).withUnequalMachines().rampUp().cluster;
+    fleet.nodes.stream().filter(node -> node.zone.equals(zone)).forEach(fleet.cutOff::add);
+
+    for (int second = 0; second < 12; second++) {
+      fleet.run(1_000);
+      assertThat(fleet.nodes)
+          .filteredOn(node -> !fleet.cutOff.contains(node))
+          .allMatch(node -> node.cluster.load().slow() == null);
+    }
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,10 +97,18 @@ final class LatencyProbes {
         .toList();
   }
 
-  /** Ends an interval. The lower median over the peers leaves out a peer that is slow itself. */
-  Sample takeSample() {
+  /**
+   * Ends an interval. The lower median over the peers leaves out a peer that is slow itself. Peers
+   * that seem gone do not count, since the loss of a zone can take most of them at once.
+   */
+  Sample takeSample(LongPredicate seemsGone) {
     double[] roundTrips =
-        targets.values().stream().mapToDouble(this::takeSlowestMillis).sorted().toArray();
+        targets.entrySet().stream()
+            .filter(target -> !seemsGone.test(target.getKey()))
+            .mapToDouble(target -> slowestMillis(target.getValue()))
+            .sorted()
+            .toArray();
+    targets.values().forEach(target -> target.slowestNanos = 0);
     double network = roundTrips.length == 0 ? 0 : roundTrips[(roundTrips.length - 1) / 2];
     double disk = resources.takeSlowestSyncMillis();
     double cpu = latestTimerNanos / 1e6;
@@ -113,11 +122,9 @@ final class LatencyProbes {
             : disk > network ? SlowResource.DISK : SlowResource.NETWORK);
   }
 
-  private double takeSlowestMillis(Target target) {
-    long slowest =
-        Math.max(target.slowestNanos, target.waiting ? clock.nanos() - target.sentNanos : 0);
-    target.slowestNanos = 0;
-    return slowest / 1e6;
+  private double slowestMillis(Target target) {
+    return Math.max(target.slowestNanos, target.waiting ? clock.nanos() - target.sentNanos : 0)
+        / 1e6;
   }
 
   private void probeAll() {

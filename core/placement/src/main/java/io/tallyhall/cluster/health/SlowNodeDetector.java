@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SlowNodeDetector {
   private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
+  private static final long INTERVAL_MILLIS = 250;
   private static final int INTERVALS = 6;
   private static final int SLOW_INTERVALS = 4;
 
@@ -136,12 +137,18 @@ public final class SlowNodeDetector {
   }
 
   private void measure(boolean hasPeers) {
-    samples.add(probes.takeSample());
+    // If it hears nobody, the fault is likelier to be this node's.
+    boolean hearsAPeer = replicas.peers().stream().anyMatch(this::wasJustHeard);
+    samples.add(probes.takeSample(node -> hearsAPeer && !wasJustHeard(node)));
     if (!hasPeers) {
       samples.clear();
     } else if (samples.size() > INTERVALS) {
       samples.remove();
     }
+  }
+
+  private boolean wasJustHeard(long node) {
+    return book.silenceMillis(node) <= INTERVAL_MILLIS;
   }
 
   private @Nullable Sample reachedIn(int intervals) {
