@@ -9,4 +9,8 @@ time on them, and gets `busy` beyond that: about 10 such reads a second, or 2,50
 simulation behaves the same and a pause is charged to nobody. Weighing reads against a turn's starts was dropped: calls start 64 at a time, before any is priced,
 and a neighbour in the same range would have got one call a turn.
 
+**It came back before 0.6.0.** On a crowded machine, others waited 8.5 s and 4.2 s. The price was for one walk through the periods, but a read made five, and seven if the workspace was split.
+Those walks were two thirds of the decision threads' samples. `ReadablePeriods` now keeps a read's walks, which gave 2.1, 3.2 and 2.1 s. `Calendar` also computed each boundary twice,
+and without that the waits were 1.1, 2.1 and 2.1 s. In the one such wait that was traced, the call was told that its range's log was behind.
+
 **Tests.** `PastReadsTest`.

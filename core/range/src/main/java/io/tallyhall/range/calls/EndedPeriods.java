@@ -22,6 +22,7 @@ final class EndedPeriods {
   private static final int KEPT = Periods.READABLE + 1;
 
   private final PeriodOpener periods;
+  private final ReadablePeriods readable;
   private final Account account;
   private final UsageWindow window;
   private final long nowMs;
@@ -29,8 +30,14 @@ final class EndedPeriods {
   private @Nullable Answer refusal;
 
   EndedPeriods(
-      PeriodOpener periods, Account account, List<Limit> limits, UsageWindow window, long nowMs) {
+      PeriodOpener periods,
+      ReadablePeriods readable,
+      Account account,
+      List<Limit> limits,
+      UsageWindow window,
+      long nowMs) {
     this.periods = periods;
+    this.readable = readable;
     this.account = account;
     this.window = window;
     this.nowMs = nowMs;
@@ -87,8 +94,7 @@ final class EndedPeriods {
       } else if (period.startMs() > nowMs) {
         refuse("a period of " + limit.name() + " that ends in the window has not begun");
         return;
-      } else if (timeMs == firstMs
-          && !UsageReader.isReadable(periods, account, limit.id(), timeMs, nowMs)) {
+      } else if (timeMs == firstMs && !readable.include(account, limit.id(), timeMs, nowMs)) {
         refuseAsForgotten(limit);
         return;
       }

@@ -16,7 +16,6 @@ import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.range.escrow.Census;
 import io.tallyhall.range.escrow.CensusWaiter;
 import io.tallyhall.range.leader.LeaderTerm;
-import io.tallyhall.range.leader.PeriodOpener;
 import io.tallyhall.range.leader.RangeAttempt;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -28,12 +27,14 @@ final class UsageReader extends CensusWaiter {
   private final @Nullable Long atMs;
   private final boolean includeDeleted;
   private final @Nullable UsageWindow window;
+  private final ReadablePeriods readable;
 
   UsageReader(LeaderTerm term, RangeAttempt attempt, Request.ReadUsage request) {
     super(term, attempt);
     this.atMs = request.atMs();
     this.includeDeleted = request.includeDeleted();
     this.window = request.ended();
+    this.readable = new ReadablePeriods(term.periods());
   }
 
   /**
@@ -98,12 +99,12 @@ final class UsageReader extends CensusWaiter {
   }
 
   private EndedPeriods ended(Account account, UsageWindow ended, long timeMs) {
-    return new EndedPeriods(term.periods(), account, limits(account), ended, timeMs);
+    return new EndedPeriods(term.periods(), readable, account, limits(account), ended, timeMs);
   }
 
   /** Whether the instant lies in one of the limit's readable periods. */
   private boolean isReadable(Account account, Limit limit, long timeMs) {
-    return atMs == null || isReadable(term.periods(), account, limit.id(), atMs, timeMs);
+    return atMs == null || readable.include(account, limit.id(), atMs, timeMs);
   }
 
   private List<Limit> limits(Account account) {
@@ -111,20 +112,5 @@ final class UsageReader extends CensusWaiter {
         .filter(limit -> limit.spec().isPooled() && (includeDeleted || limit.live()))
         .sorted(Comparator.comparing(Limit::name))
         .toList();
-  }
-
-  /** Without the zone the periods cannot be counted, and any stored one in the past may be read. */
-  static boolean isReadable(
-      PeriodOpener periods, Account account, int limit, long instantMs, long nowMs) {
-    Period period = periods.find(account, limit, nowMs);
-    for (int back = 1;
-        period != null
-            && back < Periods.READABLE
-            && !period.isEndless()
-            && instantMs < period.startMs();
-        back++) {
-      period = periods.find(account, limit, period.startMs() - 1);
-    }
-    return period == null ? instantMs <= nowMs : period.contains(instantMs);
   }
 }

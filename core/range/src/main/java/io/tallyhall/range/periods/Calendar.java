@@ -60,13 +60,16 @@ final class Calendar {
         };
     long count =
         unit.between(origin, Instant.ofEpochMilli(timeMs).atZone(origin.getZone())) / every;
-    while (boundary.applyAsLong(count) > timeMs) {
-      count--;
+    long startMs = boundary.applyAsLong(count);
+    while (startMs > timeMs) {
+      startMs = boundary.applyAsLong(--count);
     }
-    while (boundary.applyAsLong(count + 1) <= timeMs) {
-      count++;
+    long endMs = boundary.applyAsLong(++count);
+    while (endMs <= timeMs) {
+      startMs = endMs;
+      endMs = boundary.applyAsLong(++count);
     }
-    return new Period(boundary.applyAsLong(count), boundary.applyAsLong(count + 1));
+    return new Period(startMs, endMs);
   }
 
   /** A boundary is any instant at which the local clock shows the origin's phase. */
