@@ -59,7 +59,10 @@ final class CreditChanges {
       account = accounts.edit(account);
       having(key)
           .forEach(
-              place -> account.adjust(place.budget(), place.spending(0).beginningToTakeBack(key)));
+              place ->
+                  account
+                      .caps()
+                      .adjust(place.budget(), place.spending(0).beginningToTakeBack(key)));
     }
     if (places().isEmpty()) {
       return answer(0, false);
@@ -106,10 +109,12 @@ final class CreditChanges {
   }
 
   private void expire(Place place, Set<String> ended, long throughMs) {
-    account.adjust(
-        place.budget(),
-        spending(place)
-            .afterEnding(it -> it.expiresAtMs() <= throughMs && ended.contains(it.key())));
+    account
+        .caps()
+        .adjust(
+            place.budget(),
+            spending(place)
+                .afterEnding(it -> it.expiresAtMs() <= throughMs && ended.contains(it.key())));
   }
 
   private void end(Set<String> ended) {
@@ -127,7 +132,8 @@ final class CreditChanges {
     List<Place> having = having(grant);
     long unspent = having.stream().mapToLong(place -> spending(place).leftOf(grant)).sum();
     having.forEach(
-        place -> account.adjust(place.budget(), spending(place).afterTakingBack(grant, unspent)));
+        place ->
+            account.caps().adjust(place.budget(), spending(place).afterTakingBack(grant, unspent)));
   }
 
   /** Credit that has ended since the census must be counted first, or it could pay overage. */
@@ -148,8 +154,8 @@ final class CreditChanges {
               !mayGetSomeBack(old),
               old.allotment().round(),
               nowMs);
-      account.adjust(old.budget(), handover.from());
-      account.adjust(next, handover.to());
+      account.caps().adjust(old.budget(), handover.from());
+      account.caps().adjust(next, handover.to());
     }
   }
 

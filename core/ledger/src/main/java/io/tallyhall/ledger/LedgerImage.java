@@ -6,6 +6,7 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.AccountCodec;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -147,7 +148,7 @@ public final class LedgerImage {
 
     Account account() {
       return version1 == null
-          ? Account.read(this, into.timeMs())
+          ? AccountCodec.read(this, into.timeMs())
           : version1.readAccount(this, into.records(), into.timeMs());
     }
 

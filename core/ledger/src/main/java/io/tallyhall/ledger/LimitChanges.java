@@ -147,7 +147,7 @@ final class LimitChanges {
     }
     if (grant.expiresAtMs() == null) {
       bookEarlierWork(live);
-      edit().grant(live.changed(live.size(), true), grant.key(), grant.amount(), nowMs);
+      edit().caps().grant(live.changed(live.size(), true), grant.key(), grant.amount(), nowMs);
     } else if (grant.expiresAtMs() <= nowMs) {
       return invalid("expires_at must lie in the future");
     } else if (pool.credits().entries().stream().filter(credit -> credit.share() > 0).count()
@@ -161,7 +161,7 @@ final class LimitChanges {
       Credit credit =
           Credit.of(grant.key(), grant.amount(), grant.expiresAtMs(), current.periodStartMs());
       edit().define(live.changed(live.size(), true));
-      account.adjust(current, pool.with(pool.credits().plus(List.of(credit))));
+      account.caps().adjust(current, pool.with(pool.credits().plus(List.of(credit))));
     }
     return new Answer.Granted(
         grant.amount(), account.budgetAt(live.id(), nowMs).periodStartMs(), false);
@@ -174,7 +174,7 @@ final class LimitChanges {
     if (ledger.usesFormat6()
         && !account.isShared()
         && used > own.pool().capOncePaid() - own.pool().granted()) {
-      edit().book(account.budgetAt(live.id(), nowMs), used);
+      edit().caps().book(account.budgetAt(live.id(), nowMs), used);
     }
   }
 

@@ -31,7 +31,7 @@ record LimitEditor(Ledger ledger, Account account, ResizeRule rule) {
     if (live != null && live.id() != limit.id()) {
       delete(put.name());
     }
-    account.resize(stamped(limit), current, rule, ledger.timeMs());
+    account.caps().resize(stamped(limit), current, rule, ledger.timeMs());
     return limit;
   }
 
@@ -39,7 +39,7 @@ record LimitEditor(Ledger ledger, Account account, ResizeRule rule) {
     Limit live = requireNonNull(account.limitSet().live(name));
     Limit deleted = live.changed(live.size(), false);
     account.define(stamped(deleted));
-    account.stopRollover(deleted, ledger.timeMs());
+    account.caps().stopRollover(deleted, ledger.timeMs());
     return deleted;
   }
 

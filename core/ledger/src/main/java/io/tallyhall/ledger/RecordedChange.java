@@ -8,6 +8,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.PastChange;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,7 @@ final class RecordedChange {
       boolean alwaysRemembered,
       Supplier<@Nullable Answer> make) {
     long changeId = PastChange.idOf(request);
-    Answer earlier = before.answerTo(changeId);
+    Answer earlier = before.changes().answerTo(changeId);
     if (earlier != null) {
       return outcomeOf(earlier, before);
     }
@@ -47,7 +48,7 @@ final class RecordedChange {
     if (recordAt != null && (!isGrant || isNewGrant(answer))) {
       PastChange past = new PastChange(changeId, answer);
       if (!isGrant && (alwaysRemembered || after.limitSet().version() != limitSetVersion)) {
-        ledger.accounts().edit(after).remember(past);
+        ledger.accounts().edit(after).remember(List.of(past));
       }
       long nowMs = ledger.timeMs();
       ledger

@@ -85,7 +85,7 @@ public final class Refunds {
       Limit limit = home.limitSet().limit(line.limit());
       long room = work.in(limit, line.period()).room();
       if (room > 0 && limit.spec().isPooled()) {
-        home.giveBack(limit, room, claim.timeMs());
+        home.caps().giveBack(limit, room, claim.timeMs());
       }
     }
   }

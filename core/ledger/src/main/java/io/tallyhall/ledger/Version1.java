@@ -10,6 +10,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.AccountCodec;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.PastChange;
@@ -82,7 +83,7 @@ public final class Version1 {
   /** Version 1 kept a grant's key only with its period, which may end within the retention. */
   Account readAccount(Supplier<ByteReader> pieces, Ledger.RecordSink records, long nowMs) {
     used.run();
-    Account account = Account.readVersion1(pieces, nowMs);
+    Account account = AccountCodec.readVersion1(pieces, nowMs);
     for (Limit limit : account.limitSet().limits()) {
       for (Allotment allotment : account.periods(limit.id()).unpacked()) {
         for (Map.Entry<String, Long> made : allotment.pool().grants().entrySet()) {

@@ -89,7 +89,8 @@ final class WorkspaceChanges {
       if (currentPeriod(put) == null) {
         return null;
       } else if (account.credits().isOnItsWayTo(put.name(), nowMs)
-          || !account.countedFor(put, continued, nowMs).stream().allMatch(this::knowsUsage)) {
+          || !account.caps().countedFor(put, continued, nowMs).stream()
+              .allMatch(this::knowsUsage)) {
         lacking = Outcome.Plain.SHORT;
         return null;
       }
@@ -99,7 +100,7 @@ final class WorkspaceChanges {
       transition.puts().forEach(put -> put(put, transition.continuedBy(put)));
       edit().define(transition.settings());
       if (transition.settings().life().isDeleted()) {
-        account.endCredit(nowMs);
+        account.caps().endCredit(nowMs);
       }
     }
     return transition.settings().view();
@@ -112,7 +113,7 @@ final class WorkspaceChanges {
   private void put(PlanLimit put, @Nullable Limit continued) {
     Limit limit = editor().put(put, requireNonNull(currentPeriod(put)));
     if (continued != null) {
-      account.takeOverUsage(continued, limit, nowMs);
+      account.caps().takeOverUsage(continued, limit, nowMs);
     }
   }
 

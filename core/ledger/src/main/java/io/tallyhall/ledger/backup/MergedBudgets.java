@@ -17,6 +17,7 @@ import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.Credits;
 import io.tallyhall.ledger.budget.PastChange;
+import io.tallyhall.ledger.budget.PastChanges;
 import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.ledger.budget.Pool;
 import io.tallyhall.ledger.limits.Limit;
@@ -189,7 +190,7 @@ final class MergedBudgets {
 
   /** Oldest first. */
   List<PastChange> imagedChanges() {
-    return homes.isEmpty() ? List.of() : homes.getFirst().changes();
+    return homes.isEmpty() ? List.of() : homes.getFirst().changes().all();
   }
 
   boolean isSplit() {
@@ -492,7 +493,7 @@ final class MergedBudgets {
     List<PastChange> all = new ArrayList<>(imagedChanges());
     all.addAll(replayedChanges);
     List<PastChange> changes =
-        all.subList(Math.max(0, all.size() - Account.REMEMBERED_CHANGES), all.size());
+        all.subList(Math.max(0, all.size() - PastChanges.MOST_KEPT), all.size());
     items.add(new RestoreItem.OfAccount(Position.home(workspace), workspace, limitSet(), changes));
     all().forEach(budget -> add(budget, items));
     addAlertsTo(items);

@@ -52,8 +52,8 @@ public record CallBack(Account home, Evidence evidence, long nowMs) {
         || home.kind(limit).shortfall(use, wanted, found, found) == LimitKind.DENIED) {
       return Result.NOTHING;
     }
-    home.adjust(current.budget(), back.to());
-    home.adjust(lender.budget(), back.from());
+    home.caps().adjust(current.budget(), back.to());
+    home.caps().adjust(lender.budget(), back.from());
     return Result.MOVED;
   }
 

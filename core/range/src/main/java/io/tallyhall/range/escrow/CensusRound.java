@@ -124,7 +124,7 @@ final class CensusRound {
         && gathered(account).stream()
             .map(DenialGrounds.Gathering::budget)
             .toList()
-            .containsAll(account.budgetsBeingCut());
+            .containsAll(account.caps().beingCut());
   }
 
   /** The caps are home's as they stand now, so no usage that was counted can exceed them. */

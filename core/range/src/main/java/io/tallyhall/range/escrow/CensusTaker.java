@@ -118,7 +118,7 @@ final class CensusTaker {
   /** A cut must not stop above a hold that was overdue before the cut was made. */
   boolean settles(Account account, CensusRound complete) {
     return complete.settles(account)
-        && (account.budgetsBeingCut().isEmpty() || !complete.countsOverdueAt(askedVersionSinceMs));
+        && (account.caps().beingCut().isEmpty() || !complete.countsOverdueAt(askedVersionSinceMs));
   }
 
   Recall recall(Account account) {
@@ -259,7 +259,7 @@ final class CensusTaker {
     Set<Budget> budgets = new LinkedHashSet<>();
     gathering.claimed().forEach(budget -> budgets.addAll(storedAs(account, budget)));
     budgets.addAll(liveBudgets(account, nowMs));
-    budgets.addAll(account.budgetsBeingCut());
+    budgets.addAll(account.caps().beingCut());
     budgets.addAll(alerts.budgets(account));
     waiting.removeIf(reader -> !reader.openPeriods(account));
     waiting.forEach(reader -> budgets.addAll(reader.budgets(account, nowMs)));

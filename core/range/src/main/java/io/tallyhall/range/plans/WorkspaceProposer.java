@@ -101,7 +101,7 @@ public final class WorkspaceProposer {
     long nowMs = term.time().nowMs();
     Home home = escrow.home(account);
     for (PlanLimit put : expected.puts()) {
-      account.countedFor(put, expected.continuedBy(put), nowMs).forEach(home::makeExact);
+      account.caps().countedFor(put, expected.continuedBy(put), nowMs).forEach(home::makeExact);
     }
     return home.grounds(account, nowMs);
   }

@@ -1,0 +1,87 @@
+package io.tallyhall.ledger.budget;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.ledger.limits.LimitSet;
+import java.util.Arrays;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** An account in an image. */
+public final class AccountCodec {
+  // The stored flags.
+  private static final int SHARED = 1;
+  private static final int HAS_LAGS = 2;
+  private static final int HAS_ABSORBED = 64;
+  private static final int HAS_ALERTS = 8;
+  private static final int IS_PURGING = 16;
+
+  private AccountCodec() {}
+
+  /** {@code pieces} gives the piece to go on in, which need not be the last that it gave. */
+  public static void write(Account account, Supplier<ByteWriter> pieces) {
+    ByteWriter out = pieces.get();
+    out.string(account.name());
+    account.slot().write(out);
+    account.holder().write(out);
+    out.u8(
+        (account.shared ? SHARED : 0)
+            | (account.unpurgedFrom() == null ? 0 : IS_PURGING)
+            | (account.absorbed.count() == 0 ? 0 : HAS_ABSORBED)
+            | (account.lags.spans().isEmpty() ? 0 : HAS_LAGS)
+            | (account.alerts().isEmpty() ? 0 : HAS_ALERTS));
+    if (!account.lags.spans().isEmpty()) {
+      account.lags.write(out);
+    }
+    if (account.absorbed.count() > 0) {
+      account.absorbed.write(out);
+    }
+    if (account.unpurgedFrom() != null) {
+      account.unpurgedFrom().write(out);
+    }
+    out.varint(account.settledVersion);
+    account.limitSet.write(out);
+    out.varint(account.periodsByLimit.length);
+    for (Periods periods : account.periodsByLimit) {
+      periods.write(pieces);
+    }
+    account.changes().write(pieces.get());
+    if (!account.alerts().isEmpty()) {
+      account.alerts().write(pieces);
+    }
+  }
+
+  public static Account read(Supplier<ByteReader> pieces, long nowMs) {
+    return read(pieces, Allotment::read, nowMs);
+  }
+
+  public static Account readVersion1(Supplier<ByteReader> pieces, long nowMs) {
+    return read(pieces, Allotment::readVersion1, nowMs);
+  }
+
+  private static Account read(
+      Supplier<ByteReader> pieces, Function<ByteReader, Allotment> readAllotment, long nowMs) {
+    ByteReader in = pieces.get();
+    Account account = new Account(in.string(), Position.read(in), HolderName.read(in), false);
+    int flags = in.upTo(SHARED | HAS_LAGS | HAS_ALERTS | HAS_ABSORBED | IS_PURGING);
+    account.shared = (flags & SHARED) != 0;
+    account.lags = (flags & HAS_LAGS) == 0 ? AdoptionLags.NONE : AdoptionLags.read(in);
+    account.absorbed =
+        (flags & HAS_ABSORBED) == 0 ? AbsorbedHolders.NONE : AbsorbedHolders.read(in);
+    account.setUnpurgedFrom((flags & IS_PURGING) == 0 ? null : Position.read(in));
+    account.settledVersion = in.varint();
+    account.limitSet = LimitSet.read(in);
+    account.periodsByLimit = new Periods[in.upTo(LimitSet.MAX_LIMITS_EVER)];
+    if (account.periodsByLimit.length != account.limitSet.limits().size()) {
+      throw new MalformedException("an account's periods do not match its limits");
+    }
+    Arrays.setAll(
+        account.periodsByLimit,
+        limit -> Periods.read(account.limitSet.limit(limit).spec(), pieces, readAllotment, nowMs));
+    account.remember(pieces.get().list(PastChange::read));
+    account.setAlerts((flags & HAS_ALERTS) == 0 ? Alerts.NONE : Alerts.read(pieces));
+    return account;
+  }
+}

@@ -1,0 +1,71 @@
+package io.tallyhall.ledger.budget;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.ledger.limits.Limit;
+
+/** Divides a workspace's account when its range splits, and joins two when they merge. */
+public final class AccountShares {
+  private AccountShares() {}
+
+  /** Makes another holder, with a fraction of what is free now or funded ahead. */
+  public static Account divide(
+      Account parent, HolderName born, Bounds keys, double fraction, long nowMs) {
+    parent.shared = true;
+    Account child = new Account(parent.name(), parent.slot(), born, true);
+    child.adopt(parent.limitSet);
+    child.lags = parent.lags.within(keys);
+    child.absorbed = parent.absorbed.ofChild();
+    for (Limit limit : parent.limitSet.limits()) {
+      for (Allotment stored : parent.periods(limit.id()).all()) {
+        Allotment allotment =
+            stored.mustStayGathered()
+                ? parent.touch(limit.id(), stored.period().startMs())
+                : stored;
+        allotment.gatherIfInArrears();
+        // The child may inherit holds of an ended period or a deleted limit, and must not end them
+        // alone.
+        if (allotment.isGathered() || (limit.live() && allotment.period().endMs() > nowMs)) {
+          child.periods(limit.id()).keep(allotment.divide(fraction));
+        }
+      }
+    }
+    return child;
+  }
+
+  /**
+   * At home, which from now on has the keys through {@code last}: takes in their holder, which has
+   * the same limit set.
+   *
+   * @param latestBirth of any holder so far
+   */
+  public static void absorb(
+      Account home, Account other, Position last, long latestBirth, long nowMs) {
+    for (Limit limit : home.limitSet.limits()) {
+      Periods periods = home.periods(limit.id());
+      for (Allotment share : other.periods(limit.id()).all()) {
+        if (!Periods.isSettled(share.period(), nowMs)) {
+          home.open(limit.id(), share.period(), nowMs);
+        }
+        if (home.hasPeriod(limit.id(), share.period().middleMs())) {
+          periods.touch(share.period().middleMs()).absorb(other.holder(), share);
+        }
+      }
+      // The holder may not have heard of a period that it was given something of.
+      for (Allotment pool : periods.all()) {
+        if (pool.links().containsKey(other.holder())) {
+          periods
+              .touch(pool.period().middleMs())
+              .absorb(other.holder(), Allotment.unspent(pool.period(), Pool.NONE, 0));
+        }
+      }
+    }
+    home.lags = home.lags.joined(other.lags.within(new Bounds(other.first(), last)));
+    if (home.unpurgedFrom() == null) {
+      home.setUnpurgedFrom(other.unpurgedFrom());
+    }
+    home.shared = last.compareTo(home.first().lastOfWorkspace()) < 0;
+    home.absorbed = home.absorbed.through(home.shared ? last.keyHigh() : -1, latestBirth);
+    home.settleIfAlone();
+  }
+}
