@@ -181,7 +181,10 @@ class Traffic:
         self._process.kill()
         last = self._seconds[-1]
         resends = sum(second["old"]["calls"] for second in self._seconds)
-        say(f"{resends} resends; {last['wrong']} calls wrong, {last['undecided']} undecided")
+        say(
+            f"{resends} resends; {last['wrong']} calls wrong;",
+            f"{last['undecided']} given up, of which {last['voided']} were voided",
+        )
         if last["wrong"]:
             raise RuntimeError("some answers were wrong")
 

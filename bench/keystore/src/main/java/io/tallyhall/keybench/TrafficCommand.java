@@ -2,9 +2,13 @@ package io.tallyhall.keybench;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import io.tallyhall.client.Decision;
 import io.tallyhall.client.TallyhallClient;
 import java.util.Locale;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -44,6 +48,8 @@ final class TrafficCommand implements Runnable {
   private final AtomicLong open = new AtomicLong();
   private final AtomicLong wrong = new AtomicLong();
   private final AtomicLong undecided = new AtomicLong();
+  private final Set<String> kindsOfWrong = ConcurrentHashMap.newKeySet();
+  private final AtomicLong voided = new AtomicLong();
   private final AtomicLong replayed = new AtomicLong();
   private final Recorder newWaits = new Recorder(3);
   private final Recorder oldWaits = new Recorder(3);
@@ -59,12 +65,13 @@ final class TrafficCommand implements Runnable {
         sendForASecond(client, history, began + second * SECOND_NANOS, ramp);
         System.out.printf(
             Locale.ROOT,
-            "{\"at\":%.1f,\"new\":%s,\"old\":%s,\"wrong\":%d,\"undecided\":%d,\"replayed\":%d}%n",
+            "{\"at\":%.1f,\"new\":%s,\"old\":%s,\"wrong\":%d,\"undecided\":%d,\"voided\":%d,\"replayed\":%d}%n",
             System.currentTimeMillis() / 1e3,
             json(newWaits),
             json(oldWaits),
             wrong.get(),
             undecided.get(),
+            voided.get(),
             replayed.get());
       }
     }
@@ -104,16 +111,38 @@ final class TrafficCommand implements Runnable {
                       .recordValue(Math.max(0, System.nanoTime() - dueNanos) / 1_000);
                   if (error != null || decision.answer() instanceof Answer.Retry) {
                     undecided.incrementAndGet();
+                  } else if (!old && decision.status() == Status.VOIDED) {
+                    confirmVoided(client, charge);
                   } else if (!(decision.answer() instanceof Answer.Allowed allowed)
                       || (old && allowed.decidedAtMs() != history.timeMs(number))) {
-                    if (wrong.incrementAndGet() == 1) {
-                      System.err.println(
-                          "The first wrong answer: " + key + " got " + decision.answer());
-                    }
+                    countWrong(old ? "an old key" : "a new key", decision);
                   } else if (old) {
                     replayed.incrementAndGet();
                   }
                 });
+  }
+
+  /** The client closes the key of a call that has timed out. That is right if it stays closed. */
+  private void confirmVoided(TallyhallClient client, Request.Decide charge) {
+    undecided.incrementAndGet();
+    voided.incrementAndGet();
+    var _ =
+        client
+            .decideAsync(charge)
+            .thenAccept(
+                again -> {
+                  if (again.status() != Status.VOIDED
+                      && !(again.answer() instanceof Answer.Retry)) {
+                    countWrong("a voided key", again);
+                  }
+                });
+  }
+
+  private void countWrong(String kindOfKey, Decision decision) {
+    wrong.incrementAndGet();
+    if (kindsOfWrong.add(kindOfKey + decision.status())) {
+      System.err.println("A wrong answer for " + kindOfKey + ": " + decision);
+    }
   }
 
   private static String json(Recorder waits) {
