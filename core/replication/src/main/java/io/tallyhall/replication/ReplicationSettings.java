@@ -17,6 +17,7 @@ package io.tallyhall.replication;
  *     leads
  * @param keepLeftRecordsMillis how long a range's records outlast its replica, so that those of
  *     ranges which leave together are cut out together
+ * @param tombstones beyond so many dropped replicas, the older half are forgotten
  */
 public record ReplicationSettings(
     long checkpointBytes,
@@ -26,7 +27,9 @@ public record ReplicationSettings(
     long pinnedLogBytes,
     int leaderSearchesAtOnce,
     int applyBytesPerStep,
-    long keepLeftRecordsMillis) {
+    long keepLeftRecordsMillis,
+    int tombstones) {
+  private static final int TOMBSTONES = 1 << 16;
   private static final long KEEP_LEFT_RECORDS_MILLIS = 20_000;
   private static final long PINNED_LOG_BYTES = 256 << 20;
   private static final int LEADER_SEARCHES_AT_ONCE = 256;
@@ -49,7 +52,8 @@ public record ReplicationSettings(
         PINNED_LOG_BYTES,
         LEADER_SEARCHES_AT_ONCE,
         APPLY_BYTES_PER_STEP,
-        KEEP_LEFT_RECORDS_MILLIS);
+        KEEP_LEFT_RECORDS_MILLIS,
+        TOMBSTONES);
   }
 
   /** A snapshot is urgent if its group cannot commit without it. */
@@ -67,6 +71,7 @@ public record ReplicationSettings(
         Math.min(pinnedLogBytes, heapBytes / 16),
         leaderSearchesAtOnce,
         applyBytesPerStep,
-        keepLeftRecordsMillis);
+        keepLeftRecordsMillis,
+        tombstones);
   }
 }

@@ -96,7 +96,7 @@ class MoveTest {
   @Test
   void aMoveCarriesEveryRecordAndDropsTheOldReplica() {
     cluster.add(0, 210);
-    move(a, d);
+    cluster.move(RANGE, a, d);
     cluster.add(210, 220);
 
     cluster.assertComplete(d);
@@ -131,9 +131,9 @@ class MoveTest {
   @Test
   void aRemovedReplicaCanComeBack() {
     cluster.add(0, 50);
-    move(c, d);
+    cluster.move(RANGE, c, d);
     cluster.add(50, 100);
-    move(d, c);
+    cluster.move(RANGE, d, c);
     cluster.assertComplete(c);
   }
 
@@ -225,7 +225,7 @@ class MoveTest {
     c.start();
     cluster.assertComplete(c);
 
-    move(c, d);
+    cluster.move(RANGE, c, d);
     assertThat(toCatchUp).isPositive().isLessThan((bytes[0] - toCatchUp) / 2);
   }
 
@@ -295,15 +295,5 @@ class MoveTest {
     cluster.await("an empty replica", () -> d.host().view(RANGE) != null);
 
     assertThat(d.host().isCaughtUp()).isTrue();
-  }
-
-  private void move(TestNode from, TestNode to) {
-    cluster.lead(RANGE, host -> host.addLearner(RANGE, to.id));
-    cluster.lead(RANGE, host -> host.promote(RANGE, to.id));
-    if (cluster.awaitLeader(RANGE).id == from.id) {
-      cluster.lead(RANGE, host -> host.transferLeadership(RANGE, to.id));
-    }
-    cluster.lead(RANGE, host -> host.remove(RANGE, from.id));
-    cluster.await("the drop", () -> from.host().view(RANGE) == null);
   }
 }

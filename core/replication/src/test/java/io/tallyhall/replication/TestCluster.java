@@ -176,6 +176,16 @@ final class TestCluster {
     return groupAt(key).orElseThrow();
   }
 
+  void move(long group, TestNode from, TestNode to) {
+    lead(group, host -> host.addLearner(group, to.id));
+    lead(group, host -> host.promote(group, to.id));
+    if (awaitLeader(group).id == from.id) {
+      lead(group, host -> host.transferLeadership(group, to.id));
+    }
+    lead(group, host -> host.remove(group, from.id));
+    await("the drop", () -> from.host().view(group) == null);
+  }
+
   Optional<Long> groupAt(long key) {
     return up().flatMap(node -> node.host().views().stream())
         .filter(view -> view.bounds() != null && view.bounds().first().equals(Tally.position(key)))

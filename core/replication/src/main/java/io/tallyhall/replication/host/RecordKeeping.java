@@ -54,6 +54,7 @@ final class RecordKeeping {
     if (!host.peers().allReadFormat6()) {
       return;
     }
+    replicas.forgetOldTombstones(() -> !isCaughtUp.getAsBoolean() || !receiver.copies().isEmpty());
     List<Bounds> ranges = ranges();
     host.records().useFormat6();
     host.records().setRanges(ranges);

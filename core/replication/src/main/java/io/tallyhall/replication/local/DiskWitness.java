@@ -1,9 +1,9 @@
 package io.tallyhall.replication.local;
 
 import io.tallyhall.platform.Peers;
-import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.Raft;
 import io.tallyhall.replication.persistence.DiskMark;
+import io.tallyhall.replication.persistence.DroppedGroups;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Witnessed;
 import io.tallyhall.replication.persistence.Testimony;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -85,7 +85,7 @@ public final class DiskWitness {
   }
 
   /** Before anything is heard in a run. */
-  void noteStart(Map<Long, Membership> tombstones) {
+  void noteStart(DroppedGroups tombstones) {
     hadPeers = !stored.isEmpty() || !peers.isEmpty();
     peers.values().forEach(peer -> peer.hasTestified = false);
     found = Evidence.NONE;

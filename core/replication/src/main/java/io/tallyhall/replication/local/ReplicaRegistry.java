@@ -14,6 +14,7 @@ import io.tallyhall.raft.Vote;
 import io.tallyhall.replication.StateMachine;
 import io.tallyhall.replication.persistence.Checkpoint;
 import io.tallyhall.replication.persistence.DamagedGroups;
+import io.tallyhall.replication.persistence.DroppedGroups;
 import io.tallyhall.replication.persistence.RecoveredReplica;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Dropped;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.FoundOld;
@@ -31,10 +32,9 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +60,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   private final HostContext host;
   private final ReplicaViews views;
   private final Long2ObjectMap<LocalReplica> byGroup = new Long2ObjectLinkedOpenHashMap<>();
-  private final Map<Long, Membership> tombstones;
+  private final DroppedGroups tombstones;
   private final ReplicaQueue toStep = new ReplicaQueue(ReplicaQueue.Purpose.STEP);
   private final ReplicaQueue unfinished = new ReplicaQueue(ReplicaQueue.Purpose.FINISH);
   private final ReplicaQueue changed = new ReplicaQueue(ReplicaQueue.Purpose.RECOUNT);
@@ -88,7 +88,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     this.snapshotRequests = snapshotRequests;
     this.ticks = new ReplicaTicks(host);
     this.earlyMessages = new EarlyMessages(host);
-    this.tombstones = replay.tombstones();
+    this.tombstones = replay.dropped();
     this.damage = replay.damage();
     this.testimony = replay.testimony();
     this.histories = new HistoryCheck(host, this);
@@ -173,7 +173,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
 
   /** Why this node dropped its replica of the group, or {@link Membership#NONE}. */
   public Membership removedBy(long group) {
-    return tombstones.getOrDefault(group, Membership.NONE);
+    return tombstones.removedBy(group);
   }
 
   public DamagedGroups damage() {
@@ -206,7 +206,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     damage.found(recalled);
     host.replicaLog().write(new FoundOld(recalled));
     for (LocalReplica replica : byGroup.values()) {
-      replica.raft().diskIsOld(damage.isOnlyRecalled());
+      replica.raft().diskIsOld(damage.isOnlyRecalled() && !mayBeForgotten(replica));
       toStep.add(replica);
     }
   }
@@ -319,8 +319,34 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
         && (damage.wasGivenUpAfterRepair(first)
             || hasOwner(first, owner -> !damage.affects(owner.group())))) {
       noteRepaired(empty.group());
-      empty.drive().wasNeverDamaged();
+      if (!mayBeForgotten(empty)) {
+        empty.drive().wasNeverDamaged();
+      }
     }
+  }
+
+  private boolean mayBeForgotten(LocalReplica replica) {
+    return mayBeForgotten(replica.group(), replica.state());
+  }
+
+  /** Such a replica recovers as on a damaged disk, so a majority of them elects nobody. */
+  private boolean mayBeForgotten(long group, @Nullable AppliedState state) {
+    return state == null && tombstones.mayHaveForgotten(group);
+  }
+
+  /** Not while a replica lags, since it may yet apply the split that made one of those groups. */
+  public void forgetOldTombstones(BooleanSupplier mayLag) {
+    int most = host.settings().tombstones();
+    if (tombstones.size() > most
+        && !mayLag.getAsBoolean()
+        && !any(each -> each.state() != null && !keepsUp(each))) {
+      tombstones.keepNewest(most / 2);
+      takenByNewSplits.clear();
+    }
+  }
+
+  private boolean keepsUp(LocalReplica replica) {
+    return replica.hasUsableLeader() && !replica.hasUnapplied() && host.room().takesEntries(replica);
   }
 
   private void noteRepaired(long group) {
@@ -329,7 +355,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   }
 
   public void found(long group, Bounds bounds, List<Long> voters, boolean newIdentity) {
-    if (isInitialized(group) || tombstones.containsKey(group)) {
+    if (isInitialized(group) || tombstones.has(group) || tombstones.mayHaveForgotten(group)) {
       return;
     }
     if (damage.affects(group) && voters.size() == 1) {
@@ -388,7 +414,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
 
   private void startChild(AppliedState.Child child, RaftStart start) {
     long group = child.group();
-    boolean wasDropped = tombstones.containsKey(group);
+    boolean wasDropped = tombstones.has(group);
     if (!byGroup.containsKey(group) && !wasDropped) {
       start(group, start, child.state());
       return;
@@ -407,7 +433,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
    * between that group and an owner here would leave open which is the older.
    */
   boolean isNew(long group, Position first, long mergedAt) {
-    return !tombstones.containsKey(group)
+    return !tombstones.has(group)
         && (takenByNewSplits.stream()
                 .anyMatch(taken -> taken.bounds().contains(first) && taken.mergedAt() <= mergedAt)
             || hasOwner(
@@ -432,9 +458,9 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   }
 
   private LocalReplica start(long group, RaftStart start, @Nullable AppliedState state) {
-    RaftStart marked = damage.affects(group) ? start.onDamagedDisk() : start;
+    RaftStart marked = damage.affects(group) || mayBeForgotten(group, state) ? start.onDamagedDisk() : start;
     LocalReplica replica = new LocalReplica(group, marked, state, host, this);
-    if (damage.affects(group) && damage.isOnlyRecalled()) {
+    if (damage.affects(group) && damage.isOnlyRecalled() && !mayBeForgotten(replica)) {
       replica.raft().diskIsOld(true);
     }
     LocalReplica replaced = byGroup.put(group, replica);
@@ -479,7 +505,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     }
     return new Checkpoint(
         damage.wasEverFound(),
-        new TreeMap<>(tombstones),
+        tombstones.copy(),
         parts,
         damage.repairedGroups(),
         damage.givenUp(),

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -21,14 +20,13 @@ import java.util.function.Consumer;
  * instant, a split is either wholly inside it or wholly in the log after it.
  *
  * @param lostState the disk has at some time been found damaged
- * @param tombstones why each dropped replica was dropped, by group
  * @param repaired the groups that have recovered from the last damage
  * @param givenUp see {@link DamagedGroups#gaveUp}
  * @param onlyRecalled see {@link DamagedGroups#isOnlyRecalled}
  */
 public record Checkpoint(
     boolean lostState,
-    TreeMap<Long, Membership> tombstones,
+    DroppedGroups dropped,
     List<Part> parts,
     List<Long> repaired,
     List<Bounds> givenUp,
@@ -74,7 +72,7 @@ public record Checkpoint(
 
   private void emit(Stamp stamp, Consumer<byte[]> file) {
     ByteWriter contents = new ByteWriter().varint(stamp.logStart().number()).bool(lostState);
-    contents.list(tombstones.entrySet(), (t, out) -> t.getValue().write(out.fixed64(t.getKey())));
+    contents.list(dropped.tombstones.entrySet(), (t, out) -> t.getValue().write(out.fixed64(t.getKey())));
     contents.varint(parts.size());
     for (Part part : parts) {
       int[] pieces = {0};
@@ -83,9 +81,12 @@ public record Checkpoint(
     }
     contents.list(repaired, (group, out) -> out.fixed64(group));
     stamp.store().write(contents.fixed64(stamp.owner()).fixed64(stamp.logStart().run()));
-    if (onlyRecalled || !testimony.isEmpty() || !givenUp.isEmpty()) {
+    if (onlyRecalled || !testimony.isEmpty() || !givenUp.isEmpty() || dropped.hasForgotten) {
       testimony.write(contents.bool(onlyRecalled));
       contents.list(givenUp, Bounds::write);
+    }
+    if (dropped.hasForgotten) {
+      contents.bool(true);
     }
     file.accept(contents.toArray());
   }
@@ -99,10 +100,10 @@ public record Checkpoint(
     ByteReader contents = new ByteReader(pieces.getLast());
     long logStart = contents.varint();
     boolean lostState = contents.bool();
-    var tombstones = new TreeMap<Long, Membership>();
+    var dropped = new DroppedGroups();
     List<Part> parts = new ArrayList<>();
     for (int left = contents.count(); left > 0; left--) {
-      tombstones.put(contents.fixed64(), Membership.read(contents));
+      dropped.put(contents.fixed64(), Membership.read(contents));
     }
     int from = 0;
     for (int left = contents.count(); left > 0; left--) {
@@ -126,8 +127,9 @@ public record Checkpoint(
     boolean onlyRecalled = contents.remaining() > 0 && contents.bool();
     Testimony testimony = contents.remaining() > 0 ? Testimony.read(contents) : new Testimony();
     List<Bounds> givenUp = contents.remaining() > 0 ? contents.list(Bounds::read) : List.of();
+    dropped.hasForgotten = contents.remaining() > 0 && contents.bool();
     return new Stored(
-        new Checkpoint(lostState, tombstones, parts, repaired, givenUp, onlyRecalled, testimony),
+        new Checkpoint(lostState, dropped, parts, repaired, givenUp, onlyRecalled, testimony),
         stamp);
   }
 }

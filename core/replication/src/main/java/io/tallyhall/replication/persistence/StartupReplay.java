@@ -67,7 +67,7 @@ public final class StartupReplay {
   private final StateMachineFactories machines;
   private final SnapshotFiles snapshotFiles;
   private final TreeMap<Long, RecoveredReplica> replicas = new TreeMap<>();
-  private final TreeMap<Long, Membership> tombstones = new TreeMap<>();
+  private final DroppedGroups dropped = new DroppedGroups();
   private final Map<Long, LifeKnown> lives = new LinkedHashMap<>();
   private final DamagedGroups damage = new DamagedGroups();
   private final Testimony testimony = new Testimony();
@@ -99,7 +99,7 @@ public final class StartupReplay {
     found.expect(store.logSynced(), "records");
     if (past.joined() && !found.hasSegments()) {
       found.noteDamage("every log file is missing");
-    } else if (past.served() && past.alone() && replicas.isEmpty() && tombstones.isEmpty()) {
+    } else if (past.served() && past.alone() && replicas.isEmpty() && dropped.size() == 0) {
       found.noteDamage("the log is empty, though this node has served");
     }
     found.damage().ifPresent(this::noteDamage);
@@ -153,8 +153,8 @@ public final class StartupReplay {
     return replicas.values();
   }
 
-  public Map<Long, Membership> tombstones() {
-    return tombstones;
+  public DroppedGroups dropped() {
+    return dropped;
   }
 
   public Collection<LifeKnown> lives() {
@@ -246,7 +246,7 @@ public final class StartupReplay {
     storeNeeded = stored.stamp().store();
     damage.load(checkpoint);
     testimony.addAll(checkpoint.testimony());
-    tombstones.putAll(checkpoint.tombstones());
+    dropped.addAll(checkpoint.dropped());
     for (Checkpoint.Part part : checkpoint.parts()) {
       SavedReplica saved = part.replica();
       List<byte[]> pieces = new ArrayList<>();
@@ -293,7 +293,7 @@ public final class StartupReplay {
       case Dropped r -> {
         noteGivenUp(group, null);
         replicas.remove(group);
-        tombstones.put(group, r.removedBy());
+        dropped.put(group, r.removedBy());
       }
     }
   }
@@ -350,7 +350,7 @@ public final class StartupReplay {
   private void put(long group, RaftStart start, @Nullable AppliedState state) {
     replicas.put(group, new RecoveredReplica(group, start, state));
     if (state != null) {
-      tombstones.remove(group);
+      dropped.remove(group);
     }
   }
 
@@ -359,7 +359,7 @@ public final class StartupReplay {
     return replicas.computeIfAbsent(
         group,
         _ -> {
-          Membership removedBy = tombstones.getOrDefault(group, Membership.NONE);
+          Membership removedBy = dropped.removedBy(group);
           return new RecoveredReplica(group, RaftStart.empty(Vote.NONE, removedBy), null);
         });
   }
