@@ -62,10 +62,6 @@ def prepare(rig: Rig) -> None:
         rig.await_ready()
     count = 10**7 if scenario == "expiry" else int(float(keys))
     (made / "history").write_text(rig.add_history(count, int(hours), workspaces))
-    began, files = time.time(), list[Path]()
-    while files != (files := sorted(made.glob("node*/records-*"))):
-        time.sleep(13)
-    say(f"settled after {time.time() - began - 13:.0f} s;", rig.describe(0))
     rig.stop()
 
 
@@ -100,7 +96,7 @@ else:
             with path.open("rb") as file:
                 os.fsync(file.fileno())
         rate = int(os.environ.get("RATE", 24_000 if scenario == "split" else 30_000))
-        chosen = argparse.Namespace(keys=0, hours=0, settle=0, rate=rate, resends=100)
+        chosen = argparse.Namespace(keys=0, hours=0, runs=1, rate=rate, resends=100)
         again = Prepared(Path(launcher), Path(copy), int(port), flags(int(hours)))
         again.cores_per_node = int(os.environ.get("NODE_CORES", 4))
         with contextlib.closing(again):

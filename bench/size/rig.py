@@ -11,12 +11,13 @@ import statistics
 import subprocess
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
 Figures = collections.defaultdict[str, float]
 RAMP_SECONDS = 12
+SETTLED_SECONDS = 13
 
 
 def say(*words: object) -> None:
@@ -87,9 +88,17 @@ class Rig:
 
     def destroy(self, which: Iterable[int]) -> None:
         for node in list(which):
-            self.nodes[node].kill()
-            self.nodes.pop(node).wait()
-            shutil.rmtree(self.data(node))
+            with self.losing(node):
+                pass
+
+    @contextlib.contextmanager
+    def losing(self, node: int) -> Iterator[None]:
+        """Its files are deleted only at the end, since that would slow the disk of the others."""
+        self.nodes[node].kill()
+        self.nodes.pop(node).wait()
+        lost = self.data(node).rename(self.root / "lost")
+        yield
+        shutil.rmtree(lost)
 
     def call(self, method: str, path: str, body: object = None) -> dict[str, Any]:
         for _ in range(600):
@@ -110,7 +119,7 @@ class Rig:
         self.call("POST", "/v1/admin/split", {"workspace": workspace, "ways": ways, "pin": True})
 
     def add_history(self, keys: int, hours: int, workspaces: int) -> str:
-        """Restarts the nodes with those keys, of which each node gets all."""
+        """Restarts the nodes with those keys, of which each gets all, and awaits their merges."""
         end = int(time.time() * 1000) - 60_000
         history = f"{end - (hours - 1) * 3_600_000},{end},{keys},{workspaces}"
         which = list(self.nodes)
@@ -122,7 +131,11 @@ class Rig:
         began = time.time()
         self.start(which)
         self.await_ready()
-        say(f"ready {time.time() - began:.1f} s after a cold start;", self.describe(0))
+        say(f"ready {time.time() - began:.1f} s after a cold start")
+        files = list[Path]()
+        while files != (files := sorted(self.root.glob("node*/records-*"))):
+            time.sleep(SETTLED_SECONDS)
+        say(f"merged after {time.time() - began - SETTLED_SECONDS:.0f} s;", self.describe(0))
         return history
 
     def evict(self) -> None:

@@ -25,7 +25,6 @@ def decide(rig: Rig, options: argparse.Namespace) -> None:
     rig.found(1)
     rig.put_limits(WORKSPACES)
     history = rig.add_history(options.keys, options.hours, WORKSPACES)
-    time.sleep(options.settle)
     with Traffic(rig, history, options.rate, options.resends) as traffic:
         traffic.run_for(RAMP_SECONDS + 10)
         began, before = time.time(), rig.figures()
@@ -44,7 +43,6 @@ def flood(rig: Rig, options: argparse.Namespace) -> None:
     rig.found(1)
     rig.put_limits(WORKSPACES)
     history = rig.add_history(options.keys, options.hours, WORKSPACES)
-    time.sleep(options.settle)
     with Traffic(rig, history, options.rate, options.resends) as traffic:
         run_uncached(rig, traffic, RAMP_SECONDS + 10)
         say("alone:", traffic.waits_since(time.time() - 8))
@@ -69,18 +67,27 @@ def rebuild(rig: Rig, options: argparse.Namespace) -> None:
     for i in range(14):  # That gives about the 40 ranges of a fleet's node.
         rig.split(f"empty{i}", 1)
     history = rig.add_history(options.keys, options.hours, WORKSPACES)
-    time.sleep(options.settle)
     with Traffic(rig, history, options.rate, options.resends) as traffic:
-        traffic.run_for(RAMP_SECONDS + 12)
-        say("before:", traffic.waits_since(time.time() - 8))
-        rig.destroy([2])
+        traffic.run_for(RAMP_SECONDS)
+        for _ in range(options.runs):
+            rebuild_once(rig, traffic)
+
+
+def rebuild_once(rig: Rig, traffic: Traffic) -> None:
+    disk = disk_rate(rig.root)
+    traffic.run_for(12)
+    usual = traffic.waits_since(time.time() - 8)
+    rig.evict()
+    with rig.losing(2):
         rig.start([2])
         began = time.time()
         while not rig.is_ready(2):
             time.sleep(0.2)
         took, stored = time.time() - began, rig.figures(2)["record_bytes"]
-        say(rig.describe(2))
-        say(f"rebuilt in {took:.1f} s, {stored / took / 1e6:.0f} MB/s;", traffic.waits_since(began))
+        say(
+            f"rebuilt in {took:.1f} s, {stored / took / 1e6:.0f} MB/s of the disk's {disk:.0f};",
+            f"{traffic.waits_since(began)}; before: {usual}",
+        )
 
 
 def split(rig: Rig, options: argparse.Namespace) -> None:
@@ -91,7 +98,6 @@ def split(rig: Rig, options: argparse.Namespace) -> None:
     history = rig.add_history(options.keys, options.hours, 1)
     rig.start([3, 4, 5])
     rig.await_ready()
-    time.sleep(options.settle)
     with Traffic(rig, history, options.rate, options.resends) as traffic:
         traffic.run_for(RAMP_SECONDS + 15)
         began, leaders = time.time(), set[str]()
@@ -111,30 +117,40 @@ def backup(rig: Rig, options: argparse.Namespace) -> None:
     rig.put_limits(1)
     rig.split("w0", 32)
     history = rig.add_history(options.keys, options.hours, 1)
-    time.sleep(options.settle)
     with Traffic(rig, history, options.rate, options.resends) as traffic:
         traffic.run_for(RAMP_SECONDS)
-        for _ in range(3):
-            shutil.rmtree(rig.root / "backup", ignore_errors=True)
-            traffic.run_for(8)
-            usual, began = traffic.waits_since(time.time() - 5), time.time()
-            took, results = timed(rig, "backup", options.parts)
-            rate = sum(each["copied_bytes"] for each in results) / took / 1e6
-            say(f"whole backup: {rate:.0f} MB/s; {traffic.waits_since(began)}; before: {usual}")
-    for _ in range(2):
-        timed(rig, "backup", options.parts)
+        for _ in range(options.runs):
+            back_up_once(rig, traffic, options.parts)
+    timed(rig, "backup", options.parts)
     for nodes in options.nodes:
-        rig.destroy(rig.nodes)
-        disk = disk_rate(rig.root)
-        rig.found(nodes)
-        took, _ = timed(rig, "restore", options.parts)
-        with Traffic(rig, history, 0, 5000) as traffic:
-            traffic.run_for(6)
-        stored = [round(rig.figures(node)["record_bytes"] / 1e6) for node in rig.nodes]
-        say(
-            f"restore into {nodes}: {options.keys / took / 1e6:.2f} million keys/s; MB {stored};",
-            f"{sum(stored) / took:.0f} MB/s of the disk's {disk:.0f}",
-        )
+        restore_into(nodes, rig, history, options)
+
+
+def back_up_once(rig: Rig, traffic: Traffic, parts: int) -> None:
+    shutil.rmtree(rig.root / "backup", ignore_errors=True)
+    disk = disk_rate(rig.root)
+    traffic.run_for(8)
+    usual, began = traffic.waits_since(time.time() - 5), time.time()
+    took, results = timed(rig, "backup", parts)
+    rate = sum(each["copied_bytes"] for each in results) / took / 1e6
+    say(
+        f"whole backup: {rate:.0f} MB/s of the disk's {disk:.0f};",
+        f"{traffic.waits_since(began)}; before: {usual}",
+    )
+
+
+def restore_into(nodes: int, rig: Rig, history: str, options: argparse.Namespace) -> None:
+    rig.destroy(rig.nodes)
+    disk = disk_rate(rig.root)
+    rig.found(nodes)
+    took, _ = timed(rig, "restore", options.parts)
+    with Traffic(rig, history, 0, 5000) as traffic:
+        traffic.run_for(6)
+    stored = [round(rig.figures(node)["record_bytes"] / 1e6) for node in rig.nodes]
+    say(
+        f"restore into {nodes}: {options.keys / took / 1e6:.2f} million keys/s; MB {stored};",
+        f"{sum(stored) / took:.0f} MB/s of the disk's {disk:.0f}",
+    )
 
 
 def double(rig: Rig, options: argparse.Namespace) -> None:
@@ -187,6 +203,7 @@ def disk_rate(root: Path) -> float:
             file.writelines([block] * 256)
             os.fsync(file.fileno())
 
+    write(0)  # What was just deleted is freed by this sync.
     began = time.time()
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(write, range(4)))
@@ -206,7 +223,7 @@ def main() -> None:
     add("--hours", type=int, default=24, help="the retention, which the history fills")
     add("--rate", type=int, default=30_000, help="new keys a second")
     add("--resends", type=int, default=100, help="old keys a second")
-    add("--settle", type=int, default=0, help="seconds for merges after the start")
+    add("--runs", type=int, default=3, help="of a rebuild or a backup")
     add("--nodes", type=int, nargs="+", default=[3], help="sizes of cluster to restore into")
     add("--parts", type=int, default=1, help="commands that back up and restore together")
     add("--cores", type=int, default=0, help="of its own for each node")
