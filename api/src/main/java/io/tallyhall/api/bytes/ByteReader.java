@@ -83,6 +83,12 @@ public final class ByteReader {
     return Arrays.copyOfRange(buffer, from, from + length);
   }
 
+  /** As {@link #bytes}, without a copy. */
+  public ByteSlice slice() {
+    int length = count();
+    return new ByteSlice(buffer, take(length), length);
+  }
+
   public void skip(int length) {
     take(length);
   }

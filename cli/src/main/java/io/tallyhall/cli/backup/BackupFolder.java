@@ -1,5 +1,7 @@
 package io.tallyhall.cli.backup;
 
+import io.tallyhall.storage.records.RecordSpan;
+import io.tallyhall.api.bytes.MalformedException;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -37,6 +39,7 @@ final class BackupFolder {
   }
 
   private static final int READINGS = 5;
+  private static final int SYNC_EVERY_BYTES = 2 << 20;
   private static final String MANIFEST = "backup";
   private static final String EARLIER_MANIFEST = "-0.manifest";
   private static final Pattern OWN_FILE =
@@ -160,20 +163,36 @@ final class BackupFolder {
 
   /** Throws {@link DamagedException} if the file is missing or fails its checksum. */
   List<byte[]> read(String name) throws IOException {
-    if (!found.contains(name)) {
-      throw new DamagedException(name + " is missing");
-    }
-    return PieceFile.readExisting(disk, name);
+    return PieceFile.readExisting(disk, existing(name));
+  }
+
+  /** The same, keeping nothing. */
+  void check(String name) throws IOException {
+    PieceFile.forEach(disk, existing(name), (_, _) -> {});
   }
 
   /** Gives the merge that file's records. */
   void addTo(ChunkMerge merge, BackupManifest.RecordsFile file) throws IOException {
-    List<byte[]> chunks = read(file.file());
-    long[] offsets = PieceFile.offsetsOf(chunks);
-    merge.add(
-        chunks,
-        file.spans().stream().map(BackupManifest.Span::records).toList(),
-        index -> PieceFile.readAgain(disk, file.file(), offsets, index));
+    String name = existing(file.file());
+    List<RecordSpan> spans = file.spans().stream().map(BackupManifest.Span::records).toList();
+    try {
+      PieceFile.forEach(
+          disk,
+          name,
+          (chunk, offset) -> {
+            int length = chunk.length;
+            merge.add(chunk, spans, () -> PieceFile.readAgain(disk, name, offset, length));
+          });
+    } catch (MalformedException e) {
+      throw new DamagedException(name + ": " + e.getMessage());
+    }
+  }
+
+  private String existing(String name) throws DamagedException {
+    if (!found.contains(name)) {
+      throw new DamagedException(name + " is missing");
+    }
+    return name;
   }
 
   /**
@@ -208,7 +227,7 @@ final class BackupFolder {
   /** Returns the new file's name. {@code kind} is {@code image} or {@code records}. */
   String write(String kind, List<byte[]> pieces) throws IOException {
     String name = run + "-" + written.incrementAndGet() + "." + kind;
-    PieceFile.write(disk, name, pieces::forEach);
+    PieceFile.write(disk, name, SYNC_EVERY_BYTES, pieces::forEach);
     return name;
   }
 

@@ -153,7 +153,12 @@ final class BackupReader {
   void readKeys(
       RecordsFile file, LongPredicate wanted, BiConsumer<Position, KeyRecords.Stored> visitor)
       throws IOException {
-    for (byte[] chunk : read(file.file())) {
+    visitKeys(file, read(file.file()), wanted, visitor);
+  }
+
+  private static void visitKeys(
+      RecordsFile file, List<byte[]> chunks, LongPredicate wanted, BiConsumer<Position, KeyRecords.Stored> visitor) {
+    for (byte[] chunk : chunks) {
       ExportedRecords.forEach(
           chunk,
           wanted,
@@ -183,8 +188,9 @@ final class BackupReader {
         FILES_AT_ONCE,
         file -> {
           List<RestoreItem> bindings = new ArrayList<>();
-          readKeys(
+          visitKeys(
               file,
+              read(file.file()).stream().filter(chunk -> ExportedRecords.mayReach(chunk, beganMs)).toList(),
               endedAtMs -> endedAtMs >= beganMs,
               (position, stored) -> {
                 var record =
@@ -245,7 +251,7 @@ final class BackupReader {
         FILES_AT_ONCE,
         file -> {
           try {
-            read(file);
+            folderOf(file).check(file);
           } catch (DamagedException e) {
             found.put(file, e);
           }

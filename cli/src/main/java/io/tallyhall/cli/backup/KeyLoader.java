@@ -24,9 +24,11 @@ import java.util.concurrent.atomic.AtomicLong;
 final class KeyLoader {
   private static final int PIECES_PER_NODE = 6;
   private static final int MOST_AT_ONCE = 32;
-  private static final int CHUNKS_A_PAGE = 6;
   private static final int PAGE_TRIES = 3;
   private static final long PAGE_PAUSE_MS = 50;
+
+  /** Leaves room in a body for one more chunk. */
+  private static final int LEAST_PAGE_BYTES = 704 << 10;
 
   /** A piece becomes a file for each three hours, and tiny files cost more than their keys. */
   private static final long LEAST_BYTES_A_DAY = 2 << 20;
@@ -129,7 +131,7 @@ final class KeyLoader {
 
       ChunkMerge keys = backup.keysWithin(bounds);
       for (long number = 0; !takers.isEmpty(); number++) {
-        List<byte[]> chunks = keys.next(CHUNKS_A_PAGE);
+        List<byte[]> chunks = keys.next(LEAST_PAGE_BYTES);
         var page = new BackupRequest.Load(restore, range.range(), bounds, index, number, chunks);
         onEachTaker(node -> sendPage(node, page));
         long sent = sentBytes.addAndGet(chunks.stream().mapToLong(chunk -> chunk.length).sum());

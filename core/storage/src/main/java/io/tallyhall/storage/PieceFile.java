@@ -1,5 +1,6 @@
 package io.tallyhall.storage;
 
+import java.util.function.ObjLongConsumer;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.platform.Disk;
 import java.io.IOException;
@@ -35,10 +36,15 @@ public final class PieceFile {
 
   /** Returns once the file and its name are durable. After a failure the old file stands. */
   public static void write(Disk disk, String name, Content content) throws IOException {
+    write(disk, name, LargeFileWriter.SYNC_EVERY_BYTES, content);
+  }
+
+  /** The same for a disk where no log waits for those syncs. */
+  public static void write(Disk disk, String name, int syncEveryBytes, Content content) throws IOException {
     String draft = name + ".draft";
     try (Disk.File file = disk.open(draft)) {
       file.truncate(0);
-      Writer writer = new Writer(file);
+      Writer writer = new Writer(file, syncEveryBytes);
       try {
         content.emit(writer::add);
       } catch (UncheckedIOException e) {
@@ -106,22 +112,21 @@ public final class PieceFile {
     }
   }
 
-  /** Where each of these pieces begins in their file, and where one more would. */
-  public static long[] offsetsOf(List<byte[]> pieces) {
-    long[] offsets = new long[pieces.size() + 1];
-    offsets[0] = HEADER_BYTES + Integer.BYTES;
-    for (int i = 0; i < pieces.size(); i++) {
-      offsets[i + 1] = offsets[i] + pieces.get(i).length + Integer.BYTES;
+  /**
+   * The same, giving each piece and its offset as it is read. Damage is thrown only after them.
+   */
+  public static void forEach(Disk disk, String name, ObjLongConsumer<byte[]> visitor) throws IOException {
+    try (Disk.File file = disk.open(name)) {
+      new Reader(file::read, file.size(), name).forEach(visitor);
     }
-    return offsets;
   }
 
   /** One piece of a file that has been read whole. Only its own checksums guard it. */
-  public static byte[] readAgain(Disk disk, String name, long[] offsets, int index)
+  public static byte[] readAgain(Disk disk, String name, long offset, int length)
       throws IOException {
-    byte[] piece = new byte[(int) (offsets[index + 1] - offsets[index]) - Integer.BYTES];
+    byte[] piece = new byte[length];
     try (Disk.File file = disk.open(name)) {
-      file.read(offsets[index], ByteBuffer.wrap(piece));
+      file.read(offset, ByteBuffer.wrap(piece));
     }
     return piece;
   }
@@ -132,8 +137,8 @@ public final class PieceFile {
     private final ByteWriter unwritten = new ByteWriter();
     private final LargeFileWriter appender;
 
-    Writer(Disk.File file) {
-      appender = new LargeFileWriter(file);
+    Writer(Disk.File file, int syncEveryBytes) {
+      appender = new LargeFileWriter(file, syncEveryBytes);
       this.file = file;
       putInt(MAGIC);
       putInt(VERSION);
@@ -188,6 +193,12 @@ public final class PieceFile {
     }
 
     List<byte[]> readAll() throws IOException {
+      List<byte[]> pieces = new ArrayList<>();
+      forEach((piece, _) -> pieces.add(piece));
+      return pieces;
+    }
+
+    void forEach(ObjLongConsumer<byte[]> visitor) throws IOException {
       int magic = takeInt();
       int version = takeInt();
       verify();
@@ -198,12 +209,10 @@ public final class PieceFile {
         throw new IOException(
             name + " has format version " + version + "; this release reads " + VERSION);
       }
-      List<byte[]> pieces = new ArrayList<>();
       for (int length = takeInt(); length != END; length = takeInt()) {
-        pieces.add(take(length));
+        visitor.accept(take(length), offset - length);
       }
       verify();
-      return pieces;
     }
 
     private void verify() throws IOException {

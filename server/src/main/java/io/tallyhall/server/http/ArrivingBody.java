@@ -21,9 +21,12 @@ final class ArrivingBody {
 
   void append(ByteBuf piece) {
     size += piece.readableBytes();
-    last.raw(ByteBufUtil.getBytes(piece), 0, piece.readableBytes());
-    if (last.size() >= BLOCK_BYTES) {
+    byte[] bytes = ByteBufUtil.getBytes(piece);
+    if (last.size() + bytes.length < BLOCK_BYTES) {
+      last.raw(bytes, 0, bytes.length);
+    } else {
       blocks.add(last.toArray());
+      blocks.add(bytes);
       last = new ByteWriter(0);
     }
   }

@@ -1,5 +1,6 @@
 package io.tallyhall.storage.records;
 
+import io.tallyhall.api.bytes.ByteSlice;
 import static io.tallyhall.storage.Checksums.checksum;
 
 import io.tallyhall.api.bytes.MalformedException;
@@ -41,7 +42,8 @@ final class Blocks {
 
   /** Encodes blocks one after another into a buffer. */
   static final class Writer {
-    private final long windowMs;
+    final long windowMs;
+
     private final int timeBytes;
     private byte[] bytes = new byte[256];
     private int size;
@@ -59,12 +61,12 @@ final class Blocks {
     }
 
     /** Adds a block that has its checksum. None may be open. */
-    void addEnded(byte[] block) {
-      if (size + block.length > bytes.length) {
-        bytes = Arrays.copyOf(bytes, 2 * bytes.length + block.length);
+    void addEnded(ByteSlice block) {
+      if (size + block.length() > bytes.length) {
+        bytes = Arrays.copyOf(bytes, 2 * bytes.length + block.length());
       }
-      System.arraycopy(block, 0, bytes, size, block.length);
-      size += block.length;
+      System.arraycopy(block.array(), block.offset(), bytes, size, block.length());
+      size += block.length();
       blockStart = size;
     }
 
@@ -120,8 +122,9 @@ final class Blocks {
       return size;
     }
 
-    byte[] toArray() {
-      return Arrays.copyOf(bytes, size);
+    /** Valid until the next record is added. */
+    ByteSlice written() {
+      return new ByteSlice(bytes, 0, size);
     }
 
     /** The ended blocks, valid until the next record is added. */
@@ -152,6 +155,10 @@ final class Blocks {
     }
 
     /** False, and the block seems empty, if it fails its checksum. */
+    final boolean start(ByteSlice block) {
+      return start(block.array(), block.offset(), block.length());
+    }
+
     final boolean start(byte[] bytes, int offset, int length) {
       int recordBytes = length - CHECKSUM_BYTES;
       boolean sound =

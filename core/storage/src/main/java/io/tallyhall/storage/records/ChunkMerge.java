@@ -14,17 +14,29 @@ import java.util.TreeMap;
 
 /**
  * Merges what a backup's files have within some bounds into one run for each window, with each key
- * once. It reads a chunk again when its turn comes, so only those that overlap are in memory.
+ * once. It reads a chunk again when its turn comes, so only those that overlap are in memory. One
+ * that overlaps no other, as most do, goes on as it is.
  */
 public final class ChunkMerge {
-  /** Reads one of a file's chunks again. */
+  /** Reads a chunk again. */
   public interface Source {
-    byte[] chunk(int index) throws IOException;
+    byte[] chunk() throws IOException;
   }
 
-  /** A chunk with that many wanted records, from {@code first} on. */
+  /** A chunk that goes on as it is must fit where a new one would. */
+  private static final int MOST_WHOLE_BYTES = SortedChunks.CHUNK_BYTES * 9 / 8;
+
+  /**
+   * A chunk with that many wanted records, within those bounds.
+   *
+   * @param whole it may go on as it is
+   */
   private record Noted(
-      Source source, int index, List<RecordSpan> spans, Position first, long count) {}
+      Source source, List<RecordSpan> spans, Bounds bounds, long count, boolean whole) {
+    Position first() {
+      return bounds.first();
+    }
+  }
 
   /** The wanted records of one chunk. */
   private static final class Cursor {
@@ -49,6 +61,14 @@ public final class ChunkMerge {
       return false;
     }
 
+    long countRest() {
+      long count = 0;
+      while (next()) {
+        count++;
+      }
+      return count;
+    }
+
     /** Of a key's records the newest comes first. */
     int order(Cursor other) {
       int order = row.compareTo(other.row.workspace, other.row.keyHigh, other.row.keyLow);
@@ -61,46 +81,45 @@ public final class ChunkMerge {
   private final Queue<Noted> unread = new ArrayDeque<>();
   private final PriorityQueue<Cursor> open = new PriorityQueue<>(Cursor::order);
   private final List<byte[]> made = new ArrayList<>();
-  private final SortedChunks out = new SortedChunks(made::add);
+  private final SortedChunks out = new SortedChunks(this::take);
   private final Row previous = new Row();
   private boolean hasPrevious;
+  private int madeBytes;
 
   public ChunkMerge(Bounds bounds) {
     this.bounds = bounds;
   }
 
-  /**
-   * Takes the records that a file's chunks have in those spans. All files come before {@link
-   * #next}.
-   */
-  public void add(List<byte[]> chunks, List<RecordSpan> spans, Source source) {
-    for (int index = 0; index < chunks.size(); index++) {
-      ExportChunk chunk = ExportChunk.decode(chunks.get(index));
-      var window = new RecordSpan(bounds, chunk.windowMs(), chunk.windowMs() + Row.WINDOW_MS - 1);
-      List<RecordSpan> wanted =
-          spans.stream().filter(window::overlaps).map(window::intersect).toList();
-      Cursor cursor = new Cursor(chunk, wanted);
-      if (!wanted.isEmpty() && cursor.next()) {
-        Position first = cursor.row.position();
-        long count = 1;
-        while (cursor.next()) {
-          count++;
-        }
-        windows
-            .computeIfAbsent(chunk.windowMs(), _ -> new ArrayList<>())
-            .add(new Noted(source, index, wanted, first, count));
-      }
+  /** Takes what that chunk of a file has in those spans. All come before {@link #next}. */
+  public void add(byte[] encoded, List<RecordSpan> spans, Source source) {
+    ExportChunk chunk = ExportChunk.decode(encoded);
+    var window = new RecordSpan(bounds, chunk.windowMs(), chunk.windowMs() + Row.WINDOW_MS - 1);
+    List<RecordSpan> wanted =
+        spans.stream().filter(window::overlaps).map(window::intersect).toList();
+    if (wanted.isEmpty() || chunk.block().length() == 0) {
+      return;
+    }
+    ChunkOutline all = ChunkOutline.of(chunk);
+    boolean allWanted = wanted.stream().anyMatch(span -> span.covers(all.span()));
+    long count = allWanted ? all.count() : new Cursor(chunk, wanted).countRest();
+    if (count > 0) {
+      boolean whole = allWanted && all.ascends() && chunk.block().length() <= MOST_WHOLE_BYTES;
+      windows
+          .computeIfAbsent(chunk.windowMs(), _ -> new ArrayList<>())
+          .add(new Noted(source, wanted, all.span().bounds(), count, whole));
     }
   }
 
-  /** Up to that many chunks of one import; none at the end. */
-  public List<byte[]> next(int chunks) throws IOException {
+  /** Chunks of one import, until they have that many bytes; none at the end. */
+  public List<byte[]> next(int bytes) throws IOException {
     made.clear();
-    while (made.size() < chunks) {
-      if (!unread.isEmpty()
+    madeBytes = 0;
+    while (madeBytes < bytes) {
+      if (open.isEmpty() && !unread.isEmpty() && unread.element().whole() && !out.isFlushed()) {
+        out.flush();
+      } else if (!unread.isEmpty()
           && (open.isEmpty() || open.element().row.compareTo(unread.element().first()) >= 0)) {
-        Noted due = unread.remove();
-        advance(new Cursor(ExportChunk.decode(due.source().chunk(due.index())), due.spans()));
+        read(unread.remove());
       } else if (!open.isEmpty()) {
         Cursor least = open.remove();
         addUnlessRepeated(least.row);
@@ -113,6 +132,24 @@ public final class ChunkMerge {
       }
     }
     return List.copyOf(made);
+  }
+
+  private void take(byte[] chunk) {
+    made.add(chunk);
+    madeBytes += chunk.length;
+  }
+
+  private void read(Noted due) throws IOException {
+    ExportChunk chunk = ExportChunk.decode(due.source().chunk());
+    // This checks the block too, so that the folder's damage is not blamed on a node.
+    Cursor rows = new Cursor(chunk, due.spans());
+    if (due.whole()
+        && open.isEmpty()
+        && (unread.isEmpty() || !due.bounds().contains(unread.element().first()))) {
+      out.addBlock(chunk.block());
+    } else {
+      advance(rows);
+    }
   }
 
   private void begin(Map.Entry<Long, List<Noted>> window) {

@@ -1,5 +1,6 @@
 package io.tallyhall.storage.records;
 
+import io.tallyhall.api.bytes.ByteSlice;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
@@ -14,22 +15,22 @@ import io.tallyhall.api.bytes.MalformedException;
  * @param ageMs the run's age in running time; it comes last, where release 0.5.0 does not look
  */
 record ExportChunk(
-    long number, long windowMs, int runRecords, long forgottenThroughMs, byte[] block, long ageMs) {
+    long number, long windowMs, int runRecords, long forgottenThroughMs, ByteSlice block, long ageMs) {
   private static final int VERSION = 2;
 
-  ExportChunk(long number, long windowMs, int runRecords, long forgottenThroughMs, byte[] block) {
+  ExportChunk(long number, long windowMs, int runRecords, long forgottenThroughMs, ByteSlice block) {
     this(number, windowMs, runRecords, forgottenThroughMs, block, RecordFile.UNKNOWN_AGE_MS);
   }
 
   byte[] encode() {
-    ByteWriter out = new ByteWriter(block.length + 64);
+    ByteWriter out = new ByteWriter(block.length() + 64);
     out.u8(VERSION)
         .varint(number)
         .varint(windowMs)
         .varint(runRecords)
         .varint(forgottenThroughMs)
-        .fixed64(headerCheck())
-        .bytes(block);
+        .fixed64(headerCheck());
+    block.write(out);
     if (ageMs < RecordFile.UNKNOWN_AGE_MS) {
       out.varint(ageMs).fixed64(Row.mix(ageMs));
     }
@@ -46,7 +47,7 @@ record ExportChunk(
     int runRecords = in.upTo((int) RecordFile.MAX_RECORDS);
     long forgottenThroughMs = in.varint();
     long check = in.fixed64();
-    byte[] block = in.bytes();
+    ByteSlice block = in.slice();
     boolean aged = in.remaining() > 0;
     long ageMs = aged ? in.varint() : RecordFile.UNKNOWN_AGE_MS;
     ExportChunk chunk =

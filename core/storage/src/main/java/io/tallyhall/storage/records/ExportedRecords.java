@@ -28,14 +28,19 @@ public final class ExportedRecords {
 
   static Blocks.Reader rowsOf(ExportChunk chunk) {
     Blocks.Reader rows = new Blocks.Reader(chunk.windowMs());
-    if (chunk.block().length > 0 && !rows.start(chunk.block(), 0, chunk.block().length)) {
+    if (chunk.block().length() > 0 && !rows.start(chunk.block())) {
       throw new MalformedException("a chunk of records fails its checksum");
     }
     return rows;
   }
 
+  /** Whether it may have a record of that time or later. */
+  public static boolean mayReach(byte[] encoded, long timeMs) {
+    return ExportChunk.decode(encoded).windowMs() + Row.WINDOW_MS > timeMs;
+  }
+
   public static boolean isEmpty(byte[] encoded) {
-    return ExportChunk.decode(encoded).block().length == 0;
+    return ExportChunk.decode(encoded).block().length() == 0;
   }
 
   /** The time of the newest record that the chunk's source may have forgotten by {@code nowMs}. */
@@ -59,6 +64,6 @@ public final class ExportedRecords {
     Blocks.Writer block = new Blocks.Writer(windowMs);
     block.add(row);
     block.endBlock();
-    return new ExportChunk(0, windowMs, 1, 0, block.toArray()).encode();
+    return new ExportChunk(0, windowMs, 1, 0, block.written()).encode();
   }
 }

@@ -1,5 +1,7 @@
 package io.tallyhall.storage.records;
 
+import java.util.ArrayList;
+import io.tallyhall.api.bytes.ByteSlice;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
@@ -32,7 +34,7 @@ record FileChunk(long number, List<Item> items) {
       Window window, boolean closed, int records, int filterBytes, long fingerprint, long ageMs)
       implements Item {}
 
-  record Block(byte[] bytes) implements Item {}
+  record Block(ByteSlice bytes) implements Item {}
 
   record FilterPart(byte[] bytes) implements Item {}
 
@@ -43,19 +45,26 @@ record FileChunk(long number, List<Item> items) {
     return encoded.length > 0 && encoded[0] == VERSION;
   }
 
-  /** No less than the item's encoding takes. */
-  static int bytesOf(Item item) {
-    return switch (item) {
-      case Block block -> block.bytes().length + 6;
-      case FilterPart part -> part.bytes().length + 6;
-      case Plan _, Begin _, End _ -> 48;
-    };
-  }
+  /** Encodes each item as it comes, into a buffer that serves one chunk after another. */
+  static final class Writer {
+    private final ByteWriter out = new ByteWriter();
 
-  byte[] encode() {
-    ByteWriter out = new ByteWriter(items.stream().mapToInt(FileChunk::bytesOf).sum() + 32);
-    out.u8(VERSION).varint(number).list(items, FileChunk::writeItem);
-    return out.fixed64(checksum(out.array(), out.size())).toArray();
+    void begin(long number) {
+      out.clear();
+      out.u8(VERSION).varint(number);
+    }
+
+    void add(Item item) {
+      writeItem(item, out);
+    }
+
+    int size() {
+      return out.size();
+    }
+
+    byte[] end() {
+      return out.fixed64(checksum(out.array(), out.size())).toArray();
+    }
   }
 
   static FileChunk decode(byte[] bytes) {
@@ -63,7 +72,10 @@ record FileChunk(long number, List<Item> items) {
     if (in.u8() != VERSION) {
       throw new MalformedException("it has an unknown version");
     }
-    FileChunk chunk = new FileChunk(in.varint(), in.list(FileChunk::readItem));
+    FileChunk chunk = new FileChunk(in.varint(), new ArrayList<>());
+    while (in.remaining() > Long.BYTES) {
+      chunk.items.add(readItem(in));
+    }
     if (checksum(bytes, bytes.length - in.remaining()) != in.fixed64()) {
       throw new MalformedException("it fails its checksum");
     }
@@ -83,7 +95,7 @@ record FileChunk(long number, List<Item> items) {
         out.varint(file.records()).varint(file.filterBytes());
         out.fixed64(file.fingerprint()).varint(file.ageMs());
       }
-      case Block block -> out.u8(2).bytes(block.bytes());
+      case Block block -> block.bytes().write(out.u8(2));
       case FilterPart part -> out.u8(3).bytes(part.bytes());
       case End end -> out.u8(4).varint(Integer.toUnsignedLong(end.checksum()));
     }
@@ -100,7 +112,7 @@ record FileChunk(long number, List<Item> items) {
               in.upTo(Integer.MAX_VALUE),
               in.fixed64(),
               in.varint());
-      case 2 -> new Block(in.bytes());
+      case 2 -> new Block(in.slice());
       case 3 -> new FilterPart(in.bytes());
       case 4 -> new End((int) in.varint());
       default -> throw new MalformedException("it has an unknown item");

@@ -2,7 +2,6 @@ package io.tallyhall.storage.records;
 
 import io.tallyhall.api.Bounds;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -16,6 +15,7 @@ final class FileChunks implements ExportView.Chunks {
   private final ExportView view;
   private final List<BadBlock> badBlocks;
   private final Queue<ExportView.Source> left;
+  private final FileChunk.Writer out = new FileChunk.Writer();
   private @Nullable FileCursor cursor;
   private long filterSent;
   private long chunks;
@@ -29,18 +29,18 @@ final class FileChunks implements ExportView.Chunks {
 
   @Override
   public Optional<byte[]> next() {
-    List<FileChunk.Item> items = new ArrayList<>();
-    if (chunks == 0) {
-      items.add(plan());
-    } else {
-      for (int bytes = 0; bytes < view.chunkBytes() && !left.isEmpty(); ) {
-        items.add(nextItem(left.element()));
-        bytes += FileChunk.bytesOf(items.getLast());
-      }
+    if (chunks > 0 && left.isEmpty()) {
+      return Optional.empty();
     }
-    return items.isEmpty()
-        ? Optional.empty()
-        : Optional.of(new FileChunk(chunks++, items).encode());
+    out.begin(chunks);
+    if (chunks++ == 0) {
+      out.add(plan());
+    } else {
+      do {
+        out.add(nextItem(left.element()));
+      } while (out.size() < view.chunkBytes() && !left.isEmpty());
+    }
+    return Optional.of(out.end());
   }
 
   private FileChunk.Plan plan() {

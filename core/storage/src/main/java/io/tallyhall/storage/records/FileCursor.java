@@ -1,9 +1,9 @@
 package io.tallyhall.storage.records;
 
+import io.tallyhall.api.bytes.ByteSlice;
 import io.tallyhall.api.Bounds;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 
 /** Reads the blocks of a file that may hold some bounds, in a worker, listing those it skips. */
@@ -55,16 +55,16 @@ final class FileCursor extends Blocks.Reader {
     return block < endBlock;
   }
 
-  /** The next block, with only its records of the span. Empty if it has none, or is skipped. */
-  byte[] nextBlockOf(RecordSpan wanted) {
+  /** The next block, with only its records of the span. Empty if it has none, or is skipped. Valid until the next call. */
+  ByteSlice nextBlockOf(RecordSpan wanted) {
     FileSummary file = source.summary;
     boolean whole =
         wanted.covers(new RecordSpan(source.index.bounds(block), file.windowMs(), file.newestMs()));
     if (!startBlock()) {
-      return new byte[0];
+      return ByteSlice.EMPTY;
     } else if (whole) {
       int from = (int) (source.index.offset(block - 1) - bufferOffset);
-      return Arrays.copyOfRange(buffer, from, (int) (source.index.offset(block) - bufferOffset));
+      return new ByteSlice(buffer, from, (int) (source.index.offset(block) - bufferOffset) - from);
     }
     Blocks.Writer kept = new Blocks.Writer(file.window());
     while (nextInBlock()) {
@@ -75,7 +75,7 @@ final class FileCursor extends Blocks.Reader {
     if (kept.size() > 0) {
       kept.endBlock();
     }
-    return kept.toArray();
+    return kept.written();
   }
 
   /** False if the block is skipped. */

@@ -1,5 +1,6 @@
 package io.tallyhall.storage.records;
 
+import io.tallyhall.api.bytes.ByteSlice;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.bytes.MalformedException;
@@ -55,7 +56,7 @@ final class ImportedFiles {
 
   /** The id is for the file that the chunk may begin. */
   void write(ExportChunk chunk, long id) throws IOException {
-    if (chunk.block().length == 0
+    if (chunk.block().length() == 0
         && chunk.runRecords() == 0
         && chunk.number() == chunks
         && chunks == 0) {
@@ -69,7 +70,7 @@ final class ImportedFiles {
     RecordFileWriter run =
         inOrder(chunk.number() == chunks++ && chunk.windowMs() == runWindowMs ? writer : null);
     Blocks.Reader rows = new Blocks.Reader(runWindowMs);
-    if (!rows.start(chunk.block(), 0, chunk.block().length)) {
+    if (!rows.start(chunk.block())) {
       throw new MalformedException("it fails its checksum");
     }
     while (rows.nextInBlock()) {
@@ -98,8 +99,8 @@ final class ImportedFiles {
       switch (item) {
         case FileChunk.Plan _ -> requireOrder(false);
         case FileChunk.Begin file -> begin(file);
-        case FileChunk.Block(byte[] block) -> {
-          if (block.length > 0) {
+        case FileChunk.Block(ByteSlice block) -> {
+          if (block.length() > 0) {
             inOrder(writer).addBlock(block, span);
           }
         }

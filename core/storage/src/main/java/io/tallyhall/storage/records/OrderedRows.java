@@ -31,21 +31,28 @@ final class OrderedRows {
 
   /** Valid until the next call; null at the end. */
   @Nullable Row next() {
-    if (current != null) {
-      advance(current);
+    if (current != null && goesOn(current)) {
+      // A past window's files follow one another.
+      if (cursors.isEmpty() && !isDueBy(current)) {
+        return current;
+      }
+      cursors.add(current);
     }
-    while (!unread.isEmpty()
-        && (cursors.isEmpty()
-            || cursors.element().compareTo(unread.element().bounds().first()) >= 0)) {
-      advance(new FileCursor(unread.remove(), bounds, badBlocks));
+    while (!unread.isEmpty() && (cursors.isEmpty() || isDueBy(cursors.element()))) {
+      FileCursor due = new FileCursor(unread.remove(), bounds, badBlocks);
+      if (goesOn(due)) {
+        cursors.add(due);
+      }
     }
     current = cursors.poll();
     return current;
   }
 
-  private void advance(FileCursor cursor) {
-    if (cursor.next() && cursor.compareTo(bounds.last()) <= 0) {
-      cursors.add(cursor);
-    }
+  private boolean isDueBy(Row row) {
+    return !unread.isEmpty() && row.compareTo(unread.element().bounds().first()) >= 0;
+  }
+
+  private boolean goesOn(FileCursor cursor) {
+    return cursor.next() && cursor.compareTo(bounds.last()) <= 0;
   }
 }

@@ -1,5 +1,6 @@
 package io.tallyhall.storage.records;
 
+import io.tallyhall.api.bytes.ByteSlice;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
@@ -92,9 +93,9 @@ final class RecordFileWriter {
   }
 
   /** Adds another file's block as it is, after checking it. Not for a file that is given rows. */
-  void addBlock(byte[] block, RecordSpan allowed) throws IOException {
+  void addBlock(ByteSlice block, RecordSpan allowed) throws IOException {
     Blocks.Reader rows = new Blocks.Reader(window);
-    if (!rows.start(block, 0, block.length) || !rows.nextInBlock()) {
+    if (!rows.start(block) || !rows.nextInBlock()) {
       throw new MalformedException("a block fails its checksum");
     }
     beginBlock(rows);

@@ -1,5 +1,6 @@
 package io.tallyhall.storage.records;
 
+import io.tallyhall.api.bytes.ByteSlice;
 import io.tallyhall.api.Bounds;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -85,7 +86,7 @@ public final class RecordScan {
       }
     }
     var sent =
-        mustSend(view) ? unsent.take(windowMs) : new WindowBlocks.Ended(windowMs, new byte[0]);
+        mustSend(view) ? unsent.take(windowMs) : new WindowBlocks.Ended(windowMs, ByteSlice.EMPTY);
     if (unsent.isEmpty()) {
       tellEnded(tallies);
     }

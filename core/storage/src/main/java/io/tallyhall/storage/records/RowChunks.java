@@ -1,5 +1,6 @@
 package io.tallyhall.storage.records;
 
+import io.tallyhall.api.bytes.ByteSlice;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
@@ -48,7 +49,7 @@ final class RowChunks implements ExportView.Chunks {
       left.remove();
     }
     return chunks == 0 && forgottenMs != 0
-        ? Optional.of(new ExportChunk(chunks++, 0, 0, forgottenMs, new byte[0]).encode())
+        ? Optional.of(new ExportChunk(chunks++, 0, 0, forgottenMs, ByteSlice.EMPTY).encode())
         : Optional.empty();
   }
 

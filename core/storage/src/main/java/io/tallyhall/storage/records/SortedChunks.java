@@ -1,11 +1,12 @@
 package io.tallyhall.storage.records;
 
+import io.tallyhall.api.bytes.ByteSlice;
 import io.tallyhall.api.Position;
 import java.util.function.Consumer;
 
 /** Turns runs of records that are in order of position into the chunks of one import. */
 public final class SortedChunks {
-  private static final int CHUNK_BYTES = 128 << 10;
+  static final int CHUNK_BYTES = 128 << 10;
 
   private final Consumer<byte[]> out;
   private final Row given = new Row();
@@ -53,10 +54,18 @@ public final class SortedChunks {
   public void flush() {
     if (block.size() > 0) {
       block.endBlock();
-      out.accept(
-          new ExportChunk(chunks++, windowMs, runRecords, 0, block.toArray(), ageMs).encode());
+      addBlock(block.written());
       block.take();
-      runRecords = 0;
     }
+  }
+
+  boolean isFlushed() {
+    return block.size() == 0;
+  }
+
+  /** Gives a whole block of the run's window as it is. Records before it must be flushed. */
+  void addBlock(ByteSlice whole) {
+    out.accept(new ExportChunk(chunks++, windowMs, runRecords, 0, whole, ageMs).encode());
+    runRecords = 0;
   }
 }

@@ -105,7 +105,7 @@ final class StoreRoom {
 
   /** Sets memory aside for a chunk and returns how much. */
   long reserveFor(ExportChunk chunk, boolean closed) throws RecordImport.NoRoomException {
-    long blocks = Math.ceilDiv(chunk.block().length, settings.blockBytes());
+    long blocks = Math.ceilDiv(chunk.block().length(), settings.blockBytes());
     long bytes = blocks * BlockIndex.ENTRY_BYTES;
     int records = chunk.runRecords();
     if (records > 0) {
