@@ -1,5 +1,6 @@
 package io.tallyhall.cli.remote;
 
+import java.io.ByteArrayInputStream;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BinaryNode;
 import io.tallyhall.api.Status;
@@ -136,7 +137,7 @@ final class Endpoints {
     if (call.body() instanceof BinaryNode bytes) {
       request
           .header("Content-Type", BINARY)
-          .method(call.method(), HttpRequest.BodyPublishers.ofByteArray(bytes.binaryValue()));
+          .method(call.method(), streamed(bytes.binaryValue()));
     } else {
       request
           .header("Content-Type", "application/json")
@@ -152,6 +153,12 @@ final class Endpoints {
         .handle(
             (response, failure) ->
                 failure == null ? read(url, call, response) : failed(url, failure));
+  }
+
+  /** {@code ofByteArray} keeps a whole copy until the answer, which the collector must move. */
+  private static HttpRequest.BodyPublisher streamed(byte[] body) {
+    return HttpRequest.BodyPublishers.fromPublisher(
+        HttpRequest.BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)), body.length);
   }
 
   /** A proxy's own error says nothing of what the node did, even if it is JSON. */

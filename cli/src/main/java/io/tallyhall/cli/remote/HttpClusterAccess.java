@@ -10,7 +10,6 @@ import com.fasterxml.jackson.databind.node.BinaryNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.ByteReader;
-import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.cli.backup.ClusterAccess;
 import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupRequest;
@@ -193,9 +192,7 @@ final class HttpClusterAccess implements ClusterAccess {
 
   private static JsonNode bodyOf(BackupRequest request) {
     if (request instanceof BackupRequest.Load page) {
-      ByteWriter out = new ByteWriter(BackupRequest.PAGE_BYTES);
-      page.write(out);
-      return new BinaryNode(out.toArray());
+      return new BinaryNode(page.encode());
     }
     return Api.body().setAll(JSON.<ObjectNode>valueToTree(request));
   }

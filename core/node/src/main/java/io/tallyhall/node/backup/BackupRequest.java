@@ -1,5 +1,6 @@
 package io.tallyhall.node.backup;
 
+import java.util.function.BiConsumer;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
@@ -76,9 +77,18 @@ public sealed interface BackupRequest {
    */
   record Load(long restore, long range, Bounds bounds, long index, long page, List<byte[]> chunks)
       implements BackupRequest {
-    public void write(ByteWriter out) {
+    /** It is measured first, since a restore makes gigabytes of these. */
+    public byte[] encode() {
+      int size =
+          write(new ByteWriter(), (chunk, to) -> to.varint(chunk.length)).size()
+              + chunks.stream().mapToInt(chunk -> chunk.length).sum();
+      ByteWriter out = write(new ByteWriter(size), (chunk, to) -> to.bytes(chunk));
+      return out.array().length == size ? out.array() : out.toArray();
+    }
+
+    private ByteWriter write(ByteWriter out, BiConsumer<byte[], ByteWriter> writeChunk) {
       bounds.write(out.fixed64(restore).fixed64(range));
-      out.varint(index).varint(page).list(chunks, (chunk, to) -> to.bytes(chunk));
+      return out.varint(index).varint(page).list(chunks, writeChunk);
     }
 
     public static Load read(ByteReader in) {
