@@ -132,7 +132,7 @@ founding also starts the directory away from the first names, which tend to be t
 ### Tombstones
 
 They stay. A tombstone tells an old disk of the voters that came after it, and a restored disk may be
-of any age, so no wait makes dropping one safe. A node has at most one for each range.
+of any age, so no wait makes dropping one safe. A node has at most one for each range. Merges ended that, so they [now have a bound](tombstones.md).
 
 ## 17 servers again, and 600 nodes
 
