@@ -15,15 +15,15 @@ While ranges only split, a node had at most one tombstone for each range. [Merge
 | Keep, for each stretch of positions, the generation of its last merge | Exact for the voters of a merge. But a node from which the range had moved never sees the merge, so its tombstones would stay. |
 | Ask the directory before answering for an unknown group | Every recovery would then wait for the directory, which learns of new ranges late. |
 | After forgetting any, answer for no unknown group until its leader calls | Safe. But a voter that missed a split would never answer, and after a power cut its peers must hear from it. |
-| **After forgetting any, answer for an unknown group as a damaged disk does** | **Chosen.** Forgetting is a loss of state, and recovery already has a rule for that: a majority of such replicas elects nobody. |
-| The same, only for groups that a filter of forgotten ones passes | The filter fills up in the end, so the case without it must work anyway. |
+| After forgetting any, answer for every unknown group as a damaged disk does | Safe, since a majority of such replicas elects nobody. We built it, and thought its stalls too rare to matter. But it stopped a new range for good in 1 of 150 seeds: one voter had missed the split, and another had an old disk. |
+| **The same, only for groups that a filter of the forgotten ones passes** | **Chosen.** The filter never misses, so it is as safe. Once full, it is the option above. |
 
-A lane keeps 65,536 tombstones, and then forgets the older half. It waits with that while any of its replicas lags, since that one might still apply the split that made a forgotten group.
+A lane keeps 65,536 tombstones, and then moves the older half into a Bloom filter of 1 MiB. It waits with that while any of its replicas lags, since that one might still apply the split that made a forgotten group.
 
 ## What it costs
 
-Nothing changes before a lane has dropped 65,536 replicas. After that, from reading the code:
+Nothing changes before a lane has dropped 65,536 replicas. The rest is calculated, or from reading the code.
 
-- If two voters both skip a split by a snapshot, and both restart before they get the new range, that range waits for a salvage.
-- A forgotten tombstone no longer stops two old disks that return together, or an operator who vouches for one.
-- A peer that last heard from this node 32,768 drops ago can make it take its own disk for old. That costs a warning, since its replicas have recovered by then.
+- The filter passes a new range by mistake for one in 200,000 after 100,000 forgotten groups, and one in 50 after a million. That matters only beside faults like those of that seed.
+- A forgotten tombstone no longer stops two old disks that return together, or an operator who vouches for one. A single one waits, and may have to be emptied.
+- A peer that last heard from this node 32,768 drops ago can make it take its own disk for old. That costs a warning and one more recovery.

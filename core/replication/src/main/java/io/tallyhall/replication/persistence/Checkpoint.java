@@ -81,12 +81,13 @@ public record Checkpoint(
     }
     contents.list(repaired, (group, out) -> out.fixed64(group));
     stamp.store().write(contents.fixed64(stamp.owner()).fixed64(stamp.logStart().run()));
-    if (onlyRecalled || !testimony.isEmpty() || !givenUp.isEmpty() || dropped.hasForgotten) {
+    boolean hasForgotten = dropped.forgotten.length > 0;
+    if (onlyRecalled || !testimony.isEmpty() || !givenUp.isEmpty() || hasForgotten) {
       testimony.write(contents.bool(onlyRecalled));
       contents.list(givenUp, Bounds::write);
     }
-    if (dropped.hasForgotten) {
-      contents.bool(true);
+    if (hasForgotten) {
+      contents.bytes(dropped.forgotten);
     }
     file.accept(contents.toArray());
   }
@@ -127,7 +128,9 @@ public record Checkpoint(
     boolean onlyRecalled = contents.remaining() > 0 && contents.bool();
     Testimony testimony = contents.remaining() > 0 ? Testimony.read(contents) : new Testimony();
     List<Bounds> givenUp = contents.remaining() > 0 ? contents.list(Bounds::read) : List.of();
-    dropped.hasForgotten = contents.remaining() > 0 && contents.bool();
+    if (contents.remaining() > 0) {
+ dropped.forgotten = contents.bytes();
+}
     return new Stored(
         new Checkpoint(lostState, dropped, parts, repaired, givenUp, onlyRecalled, testimony),
         stamp);

@@ -246,7 +246,7 @@ public final class StartupReplay {
     storeNeeded = stored.stamp().store();
     damage.load(checkpoint);
     testimony.addAll(checkpoint.testimony());
-    dropped.addAll(checkpoint.dropped());
+    dropped.load(checkpoint.dropped());
     for (Checkpoint.Part part : checkpoint.parts()) {
       SavedReplica saved = part.replica();
       List<byte[]> pieces = new ArrayList<>();
