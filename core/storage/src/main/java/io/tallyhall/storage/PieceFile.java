@@ -1,6 +1,5 @@
 package io.tallyhall.storage;
 
-import java.util.function.ObjLongConsumer;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.platform.Disk;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.zip.CRC32C;
 
 /**
@@ -40,7 +40,8 @@ public final class PieceFile {
   }
 
   /** The same for a disk where no log waits for those syncs. */
-  public static void write(Disk disk, String name, int syncEveryBytes, Content content) throws IOException {
+  public static void write(Disk disk, String name, int syncEveryBytes, Content content)
+      throws IOException {
     String draft = name + ".draft";
     try (Disk.File file = disk.open(draft)) {
       file.truncate(0);
@@ -112,10 +113,9 @@ public final class PieceFile {
     }
   }
 
-  /**
-   * The same, giving each piece and its offset as it is read. Damage is thrown only after them.
-   */
-  public static void forEach(Disk disk, String name, ObjLongConsumer<byte[]> visitor) throws IOException {
+  /** The same, giving each piece and its offset as it is read. Damage is thrown only after them. */
+  public static void forEach(Disk disk, String name, ObjLongConsumer<byte[]> visitor)
+      throws IOException {
     try (Disk.File file = disk.open(name)) {
       new Reader(file::read, file.size(), name).forEach(visitor);
     }

@@ -42,7 +42,7 @@ final class SmallSizes implements SimulatedCluster.Tuner {
             random.pickInt(2, 8, 256, 256),
             random.pickInt(1, 256, 64 << 10, 64 << 10),
             random.pickInt(0, 0, 4_000),
-            0);
+            ReplicationSettings.DEFAULTS.tombstones());
     var withoutMerges =
         new PlacementSettings(
             random.pickInt(1, 1, 2),

@@ -1,8 +1,8 @@
 package io.tallyhall.storage.records;
 
-import io.tallyhall.api.bytes.ByteSlice;
 import static io.tallyhall.storage.Checksums.checksum;
 
+import io.tallyhall.api.bytes.ByteSlice;
 import io.tallyhall.api.bytes.MalformedException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

@@ -1,7 +1,7 @@
 package io.tallyhall.storage.records;
 
-import io.tallyhall.api.bytes.ByteSlice;
 import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteSlice;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 
@@ -15,10 +15,16 @@ import io.tallyhall.api.bytes.MalformedException;
  * @param ageMs the run's age in running time; it comes last, where release 0.5.0 does not look
  */
 record ExportChunk(
-    long number, long windowMs, int runRecords, long forgottenThroughMs, ByteSlice block, long ageMs) {
+    long number,
+    long windowMs,
+    int runRecords,
+    long forgottenThroughMs,
+    ByteSlice block,
+    long ageMs) {
   private static final int VERSION = 2;
 
-  ExportChunk(long number, long windowMs, int runRecords, long forgottenThroughMs, ByteSlice block) {
+  ExportChunk(
+      long number, long windowMs, int runRecords, long forgottenThroughMs, ByteSlice block) {
     this(number, windowMs, runRecords, forgottenThroughMs, block, RecordFile.UNKNOWN_AGE_MS);
   }
 

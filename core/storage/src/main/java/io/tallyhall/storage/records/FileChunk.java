@@ -1,10 +1,10 @@
 package io.tallyhall.storage.records;
 
-import java.util.ArrayList;
-import io.tallyhall.api.bytes.ByteSlice;
 import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteSlice;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32;
 

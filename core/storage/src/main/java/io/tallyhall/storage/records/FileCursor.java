@@ -1,7 +1,7 @@
 package io.tallyhall.storage.records;
 
-import io.tallyhall.api.bytes.ByteSlice;
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.bytes.ByteSlice;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -55,7 +55,10 @@ final class FileCursor extends Blocks.Reader {
     return block < endBlock;
   }
 
-  /** The next block, with only its records of the span. Empty if it has none, or is skipped. Valid until the next call. */
+  /**
+   * The next block, with only its records of the span. Empty if it has none, or is skipped. Valid
+   * until the next call.
+   */
   ByteSlice nextBlockOf(RecordSpan wanted) {
     FileSummary file = source.summary;
     boolean whole =

@@ -1,8 +1,8 @@
 package io.tallyhall.storage.records;
 
-import io.tallyhall.api.bytes.ByteSlice;
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.api.bytes.ByteSlice;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.platform.Memory;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.tallyhall.storage.records;
 
-import io.tallyhall.api.bytes.ByteSlice;
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.bytes.ByteSlice;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;

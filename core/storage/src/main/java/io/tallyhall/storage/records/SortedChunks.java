@@ -1,7 +1,7 @@
 package io.tallyhall.storage.records;
 
-import io.tallyhall.api.bytes.ByteSlice;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.ByteSlice;
 import java.util.function.Consumer;
 
 /** Turns runs of records that are in order of position into the chunks of one import. */

@@ -1,8 +1,8 @@
 package io.tallyhall.storage.records;
 
-import io.tallyhall.api.bytes.ByteSlice;
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.api.bytes.ByteSlice;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
