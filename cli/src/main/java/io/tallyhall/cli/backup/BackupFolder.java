@@ -1,17 +1,17 @@
 package io.tallyhall.cli.backup;
 
-import io.tallyhall.storage.records.RecordSpan;
-import io.tallyhall.api.bytes.MalformedException;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.cli.backup.Generations.Generation;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.storage.DamagedException;
 import io.tallyhall.storage.PieceFile;
 import io.tallyhall.storage.records.ChunkMerge;
+import io.tallyhall.storage.records.RecordSpan;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;

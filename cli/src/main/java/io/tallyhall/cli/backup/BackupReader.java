@@ -157,7 +157,10 @@ final class BackupReader {
   }
 
   private static void visitKeys(
-      RecordsFile file, List<byte[]> chunks, LongPredicate wanted, BiConsumer<Position, KeyRecords.Stored> visitor) {
+      RecordsFile file,
+      List<byte[]> chunks,
+      LongPredicate wanted,
+      BiConsumer<Position, KeyRecords.Stored> visitor) {
     for (byte[] chunk : chunks) {
       ExportedRecords.forEach(
           chunk,
@@ -190,7 +193,9 @@ final class BackupReader {
           List<RestoreItem> bindings = new ArrayList<>();
           visitKeys(
               file,
-              read(file.file()).stream().filter(chunk -> ExportedRecords.mayReach(chunk, beganMs)).toList(),
+              read(file.file()).stream()
+                  .filter(chunk -> ExportedRecords.mayReach(chunk, beganMs))
+                  .toList(),
               endedAtMs -> endedAtMs >= beganMs,
               (position, stored) -> {
                 var record =

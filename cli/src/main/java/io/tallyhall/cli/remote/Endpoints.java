@@ -1,9 +1,9 @@
 package io.tallyhall.cli.remote;
 
-import java.io.ByteArrayInputStream;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BinaryNode;
 import io.tallyhall.api.Status;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -135,9 +135,7 @@ final class Endpoints {
   CompletableFuture<AttemptResult> attempt(String url, Call call) {
     HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + call.path()));
     if (call.body() instanceof BinaryNode bytes) {
-      request
-          .header("Content-Type", BINARY)
-          .method(call.method(), streamed(bytes.binaryValue()));
+      request.header("Content-Type", BINARY).method(call.method(), streamed(bytes.binaryValue()));
     } else {
       request
           .header("Content-Type", "application/json")
@@ -158,7 +156,8 @@ final class Endpoints {
   /** {@code ofByteArray} keeps a whole copy until the answer, which the collector must move. */
   private static HttpRequest.BodyPublisher streamed(byte[] body) {
     return HttpRequest.BodyPublishers.fromPublisher(
-        HttpRequest.BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)), body.length);
+        HttpRequest.BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)),
+        body.length);
   }
 
   /** A proxy's own error says nothing of what the node did, even if it is JSON. */

@@ -19,7 +19,6 @@ import java.util.zip.CRC32C;
 public final class PieceFile {
   private static final int MAGIC = 0x54485046;
   private static final int VERSION = 1;
-  private static final int HEADER_BYTES = 3 * Integer.BYTES;
   private static final int END = -1;
   private static final int WRITE_BYTES = 256 << 10;
 

@@ -1,6 +1,5 @@
 package io.tallyhall.node.backup;
 
-import java.util.function.BiConsumer;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
@@ -8,6 +7,7 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.cluster.directory.RestoreMark;
 import io.tallyhall.ledger.Command;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /**
  * A call to one particular node. Each may be repeated. In snake case, each is its own JSON body.

@@ -346,7 +346,9 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   }
 
   private boolean keepsUp(LocalReplica replica) {
-    return replica.hasUsableLeader() && !replica.hasUnapplied() && host.room().takesEntries(replica);
+    return replica.hasUsableLeader()
+        && !replica.hasUnapplied()
+        && host.room().takesEntries(replica);
   }
 
   private void noteRepaired(long group) {
@@ -458,7 +460,8 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   }
 
   private LocalReplica start(long group, RaftStart start, @Nullable AppliedState state) {
-    RaftStart marked = damage.affects(group) || mayBeForgotten(group, state) ? start.onDamagedDisk() : start;
+    RaftStart marked =
+        damage.affects(group) || mayBeForgotten(group, state) ? start.onDamagedDisk() : start;
     LocalReplica replica = new LocalReplica(group, marked, state, host, this);
     if (damage.affects(group) && damage.isOnlyRecalled() && !mayBeForgotten(replica)) {
       replica.raft().diskIsOld(true);

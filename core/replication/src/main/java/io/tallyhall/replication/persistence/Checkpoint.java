@@ -72,7 +72,8 @@ public record Checkpoint(
 
   private void emit(Stamp stamp, Consumer<byte[]> file) {
     ByteWriter contents = new ByteWriter().varint(stamp.logStart().number()).bool(lostState);
-    contents.list(dropped.tombstones.entrySet(), (t, out) -> t.getValue().write(out.fixed64(t.getKey())));
+    contents.list(
+        dropped.tombstones.entrySet(), (t, out) -> t.getValue().write(out.fixed64(t.getKey())));
     contents.varint(parts.size());
     for (Part part : parts) {
       int[] pieces = {0};
@@ -129,8 +130,8 @@ public record Checkpoint(
     Testimony testimony = contents.remaining() > 0 ? Testimony.read(contents) : new Testimony();
     List<Bounds> givenUp = contents.remaining() > 0 ? contents.list(Bounds::read) : List.of();
     if (contents.remaining() > 0) {
- dropped.forgotten = contents.bytes();
-}
+      dropped.forgotten = contents.bytes();
+    }
     return new Stored(
         new Checkpoint(lostState, dropped, parts, repaired, givenUp, onlyRecalled, testimony),
         stamp);

@@ -1,16 +1,16 @@
 package io.tallyhall.replication.persistence;
 
-import java.util.stream.IntStream;
-import it.unimi.dsi.fastutil.HashCommon;
 import io.tallyhall.raft.Membership;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 
 /**
  * A node's tombstones: why it dropped each replica. They keep an old disk from reviving a group
- * among its former voters. Merges end groups without limit, so of the oldest only a filter is kept; see
- * journal/tombstones.md.
+ * among its former voters. Merges end groups without limit, so of the oldest only a filter is kept;
+ * see journal/tombstones.md.
  */
 public final class DroppedGroups {
   private static final int PROBES = 4;
@@ -56,9 +56,13 @@ public final class DroppedGroups {
   }
 
   public void keepNewest(int count) {
-    forgotten = forgotten.length > 0 ? forgotten.clone() : new byte[Math.max(LEAST_FILTER_BYTES, FILTER_BYTES_PER_KEPT * count)];
+    forgotten =
+        forgotten.length > 0
+            ? forgotten.clone()
+            : new byte[Math.max(LEAST_FILTER_BYTES, FILTER_BYTES_PER_KEPT * count)];
     while (tombstones.size() > count) {
-      bitsOf(tombstones.pollFirstEntry().getKey()).forEach(bit -> forgotten[bit / Byte.SIZE] |= maskOf(bit));
+      bitsOf(tombstones.pollFirstEntry().getKey())
+          .forEach(bit -> forgotten[bit / Byte.SIZE] |= maskOf(bit));
     }
   }
 
@@ -77,7 +81,9 @@ public final class DroppedGroups {
   private IntStream bitsOf(long group) {
     long seed = HashCommon.murmurHash3(group);
     return IntStream.range(0, PROBES)
-        .map(probe -> Math.floorMod(HashCommon.murmurHash3(seed + probe), forgotten.length * Byte.SIZE));
+        .map(
+            probe ->
+                Math.floorMod(HashCommon.murmurHash3(seed + probe), forgotten.length * Byte.SIZE));
   }
 
   private static byte maskOf(int bit) {
