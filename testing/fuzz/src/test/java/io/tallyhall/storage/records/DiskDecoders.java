@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -87,6 +88,6 @@ public final class DiskDecoders {
   private static byte[] writeBlock(Row[] rows) {
     Blocks.Writer writer = new Blocks.Writer(0);
     Stream.of(rows).forEach(writer::add);
-    return writer.toArray();
+    return Arrays.copyOf(writer.written().array(), writer.size());
   }
 }
