@@ -6,6 +6,7 @@ import static io.tallyhall.range.PlansTest.decided;
 import static io.tallyhall.range.Rig.SHOP;
 import static io.tallyhall.range.Rig.tokens;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
@@ -122,6 +123,23 @@ class CallBackTest {
         .extracting("used", "overage")
         .containsExactly(400L, 0L);
     assertThat(rig.usage().limit()).isEqualTo(expires ? 1_100 : 1_300);
+  }
+
+  @Test
+  void creditReachesAPeriodThatOnlyAHolderWithTheOldPlanBegan() {
+    Rig rig = with1000OfCredit("soft", 4);
+    rig.skipTo(Rig.START_MS + HOUR_MS - 1_000);
+    rig.charge(rig.keyIn(2), 100);
+    rig.pass(500);
+    rig.delivers = _ -> false;
+    rig.send(new Request.PutLimit(SHOP, "tokens", HARD, 100, null, 0).replacing());
+    rig.pass(600);
+    assertThat(rig.charge(rig.keyIn(2), 400).status()).isEqualTo(Status.ALLOWED);
+    rig.delivers = _ -> true;
+    rig.pass(1_000);
+    assertThat(usageAt(rig, rig.millis()))
+        .extracting("soft", "limit", "used", "overage")
+        .containsExactly(tuple(true, 400L, 400L, 0L), tuple(false, 800L, 0L, 0L));
   }
 
   static IntStream seeds() {

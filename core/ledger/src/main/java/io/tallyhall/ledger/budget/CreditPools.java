@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +89,7 @@ public record CreditPools(Account account) {
         heir = heirOf(place);
         fromMs = Math.min(fromMs, movesFromMs(place));
         ends |= hasEnded;
+        overrunOf(place, timeMs).ifPresent(next -> places.put(next.budget(), next));
       }
       if (hasEnded || isSuperseded(place, timeMs)) {
         places.put(place.budget(), place);
@@ -126,11 +128,26 @@ public record CreditPools(Account account) {
    * The heir's first stored period from {@link #movesFromMs} on. Its current one must be stored.
    */
   public Budget destinationOf(Place place, long nowMs) {
+    Optional<Place> overrun = overrunOf(place, nowMs);
+    if (overrun.isPresent()) {
+      return overrun.get().budget();
+    }
     int heir = requireNonNull(heirOf(place)).id();
     long fromMs = Math.min(nowMs, movesFromMs(place));
     return account.budgetAt(
         heir,
         account.hasPeriod(heir, fromMs) ? fromMs : account.periods(heir).gapAround(fromMs).endMs());
+  }
+
+  /** A replaced limit's next period, in which a holder that had not yet heard may have work. */
+  private Optional<Place> overrunOf(Place place, long nowMs) {
+    long endMs = place.allotment.period().endMs();
+    if (place.limit.live() || place.credits().movedAtMs() != 0 || nowMs < endMs) {
+      return Optional.empty();
+    }
+    return Optional.ofNullable(account.periods(place.limit.id()).find(endMs))
+        .filter(next -> movesFromMs(place) < next.period().endMs())
+        .map(next -> new Place(place.limit, next));
   }
 
   /** When some of it ends or must move on, or the period can give no more of it back. */
@@ -186,7 +203,11 @@ public record CreditPools(Account account) {
 
   /** Whether a period that is over may still get credit, which would pay its overage. */
   boolean mayReach(int limit, Period period) {
-    return account.hasCredit() && sources(limit, period).findAny().isPresent();
+    return account.hasCredit()
+        && (sources(limit, period).findAny().isPresent()
+            || all().stream()
+                .flatMap(place -> overrunOf(place, period.startMs()).stream())
+                .anyMatch(next -> next.budget().equals(new Budget(limit, period.startMs()))));
   }
 
   /** If so, a change of that limit must wait, as it would where the move takes no time. */
