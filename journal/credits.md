@@ -80,4 +80,4 @@ A restore counted all of a period's refunds from its start, so it took back cred
 An ended period keeps only what its holds have. So a stream that had reserved 100 and committed 300 after the period's end was billed 200 of overage, while 900 had moved on unspent.
 
 Keeping all credit until the last hold ends would deny work in the new period. Instead the old period notes what it has lent, and home calls back what the excess lacks before judging it.
-Home can call back only what it has free. It does not gather the new period for that, and a split soft limit's holds end without it. Both can still leave such overage.
+At first home called back only what it had free, and a split soft limit's holds ended without it. [One rule](exact-credit.md) has since closed both gaps.

@@ -15,6 +15,8 @@ For a soft limit, being over is the normal state for weeks, so the largest custo
 
 The budget is always gathered, as a sliding limit's is, but a request needs none of it and so never claims. `SoftLimitTest` has holders decide with every message lost.
 
+The next two sections describe censuses that [gathering a soft budget](exact-credit.md) has since replaced.
+
 ## Home's debt lags
 
 Home of a split workspace hears of the work only from a census. A read needs no more than that census's sum. Three things change the limit by the work, and each needed care.
