@@ -528,3 +528,7 @@ No second model has checked these changes yet.
 | `DiagnosisTest` | Four cases go through `LeaderInquiry.doubted`, and expect the same | `HealthCheck` no longer guesses beside the inquiry |
 | Raft's `TestNode` | It calls `learnCommitted` for a removal | That is now the host's duty. `HistoryCheckTest.aRealReplicaLearnsFromItsRemovalThatASplitIsCommitted` tests the real host |
 | `AdoptionTest` | It expects another message for an unused folder | The rule changed |
+| `SoftLimitTest` | A change to a hard plan beside a silent range must be `busy` and change nothing. It used to be made, and its charges were `busy` | A takeover now [gathers first](exact-credit.md). The limit afterwards is the same, and one unit more is denied |
+| `ReplacedSoftLimitTest` | Home changes its leader before the return that must be `busy` | The old leader still knows both budgets exactly, and may go on |
+| `ReplacedSoftLimitTest`, `RolloverTest` | Two tests of open faults are folded into their neighbours, which no longer wait or skip a variant | The faults are fixed |
+| `RangeMachine.balances` | The sum of all budget leaves out a soft limit's links | They now carry usage, and never budget |
