@@ -128,6 +128,8 @@ Seed 72038388 at `1df1a799`. A lane came back on a disk with no replica, and its
 A member that knows no peer asks whomever it has heard for its ranges, and asked the directory only if one of those was silent. A lane hears its peers' first lanes, which share nothing with it, and so named nothing. It now always asks the directory.
 A lane's readiness also stood for good, though it learned of its ranges while the other lanes were still starting. A node's first readiness now needs every returning lane caught up at once.
 
+In seed 72043161 at `8f85b296`, a node that had lost its log did ask the directory, got no answer, and took that for "none". A returning node without data now waits for the answer.
+
 A test with lanes failed to stage this, since the lane's true peer called it at once. Tests: `ReadinessTest.soDoesOneThatHasHeardOnlyFromNodesOutsideThatRange` and `NodeReadinessTest`.
 
 ## A move between lanes left a pair

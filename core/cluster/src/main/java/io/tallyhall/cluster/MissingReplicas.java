@@ -34,6 +34,11 @@ final class MissingReplicas {
   /** Release 0.5.0 answers, and reads, only the first two. */
   private record VotesIn(List<Long> led, List<Long> leaderless, @Nullable Seats seats) {}
 
+  /**
+   * @param lacksTheDirectory the node has no data, so only the directory could tell, and is silent
+   */
+  record Found(List<Long> groups, boolean lacksTheDirectory) {}
+
   private static final RpcMethod<Ids, VotesIn> VOTES_IN =
       new RpcMethod<>("votes-in", Ids.class, VotesIn.class);
   private static final long TIMEOUT_MILLIS = 900;
@@ -62,7 +67,7 @@ final class MissingReplicas {
    *
    * @param returns this node may have served before, so its disk may have forgotten all its peers
    */
-  void find(boolean returns, Consumer<List<Long>> done) {
+  void find(boolean returns, Consumer<Found> done) {
     Set<Long> asked = new TreeSet<>(replicas.peers());
     if (returns && asked.isEmpty()) {
       book.membersHeard().forEach(member -> asked.add(member.id()));
@@ -101,10 +106,11 @@ final class MissingReplicas {
     private final boolean asksStrangers = replicas.peers().isEmpty();
     private final Set<Long> unheard;
     private final boolean returns;
-    private final Consumer<List<Long>> done;
+    private final Consumer<Found> done;
     private boolean someAreSilent;
+    private boolean directoryIsSilent;
 
-    Round(Set<Long> asked, boolean returns, Consumer<List<Long>> done) {
+    Round(Set<Long> asked, boolean returns, Consumer<Found> done) {
       this.unheard = asked;
       this.returns = returns;
       this.done = done;
@@ -141,6 +147,7 @@ final class MissingReplicas {
           DirectoryProtocol.FIND_SEATS,
           new SeatsOf(book.selfId(), doubted),
           seats -> {
+            directoryIsSilent = seats == null;
             note(seats);
             end();
           });
@@ -158,7 +165,8 @@ final class MissingReplicas {
 
     private void end() {
       missing = named.stream().filter(group -> !isHere(group) && !hasLeft(group)).toList();
-      done.accept(missing);
+      boolean isEmpty = replicas.all().stream().allMatch(view -> view.bounds() == null);
+      done.accept(new Found(missing, returns && isEmpty && directoryIsSilent));
     }
 
     private boolean isHere(long group) {

@@ -1,5 +1,6 @@
 package io.tallyhall.cluster;
 
+import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.cluster.clock.MajorityClock;
 import io.tallyhall.cluster.directory.DirectoryProtocol.MemberStatus;
 import io.tallyhall.cluster.directory.DirectoryProtocol.ReportReply;
@@ -154,9 +155,11 @@ final class Readiness {
     asking = true;
     missingReplicas.find(
         returns,
-        groups -> {
-          missing = groups;
-          hasBeenReady = groups.isEmpty() && seemsReady();
+        found -> {
+          missing = found.groups();
+          // The directory of an earlier release never answers.
+          boolean unsure = found.lacksTheDirectory() && sharedSettings.current().format() >= ClusterFormat.RELEASE_0_6;
+          hasBeenReady = missing.isEmpty() && !unsure && seemsReady();
           timers.after(ASK_AGAIN_MILLIS, () -> asking = false);
         });
   }

@@ -76,14 +76,18 @@ class ReadinessTest {
     assertThat(node.host.machine(range.group())).isNotNull();
   }
 
-  @Test
-  void soDoesOneThatHasHeardOnlyFromNodesOutsideThatRange() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatHasHeardOnlyFromNodesOutsideThatRange(boolean directoryIsSilent) {
     TestCluster cluster = new TestCluster();
     RangeDescriptor range = forgetTheOnlyRangeOfN4(cluster, 2);
     TestNode node = cluster.node("n4");
     cluster.nodes.stream()
         .filter(other -> !other.equals(node) && range.voters().contains(other.id()))
         .forEach(voter -> cluster.severed.add(List.of(node.address, voter.address)));
+    if (directoryIsSilent) {
+      cluster.nodes.forEach(each -> each.lostCalls.add("directory.find-seats"));
+    }
     node.start();
     cluster.run(20_000);
     assertThat(node.isReady()).isFalse();

@@ -1,5 +1,6 @@
 package io.tallyhall.cluster;
 
+import java.util.List;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
@@ -72,6 +73,9 @@ final class TestNode implements Clock {
 
   /** The calls that it has been asked, by name, since these were last cleared. */
   final Map<String, Long> served = new TreeMap<>();
+
+  /** A frame with one of these never arrives. */
+  final Set<String> lostCalls = new HashSet<>();
 
   long handshakes;
   long workNanos;
@@ -209,7 +213,11 @@ final class TestNode implements Clock {
   }
 
   void receive(byte[] frame) {
-    CallNames.in(frame).forEach(call -> served.merge(call, 1L, Long::sum));
+    List<String> calls = CallNames.in(frame);
+    if (calls.stream().anyMatch(lostCalls::contains)) {
+      return;
+    }
+    calls.forEach(call -> served.merge(call, 1L, Long::sum));
     input(() -> cluster.transport().receive(frame));
   }
 
