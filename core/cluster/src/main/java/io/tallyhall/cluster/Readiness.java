@@ -1,6 +1,5 @@
 package io.tallyhall.cluster;
 
-import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.cluster.clock.MajorityClock;
 import io.tallyhall.cluster.directory.DirectoryProtocol.MemberStatus;
 import io.tallyhall.cluster.directory.DirectoryProtocol.ReportReply;
@@ -9,6 +8,7 @@ import io.tallyhall.cluster.gossip.DescriptorPublisher;
 import io.tallyhall.cluster.gossip.NodeReporter;
 import io.tallyhall.cluster.membership.NodeFile;
 import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.ReplicaView;
@@ -158,7 +158,9 @@ final class Readiness {
         found -> {
           missing = found.groups();
           // The directory of an earlier release never answers.
-          boolean unsure = found.lacksTheDirectory() && sharedSettings.current().format() >= ClusterFormat.RELEASE_0_6;
+          boolean unsure =
+              found.lacksTheDirectory()
+                  && sharedSettings.current().format() >= ClusterFormat.RELEASE_0_6;
           hasBeenReady = missing.isEmpty() && !unsure && seemsReady();
           timers.after(ASK_AGAIN_MILLIS, () -> asking = false);
         });

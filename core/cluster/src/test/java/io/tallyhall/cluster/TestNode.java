@@ -1,6 +1,5 @@
 package io.tallyhall.cluster;
 
-import java.util.List;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
@@ -31,6 +30,7 @@ import io.tallyhall.storage.records.RecordStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
