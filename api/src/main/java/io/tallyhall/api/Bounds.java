@@ -63,6 +63,11 @@ public record Bounds(Position first, Position last) {
     return (workspaces < 0 ? workspaces + 0x1p64 : workspaces) + keys * 0x1p-53;
   }
 
+  /** Whether it ends with the home of a workspace that has other ranges. */
+  public boolean endsInASplitHome() {
+    return !last.equals(last.lastOfWorkspace()) && contains(last.firstOfWorkspace());
+  }
+
   public void write(ByteWriter out) {
     first.write(out);
     last.write(out);

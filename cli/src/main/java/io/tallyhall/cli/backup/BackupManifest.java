@@ -87,12 +87,6 @@ record BackupManifest(
       return new Part(bounds, source, timeMs, nextSinceMs, image, reached, cutLog, again);
     }
 
-    /** Whether it has the home of a workspace that later parts hold too. */
-    boolean endsInASplitHome() {
-      Position last = bounds.last();
-      return !last.equals(last.lastOfWorkspace()) && bounds.contains(last.firstOfWorkspace());
-    }
-
     long newestMs() {
       return later == null ? timeMs : later.timeMs;
     }

@@ -117,7 +117,7 @@ final class StretchCopier {
     doubted = null;
     for (int i = 0; i < parts.size(); i++) {
       Part part = parts.get(i);
-      if (part.source() == Source.WHOLE && part.endsInASplitHome()) {
+      if (part.source() == Source.WHOLE && part.bounds().endsInASplitHome()) {
         Position home = part.bounds().last().firstOfWorkspace();
         try {
           parts.set(

@@ -77,7 +77,7 @@ final class TornWorkspaces {
           return first.firstOfWorkspace();
         }
       }
-      home = part.endsInASplitHome() ? part : home;
+      home = part.bounds().endsInASplitHome() ? part : home;
     }
     return null;
   }

@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Labels;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Party;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
@@ -355,6 +357,16 @@ class RestoreChangesTest extends LoggedCluster {
     Amounts shortfall = tokens(answer.shortfall().get(METER));
     work.add(
         new WorkLine(
-            key, "acme", key, tokens(amount), reservedAtMs, Op.COMMIT, true, shortfall, false));
+            key,
+            "acme",
+            key,
+            tokens(amount),
+            reservedAtMs,
+            Op.COMMIT,
+            true,
+            shortfall,
+            false,
+            Party.NONE,
+            Labels.NONE));
   }
 }

@@ -11,9 +11,11 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Labels;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Party;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.RecordKey;
 import io.tallyhall.api.Request;
@@ -132,7 +134,18 @@ class RestoreDoubtsTest {
     rig.backUp(false);
     long now = rig.nowMs();
     WorkLine job =
-        new WorkLine("", "w", "job", tokens(700), now, Op.RECORD, false, Amounts.NONE, false);
+        new WorkLine(
+            "",
+            "w",
+            "job",
+            tokens(700),
+            now,
+            Op.RECORD,
+            false,
+            Amounts.NONE,
+            false,
+            Party.NONE,
+            Labels.NONE);
     WorkLine recorded = line("w", RecordKey.of("job"), 700, now);
     WorkLine expired = new WorkLine("", "w", "job", tokens(900), now, Op.RELEASE);
 

@@ -9,7 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Labels;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Party;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.RecordKey;
 import io.tallyhall.api.Request.Decide;
@@ -48,7 +50,17 @@ class RestoreReportsTest {
 
   private static WorkLine withNoOp(long total, long timeMs) {
     return new WorkLine(
-        "", "acme", "k", tokens(total), timeMs, Op.RECORD, false, Amounts.NONE, false);
+        "",
+        "acme",
+        "k",
+        tokens(total),
+        timeMs,
+        Op.RECORD,
+        false,
+        Amounts.NONE,
+        false,
+        Party.NONE,
+        Labels.NONE);
   }
 
   private MemoryAccess restore(long laterMs, WorkLine... lines) throws IOException {
@@ -102,7 +114,18 @@ class RestoreReportsTest {
     heldMs = held.decidedAtMs();
     var answered = new WorkLine("", "new", "k", tokens(30), heldMs, Op.REPORT);
     var unanswered =
-        new WorkLine("", "new", "k", tokens(35), heldMs, Op.REPORT, true, Amounts.NONE, true);
+        new WorkLine(
+            "",
+            "new",
+            "k",
+            tokens(35),
+            heldMs,
+            Op.REPORT,
+            true,
+            Amounts.NONE,
+            true,
+            Party.NONE,
+            Labels.NONE);
     rig.backUp(false);
     MemoryAccess copy = rig.newCluster(0);
 

@@ -135,7 +135,7 @@ final class TestNode implements Clock {
     }
     Member profile =
         new Member(
-            0, 0, name, name + ":3", name + ":2", address, zone, machine, format, retentionMs);
+            0, 0, name, name + ":3", name + ":2", address, zone, machine, format, retentionMs, 1);
     try {
       cluster =
           new Cluster(

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * For each workspace that was lately charged, a flat row with all that its next {@link PlainCharge}
  * needs. That is three cache lines, where the account's objects take nine. The rows are only a
  * cache: any other edit of an account ends its row. See journal/peak.md.
+ *
+ * <p>The state's budget does not count them, so that a charge cannot use it up. They take at most a
+ * quarter as much as the accounts, and their table at most 3 MiB for a range.
  */
 public final class ChargeRows {
   private static final int LEAST_ROWS = 1;
@@ -191,7 +194,7 @@ public final class ChargeRows {
     return (((int) key.workspace() + probe) * WIDTH) & (numbers.length - 1);
   }
 
-  private int rows() {
+  int rows() {
     return numbers.length / WIDTH;
   }
 

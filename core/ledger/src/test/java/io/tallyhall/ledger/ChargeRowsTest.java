@@ -44,6 +44,26 @@ class ChargeRowsTest {
     assertThat(chargesByRow).isGreaterThan(5_000);
   }
 
+  @Test
+  void theyNeverTakeMoreThanAQuarterAsMuchAsTheirAccounts() {
+    // Four longs and four compressed references.
+    long rowBytes = 48;
+    Accounts accounts = ledger.accounts();
+    for (int number = 0; number < 3_000; number++) {
+      String name = "w" + number;
+      Position home = Position.home(name);
+      // No account is smaller than one with a single lifetime limit.
+      var put = new Request.PutLimit(name, "a", LimitSpec.of("t", PeriodKind.LIFETIME), 9, null, 0);
+      apply(new Command.Change(home, put, Period.ALL_TIME, false));
+      apply(
+          new Command.Admit(
+              Position.of(name, "k"), 0, Cost.of(0, 1), 0, new byte[0], "", Proof.NONE));
+      assertThat(accounts.chargeRows().rows() * rowBytes)
+          .isLessThanOrEqualTo(accounts.heapBytes() / 4);
+    }
+    assertThat(accounts.chargeRows().rows()).isGreaterThan(3_000);
+  }
+
   private void takeAStep(String name) {
     ledger.advanceTo(ledger.timeMs() + random.nextInt(50));
     withoutRows.advanceTo(ledger.timeMs());

@@ -93,7 +93,7 @@ public record NodeSettings(
   /** The node as its peers will know it, before it has an identity. */
   public Member profile() {
     return new Member(
-        0, 0, name, http, binary, peer, zone, host, ClusterFormat.NEWEST, retentionMs);
+        0, 0, name, http, binary, peer, zone, host, ClusterFormat.NEWEST, retentionMs, 1);
   }
 
   ClusterSettings forCluster(PlacementSettings placement, int lane, int lanes) {

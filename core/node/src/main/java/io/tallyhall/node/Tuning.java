@@ -61,37 +61,25 @@ public record Tuning(
   }
 
   public Tuning mergingAfter(long millis) {
-    return new Tuning(
-        storage,
-        replication,
-        placement.mergingAfter(millis),
-        wrapRanges,
-        observer,
-        expiringAtOnce,
-        wrapMessenger);
+    return with(storage, replication, placement.mergingAfter(millis));
   }
 
   /** Each of that many lanes needs its own reserve on the one disk. */
   public Tuning sharingADisk(int lanes) {
-    return new Tuning(
-        storage.withReserveBytes(storage.reserveBytes() * lanes),
-        replication,
-        placement,
-        wrapRanges,
-        observer,
-        expiringAtOnce,
-        wrapMessenger);
+    return with(storage.withReserveBytes(storage.reserveBytes() * lanes), replication, placement);
   }
 
   /** With buffers that fit the heap, and that much memory outside it for the records' filters. */
   public Tuning within(long heapBytes, long indexMemoryBytes) {
-    return new Tuning(
+    return with(
         storage.within(heapBytes).withMemoryBytes(indexMemoryBytes),
         replication.within(heapBytes),
-        placement,
-        wrapRanges,
-        observer,
-        expiringAtOnce,
-        wrapMessenger);
+        placement);
+  }
+
+  private Tuning with(
+      StorageSettings storage, ReplicationSettings replication, PlacementSettings placement) {
+    return new Tuning(
+        storage, replication, placement, wrapRanges, observer, expiringAtOnce, wrapMessenger);
   }
 }

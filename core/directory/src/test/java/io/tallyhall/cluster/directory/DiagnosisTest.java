@@ -372,7 +372,7 @@ class DiagnosisTest {
   }
 
   private static Member member(long node) {
-    return new Member(node, 1, "n" + node, "", "", "", "", "", 0, 0);
+    return new Member(node, 1, "n" + node, "", "", "", "", "", 0, 0, 1);
   }
 
   private static StuckReplica stuck(ReplicaView.Wait wait, boolean damaged, Long... unheard) {

@@ -124,7 +124,7 @@ record ChangeDates(MergeInput input, MergedBudgets budgets, List<WorkLine> toBil
     Limit limit = Limit.first(0, spec.meter(), 0, spec, 0, 0, 1);
     int count = 0;
     for (WorkLine line : lines) {
-      Period period = budgets.calendarPeriod(limit, Period.ALL_TIME, line.timeMs());
+      Period period = budgets.periods().calendarPeriod(limit, Period.ALL_TIME, line.timeMs());
       long rest = left.computeIfAbsent(period, _ -> room.applyAsLong(line));
       if (rest < line.amounts().get(spec.meter())) {
         break;

@@ -48,14 +48,14 @@ final class ChangeReplay {
     List<TimedChange> missing = new ArrayList<>(sorted.missing);
     missing.addAll(dates.ofUndated(lines, sorted.missing, doubts, report));
     missing.sort(Comparator.comparingLong(TimedChange::atMs));
-    sorted.present.forEach(each -> history.noteImaged(each, budgets.isSplit()));
+    sorted.present.forEach(each -> history.noteImaged(each, budgets.homes().isSplit()));
     missing.forEach(
         each -> report.attempt(each.line().place(), () -> define(each, sorted.present)));
     Stream.concat(sorted.superseded.stream(), sorted.present.stream())
-        .forEach(each -> keys.addUnlessKnown(each, history.latest(), budgets.imagedChanges()));
+        .forEach(each -> keys.addUnlessKnown(each, history.latest(), budgets.homes().changes()));
     for (LoggedChange each : log) {
       if (each instanceof LoggedChange.KnownPeriod known) {
-        budgets.fix(known.name(), known.period());
+        budgets.periods().fix(known.name(), known.period(), budgets.homes().timeMs());
       }
     }
     Stream.concat(sorted.superseded.stream(), sorted.present.stream()).forEach(budgets::noteImaged);
@@ -111,12 +111,12 @@ final class ChangeReplay {
   }
 
   private void doubtPeriod(int limit, TimedChange change, String missing) {
-    Period first = budgets.periodAround(limit, change.fromMs());
+    Period first = budgets.periods().periodAround(limit, change.fromMs());
     long throughMs = Math.max(change.throughMs(), change.line().isDated() ? 0 : nowMs);
     if (!first.contains(throughMs)) {
       doubts.add(
           limit,
-          first.spanning(budgets.periodAround(limit, throughMs)),
+          first.spanning(budgets.periods().periodAround(limit, throughMs)),
           missing.formatted(change.line().place()));
     }
   }
@@ -129,7 +129,7 @@ final class ChangeReplay {
     return mayBeLive
         && (limit.lifetime() != null
             || startMs % 1_000 == 0
-            || budgets.periodAround(limit.id(), startMs).startMs() == startMs);
+            || budgets.periods().periodAround(limit.id(), startMs).startMs() == startMs);
   }
 
   /** The answer's period tells what a grant that raced a period's end or a replacement was for. */
@@ -144,7 +144,7 @@ final class ChangeReplay {
     int id = met.getFirst().id();
     if (grant.line().periodStartMs() == null) {
       doubtPeriod(id, grant, "the period_start of %s, which raced the end of a period");
-      return budgets.at(id, grant.atMs());
+      return budgets.periods().at(id, grant.atMs());
     }
     long startMs = requireNonNull(grant.line().periodStartMs());
     List<Limit> candidates = new ArrayList<>(met);
@@ -157,13 +157,13 @@ final class ChangeReplay {
           .forEach(candidates::add);
     }
     for (Limit limit : candidates) {
-      Period period = budgets.periodAround(limit.id(), startMs + ChangeLine.ROUNDING_MS);
+      Period period = budgets.periods().periodAround(limit.id(), startMs + ChangeLine.ROUNDING_MS);
       if (ChangeLine.isSameStart(period.startMs(), startMs)) {
-        return budgets.at(limit.id(), period.startMs());
+        return budgets.periods().at(limit.id(), period.startMs());
       }
     }
     // The old cluster's zone rules may have put that start a little earlier or later.
-    Period around = budgets.periodAround(id, startMs);
-    return budgets.at(id, around.isEndless() ? startMs : around.boundaryNear(startMs));
+    Period around = budgets.periods().periodAround(id, startMs);
+    return budgets.periods().at(id, around.isEndless() ? startMs : around.boundaryNear(startMs));
   }
 }

@@ -48,17 +48,17 @@ final class CreditReplay {
     if (rolls) {
       openPeriodsOfDeletions();
     }
-    List<MergedBudget> periods = budgets.of(name);
+    List<MergedBudget> periods = budgets.periods().of(name);
     boolean books =
         budgets.mayHaveCredit(name) || log.stream().anyMatch(TakeBackLine.class::isInstance);
     for (MergedBudget budget : periods) {
-      budgets.imagedAdjustmentsOf(budget).credits().entries().forEach(this::expireInTime);
+      budgets.homes().adjustmentsOf(budget).credits().entries().forEach(this::expireInTime);
       budgets.grantsMadeAgainIn(budget).forEach(grant -> grant(budget, grant, books));
     }
     for (LoggedChange each : log) {
       if (each instanceof TakeBackLine line
           && line.request().name().equals(name)
-          && line.timeMs() + MissingChanges.WRONG_CLOCK_MS >= budgets.homeTimeMs()) {
+          && line.timeMs() + MissingChanges.WRONG_CLOCK_MS >= budgets.homes().timeMs()) {
         events.add(
             new Event(
                 line.timeMs(), () -> report.attempt(line.place(), () -> takeBack(line, report))));
@@ -75,13 +75,14 @@ final class CreditReplay {
     for (MergedBudget budget : periods) {
       pools.put(budget, budgets.poolWithoutNewCredit(budget));
       if (rolls
-          && budget.period.endMs() > budgets.homeTimeMs()
+          && budget.period.endMs() > budgets.homes().timeMs()
           && !limitOf(budget).wasLiveAt(budget.period.endMs() - 1)) {
         stopRollover(budget);
       }
       if (budget.hasAddedWork()) {
         long beganMs =
-            Math.max(budgets.homeTimeMs(), limitOf(budget).mayBeLiveFrom(budget.period.startMs()));
+            Math.max(
+                budgets.homes().timeMs(), limitOf(budget).mayBeLiveFrom(budget.period.startMs()));
         events.addFirst(new Event(beganMs, () -> moveInto(budget, beganMs)));
       }
     }
@@ -96,8 +97,8 @@ final class CreditReplay {
   private void openPeriodsOfDeletions() {
     for (Limit limit : budgets.limitSet().namesakes(name)) {
       limit.pauses().spans().stream()
-          .filter(pause -> pause.startMs() > budgets.homeTimeMs())
-          .forEach(pause -> budgets.at(limit.id(), pause.startMs()));
+          .filter(pause -> pause.startMs() > budgets.homes().timeMs())
+          .forEach(pause -> budgets.periods().at(limit.id(), pause.startMs()));
     }
   }
 
@@ -226,7 +227,8 @@ final class CreditReplay {
           && limitOf(current).spec().takesGrants()) {
         Spending taken = spending(old, old.takenAt(timeMs));
         Handover handover =
-            Handover.of(taken, budgets.idlePeriodsAfter(old), poolOf(current), false, -1, timeMs);
+            Handover.of(
+                taken, budgets.periods().idlePeriodsAfter(old), poolOf(current), false, -1, timeMs);
         boolean leavesNoRoom = handover.from().capFor(handover.from().size()) <= taken.used();
         if (leavesNoRoom && old.workEndedBefore(timeMs) < old.work() && old.fitted() < old.work()) {
           doubts.add(

@@ -40,12 +40,12 @@ final class Doubts {
       for (Limit limit : budgets.limitSet().namesakes(doubt.name)) {
         long fromMs = Math.max(doubt.fromMs, Math.min(limit.createdAtMs(), doubt.throughMs));
         if (limit.live() || lastDeletionMs(limit) >= doubt.fromMs) {
-          Period first = budgets.periodAround(limit.id(), fromMs);
+          Period first = budgets.periods().periodAround(limit.id(), fromMs);
           add(
               limit.id(),
               doubt.throughMs == FROM_THEN_ON
                   ? new Period(first.startMs(), FROM_THEN_ON)
-                  : first.spanning(budgets.periodAround(limit.id(), doubt.throughMs)),
+                  : first.spanning(budgets.periods().periodAround(limit.id(), doubt.throughMs)),
               doubt.missing);
         }
       }

@@ -86,7 +86,7 @@ final class LoggedRefunds {
               .doubts()
               .add(
                   limit.id(),
-                  budgets.periodAround(limit.id(), line.timeMs()),
+                  budgets.periods().periodAround(limit.id(), line.timeMs()),
                   "the key of " + line.place() + ", a refund that the backup may have counted");
         }
       }
@@ -105,7 +105,7 @@ final class LoggedRefunds {
     for (int id :
         Refunds.limitsOf(budgets.limitSet(), cost, bill.decidedAtMs - 1, bill.decidedAtMs)) {
       Limit limit = budgets.limitSet().limit(id);
-      MergedBudget budget = budgets.at(id, line.timeMs());
+      MergedBudget budget = budgets.periods().at(id, line.timeMs());
       Refunded refunded = new Claim.Refund(cost, bill.decidedAtMs).in(limit, budget.period);
       if (limit.spec().isPooled()) {
         budget.refund(line.timeMs(), refunded);

@@ -106,7 +106,7 @@ final class MergedSubjects {
         row.override(
             limit,
             requireNonNullElse(request.size(), Sizes.UNSET),
-            budgets.periodAround(limit.id(), line.timeMs()).startMs());
+            budgets.periods().periodAround(limit.id(), line.timeMs()).startMs());
         made += line.timeMs() > budgets.imagedAtMs() ? 1 : 0;
       } else if (!fits && line.timeMs() > budgets.imagedAtMs()) {
         report.refuse(

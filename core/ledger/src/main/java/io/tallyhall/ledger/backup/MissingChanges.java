@@ -125,8 +125,8 @@ final class MissingChanges {
   }
 
   private void addName(String name, List<TimedChange> lines) {
-    Map<String, KnownGrant> granted = budgets.imagedGrants(name);
-    LimitSet home = budgets.homesLimits();
+    Map<String, KnownGrant> granted = budgets.homes().grants(name);
+    LimitSet home = budgets.homes().limits();
     List<TimedChange> sizes = inVersionOrder(lines);
     var image =
         new BackupCutoff.Imaged(
@@ -176,7 +176,7 @@ final class MissingChanges {
     for (TimedChange each : lines) {
       // An older one's key is unknown only because its period has been dropped.
       if (each.line().request() instanceof Request.Grant grant
-          && each.throughMs() + WorkBiller.MISDATED_MS > budgets.homeTimeMs()) {
+          && each.throughMs() + WorkBiller.MISDATED_MS > budgets.homes().timeMs()) {
         KnownGrant known = granted.getOrDefault(grant.key(), keys.oldGrant(each, clocks.imageMs));
         if (known == null || known.isFollowedBy(each)) {
           granted.put(grant.key(), KnownGrant.of(each));
@@ -213,12 +213,14 @@ final class MissingChanges {
   private List<TimedChange> withGrants(
       String name, List<TimedChange> sizes, Queue<TimedChange> grants) {
     List<TimedChange> chain = new ArrayList<>();
-    long version = budgets.homesLimits().versionOf(name);
+    long version = budgets.homes().limits().versionOf(name);
     TimedChange last = null;
     for (TimedChange size : sizes) {
       ChangeLine line = size.line();
       boolean idle =
-          last == null ? line.leaves(budgets.homesLimits().live(name)) : line.endsAs(last.line());
+          last == null
+              ? line.leaves(budgets.homes().limits().live(name))
+              : line.endsAs(last.line());
       long step = idle ? 0 : 1;
       boolean versioned = line.version() > 0;
       while (!grants.isEmpty()
@@ -231,7 +233,7 @@ final class MissingChanges {
         timesAreCrossed |= !grants.isEmpty();
         doubts.add(
             name,
-            last == null ? budgets.homeTimeMs() : last.fromMs(),
+            last == null ? budgets.homes().timeMs() : last.fromMs(),
             size.throughMs(),
             "a change or grant before %s, whose version %d does not follow from %d"
                 .formatted(line.place(), line.version(), version));
@@ -319,9 +321,9 @@ final class MissingChanges {
         fromMs = Math.min(clocks.imageMs, next.fromMs());
       }
       doubtIfEarly(each);
-      atMs = Math.max(atMs, each.defined() ? budgets.homeTimeMs() : budgets.imagedAtMs());
+      atMs = Math.max(atMs, each.defined() ? budgets.homes().timeMs() : budgets.imagedAtMs());
       atMs = next == null ? atMs : Math.min(atMs, next.atMs());
-      fromMs = Math.min(atMs, Math.max(fromMs, budgets.homeTimeMs()));
+      fromMs = Math.min(atMs, Math.max(fromMs, budgets.homes().timeMs()));
       fitted.add(each.within(atMs, fromMs, Math.max(atMs, each.throughMs())));
     }
     missing.addAll(fitted.reversed());

@@ -47,11 +47,11 @@ final class Takeovers {
           if (change == null || old == null || next == null) {
             return;
           }
-          MergedBudget from = budgets.at(old.id(), change.atMs());
-          MergedBudget to = budgets.at(next.id(), change.atMs());
+          MergedBudget from = budgets.periods().at(old.id(), change.atMs());
+          MergedBudget to = budgets.periods().at(next.id(), change.atMs());
           long fromBefore =
-              takenOver.getOrDefault(from, budgets.imagedAdjustmentsOf(from).takenOver());
-          long toBefore = takenOver.getOrDefault(to, budgets.imagedAdjustmentsOf(to).takenOver());
+              takenOver.getOrDefault(from, budgets.homes().adjustmentsOf(from).takenOver());
+          long toBefore = takenOver.getOrDefault(to, budgets.homes().adjustmentsOf(to).takenOver());
           long least =
               Adjustments.takenOver(
                   ofSize(

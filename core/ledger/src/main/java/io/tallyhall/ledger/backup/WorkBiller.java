@@ -109,7 +109,7 @@ record WorkBiller(
     doubtItsCall(line, hold);
     List<MergedBudget> met = new ArrayList<>();
     for (int limit : limits) {
-      MergedBudget budget = budgets.at(limit, line.timeMs());
+      MergedBudget budget = budgets.periods().at(limit, line.timeMs());
       met.add(budget);
       if (held) {
         budget.noteHold(line.timeMs());
@@ -177,8 +177,8 @@ record WorkBiller(
     }
     // That went by the guessed times of the limit's PUTs and DELETEs.
     for (TimedChange change : budgets.history().switchesSince(limit.id(), fromMs)) {
-      Period first = budgets.periodAround(limit.id(), Math.max(fromMs, change.fromMs()));
-      Period last = budgets.periodAround(limit.id(), change.throughMs());
+      Period first = budgets.periods().periodAround(limit.id(), Math.max(fromMs, change.fromMs()));
+      Period last = budgets.periods().periodAround(limit.id(), change.throughMs());
       doubts.add(limit.id(), first.spanning(last), missing);
     }
   }
@@ -192,7 +192,7 @@ record WorkBiller(
     return switchedMs <= fromMs
         && (limit.lifetime() != null
             || !limit.live()
-            || budgets.periodAround(limit.id(), fromMs).contains(throughMs));
+            || budgets.periods().periodAround(limit.id(), fromMs).contains(throughMs));
   }
 
   /** The records of a billed line's keys. Once all lines are billed, and in their order. */
@@ -307,7 +307,7 @@ record WorkBiller(
       budgets.history().racing(line.timeMs(), meter).stream()
           .map(each -> budgets.limitSet().limit(each.limit()))
           .forEach(met::add);
-      met.forEach(limit -> budgets.at(limit.id(), line.timeMs()).noteHold(line.timeMs()));
+      met.forEach(limit -> budgets.periods().at(limit.id(), line.timeMs()).noteHold(line.timeMs()));
     }
     Cost cost = hold == null ? budgets.limitSet().costOf(line.amounts()) : hold.terms().reserved();
     if (cost == null || (hold == null && line.timeMs() <= gaps.forgottenThroughMs())) {
@@ -378,7 +378,7 @@ record WorkBiller(
   }
 
   private void doubt(int limit, long timeMs, String missing) {
-    doubts.add(limit, budgets.periodAround(limit, timeMs), missing);
+    doubts.add(limit, budgets.periods().periodAround(limit, timeMs), missing);
   }
 
   private static Predicate<Limit> on(String meter) {
@@ -404,7 +404,7 @@ record WorkBiller(
               : costOf(billed).on(limit.meter());
       if (amount > 0) {
         boolean held = hold != null || line.mayHaveHeld();
-        MergedBudget budget = budgets.at(limit.id(), timeMs);
+        MergedBudget budget = budgets.periods().at(limit.id(), timeMs);
         budget.noteLogged(line, amount, held);
         subjects.noteLogged(Details.partyOf(work().detailsOf(line, hold)), budget, amount);
       }

@@ -34,16 +34,8 @@ public record WorkLine(
     boolean unanswered,
     Party party,
     Labels labels) {
-  public WorkLine(
-      String place,
-      String workspace,
-      String key,
-      Amounts amounts,
-      long timeMs,
-      Op op,
-      boolean namesItsCall,
-      Amounts shortfall,
-      boolean unanswered) {
+
+  public WorkLine(String place, String workspace, String key, Amounts amounts, long timeMs, Op op) {
     this(
         place,
         workspace,
@@ -51,15 +43,11 @@ public record WorkLine(
         amounts,
         timeMs,
         op,
-        namesItsCall,
-        shortfall,
-        unanswered,
+        true,
+        Amounts.NONE,
+        false,
         Party.NONE,
         Labels.NONE);
-  }
-
-  public WorkLine(String place, String workspace, String key, Amounts amounts, long timeMs, Op op) {
-    this(place, workspace, key, amounts, timeMs, op, true, Amounts.NONE, false);
   }
 
   public WorkLine {
@@ -83,21 +71,19 @@ public record WorkLine(
   }
 
   public WorkLine by(Party newParty) {
-    return new WorkLine(
-        place,
-        workspace,
-        key,
-        amounts,
-        timeMs,
-        op,
-        namesItsCall,
-        shortfall,
-        unanswered,
-        newParty,
-        labels);
+    return with(key, amounts, shortfall, newParty, labels);
   }
 
   public WorkLine labelled(Labels newLabels) {
+    return with(key, amounts, shortfall, party, newLabels);
+  }
+
+  WorkLine as(String otherKey, Amounts otherAmounts) {
+    return with(otherKey, otherAmounts, Amounts.NONE, party, labels);
+  }
+
+  private WorkLine with(
+      String key, Amounts amounts, Amounts shortfall, Party party, Labels labels) {
     return new WorkLine(
         place,
         workspace,
@@ -107,21 +93,6 @@ public record WorkLine(
         op,
         namesItsCall,
         shortfall,
-        unanswered,
-        party,
-        newLabels);
-  }
-
-  WorkLine as(String otherKey, Amounts otherAmounts) {
-    return new WorkLine(
-        place,
-        workspace,
-        otherKey,
-        otherAmounts,
-        timeMs,
-        op,
-        namesItsCall,
-        Amounts.NONE,
         unanswered,
         party,
         labels);

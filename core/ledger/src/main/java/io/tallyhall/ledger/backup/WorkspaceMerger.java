@@ -65,7 +65,7 @@ final class WorkspaceMerger {
     log = changes;
     this.report = report;
     history = new MergedHistory(name);
-    budgets = new MergedBudgets(name, input.calendar(), cutsFall);
+    budgets = new MergedBudgets(input.calendar(), cutsFall);
     subjects = new MergedSubjects(name, budgets, input.work(), changes);
   }
 
@@ -177,7 +177,7 @@ final class WorkspaceMerger {
       List<LoggedChange> changes, PlanHistory plans, List<Judged> work, KeyGaps gaps) {
     List<WorkLine> toBill = work.stream().filter(Judged::getsRecord).map(Judged::line).toList();
     long firstMs = work.isEmpty() ? input.timeMs() : work.getFirst().line.timeMs();
-    long imageMs = Math.max(budgets.homeTimeMs(), gaps.imageTimeMsAt(Position.home(name)));
+    long imageMs = Math.max(budgets.homes().timeMs(), gaps.imageTimeMsAt(Position.home(name)));
     ChangeKeys keys = new ChangeKeys(input.work(), gaps.forgottenThroughMs());
     var clocks = new MissingChanges.Clocks(input.clockErrorMs(), imageMs, gaps.restoredAtMs());
     var ofWorkspace =
@@ -219,7 +219,7 @@ final class WorkspaceMerger {
       }
     }
     nameOverages();
-    budgets.addItemsTo(items, changeKeys.made());
+    new AccountItems(name, budgets).addTo(items, changeKeys.made());
     items.addAll(keyItems);
     history.addItemsTo(items);
     subjects.addItemsTo(items, input.timeMs());
@@ -229,9 +229,9 @@ final class WorkspaceMerger {
   }
 
   private void doubtLimits() {
-    for (MergedBudget budget : budgets.readable()) {
+    for (MergedBudget budget : budgets.periods().readable()) {
       // A period that was over, and that no line touches, is the backup's word.
-      if (!budget.hasAddedWork() && budget.period.endMs() <= budgets.homeTimeMs()) {
+      if (!budget.hasAddedWork() && budget.period.endMs() <= budgets.homes().timeMs()) {
         continue;
       }
       String missing = budgets.limitOf(budget).missing(budget.held());
@@ -240,7 +240,9 @@ final class WorkspaceMerger {
       }
       if (!input.otherZoneRules().isEmpty()
           && !budgets.limitSet().limit(budget.limit).spec().timeZone().matches(FIXED_ZONE)
-          && budgets.hasComputedBoundary(budget, input.timeMs() + WorkBiller.MISDATED_MS)) {
+          && budgets
+              .periods()
+              .hasComputedBoundary(budget, input.timeMs() + WorkBiller.MISDATED_MS)) {
         doubts.add(
             budget.limit,
             budget.period,
@@ -252,7 +254,7 @@ final class WorkspaceMerger {
 
   /** The operator can tell whether the old cluster had these, or a change is missing. */
   private void nameOverages() {
-    for (MergedBudget budget : budgets.readable()) {
+    for (MergedBudget budget : budgets.periods().readable()) {
       long over = budget.excessOver(budgets.limitOf(budget).cap());
       if (over > 0) {
         String limit = budgets.limitSet().limit(budget.limit).name();
@@ -275,15 +277,17 @@ final class WorkspaceMerger {
 
   /** Names spans, since a lost part may have used periods of which no other part has a trace. */
   private void nameUnsurePeriods(long sinceMs) {
-    List<MergedBudget> readable = budgets.readable();
+    List<MergedBudget> readable = budgets.periods().readable();
     for (Limit limit : budgets.limitSet().limits()) {
       Period span = null;
       if (sinceMs < Long.MAX_VALUE) {
         long fromMs = Math.max(sinceMs, limit.createdAtMs());
         span =
             budgets
+                .periods()
                 .periodAround(limit.id(), fromMs)
-                .spanning(budgets.periodAround(limit.id(), Math.max(fromMs, input.timeMs())));
+                .spanning(
+                    budgets.periods().periodAround(limit.id(), Math.max(fromMs, input.timeMs())));
       }
       for (MergedBudget budget : readable) {
         if (budget.limit != limit.id()) {
@@ -347,7 +351,8 @@ final class WorkspaceMerger {
   private MergedBudget[] budgetsOf(Hold hold) {
     int[] limits = hold.limits();
     MergedBudget[] held = new MergedBudget[limits.length];
-    Arrays.setAll(held, i -> budgets.at(limits[i], hold.periods().get(i), hold.decidedAtMs()));
+    Arrays.setAll(
+        held, i -> budgets.periods().at(limits[i], hold.periods().get(i), hold.decidedAtMs()));
     return held;
   }
 

@@ -49,6 +49,7 @@ class BootstrapPlanTest {
         "zone" + machine % 3,
         "machine" + machine,
         ClusterFormat.NEWEST,
-        0);
+        0,
+        1);
   }
 }

@@ -12,7 +12,7 @@ class NodeFileSyncTest {
   @Test
   void aFailedSyncStopsTheNode() throws IOException {
     FakeMachine machine = new FakeMachine(1);
-    Member profile = new Member(0, 0, "n1", "", "", "", "", "", 0, 0);
+    Member profile = new Member(0, 0, "n1", "", "", "", "", "", 0, 0, 1);
     NodeFile file = NodeFile.open(machine.environment(), profile);
 
     machine.disk().failNextSync();

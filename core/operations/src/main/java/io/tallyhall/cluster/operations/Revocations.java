@@ -10,6 +10,7 @@ import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.directory.DirectoryProtocol.ListedNode;
 import io.tallyhall.cluster.directory.SharedSettingsCache;
 import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.AsyncSteps;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;

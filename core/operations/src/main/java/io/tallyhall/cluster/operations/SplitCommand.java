@@ -107,7 +107,7 @@ public final class SplitCommand {
   }
 
   private void cut(Job job, List<Position> missing, Retry retry) {
-    boolean progressed = missing.removeIf(this::isBoundary);
+    boolean progressed = missing.removeIf(routes::isBoundary);
     if (missing.isEmpty()) {
       timers.after(directory.stretch(LAST_MERGE_MILLIS), () -> awaitPublication(job));
       return;
@@ -143,11 +143,6 @@ public final class SplitCommand {
           finder.route(missing.getFirst());
           retry.again();
         });
-  }
-
-  private boolean isBoundary(Position point) {
-    RangeDescriptor owner = routes.owner(point);
-    return owner != null && owner.bounds().first().equals(point);
   }
 
   /** So that a listing from any other node shows the split, if the directory is up. */

@@ -191,22 +191,7 @@ public final class Stalls implements HandoffHook {
 
   private void callAll(
       List<Long> nodes, RpcMethod<Stall, RpcMethod.Nothing> method, Stall stall, Runnable then) {
-    if (nodes.isEmpty()) {
-      then.run();
-    }
-    Set<Long> waiting = new HashSet<>(nodes);
-    for (long node : nodes) {
-      rpc.call(
-          node,
-          method,
-          stall,
-          CALL_TIMEOUT_MILLIS,
-          _ -> {
-            if (waiting.remove(node) && waiting.isEmpty()) {
-              then.run();
-            }
-          });
-    }
+    rpc.callAll(nodes, method, stall, CALL_TIMEOUT_MILLIS, (_, _) -> {}, then);
   }
 
   private RpcMethod.Nothing arm(Stall stall) {

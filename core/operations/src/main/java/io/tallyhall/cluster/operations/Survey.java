@@ -40,23 +40,14 @@ final class Survey {
 
   static void ask(RpcEndpoint rpc, AddressBook book, Set<Long> nodes, Consumer<Survey> done) {
     Survey survey = new Survey(nodes);
-    Set<Long> waiting = new HashSet<>(nodes);
-    for (long node : nodes) {
-      survey.askedNames.add(book.nameOf(node));
-      rpc.call(
-          node,
-          NodeReporter.REPORT_NOW,
-          RpcMethod.NOTHING,
-          TIMEOUT_MILLIS,
-          report -> {
-            if (report != null) {
-              survey.hear(node, report);
-            }
-            if (waiting.remove(node) && waiting.isEmpty()) {
-              done.accept(survey);
-            }
-          });
-    }
+    nodes.forEach(node -> survey.askedNames.add(book.nameOf(node)));
+    rpc.callAll(
+        nodes,
+        NodeReporter.REPORT_NOW,
+        RpcMethod.NOTHING,
+        TIMEOUT_MILLIS,
+        survey::hear,
+        () -> done.accept(survey));
   }
 
   boolean asked(long node) {

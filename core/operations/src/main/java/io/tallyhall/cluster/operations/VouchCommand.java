@@ -5,6 +5,7 @@ import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.VouchTickets;
 import io.tallyhall.cluster.gossip.NodeReporter;
 import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.AsyncSteps;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
@@ -139,22 +140,14 @@ public final class VouchCommand {
   }
 
   private void probe(Prepared peers, Scope scope, Consumer<Statement> done) {
-    List<Long> silent = new ArrayList<>();
+    List<Long> silent = new ArrayList<>(peers.ids());
     book.learn(peers.members());
-    AsyncSteps.forAll(
+    rpc.callAll(
         peers.ids(),
-        (id, next) ->
-            rpc.call(
-                id,
-                NodeReporter.REPORT_NOW,
-                RpcMethod.NOTHING,
-                TIMEOUT_MILLIS,
-                answer -> {
-                  if (answer == null) {
-                    silent.add(id);
-                  }
-                  next.run();
-                }),
+        NodeReporter.REPORT_NOW,
+        RpcMethod.NOTHING,
+        TIMEOUT_MILLIS,
+        (id, _) -> silent.remove(id),
         () -> {
           Runnable state = () -> done.accept(new Statement(peers.run(), scope, silent));
           if (silent.isEmpty() || scope.alone()) {
@@ -168,20 +161,12 @@ public final class VouchCommand {
 
   private void dropThoseHeard(List<Long> peers, List<Long> silent, Runnable done) {
     var question = new Nodes(List.copyOf(silent));
-    AsyncSteps.forAll(
+    rpc.callAll(
         peers.stream().filter(id -> !silent.contains(id)).toList(),
-        (id, next) ->
-            rpc.call(
-                id,
-                VouchService.HEARD,
-                question,
-                TIMEOUT_MILLIS,
-                heard -> {
-                  if (heard != null) {
-                    silent.removeAll(heard.ids());
-                  }
-                  next.run();
-                }),
+        VouchService.HEARD,
+        question,
+        TIMEOUT_MILLIS,
+        (_, heard) -> silent.removeAll(heard.ids()),
         done);
   }
 

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.tallyhall.cluster.identity.OnlyVoters;
 import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.AsyncSteps;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;

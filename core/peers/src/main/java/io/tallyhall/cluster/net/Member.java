@@ -32,21 +32,6 @@ public record Member(
     lanes = Math.max(1, lanes);
   }
 
-  /** A node's only lane. */
-  public Member(
-      long id,
-      long revision,
-      String name,
-      String http,
-      String binary,
-      String peer,
-      String zone,
-      String host,
-      int format,
-      long retentionMs) {
-    this(id, revision, name, http, binary, peer, zone, host, format, retentionMs, 1);
-  }
-
   /** Counts from 0. */
   public int lane() {
     return LaneAddress.parse(peer).lane();

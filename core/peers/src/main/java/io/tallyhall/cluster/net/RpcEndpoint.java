@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -105,6 +106,34 @@ public final class RpcEndpoint {
       long timeoutMillis,
       Consumer<@Nullable R> done) {
     pass(node, 0, method, question, timeoutMillis, done);
+  }
+
+  /**
+   * Asks them all at once. {@code heard} gets each reply, and {@code done} runs when no call is
+   * left.
+   */
+  public <Q, R> void callAll(
+      Collection<Long> nodes,
+      RpcMethod<Q, R> method,
+      Q question,
+      long timeoutMillis,
+      BiConsumer<Long, R> heard,
+      Runnable done) {
+    AsyncSteps.forAll(
+        nodes,
+        (node, ended) ->
+            call(
+                node,
+                method,
+                question,
+                timeoutMillis,
+                reply -> {
+                  if (reply != null) {
+                    heard.accept(node, reply);
+                  }
+                  ended.run();
+                }),
+        done);
   }
 
   /** As {@link #call}, for a question that has made some hops. */

@@ -95,6 +95,12 @@ public final class RouteCache {
     return index.owner(position);
   }
 
+  /** Whether a known range begins there. */
+  public boolean isBoundary(Position point) {
+    RangeDescriptor owner = owner(point);
+    return owner != null && owner.bounds().first().equals(point);
+  }
+
   /**
    * The position's owner, or else a range before it whose nodes may know the owner. Those with a
    * replica here are passed over, since their nodes may lack the same routes as this one.

@@ -35,6 +35,6 @@ class ClusterFormatTest {
   }
 
   private static Member reading(int format) {
-    return new Member(1, 1, "n1", "http", "binary", "peer", "zone", "host", format, 0);
+    return new Member(1, 1, "n1", "http", "binary", "peer", "zone", "host", format, 0, 1);
   }
 }

@@ -108,7 +108,8 @@ class PeerTransportTest {
             "zone",
             "host",
             ClusterFormat.NEWEST,
-            0));
+            0,
+            1));
     receiver.receive(ungreeted);
     assertThat(received).hasSize(1);
   }
@@ -165,6 +166,6 @@ class PeerTransportTest {
 
   private static Member member(long id) {
     return new Member(
-        id, 1, "n" + id, "http", "binary", "peer" + id, "zone", "host", ClusterFormat.NEWEST, 0);
+        id, 1, "n" + id, "http", "binary", "peer" + id, "zone", "host", ClusterFormat.NEWEST, 0, 1);
   }
 }

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.tallyhall.api.Bounds;
-import io.tallyhall.api.Position;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.load.PeerLoads.MemberLoad;
@@ -139,7 +138,7 @@ public final class BalancePlanner {
             offer.relief()
                 * (here - after)
                 / (newConnections ? NEW_CONNECTIONS_FACTOR : 1)
-                / (lead && isHomeOfSlices(view) ? HOME_FACTOR : 1);
+                / (lead && requireNonNull(view.bounds()).endsInASplitHome() ? HOME_FACTOR : 1);
         if (here - there > gap
             && after <= most
             && gain > (best == null ? 0 : best.gain())
@@ -213,11 +212,5 @@ public final class BalancePlanner {
         .findFirst()
         .map(Member::id)
         .orElse(Peers.NOBODY);
-  }
-
-  private static boolean isHomeOfSlices(ReplicaView view) {
-    Bounds bounds = requireNonNull(view.bounds());
-    Position last = bounds.last();
-    return !last.equals(last.lastOfWorkspace()) && bounds.contains(last.firstOfWorkspace());
   }
 }

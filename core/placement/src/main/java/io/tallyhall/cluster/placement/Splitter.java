@@ -147,7 +147,7 @@ public final class Splitter {
   private long step(Order order) {
     long sinceProposal = site.nowMillis() - order.proposedMillis;
     if (!order.proposed.isEmpty()) {
-      if (!isBoundary(order.proposed.getFirst())) {
+      if (!site.routes().isBoundary(order.proposed.getFirst())) {
         boolean mayApply =
             site.replicas().leads(order.group) && sinceProposal < APPLY_TIMEOUT_MILLIS;
         return mayApply ? DRAIN_POLL_MILLIS : -1;
@@ -211,11 +211,6 @@ public final class Splitter {
   private static List<Position> nextCuts(List<Position> cuts) {
     List<Position> edges = cuts.stream().filter(cut -> cut.equals(cut.firstOfWorkspace())).toList();
     return edges.isEmpty() ? cuts.subList(Math.max(0, cuts.size() - 1), cuts.size()) : edges;
-  }
-
-  private boolean isBoundary(Position point) {
-    RangeDescriptor owner = site.routes().owner(point);
-    return owner != null && owner.bounds().first().equals(point);
   }
 
   private @Nullable Bounds ledBounds(long group) {

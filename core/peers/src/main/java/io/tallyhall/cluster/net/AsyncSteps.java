@@ -1,14 +1,14 @@
-package io.tallyhall.cluster.operations;
+package io.tallyhall.cluster.net;
 
-import java.util.List;
+import java.util.Collection;
 import java.util.function.BiConsumer;
 
 /** Joins steps that end later. */
-final class AsyncSteps {
+public final class AsyncSteps {
   private AsyncSteps() {}
 
   /** Starts a step for every item at once. Each runs what it is given when it has ended. */
-  static <T> void forAll(List<T> items, BiConsumer<T, Runnable> step, Runnable done) {
+  public static <T> void forAll(Collection<T> items, BiConsumer<T, Runnable> step, Runnable done) {
     int[] left = {items.size() + 1};
     Runnable ended =
         () -> {

@@ -1,0 +1,106 @@
+package io.tallyhall.ledger.backup;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Adjustments;
+import io.tallyhall.ledger.budget.Alerts;
+import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.PastChange;
+import io.tallyhall.ledger.budget.Pool;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What the images of a workspace's home say. A backup may have several, or none. */
+final class ImagedHomes {
+  /** The newest first. */
+  private final List<Account> homes = new ArrayList<>();
+
+  private long timeMs = Long.MIN_VALUE;
+
+  void add(Account home, long imageTimeMs) {
+    homes.addFirst(home);
+    timeMs = imageTimeMs;
+  }
+
+  Alerts alerts() {
+    return homes.isEmpty() ? Alerts.NONE : homes.getFirst().alerts();
+  }
+
+  LimitSet limits() {
+    return homes.isEmpty() ? LimitSet.EMPTY : homes.getFirst().limitSet();
+  }
+
+  /** The least long if home is lost. */
+  long timeMs() {
+    return timeMs;
+  }
+
+  /** Oldest first. */
+  List<PastChange> changes() {
+    return homes.isEmpty() ? List.of() : homes.getFirst().changes().all();
+  }
+
+  boolean isSplit() {
+    return homes.isEmpty() || homes.getFirst().isShared();
+  }
+
+  /** Those on the limits of that name, by key. */
+  Map<String, KnownGrant> grants(String name) {
+    Map<String, KnownGrant> grants = new HashMap<>();
+    for (Account home : homes) {
+      for (Limit limit : home.limitSet().namesakes(name)) {
+        for (Allotment each : home.periods(limit.id()).unpacked()) {
+          each.pool()
+              .grants()
+              .forEach((key, amount) -> grants.put(key, KnownGrant.in(each.period(), amount)));
+          each.pool()
+              .credits()
+              .entries()
+              .forEach(
+                  it ->
+                      grants.put(
+                          it.key(),
+                          new KnownGrant(it.amount(), it.grantedInMs(), Answer.NEVER / 2)));
+        }
+      }
+    }
+    return grants;
+  }
+
+  Adjustments adjustmentsOf(MergedBudget budget) {
+    Account home = keeperOf(budget);
+    return home == null
+        ? Adjustments.NONE
+        : home.preview(budget.limit, budget.period.middleMs()).pool().adjustments();
+  }
+
+  /** Home is copied before its holders, so a cut that had settled by then binds them all. */
+  boolean isCutInEveryImage(MergedBudget budget, LimitSet imaged) {
+    Account home = keeperOf(budget);
+    if (budget.isSoft() && home != null) {
+      return !home.preview(budget.limit, budget.period.middleMs()).pool().isBeingCut();
+    } else if (homes.isEmpty() || budget.limit >= homes.getLast().limitSet().limits().size()) {
+      return false;
+    }
+    Account first = homes.getLast();
+    Pool pool = first.preview(budget.limit, budget.period.middleMs()).pool();
+    return pool.falls()
+        && !pool.isBeingCut()
+        && first.limitSet().limit(budget.limit).equals(imaged.limit(budget.limit));
+  }
+
+  /** The newest that has the period stored, or else the limit. Null if none has. */
+  @Nullable Account keeperOf(MergedBudget budget) {
+    List<Account> keepers =
+        homes.stream().filter(home -> budget.limit < home.limitSet().limits().size()).toList();
+    return keepers.stream()
+        .filter(home -> home.hasPeriod(budget.limit, budget.period.middleMs()))
+        .findFirst()
+        .orElse(keepers.isEmpty() ? null : keepers.getFirst());
+  }
+}
