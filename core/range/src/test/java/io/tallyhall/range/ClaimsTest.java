@@ -245,6 +245,22 @@ class ClaimsTest {
   }
 
   @Test
+  void homeStopsDenyingOnceItHasScatteredThoughNoCensusEnds() {
+    gatherWithLeft(100);
+    rig.ask(new Request.Grant(SHOP, "tokens", "g", 1_000_000));
+    rig.ranges.get(3).frozen = true;
+    rig.pass(1_100);
+    rig.charge(rig.keyIn(1), 1_000);
+    rig.pass(250);
+    assertThat(rig.balance(1).free()).isPositive();
+    String key = rig.keyIn(0);
+
+    assertThat(rig.charge(key, 999_100).status()).isIn(Status.BUSY, Status.ALLOWED);
+    rig.ranges.get(3).frozen = false;
+    assertThat(rig.charge(key, 999_100).status()).isEqualTo(Status.ALLOWED);
+  }
+
+  @Test
   void homeStopsDenyingWhenASilentHoldersHoldMayHaveExpired() {
     gatherWithLeft(100);
     rig.reserve(rig.keyIn(3), 100, 300);
