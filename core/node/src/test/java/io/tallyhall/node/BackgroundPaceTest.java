@@ -44,6 +44,7 @@ class BackgroundPaceTest {
     assertThat(rests(1, new Arrears(1, 0, 1)))
         .containsEntry(Lane.FLUSH, 0.0)
         .containsEntry(Lane.EXPORT, 0.0)
+        .doesNotContainKey(Lane.FEED)
         .containsEntry(Lane.MERGE, 9.0);
   }
 

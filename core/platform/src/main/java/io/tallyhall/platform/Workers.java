@@ -17,10 +17,12 @@ public interface Workers {
     /** Merges: one at a time, in order. */
     MERGE,
     /** Reading records for snapshots and backups: several at once. */
-    EXPORT;
+    EXPORT,
+    /** Pages of line items, which must keep up with the decisions and so never rest: several at once. */
+    FEED;
 
     public boolean runsSeveralAtOnce() {
-      return this == READ || this == EXPORT;
+      return this == READ || this == EXPORT || this == FEED;
     }
   }
 

@@ -95,7 +95,7 @@ abstract class TurnScheduler implements LeaderContext {
 
   @Override
   public <T> void inWorker(Supplier<T> job, Consumer<T> done) {
-    node.workers().submit(Workers.Lane.EXPORT, job::get, done, DiskFailures::stopUnlessFull);
+    node.workers().submit(Workers.Lane.FEED, job::get, done, DiskFailures::stopUnlessFull);
   }
 
   @Override

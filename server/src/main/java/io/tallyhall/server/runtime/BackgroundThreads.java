@@ -11,10 +11,10 @@ import java.util.regex.Pattern;
  */
 public final class BackgroundThreads {
   /**
-   * The optimizing compiler, the old generation's collector, merges, the rehearsal and heap growth.
+   * The optimizing compiler, the old generation's collector, merges, the feed, the rehearsal and heap growth.
    */
   private static final Pattern NAMES =
-      Pattern.compile("C2 Compiler|ZWorkerOld|merge-|warm-up|heap$");
+      Pattern.compile("C2 Compiler|ZWorkerOld|merge-|feed-|warm-up|heap$");
 
   /**
    * They keep a tenth of a contested core. With less, one that the JVM's next pause must wait for

@@ -38,7 +38,7 @@ final class PageReader implements RecordPages {
     catalog.retain(files);
     tables.forEach(table -> table.readers++);
     workers.submit(
-        Workers.Lane.EXPORT,
+        Workers.Lane.FEED,
         scan::run,
         page -> {
           reading--;

@@ -55,6 +55,18 @@ class RecordPagesTest {
     }
   }
 
+  @Test
+  void aPageWaitsForNoLaneThatRestsOnABusyNode() throws IOException {
+    TestStore test = new TestStore(0);
+    test.store.put(test.anyPosition(), test.now(), new byte[] {WANTED}, 1);
+    List<RecordPages.Page> pages = new ArrayList<>();
+
+    test.store.pages().read(new RecordPages.Query(Bounds.ALL, 0, test.now(), WANTED, 10), pages::add, () -> {});
+    test.machine.workers().runOne(Workers.Lane.FEED);
+
+    assertThat(pages).flatMap(RecordPages.Page::records).hasSize(1);
+  }
+
   /** Enough for the tables that a waiting page will read to be filed, and offered for reuse. */
   private static void churn(TestStore test) {
     for (int i = 0; i < 500; i++) {
