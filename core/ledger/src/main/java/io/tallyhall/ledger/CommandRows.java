@@ -76,7 +76,7 @@ public final class CommandRows {
       }
     }
     ledger.holds().prefetch(keys, opening, held);
-    ledger.subjects().prefetch(rows, count);
+    ledger.subjects().prefetch(rows, count, ledger.holds());
     if (ledger.accounts().outgrowCache()) {
       ledger.accounts().prefetchCounters(keys, count, false);
     }

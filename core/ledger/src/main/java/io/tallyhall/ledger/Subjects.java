@@ -87,7 +87,7 @@ public final class Subjects extends TablePart<Subjects> {
   }
 
   /** Loads the rows of those commands' subjects into the cache, with the misses overlapping. */
-  void prefetch(CommandRow[] commands, int count) {
+  void prefetch(CommandRow[] commands, int count, Holds holds) {
     if (size() == 0) {
       return;
     }
@@ -95,9 +95,11 @@ public final class Subjects extends TablePart<Subjects> {
     int found = 0;
     for (int i = 0; i < count; i++) {
       CommandRow command = commands[i];
-      if (command.details != null) {
-        rows[found++] =
-            command.details.party().rowAt(command.position.workspace(), command.rank, Per.SUBJECT);
+      HoldTerms hold = command.isCommit() ? holds.terms(command.position) : null;
+      Party party = Details.partyOf(hold == null ? command.details : hold.details());
+      if (!party.isNone()) {
+        int rank = hold == null ? command.rank : hold.rank();
+        rows[found++] = party.rowAt(command.position.workspace(), rank, Per.SUBJECT);
       }
     }
     table.prefetch(rows, 0, found);

@@ -14,6 +14,9 @@ final class OnwardAttempt extends RangeAttempt {
   OnwardAttempt(Waits waits, RangeAttempt first, Request.Decide onward, Position position) {
     super(onward, position, waits.deadlineNanos(first.deadlineNanos(), 0));
     this.first = first;
+    if (!onward.party().isNone() && onward.party().offsetFrom(position) == 0) {
+      setFilesRuledOut(first.filesRuledOutOnward());
+    }
   }
 
   @Override

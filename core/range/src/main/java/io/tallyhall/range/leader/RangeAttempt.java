@@ -17,6 +17,7 @@ public abstract class RangeAttempt {
   private final Position position;
   private final long deadlineNanos;
   private long filesRuledOut = KeyRecords.NOTHING_RULED_OUT;
+  private long filesRuledOutOnward = KeyRecords.NOTHING_RULED_OUT;
 
   protected RangeAttempt(Request request, Position position, long deadlineNanos) {
     this.request = request;
@@ -126,6 +127,11 @@ public abstract class RangeAttempt {
     return filesRuledOut;
   }
 
+  /** The same for the position to which a binding to the request's own subject leads. */
+  public final long filesRuledOutOnward() {
+    return filesRuledOutOnward;
+  }
+
   /** Takes the result of any earlier probe of this position in the same store. */
   public final void setFilesRuledOut(long probeResult) {
     filesRuledOut = probeResult;
@@ -136,11 +142,15 @@ public abstract class RangeAttempt {
    * before it hands the calls over to that store's node.
    */
   public static void probeFiles(RangeAttempt[] attempts, KeyRecords records) {
-    Position[] positions = new Position[attempts.length];
+    Position[] positions = new Position[2 * attempts.length];
     int keys = 0;
     for (RangeAttempt attempt : attempts) {
       if (attempt.takesBudget()) {
         positions[keys++] = attempt.position;
+        long offset = attempt.offsetToSubject();
+        if (offset != 0) {
+          positions[keys++] = attempt.position.movedBy(offset);
+        }
       }
     }
     long[] results = new long[keys];
@@ -149,8 +159,15 @@ public abstract class RangeAttempt {
     for (RangeAttempt attempt : attempts) {
       if (attempt.takesBudget()) {
         attempt.setFilesRuledOut(results[keys++]);
+        if (attempt.offsetToSubject() != 0) {
+          attempt.filesRuledOutOnward = results[keys++];
+        }
       }
     }
+  }
+
+  private long offsetToSubject() {
+    return ((Request.Decide) request).party().offsetFrom(position);
   }
 
   /** Loads what sending these calls to their ranges will read, with the misses overlapping. */
