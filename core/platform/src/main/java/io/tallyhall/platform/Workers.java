@@ -18,7 +18,10 @@ public interface Workers {
     MERGE,
     /** Reading records for snapshots and backups: several at once. */
     EXPORT,
-    /** Pages of line items, which must keep up with the decisions and so never rest: several at once. */
+    /**
+     * Pages of line items, which must keep up with the decisions and so never rest: several at
+     * once.
+     */
     FEED;
 
     public boolean runsSeveralAtOnce() {

@@ -8,8 +8,8 @@ import java.util.function.LongSupplier;
 /**
  * A node's one rule for waiting. A wake-up, a frame and a sync each cost more than many decisions,
  * so a node under load takes its turns on a beat. There is none while cores are idle. Then it is
- * short, and lengthens as the room runs out. The I/O threads keep to the same beat, and answer as
- * soon as a turn ends. See journal/waiting.md.
+ * short, and lengthens as the room runs out. The I/O threads then work in rounds. See
+ * journal/waiting.md and journal/wake-ups.md.
  *
  * <p>Each lane has one. It is that lane's decision thread's, except where a method says otherwise.
  */
@@ -52,8 +52,11 @@ public final class Beat {
 
   private static final long WINDOW_NANOS = 20_000_000;
 
+  /** On a shorter beat there is room for each packet to wake its I/O thread. */
+  private static final long SHORTEST_WITH_ROUNDS_NANOS = 400_000;
+
   /** An I/O thread's rounds gather too little to pay for a sleep if they are closer. */
-  private static final long LEAST_ROUND_GAP_NANOS = 400_000;
+  static final long LEAST_ROUND_GAP_NANOS = 800_000;
 
   /** Each sync moves the estimate of their median by this fraction of it. */
   private static final int SYNC_STEPS = 16;
@@ -163,21 +166,15 @@ public final class Beat {
   }
 
   /**
-   * From an I/O thread: how long after the start of a round it begins the next, unless a turn's
-   * answers wake it first. On a long beat that is once between two turns' ends, in time for the
-   * second. On a shorter one it is only if a turn brings no answers. The lane with the shortest
-   * beat counts.
+   * From an I/O thread: how long after the start of a round it begins the next. On a long beat that
+   * is soon enough to read once more for the next turn. The lane with the shortest beat counts.
    */
   long roundGapNanos() {
     long gap = Long.MAX_VALUE;
     for (int lane = 0; lane < lanes.size(); lane++) {
       gap = Math.min(gap, lanes.get(lane).gapNanos);
     }
-    long betweenTurns = gap * 3 / 5;
-    if (betweenTurns >= LEAST_ROUND_GAP_NANOS) {
-      return betweenTurns;
-    }
-    return gap >= LEAST_ROUND_GAP_NANOS ? gap * 3 / 2 : 0;
+    return gap < SHORTEST_WITH_ROUNDS_NANOS ? 0 : Math.max(gap * 3 / 5, LEAST_ROUND_GAP_NANOS);
   }
 
   private long gapAfterWindow(long nowNanos) {

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An I/O thread that keeps to its node's {@link Beat}. Waking a thread costs about as much as a
  * frame, and a request cannot start before the next turn anyway. So between rounds it sleeps where
- * no packet wakes it.
+ * no packet wakes it. Nor do answers if its next round is near, since a decision thread would pay
+ * for waking every I/O thread in every turn.
  */
 final class IoLoop extends SingleThreadIoEventLoop implements IoThread {
   private static final long MOST_TASK_NANOS = 1_000_000;
@@ -22,6 +23,7 @@ final class IoLoop extends SingleThreadIoEventLoop implements IoThread {
   private final Clock clock;
   private final Occupancy occupancy = new Occupancy();
   private volatile @Nullable Thread sleeper;
+  private volatile long wakeNanos;
   private long roundNanos;
   private boolean behind;
 
@@ -39,9 +41,12 @@ final class IoLoop extends SingleThreadIoEventLoop implements IoThread {
   }
 
   @Override
-  public void executeNow(Runnable task) {
+  public void executeSoon(Runnable task) {
     execute(task);
-    LockSupport.unpark(sleeper);
+    Thread asleep = sleeper;
+    if (asleep != null && wakeNanos - clock.nanos() > Beat.LEAST_ROUND_GAP_NANOS) {
+      LockSupport.unpark(asleep);
+    }
   }
 
   @Override
@@ -68,7 +73,7 @@ final class IoLoop extends SingleThreadIoEventLoop implements IoThread {
   @Override
   protected int runIo() {
     if (!behind) {
-      sleep(roundNanos + beat.roundGapNanos() - clock.nanos());
+      sleepUntil(roundNanos + beat.roundGapNanos());
     }
     behind = false;
     roundNanos = clock.nanos();
@@ -80,8 +85,10 @@ final class IoLoop extends SingleThreadIoEventLoop implements IoThread {
   }
 
   /** Announces the sleep before the last look at the tasks, so that no wake-up is lost. */
-  private void sleep(long nanos) {
+  private void sleepUntil(long untilNanos) {
+    long nanos = untilNanos - clock.nanos();
     if (nanos > 0) {
+      wakeNanos = untilNanos;
       sleeper = Thread.currentThread();
       if (!hasTasks()) {
         LockSupport.parkNanos(nanos);

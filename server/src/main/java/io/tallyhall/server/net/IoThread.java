@@ -7,8 +7,8 @@ public interface IoThread {
   /** Its tasks may wait for the {@link Beat}. */
   EventLoop loop();
 
-  /** From any thread. The task does not wait for the beat. */
-  void executeNow(Runnable task);
+  /** From any thread. The task waits for less than a millisecond, however long the beat. */
+  void executeSoon(Runnable task);
 
   /** On this thread: a socket has more than a round may read, so the next follows at once. */
   void fellBehind();

@@ -11,7 +11,8 @@ import java.util.regex.Pattern;
  */
 public final class BackgroundThreads {
   /**
-   * The optimizing compiler, the old generation's collector, merges, the feed, the rehearsal and heap growth.
+   * The optimizing compiler, the old generation's collector, merges, the feed, the rehearsal and
+   * heap growth.
    */
   private static final Pattern NAMES =
       Pattern.compile("C2 Compiler|ZWorkerOld|merge-|feed-|warm-up|heap$");

@@ -148,7 +148,7 @@ class BinaryConnectionTest {
     }
 
     @Override
-    public void executeNow(Runnable task) {
+    public void executeSoon(Runnable task) {
       loop().execute(task);
     }
 

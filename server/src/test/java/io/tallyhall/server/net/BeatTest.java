@@ -131,7 +131,8 @@ class BeatTest {
   @Test
   void anIoThreadReadsBetweenTurnsOnlyIfTheyAreFarApart() {
     assertThat(roundGapAt(200)).as("woken by each packet").isZero();
-    assertThat(roundGapAt(500)).as("woken by each turn's answers").isGreaterThan(500_000);
+    assertThat(roundGapAt(500)).as("fewer rounds than turns").isGreaterThan(500_000);
+    assertThat(roundGapAt(700)).as("and no more on a longer beat").isEqualTo(roundGapAt(500));
     assertThat(roundGapAt(2_000)).isBetween(1_000_001L, 1_999_999L);
   }
 

@@ -20,13 +20,13 @@ class IoLoopTest {
     Semaphore ran = new Semaphore(0);
 
     for (int i = 0; i < 20_000; i++) {
-      loop.executeNow(ran::release);
+      loop.executeSoon(ran::release);
       assertThat(ran.tryAcquire(1, MINUTES)).isTrue();
     }
 
     assertThat(loop.occupiedNanos()).isPositive();
     halfAnHour.endTurn(0, MINUTES.toNanos(2));
-    loop.executeNow(ran::release);
+    loop.executeSoon(ran::release);
     sockets.close();
   }
 }

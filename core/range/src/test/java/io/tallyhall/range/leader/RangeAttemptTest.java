@@ -47,6 +47,7 @@ class RangeAttemptTest {
           return null;
         };
     return (KeyRecords)
-        Proxy.newProxyInstance(KeyRecords.class.getClassLoader(), new Class<?>[] {KeyRecords.class}, probe);
+        Proxy.newProxyInstance(
+            KeyRecords.class.getClassLoader(), new Class<?>[] {KeyRecords.class}, probe);
   }
 }

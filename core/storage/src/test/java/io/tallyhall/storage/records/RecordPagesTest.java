@@ -61,7 +61,9 @@ class RecordPagesTest {
     test.store.put(test.anyPosition(), test.now(), new byte[] {WANTED}, 1);
     List<RecordPages.Page> pages = new ArrayList<>();
 
-    test.store.pages().read(new RecordPages.Query(Bounds.ALL, 0, test.now(), WANTED, 10), pages::add, () -> {});
+    test.store
+        .pages()
+        .read(new RecordPages.Query(Bounds.ALL, 0, test.now(), WANTED, 10), pages::add, () -> {});
     test.machine.workers().runOne(Workers.Lane.FEED);
 
     assertThat(pages).flatMap(RecordPages.Page::records).hasSize(1);
