@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import json
+import math
 import os
 import shutil
 import signal
@@ -18,6 +19,7 @@ from rig import RAMP_SECONDS, Rig, Traffic, say
 
 WORKSPACES = 600
 FLOODS = (40_000, 150_000)
+PROBE_FILE_MB = 64
 
 
 def decide(rig: Rig, options: argparse.Namespace) -> None:
@@ -74,7 +76,7 @@ def rebuild(rig: Rig, options: argparse.Namespace) -> None:
 
 
 def rebuild_once(rig: Rig, traffic: Traffic) -> None:
-    disk = disk_rate(rig.root)
+    disk = disk_rate(rig.root, rig.figures(2)["record_bytes"] / 1e6)
     traffic.run_for(12)
     usual = traffic.waits_since(time.time() - 8)
     rig.evict()
@@ -128,7 +130,7 @@ def backup(rig: Rig, options: argparse.Namespace) -> None:
 
 def back_up_once(rig: Rig, traffic: Traffic, parts: int) -> None:
     shutil.rmtree(rig.root / "backup", ignore_errors=True)
-    disk = disk_rate(rig.root)
+    disk = disk_rate(rig.root, rig.figures(0)["record_bytes"] / 1e6)
     traffic.run_for(8)
     usual, began = traffic.waits_since(time.time() - 5), time.time()
     took, results = timed(rig, "backup", parts)
@@ -141,12 +143,13 @@ def back_up_once(rig: Rig, traffic: Traffic, parts: int) -> None:
 
 def restore_into(nodes: int, rig: Rig, history: str, options: argparse.Namespace) -> None:
     rig.destroy(rig.nodes)
-    disk = disk_rate(rig.root)
     rig.found(nodes)
     took, _ = timed(rig, "restore", options.parts)
     with Traffic(rig, history, 0, 5000) as traffic:
         traffic.run_for(6)
     stored = [round(rig.figures(node)["record_bytes"] / 1e6) for node in rig.nodes]
+    rig.destroy(rig.nodes)
+    disk = disk_rate(rig.root, sum(stored))
     say(
         f"restore into {nodes}: {options.keys / took / 1e6:.2f} million keys/s; MB {stored};",
         f"{sum(stored) / took:.0f} MB/s of the disk's {disk:.0f}",
@@ -194,20 +197,21 @@ def timed(rig: Rig, command: str, parts: int) -> tuple[float, list[dict[str, Any
     return took, [json.loads(out) for out in outs]
 
 
-def disk_rate(root: Path) -> float:
-    """In MB/s, of four synced writers at once. All nodes share this disk."""
-    block = os.urandom(1 << 20)
+def disk_rate(root: Path, megabytes: float) -> float:
+    """In MB/s. A disk may take its first gigabytes far faster, so this writes as much as a job."""
+    block = os.urandom(1_000_000)
+    with tempfile.TemporaryDirectory(dir=root) as folder:
 
-    def write(_: int) -> None:
-        with tempfile.TemporaryFile(dir=root, buffering=0) as file:
-            file.writelines([block] * 256)
-            os.fsync(file.fileno())
+        def write(number: int) -> None:
+            with Path(folder, str(number)).open("wb", buffering=0) as file:
+                file.writelines([block] * PROBE_FILE_MB)
+                os.fsync(file.fileno())
 
-    write(0)  # What was just deleted is freed by this sync.
-    began = time.time()
-    with ThreadPoolExecutor(4) as pool:
-        list(pool.map(write, range(4)))
-    return 4 * 256 * len(block) / (time.time() - began) / 1e6
+        write(-1)  # Its sync frees what was just deleted.
+        began, files = time.time(), math.ceil(megabytes / PROBE_FILE_MB)
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(write, range(files)))
+        return files * PROBE_FILE_MB / (time.time() - began)
 
 
 def main() -> None:
@@ -240,7 +244,6 @@ def main() -> None:
         with contextlib.closing(Rig(launcher, root, options.port, flags)) as rig:
             rig.cores_per_node = options.cores
             scenarios[options.scenario](rig, options)
-        say(f"the disk alone writes {disk_rate(root):.0f} MB a second")
 
 
 if __name__ == "__main__":
