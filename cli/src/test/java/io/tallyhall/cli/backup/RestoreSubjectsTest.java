@@ -163,6 +163,25 @@ class RestoreSubjectsTest {
   }
 
   @Test
+  void aChargeBetweenTwoCloseChangesHasTheSizeBetweenThem() throws IOException {
+    source.ask(new Request.DeleteLimit("acme", "member", null, 0));
+    rig.backUp(false);
+    source.pause(10_000);
+    LimitSpec spec = LimitSpec.of("tokens", PeriodKind.YEAR).withPer(Per.MEMBER);
+    var large = new Request.PutLimit("acme", "member", spec, 14, null, 0);
+    var put = new ChangeLine("the PUT", large, rig.nowMs(), 0, null);
+    source.pause(200);
+    List<WorkLine> work = List.of(line("between", 10, Op.CHARGE).by(ANN));
+    source.pause(200);
+    var small = new Request.PutLimit("acme", "member", spec, 8, null, 0);
+    var cut = new ChangeLine("the cut", small, rig.nowMs(), 0, null);
+
+    MemoryAccess copy = restore(RestoreRig.billing(work).withChanges(List.of(put, cut)).guessing());
+
+    assertThat(figures(copy, ANN)).containsExactly(10L, 10L, 0L, 0L);
+  }
+
+  @Test
   void aLineWithoutItsSubjectIsNamed() throws IOException {
     rig.backUp(false);
 

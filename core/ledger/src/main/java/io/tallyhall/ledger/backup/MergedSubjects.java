@@ -151,9 +151,9 @@ final class MergedSubjects {
     }
     SubjectRow row = rowOf(party, limit);
     long endMs = budget.period.endMs();
-    // Work that raced a change gets the greater size.
+    // Work that raced a change gets the greatest size.
     long size =
-        LongStream.of(line.timeMs() - 2 * clockErrorMs, line.timeMs() + 2 * clockErrorMs)
+        timesOfSizes(row, line.timeMs() - 2 * clockErrorMs, line.timeMs() + 2 * clockErrorMs)
             .filter(timeMs -> asOf(timeMs, limit).live())
             .map(timeMs -> sizeAt(timeMs, row, limit, endMs))
             .max()
@@ -173,6 +173,17 @@ final class MergedSubjects {
     presumed.put(counter, new Presumed(before.used - displaced + fitted - sure, greatestSize));
     row.count(limit, budget.period, Use.RECORD, 0, amount, fitted - displaced, line.timeMs());
     return fitted;
+  }
+
+  /** An instant for each size that the row's limits had within those times. */
+  private LongStream timesOfSizes(SubjectRow row, long fromMs, long throughMs) {
+    Stream<Long> changes =
+        Stream.concat(
+            budgets.history().timesOfChanges(fromMs, throughMs).stream(),
+            replaced.getOrDefault(row.position(), List.of()).stream()
+                .map(Replaced::untilMs)
+                .filter(timeMs -> fromMs < timeMs && timeMs <= throughMs));
+    return LongStream.concat(LongStream.of(fromMs), changes.mapToLong(Long::longValue));
   }
 
   private boolean mayHaveMissed(WorkLine line, Limit limit) {
