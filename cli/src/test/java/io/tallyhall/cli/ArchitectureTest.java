@@ -1,5 +1,6 @@
 package io.tallyhall.cli;
 
+import io.tallyhall.api.LimitSpec;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -166,8 +167,15 @@ class ArchitectureTest {
     assertThat(callersOf(Version1.class)).containsExactly("RangeMachine", "Reader", "StepBatch");
   }
 
+  /** All others ask what a limit does, and so serve a new kind as they are. */
   @Test
-  void theLogicHasNoStaticVariables() {
+  void fewClassesAskWhichKindALimitIs() {
+    // Limit and Transition compare two specs, and LimitSet finds those that refuse a charge.
+    assertThat(callersOf(LimitSpec.class, List.of("soft", "sliding", "isConcurrent")::contains))
+        .containsExactly("Limit", "LimitKind", "LimitSet", "PlanLimit", "PutLimit", "Transition");
+  }
+
+  @Test void theLogicHasNoStaticVariables() {
     fields()
         .that()
         .areStatic()

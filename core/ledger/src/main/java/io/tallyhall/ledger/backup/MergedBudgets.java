@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.backup;
 
+import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.budget.Account;
@@ -206,7 +207,7 @@ final class MergedBudgets {
 
   /** What the images leave of that limit's period, at the size that it has been given since. */
   long roomAt(Limit limit, long timeMs) {
-    if (limit.spec().soft()) {
+    if (LimitKind.ofOneCounter(limit.spec()).isSoft()) {
       return Rules.MAX_AMOUNT;
     }
     MergedBudget stored = periods.find(limit.id(), timeMs);

@@ -39,7 +39,10 @@ public interface LimitKind {
     return false;
   }
 
-  /** Whether its budget is always gathered. */
+  /** Whether a hold's work counts differently according to when the hold ended. */
+default boolean needsTheTimeOfAnEnd(LimitSpec spec) { return windowMs() > 0; }
+
+/** Whether its budget is always gathered. */
   default boolean staysAtHome() {
     return windowMs() > 0;
   }

@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.budget;
 
+import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Rules;
 
 /**
@@ -15,8 +16,9 @@ final class SoftLimit implements LimitKind {
     return true;
   }
 
-  @Override
-  public long billed(long work) {
+  @Override public boolean needsTheTimeOfAnEnd(LimitSpec spec) { return !spec.isPooled(); }
+
+@Override public long billed(long work) {
     return work;
   }
 

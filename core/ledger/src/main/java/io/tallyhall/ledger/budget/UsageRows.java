@@ -34,8 +34,9 @@ public final class UsageRows {
     if (!limit.isLiveIn(period) && standing.work() + refunded == 0 && sum.openHolds() == 0) {
       return null;
     }
+    LimitKind kind = LimitKind.ofOneCounter(limit.spec());
     // Home knows such holds as of the same instant as the work that they became.
-    boolean sliding = limit.spec().sliding();
+    boolean sliding = kind.windowMs() > 0;
     return new LimitUsage(
         limit.name(),
         limit.spec().meter(),
@@ -51,7 +52,7 @@ public final class UsageRows {
         pool.pool().falls() ? pool.pool().owed() : 0,
         refunded,
         sliding ? pool.pool().window().at(nowMs) : null,
-        limit.spec().soft());
+        kind.isSoft());
   }
 
   private static long nextLimit(Account account, Limit limit, Allotment pool, long cap) {

@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.claims;
 
+import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
@@ -73,7 +74,7 @@ public record Ask(
     for (int i = 0; i < lines.length; i++) {
       int limit = limits[i];
       LimitSpec spec = limitSet.limit(limit).spec();
-      needsItsEnd |= use == Use.END_HOLD && (spec.sliding() || (spec.soft() && !spec.isPooled()));
+      needsItsEnd |= use == Use.END_HOLD && LimitKind.ofOneCounter(spec).needsTheTimeOfAnEnd(spec);
       Period period = account.peek(limit, timeMs).period();
       lines[i] =
           new Claim.Line(

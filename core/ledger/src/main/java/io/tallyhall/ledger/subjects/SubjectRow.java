@@ -258,12 +258,12 @@ public final class SubjectRow {
         counter.overage,
         cap - size,
         counter.refunded.amount(),
-        limit.spec().sliding() ? counter.window.at(nowMs) : null,
-        limit.spec().soft());
+        limit.spec().windowMs() > 0 ? counter.window.at(nowMs) : null,
+        LimitKind.ofOneCounter(limit.spec()).isSoft());
   }
 
   private static long taken(Limit limit, Counter counter) {
-    return counter.used + (limit.spec().soft() ? 0 : counter.held);
+    return counter.used + (LimitKind.ofOneCounter(limit.spec()).isSoft() ? 0 : counter.held);
   }
 
   public boolean overrides(Limit limit) {
@@ -359,7 +359,7 @@ public final class SubjectRow {
     for (Counter counter : counters) {
       Limit limit = limitSet.limit(counter.limit);
       long staleMs =
-          limit.spec().sliding()
+          limit.spec().windowMs() > 0
               ? counter.window.leavesAtMs()
               : readableUntilMs(limit, counter.endMs);
       dueMs = Math.max(dueMs, counter.holds > 0 ? reviewMs : staleMs);

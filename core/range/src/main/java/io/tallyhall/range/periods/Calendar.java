@@ -28,7 +28,7 @@ final class Calendar {
         anchorMs == null ? ORIGIN.atZone(zone) : Instant.ofEpochMilli(anchorMs).atZone(zone);
     int every = spec.every();
     boolean anchored = anchorMs != null;
-    return switch (spec.sliding() ? PeriodKind.LIFETIME : spec.period()) {
+    return switch (spec.isEndless() ? PeriodKind.LIFETIME : spec.period()) {
       case MINUTE -> inUnitsOf(60_000, every, origin, timeMs);
       case HOUR -> inUnitsOf(3_600_000, every, origin, timeMs);
       case DAY -> onTheCalendar(origin, anchored, every, ChronoUnit.DAYS, timeMs);
