@@ -72,3 +72,29 @@ home to recover what is in transit, which belongs to the merge.
 
 The review expected 300 lines fewer. The three steps added 455, with imports and comments: 214 for kinds, 128 for parts and 113 for names. The two deleted classes had only 140,
 and the names and the interfaces are new. What shrank is the number of places to change.
+
+## Once the kinds were built
+
+**One class is enough only for a kind that uses a known mechanism.** The concurrent limit is 11 lines, and a refusal of charges. The sliding limit brought a window, and the soft limit a budget that holds do not take.
+Eight classes asked the spec whether it was sliding or soft, so a second kind with a window would have been judged one way and read another. Six now ask what the limit does. The other two compare specs, and `ArchitectureTest` lists all that may ask.
+About 25 branches on `isSoft` remain in gathering and restores. Moving them would put both of those into `SoftLimit`.
+
+**The clearing did not make the product shorter.** These are net lines in the product's source folders, by commit, with imports and comments.
+
+| Step | Lines |
+|---|--:|
+| Kinds, parts and holders' names | +458 |
+| Codecs divided by feature | +310 |
+| One job each for the pipeline, the range service and `Resender` | +257 |
+| A module for sockets | +110 |
+| Code for 0.4.0, where it went in commits of its own | -166 |
+| Repeats in requests, routes and commands, and `Request` divided | -212 |
+| Repeats in restores and operators' commands, and `MergedBudgets` divided | 0 |
+| Asking the kind | +8 |
+| All | +765 |
+
+More code for 0.4.0 went with seals, forks and lives, and cannot be told apart from those redesigns.
+
+I expected to find the rest in dead code. A search of the bytecode for methods that nothing calls found one of 5 lines, beside the Java client's public calls. A search for methods of the same shape found none over 17 lines.
+Reading about 20,000 lines found some 350 to remove, and the five new classes took about 130 back in imports and constructors.
+A record of shared services in place of constructors' parameters might save several hundred. I left that, since each class would then see all of them.

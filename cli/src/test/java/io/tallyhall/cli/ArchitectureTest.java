@@ -1,6 +1,5 @@
 package io.tallyhall.cli;
 
-import io.tallyhall.api.LimitSpec;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -12,6 +11,7 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.tallyhall.api.LimitSpec;
 import io.tallyhall.ledger.Version1;
 import io.tallyhall.platform.Zones;
 import io.tallyhall.range.periods.NodeCalendar;
@@ -175,7 +175,8 @@ class ArchitectureTest {
         .containsExactly("Limit", "LimitKind", "LimitSet", "PlanLimit", "PutLimit", "Transition");
   }
 
-  @Test void theLogicHasNoStaticVariables() {
+  @Test
+  void theLogicHasNoStaticVariables() {
     fields()
         .that()
         .areStatic()

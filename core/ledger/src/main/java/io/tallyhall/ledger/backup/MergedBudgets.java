@@ -1,12 +1,12 @@
 package io.tallyhall.ledger.backup;
 
-import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Adjustments;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Credits;
+import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.ledger.budget.Pool;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;

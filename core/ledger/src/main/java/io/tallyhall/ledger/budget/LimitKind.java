@@ -40,9 +40,11 @@ public interface LimitKind {
   }
 
   /** Whether a hold's work counts differently according to when the hold ended. */
-default boolean needsTheTimeOfAnEnd(LimitSpec spec) { return windowMs() > 0; }
+  default boolean needsTheTimeOfAnEnd(LimitSpec spec) {
+    return windowMs() > 0;
+  }
 
-/** Whether its budget is always gathered. */
+  /** Whether its budget is always gathered. */
   default boolean staysAtHome() {
     return windowMs() > 0;
   }

@@ -16,9 +16,13 @@ final class SoftLimit implements LimitKind {
     return true;
   }
 
-  @Override public boolean needsTheTimeOfAnEnd(LimitSpec spec) { return !spec.isPooled(); }
+  @Override
+  public boolean needsTheTimeOfAnEnd(LimitSpec spec) {
+    return !spec.isPooled();
+  }
 
-@Override public long billed(long work) {
+  @Override
+  public long billed(long work) {
     return work;
   }
 

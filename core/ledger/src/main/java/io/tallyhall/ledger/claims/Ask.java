@@ -1,9 +1,9 @@
 package io.tallyhall.ledger.claims;
 
-import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.LimitSet;
