@@ -15,6 +15,7 @@ import io.tallyhall.server.net.Address;
 import io.tallyhall.server.security.CertificateAuthority;
 import io.tallyhall.server.security.Credentials;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.http.HttpClient;
@@ -98,6 +99,21 @@ class SecurityTest {
                 http.get("/v1/admin/nodes").code(),
                 http.get("/v1/admin/tokens").code()))
         .containsExactly(charge, usage, grant, nodes, tokens);
+  }
+
+  @Test
+  void eachChangeIsLoggedWithItsTokensName() throws InterruptedException {
+    Http http = caller(1, token("till", "'scopes':['billing']"));
+    http.putLimit("logged", "tokens", 100);
+    http.post("/v1/workspaces/logged/limits/tokens/grants", "{'key':'g','amount':5}")
+        .expect(200, "granted");
+    http.send("PUT", "/v1/plans/pro", "{'limits':{'tokens':{'limit':9,'period':'month'}}}")
+        .expect(200, "ok");
+    for (String change : List.of("put the limit tokens", "granted 5", "put the plan pro")) {
+      ProcessCluster.await(
+          "the log says that till has " + change,
+          () -> log(1).contains("The token till has " + change));
+    }
   }
 
   @Test
@@ -257,6 +273,14 @@ class SecurityTest {
                 .map(node -> caller(node, token).get("/v1/admin/nodes").code())
                 .allMatch(code -> code < 500 && code != 401));
     return token;
+  }
+
+  private static String log(int node) {
+    try {
+      return cluster.log(node);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static Http caller(int node, String token) {
