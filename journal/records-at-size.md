@@ -111,7 +111,7 @@ These are of `8d0509dc`, with four cores a node and one shared disk. **To save t
 | Into six | 5.2, 7.0 | 18 | The same. Time ran out before the third runs |
 
 So the rebuild's waits, the backup under load and the restore miss their targets, and a restore still does not grow with the nodes. It wrote 390 to 520 MB/s where the disk alone wrote 940 to 2,450.
-Neither the backup nor the restore has been timed alone on that VM.
+They were [timed alone](#each-job-alone) later.
 
 Two more were measured on earlier commits. A full cluster that was doubled took 1.94, 1.88 and 1.96 times the keys.
 On the 12 shared cores, six nodes led a split of 170 million keys after 6.3, 5.2 and 5.1 s.
@@ -120,4 +120,58 @@ The 35-day ratio was to be measured again, and failed. Its generators had one co
 **One of those runs counted some answers as wrong, and that is not traced.** The generator counts every final answer but `allowed` as wrong, and did not print which it got.
 The guess is `voided`, for calls that their client had given up.
 The generator now prints its first wrong answer. Two more runs with 630 million keys at `484a4ebb`, one of them with one core for the generator, had none, and neither fell behind.
-Nor had two with 40 million keys, in one of which we paused the generator twice for 10 s. So it is neither reproduced nor explained.
+Nor had two with 40 million keys, in one of which we paused the generator twice for 10 s.
+
+## Provoking the "wrong" answers
+
+We built `8d0509dc` again, made its generator name every answer that it counted, and gave it 20 or 40 million keys over 35 days.
+
+| Trial | Counted as wrong |
+|---|---|
+| The node was killed four times before its merges, and 937,000 old keys were resent | None |
+| It was killed three times amid them, and 326,000 were resent | None |
+| The generator ran for a half, a third or a tenth of the time, or was paused for about 11 s, in five runs | None, though it fell up to 43 s behind |
+| **The node was paused for 11 s** | **13 new keys, all `voided`** |
+
+A call that times out after 10 s is resent finish-only by the client, and `voided` is then the right answer if the first attempt never counted. A look-up and a plain resend found all 13 voided.
+So that count was wrong in itself. The generator now counts such a call as given up, and resends its key to see that it stays closed.
+
+That is the likely cause, and not a proven one: the first run's answers are gone, and a starved generator alone voided nothing here, nor in four more runs of today's build.
+
+## Each job alone
+
+Profiles found four more costs, which were not timed apart.
+
+| Cost | Change |
+|---|---|
+| A restore decoded each key twice and encoded it again, though most chunks overlap no other | Those are outlined in one pass, and go on as they are |
+| Its command allocated twelve times the backup, and stood still for 2 to 3 s of collection in 15 | Pages have their exact size, and the HTTP client streams them |
+| Each look at a chunk's header copied its block, and a node copied a request's body four times | `ByteSlice`, and two copies |
+| A copy's sender made four arrays of each block | Two |
+
+The command's CPU for 100 million keys fell from 58 and 52 s to 41 and 38, before the second change. Then old and new ran in turn on a 32-core VM with nothing beside them and all merges done:
+`bench/size/run rebuild --keys 200e6 --cores 4` and `backup --keys 170e6 --cores 4 --nodes 3 6`, on stores that were made once. **There was no time for three runs of each.**
+
+| | Before | After | Wanted |
+|---|---|---|---|
+| A rebuild, MB/s | 338 | 345, 339 | 250 |
+| The median second's p99 meanwhile and before, ms | 18.8 and 7.1 | 17.7 and 6.8, 11.6 and 5.4 | Twice |
+| A sender's collections, and its workers' CPU in s | 15, 2.6 | 10, 1.6; 10, 1.4 | |
+| A backup at 30,000 decisions a second, MB/s | 306 | 348, 359 | 300 |
+| A restore into three nodes, million keys a second | 5.9 | 6.0 | 9 |
+| Into six | 6.8 | 8.0 | 18 |
+| The restoring command's CPU, s | 97, 81 | 64, 75 | |
+
+**The backup's earlier miss was mostly its neighbours'.** It now reads about 630 MB/s between its first four seconds and its last.
+
+**The rebuild's waits still miss.** With the new node's folder in memory they were 12.7 and 5.3 ms, so its writes are not the cause. The median wait rises from 1.5 to 4.5 ms too, which rare collections cannot explain.
+`Beat` may begin to pace the senders' turns; that is not checked.
+
+**The restore still misses, and for most of a run CPU is not its limit.** No key flows for 4 to 8 s. Then three nodes wrote 1,050 MB/s and six 1,380, which is 14 and 19 million keys a second.
+But in all four runs, after 5 to 9 GB, the rate fell to 300 to 500 MB/s. It stayed there for 9 to 14 s in three of them, and for 1 s in the fastest. That is why more nodes gain so little.
+
+It is not the rests, since a node is not ready during a restore and takes none. We suspect that VM's disk, which had only ever been timed on one gigabyte. The disk of another VM took 12.5 GB at 2,330 MB/s, so this is not shown.
+`bench/size` now times the disk on as many bytes as the job wrote, and its next run will tell.
+
+**The ratio at 35 days was not measured again.** In a profile with 200 million keys, the filters had 19% of a node's samples and the reads that they let through 7%.
+A third of the ribbons' share comes after the prefetch, probably from the later columns that about one filter needs for each key. Prefetching those too is the next step.

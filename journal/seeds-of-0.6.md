@@ -145,3 +145,9 @@ Seed 82 at `279032eb`. A removed replica takes all that it has from the term of 
 That is inferred from the trace, and a test then showed it: `HistoryCheckTest.aRemovalInTheSameTermCommitsNothingOfTheTrial`. A removal now commits nothing until a peer has confirmed the replica's history.
 
 Our first guess was a warning just before: a node that shared no range with the trial's folder had believed that its own disk was old. That can still happen. It only makes that node more careful, and its replicas that have recovered go on.
+
+## Restored work missed the size between two changes
+
+Seed 72041143 at `ca3dc178`. A member's limit was put at 14, replaced 2 s later, and put back at 8. A restore that accepted guesses billed 2 of the 10 spent in between as overage.
+Work that raced a change is meant to get the greatest size, but only the two ends of the clocks' error were looked at, and the size of 14 lay wholly between them.
+Now every size in that time counts. Test: `RestoreSubjectsTest.aChargeBetweenTwoCloseChangesHasTheSizeBetweenThem`.

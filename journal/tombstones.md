@@ -27,3 +27,9 @@ Nothing changes before a lane has dropped 65,536 replicas. The rest is calculate
 - The filter passes a new range by mistake for one in 200,000 after 100,000 forgotten groups, and one in 50 after a million. That matters only beside faults like those of that seed.
 - A forgotten tombstone no longer stops two old disks that return together, or an operator who vouches for one. A single one waits, and may have to be emptied.
 - A peer that last heard from this node 32,768 drops ago can make it take its own disk for old. That costs a warning and one more recovery.
+
+## Seeds
+
+We ran 300 seeds in which nodes forgot every tombstone as soon as they might. None stalled.
+In one, a folder from a trial took part. Its ranges had been merged, and that build lacked the [fix for that](bugs/trial-folder-after-a-merge.md); we did not trace whether forgetting had a share in it.
+The usual seeds keep the real bound, which they never reach.
