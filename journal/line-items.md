@@ -57,6 +57,9 @@ These runs were on three cores of a crowded, shared machine, so they only show t
 | Lag, mean and greatest | 0.85 s, 2.0 s | 0.77 s, 2.0 s |
 | Rows a second, when one reader read them again | 410,000 | 511,000 |
 
+At `d9b288e3`, three runs at `--scale 0.3` on 12 quiet cores of that machine each gave 1.7 million rows, with none lost or repeated.
+One reader read them again at 725,000, 738,000 and 657,000 rows a second, and the greatest lags were 1.3, 1.3 and 2.0 s.
+
 We have not measured by itself what the feature costs a workspace that does not itemise.
 
 ## Limits that remain
