@@ -59,10 +59,12 @@ class Script(httpx.MockTransport):
         self.outcomes = outcomes
         self.echoes = True
         self.requests: list[httpx.Request] = []
+        self._end_patience: Callable[[], None] = lambda: None
 
     def _answer(self, request: httpx.Request) -> httpx.Response:
         outcome = self.outcomes[min(len(self.requests), len(self.outcomes) - 1)]
         self.requests.append(request)
+        self._end_patience()
         if callable(outcome):
             outcome = outcome(json.loads(request.content))
         if isinstance(outcome, Exception):
@@ -78,10 +80,21 @@ class Script(httpx.MockTransport):
         return httpx.Response(code, json=body)
 
     def client(self, timeout: float = 60) -> Client:
-        return Client(URLS, timeout=timeout, transport=self)
+        client = Client(URLS, timeout=timeout, transport=self)
+        self._wait_for_an_opening_answer(client)
+        return client
 
     def async_client(self, timeout: float = 60) -> AsyncClient:
-        return AsyncClient(URLS, timeout=timeout, transport=self)
+        client = AsyncClient(URLS, timeout=timeout, transport=self)
+        self._wait_for_an_opening_answer(client)
+        return client
+
+    def _wait_for_an_opening_answer(self, client: Client | AsyncClient) -> None:
+        """A short timeout is meant for what follows, and a crowded machine could miss it."""
+        resender, timeout = client._resender, client._resender.timeout
+        if self.outcomes[:1] == (ALLOWED,) and len(self.outcomes) > 1:
+            resender.timeout = 60
+            self._end_patience = lambda: setattr(resender, "timeout", timeout)
 
     def bodies(self) -> list[Any]:
         return [json.loads(request.content) for request in self.requests]
