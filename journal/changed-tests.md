@@ -520,7 +520,7 @@ A model that wrote none of these checks read each one against the manual.
 
 ## Leaderless ranges, removals and hung disks
 
-No second model has checked these changes yet.
+A second model has checked the change to `Lull`, and found it as strict. The others have had no second check.
 
 | Test | Change | Why |
 |---|---|---|

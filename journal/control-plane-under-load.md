@@ -69,6 +69,17 @@ But one machine was about four times as slow as the rest. It held up the foundin
 Two questions were left that the same machines must answer. Is the audit clean when it is complete, with the hot workspace judged from all 40 parts?
 And with the absent nodes handed on between leaders, and [no sound node stepping aside in a zone's cut](sizes-of-0.6.md), is `status` right within 10 s and every request decided?
 
+| One run, at `f7f92969` | Result |
+|---|---|
+| Founded after | 109 s. The median machine was ready at 114 s, and the last at 179 |
+| The audit | **Complete and clean**, for 4.05 million keys |
+| The split and the power cut | Nothing was undecided. `status` counted the 39 dead nodes exactly after 7.6 s, and kept that count through the directory's elections |
+| The zone's cut | 64 of 3,036 ranges had no leader, and **4,287 calls got no final answer** |
+
+So the zone's cut went worse than in the second run, which left 120. The ranges named in the logs that we read had one of their two remaining replicas on one of five machines. Those were wholly full, with a fifth to a third lost to their hosts.
+Their nodes did not answer votes, or still backed the lost leader. We have not separated the change for slow nodes from the luck of the machines.
+About a third of the reads of `status` under load said `stale`, though with the right count. One of them counted only three nodes.
+
 ## Left open
 
 - In the zone's cut, some ranges lost their leader because one of their two remaining nodes stalled. The undecided requests are probably theirs.
