@@ -2,11 +2,14 @@ package io.tallyhall.node.rehearsal;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Per;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
+import io.tallyhall.api.SubjectKey;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import java.io.IOException;
@@ -34,6 +37,7 @@ public final class Rehearsal {
   private static final int STEPS_PER_SCENE = 100;
   private static final int SCENES_OF_BALANCING = 10;
   private static final int MOVES = 2;
+  private static final int SUBJECTS = 500;
   private static final int CALLS_PER_BURST = 1_200;
   private static final int CALLS_PER_FLOOD = 5_000;
   private static final int REFUSALS = 300_000;
@@ -89,6 +93,8 @@ public final class Rehearsal {
               workspace, METER, LimitSpec.of(METER, PeriodKind.MONTH), SIZE, null, 1));
     }
     scene();
+    LimitSpec ofEach = LimitSpec.of(METER, PeriodKind.DAY).withPer(Per.SUBJECT);
+    send(new Request.PutLimit(SLICED, "of-each", ofEach, SIZE, null, 2));
     // Held budget makes each request a claim. Used budget would let the holders deny alone.
     send(Decide.reserve(SCARCE, "most", Amounts.of(METER, SIZE - SCARCE_LEFT), Rules.MAX_TTL_MS));
     scene();
@@ -193,11 +199,13 @@ public final class Rehearsal {
     cluster.step(STEP_MILLIS);
   }
 
-  private void call(String workspace, String key) {
+  private void call(String workspace, String id) {
+    Party party = workspace.equals(SLICED) ? Party.of("user-" + keys % SUBJECTS) : Party.NONE;
+    String key = keys % 3 == 0 ? id : SubjectKey.of(party, id);
     Amounts amounts = Amounts.of(METER, random.nextLong(1, 2_000));
-    Decide charge = Decide.charge(workspace, key, amounts);
+    Decide charge = Decide.charge(workspace, key, amounts).by(party);
     switch (random.nextInt(20)) {
-      case 0 -> send(Decide.check(workspace, amounts));
+      case 0 -> send(Decide.check(workspace, amounts).by(party));
       case 1 ->
           send(
               random.nextInt(4) == 0
@@ -210,7 +218,7 @@ public final class Rehearsal {
       case 5 -> send(charge.asFinishOnly());
       case 13, 14 -> send(Decide.lookup(workspace, "key-" + random.nextInt(keys)));
       case 6, 7, 8, 9, 10, 11, 12 -> {
-        send(Decide.reserve(workspace, key, amounts, SHORT_TTL_MS));
+        send(Decide.reserve(workspace, key, amounts, SHORT_TTL_MS).by(party));
         later(settlement(workspace, key));
       }
       default -> send(charge);
