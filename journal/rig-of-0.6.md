@@ -77,3 +77,8 @@ We suppose that the tunnel is in another control group.
 | `sudden-workspace.json`: normal again after | 9 s | 8 s |
 | `retry-storm.json`: drained after the stall's end | 3.8 s | 3 s |
 | All servers are killed, lose their boot notes and start at once: the backlog is gone after | 14.1 s. One request passed its deadline of 15 s | 10 s |
+
+## The third visit
+
+5. On 200 servers, [sound nodes stepped aside](sizes-of-0.6.md) when a zone was cut off. With that mended, is the fleet normal within 3 s? One machine cannot show the overload that followed, since it comes from real packets.
+6. The build for the release has new rounds for its I/O threads, cheaper waiting claims and a faster start. What do the split and the five harder cases give now?

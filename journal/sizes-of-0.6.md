@@ -90,3 +90,15 @@ Peers that are silent while others are heard no longer count. Among 24 simulated
 **At 4,000,000 a second the fleet had room, and Quillbyte's one range did not.** `--scale 2` also doubles Quillbyte, to 160,000 requests and 66,000 settlements a second, and the workload pins it to one range until second 50.
 Its leader ran out at about that rate, from second 32 on. Most calls still took under half a second, but a refused call backs off and then competes as a new one, so 2,965 passed their deadline of 15 s. The backlog was gone eight seconds after the split.
 The other 3,840,000 a second were all decided, on 0.85 of a core for the median node. Frames are fuller at that rate, so a decision costs less.
+
+## How few large servers would do
+
+This is calculated, and was not run. The brief's load is 1.8 million decisions a second, or 2.4 million calls with its settlements and reads. Two measurements give the same answer.
+
+| From | Calculation | Servers of 32 cores |
+|---|---|--:|
+| [Nine lanes](lanes.md#figures) on one machine peaked at about a million a second, with 16 callers | At half of that, 2.4 million calls need 44 lanes, and a server has ten | 5 |
+| 47 µs a decision on 200 servers, with full frames and real packets | 85 cores, or 170 at half load | 6 |
+
+So two servers in each of three zones would have the CPU. Their keys are the limit: each would store 900,000 a second, which by the table in the sizing guide takes about 3 TB of disk and 500 GB of memory.
+Both rows suppose that ten lanes scale as three do, and four lanes gave only 2.2 to 2.6 times one.
