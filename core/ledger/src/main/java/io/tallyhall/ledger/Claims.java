@@ -32,6 +32,7 @@ public final class Claims implements LedgerPart<Claims> {
 
   private final Set<Position> claimedKeys = new HashSet<>();
   private final PartyClaims ofParties = new PartyClaims();
+  private int pendingCommits;
   private long lateRowAtMs;
 
   /** The latest time under which a row of the feed was stored that was made before, or 0. */
@@ -49,6 +50,11 @@ public final class Claims implements LedgerPart<Claims> {
 
   public boolean anyPending() {
     return !claimedKeys.isEmpty();
+  }
+
+  /** Each of them is for one of the {@link WaitingCommits}. */
+  public int pendingCommits() {
+    return pendingCommits;
   }
 
   public boolean isPending(Position key) {
@@ -84,13 +90,23 @@ public final class Claims implements LedgerPart<Claims> {
 
   void add(Account account, PendingClaim claim) {
     pending.computeIfAbsent(account.slot(), _ -> new NumberedQueue<>()).add(claim);
-    claimedKeys.add(claim.position());
+    index(claim);
     ofParties.add(account, claim);
+  }
+
+  private void index(PendingClaim claim) {
+    claimedKeys.add(claim.position());
+    pendingCommits += claim.wanted() instanceof KeyRecord.Committed ? 1 : 0;
+  }
+
+  private void unindex(PendingClaim claim) {
+    claimedKeys.remove(claim.position());
+    pendingCommits -= claim.wanted() instanceof KeyRecord.Committed ? 1 : 0;
   }
 
   void removeOldest(Account account, int count) {
     NumberedQueue<PendingClaim> queue = pending(account);
-    queue.from(0).subList(0, count).forEach(claim -> claimedKeys.remove(claim.position()));
+    queue.from(0).subList(0, count).forEach(this::unindex);
     queue.dropBefore(queue.first() + count);
   }
 
@@ -186,7 +202,7 @@ public final class Claims implements LedgerPart<Claims> {
       NumberedQueue<PendingClaim> queue = NumberedQueue.read(in, PendingClaim::read);
       pending.put(slot, queue);
       for (PendingClaim claim : queue.from(0)) {
-        claimedKeys.add(claim.position());
+        index(claim);
         if (claim.details() != null) {
           ofParties.add(image.accountAt(slot), claim);
         }

@@ -45,6 +45,10 @@ public final class WaitingCommits {
     return byKey.isEmpty();
   }
 
+  public int size() {
+    return byKey.size();
+  }
+
   public @Nullable Kept get(Position key) {
     return isEmpty() ? null : byKey.get(key);
   }

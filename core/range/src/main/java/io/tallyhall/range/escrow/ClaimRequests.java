@@ -52,6 +52,9 @@ final class ClaimRequests {
   /** In the order of their claims. */
   private final ArrayDeque<Waiting> awaitingVerdict = new ArrayDeque<>();
 
+  /** None of those began to wait earlier. */
+  private long oldestAwaitingNanos = Long.MAX_VALUE;
+
   /** Commands that may become claims, submitted and not yet applied. */
   private int proposed;
 
@@ -156,15 +159,27 @@ final class ClaimRequests {
     // Home says once when to claim again. That notice may be lost, or its leader replaced first.
     boolean forgotten = node.nanos() - putOffAtNanos > waits.nanos(Wait.CENSUS_ROUND, censusNanos);
     retryParked(forgotten ? Long.MAX_VALUE : 0);
+    if (oldestAwaitingNanos < node.nanos() - waits.nanos(Wait.VERDICT)) {
+      giveUpOnLateVerdicts();
+    }
+    return !parked.isEmpty() || !awaitingVerdict.isEmpty();
+  }
+
+  private void giveUpOnLateVerdicts() {
+    oldestAwaitingNanos = Long.MAX_VALUE;
     for (int left = awaitingVerdict.size(); left > 0; left--) {
       Waiting request = awaitingVerdict.remove();
       if (!request.hasWaited(Wait.VERDICT) || request.goOnAlone()) {
-        awaitingVerdict.add(request);
+        awaitVerdict(request);
       } else {
         request.claimant.giveUpInDoubt();
       }
     }
-    return !parked.isEmpty() || !awaitingVerdict.isEmpty();
+  }
+
+  private void awaitVerdict(Waiting request) {
+    awaitingVerdict.add(request);
+    oldestAwaitingNanos = Math.min(oldestAwaitingNanos, request.sinceNanos);
   }
 
   /** After a split, which leaves no claim pending, or the end of the term. */
@@ -367,7 +382,7 @@ final class ClaimRequests {
           holder.escrow.countClaim();
           wasClaim = true;
           number = sender.pending().next() - 1;
-          awaitingVerdict.add(this);
+          awaitVerdict(this);
           sender.sendSoon();
         }
         case Outcome.Judged(PendingClaim claim, Verdict verdict) -> judged(claim, verdict);
