@@ -38,6 +38,7 @@ abstract class TurnScheduler implements LeaderContext {
   private final ArrayDeque<ProposalPipeline> awake = new ArrayDeque<>();
   private boolean flushRequested;
   private boolean clocksRead;
+  private boolean lastTurnWasFull;
   private int claimants;
   private int starts;
   private int startsPerRange = STARTS_PER_TURN;
@@ -120,6 +121,10 @@ abstract class TurnScheduler implements LeaderContext {
     refusingUntilNanos = nanos() + OVERLOAD_NANOS;
   }
 
+  boolean lastTurnWasFull() {
+    return lastTurnWasFull;
+  }
+
   boolean isOverloaded() {
     return node.clock().nanos() < refusingUntilNanos
         && refusingUntilNanos - refusingSinceNanos >= 2 * OVERLOAD_NANOS;
@@ -154,6 +159,7 @@ abstract class TurnScheduler implements LeaderContext {
     }
     turn++;
     startsPerRange = Math.max(MIN_STARTS_PER_RANGE, STARTS_PER_TURN / Math.max(1, claimants));
+    lastTurnWasFull = starts >= STARTS_PER_TURN;
     claimants = 0;
     starts = 0;
     flushRequested = false;

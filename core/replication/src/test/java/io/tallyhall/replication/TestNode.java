@@ -39,6 +39,7 @@ final class TestNode implements Peers, ReplicaListener {
 
   /** It runs for {@link #RUNS_FOR_MILLIS} in each such period. */
   int runsEveryMillis = 1;
+  boolean callsWait;
 
   boolean besideEarlierRelease;
 
@@ -175,6 +176,7 @@ final class TestNode implements Peers, ReplicaListener {
   void turn() {
     try {
       machine.environment().timers().runDue();
+      host().noteCallsWait(callsWait);
       host().flush();
       for (Workers.Lane lane : Workers.Lane.values()) {
         if (!stalledLanes.contains(lane)) {

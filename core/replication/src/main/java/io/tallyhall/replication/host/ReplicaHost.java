@@ -240,6 +240,11 @@ public final class ReplicaHost {
     replicas.found(group, bounds, voters, newIdentity);
   }
 
+  /** Once a turn: whether callers had to wait for the thread. They then go before followers' work. */
+  public void noteCallsWait(boolean wait) {
+    replicas.noteCallsWait(wait);
+  }
+
   /** Ends a turn: steps, and starts the log's sync. */
   public void flush() {
     replicas.step(true);

@@ -69,6 +69,7 @@ public final class LocalReplica implements Replica, RaftHost {
 
   private final long group;
   private final HostContext host;
+  private final ApplyLag lag = new ApplyLag();
   private final Owner owner;
   private final Raft raft;
   private final Reshaping reshaping;
@@ -339,9 +340,13 @@ public final class LocalReplica implements Replica, RaftHost {
                     e -> e.kind() == AppliedState.SPLIT && raft.mayHaveAppliedBefore(e.index())));
   }
 
-  /** Applies a share of what is committed. Returns true if it stopped at a split. */
-  public boolean step() {
-    boolean split = applySome();
+  /**
+   * Applies a share of what is committed. Returns true if it stopped at a split.
+   *
+   * @param mostLag how many entries a follower may leave for later
+   */
+  public boolean step(int mostLag) {
+    boolean split = applySome(mostLag);
     boolean wasHandingOver = handingOver;
     handingOver = raft.successor() != Raft.NOBODY;
     if (handingOver && !wasHandingOver && onHandingOver != null) {
@@ -358,13 +363,14 @@ public final class LocalReplica implements Replica, RaftHost {
   }
 
   /** Returns true if it stopped at a split. */
-  boolean applySome() {
+  private boolean applySome(int mostLag) {
     int bytes = 0;
-    while (bytes < host.settings().applyBytesPerStep()) {
+    while (bytes < host.settings().applyBytesPerStep() && !mayLag(mostLag)) {
       Entry entry = raft.nextCommitted();
       if (entry == null) {
         break;
       }
+      lag.applied(entry);
       apply(entry);
       if (entry.kind() == AppliedState.SPLIT) {
         return true;
@@ -374,9 +380,19 @@ public final class LocalReplica implements Replica, RaftHost {
     return false;
   }
 
+  private boolean mayLag(int entries) {
+    return hasUnapplied()
+        && raft.committed() - raft.applied().index() <= entries
+        && raft.leader() != host.self()
+        && raft.leader() != Raft.NOBODY
+        && proposals.isEmpty()
+        && group != Groups.DIRECTORY
+        && lag.isHarmless(raft.applied().index(), host.nanos());
+  }
+
   void applyAll() {
     while (!retired && hasUnapplied()) {
-      applySome();
+      applySome(0);
     }
   }
 
@@ -460,7 +476,7 @@ public final class LocalReplica implements Replica, RaftHost {
     // A split that is only in this log may be its children's last copy: apply it, do not skip it.
     header.config().splits().forEach(drive()::learnCommitted);
     while (holdsSplit(raft.committed())) {
-      applySome();
+      applySome(0);
     }
     Bounds before = positions();
     boolean areNew = hasAppliedAllOlderSplits();
@@ -530,6 +546,7 @@ public final class LocalReplica implements Replica, RaftHost {
 
   @Override
   public long write(Entry entry) {
+    lag.written(entry, host.nanos());
     preview(entry);
     notedIndex = Math.min(raft.committed(), entry.index() - 1);
     return writeRecord(new Appended(group, entry, notedIndex));

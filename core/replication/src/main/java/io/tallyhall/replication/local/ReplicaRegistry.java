@@ -70,6 +70,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   private final ByteWriter scratch = new ByteWriter();
   private final SnapshotRequests snapshotRequests;
   private final DamagedGroups damage;
+  private int followersLag;
   private final Testimony testimony;
   private final HistoryCheck histories;
   private final DiskWitness witness;
@@ -211,6 +212,11 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     }
   }
 
+  /** Once a turn. What followers have put off is made up for gradually, or calls would wait again. */
+  public void noteCallsWait(boolean wait) {
+    followersLag = wait ? ApplyLag.MOST_ENTRIES : Math.max(0, followersLag - 1);
+  }
+
   public boolean hasWork() {
     return !toStep.isEmpty();
   }
@@ -273,7 +279,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   }
 
   private boolean step(LocalReplica replica, boolean endsTurn) {
-    boolean split = replica.step();
+    boolean split = replica.step(followersLag);
     changed.add(replica);
     if (endsTurn && !ticks.holdsBack(replica)) {
       replica.raft().flush();
