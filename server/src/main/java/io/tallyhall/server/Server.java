@@ -44,6 +44,7 @@ import io.tallyhall.server.runtime.WorkerThreads;
 import io.tallyhall.server.security.CertificateWatch;
 import io.tallyhall.server.security.Credentials;
 import io.tallyhall.server.security.Tokens;
+import io.tallyhall.server.security.TrialHandshake;
 import io.tallyhall.server.security.Validity;
 import io.tallyhall.transport.LinkSettings;
 import java.io.IOException;
@@ -135,6 +136,11 @@ public final class Server {
     if (isNew) {
       tls.await();
       warmUp.startNow();
+    } else if (warmUp.hasRoomForOpening()) {
+      warmUp.playOpening();
+      var _ =
+          Meanwhile.begin(
+              "try-tls", () -> tls.await().isPresent() && TrialHandshake.run(tls.await().get()));
     }
     metrics = new Metrics(disk, settings.indexMemoryBytes());
     webhooks = new WebhookSender(metrics);

@@ -39,6 +39,7 @@ final class TestNode implements Peers, ReplicaListener {
 
   /** It runs for {@link #RUNS_FOR_MILLIS} in each such period. */
   int runsEveryMillis = 1;
+
   boolean callsWait;
 
   boolean besideEarlierRelease;

@@ -3,6 +3,7 @@ package io.tallyhall.server.runtime;
 import com.sun.management.ThreadMXBean;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.node.rehearsal.Rehearsal;
+import io.tallyhall.platform.Workers;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -40,12 +41,15 @@ public final class WarmUp {
   /** A smaller heap has no room for a rehearsal beside the node's own work. */
   private static final long ROOMY_HEAP_BYTES = 512 << 20;
 
+  private static final int CORES_FOR_OPENING = 4;
+
   private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
   private final CompletableFuture<Void> firstRound = new CompletableFuture<>();
   private final CompletableFuture<Void> begun = new CompletableFuture<>();
   private final Duration limit;
   private final boolean besideNode;
   private final Consumer<List<AdminReply>> replies;
+  private volatile boolean hasOpened;
   private volatile long startNanos;
   private volatile long allocatedBytes;
 
@@ -73,12 +77,27 @@ public final class WarmUp {
     turn.join();
   }
 
+  public boolean hasRoomForOpening() {
+    return limit.isPositive()
+        && besideNode
+        && Runtime.getRuntime().availableProcessors() >= CORES_FOR_OPENING;
+  }
+
+  /**
+   * For a restarted node, until {@link #startOnceCalm}. While it reads its folder, the first scenes
+   * link the code of the elections and decisions that come next.
+   */
+  public void playOpening() {
+    var _ = Meanwhile.begin("opening", () -> muted(() -> Rehearsal.run(() -> !hasOpened)));
+  }
+
   /** For a restarted node. {@code isCalm} may block. */
   public void startOnceCalm(BooleanSupplier isCalm) {
     startOnceCalm(isCalm, Duration.ofSeconds(1));
   }
 
   void startOnceCalm(BooleanSupplier isCalm, Duration lookEvery) {
+    hasOpened = true;
     startIf(
         limit.isPositive() && besideNode,
         () -> {
@@ -128,25 +147,36 @@ public final class WarmUp {
   }
 
   private void runMuted() {
-    PrintStream logStream = System.err;
-    // The rehearsal's nodes share their loggers with the real one, and would read as news of it.
-    System.setErr(muting(Thread.currentThread(), logStream));
-    int rounds = 1;
     try {
-      replies.accept(Rehearsal.run(this::goesOn).replies());
-      firstRound.complete(null);
-      for (; besideNode && rounds < MOST_ROUNDS && goesOn(); rounds++) {
-        var _ = Rehearsal.run(this::goesOn);
-      }
+      int rounds = muted(this::playRounds);
+      log.info(
+          "Warmed up with {} rounds in {} ms",
+          rounds,
+          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private int playRounds() throws IOException {
+    replies.accept(Rehearsal.run(this::goesOn).replies());
+    firstRound.complete(null);
+    int rounds = 1;
+    for (; besideNode && rounds < MOST_ROUNDS && goesOn(); rounds++) {
+      var _ = Rehearsal.run(this::goesOn);
+    }
+    return rounds;
+  }
+
+  /** The rehearsal's nodes share their loggers with the real one, and would read as news of it. */
+  private static <T> T muted(Workers.Job<T> play) throws IOException {
+    PrintStream logStream = System.err;
+    System.setErr(muting(Thread.currentThread(), logStream));
+    try {
+      return play.run();
     } finally {
       System.setErr(logStream);
     }
-    log.info(
-        "Warmed up with {} rounds in {} ms",
-        rounds,
-        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
   }
 
   private boolean goesOn() {

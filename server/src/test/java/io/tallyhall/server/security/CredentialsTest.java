@@ -3,6 +3,7 @@ package io.tallyhall.server.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.handler.ssl.SslContext;
 import io.tallyhall.transport.LinkSettings;
 import java.io.IOException;
 import java.io.InputStream;
@@ -29,6 +30,12 @@ class CredentialsTest {
   @BeforeEach
   void issue() throws IOException {
     CertificateAuthority.issue(folder, List.of("*.example.test", "10.0.0.5"), List.of());
+  }
+
+  @Test
+  void aNodeCanShakeHandsWithItselfInMemory() throws IOException {
+    var credentials = Credentials.read(folder.resolve("node"), SslContext.defaultServerProvider());
+    assertThat(TrialHandshake.run(credentials)).isTrue();
   }
 
   @Test

@@ -240,7 +240,9 @@ public final class ReplicaHost {
     replicas.found(group, bounds, voters, newIdentity);
   }
 
-  /** Once a turn: whether callers had to wait for the thread. They then go before followers' work. */
+  /**
+   * Once a turn: whether callers had to wait for the thread. They then go before followers' work.
+   */
   public void noteCallsWait(boolean wait) {
     replicas.noteCallsWait(wait);
   }

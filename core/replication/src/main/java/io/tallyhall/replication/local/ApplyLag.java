@@ -22,7 +22,10 @@ final class ApplyLag {
   private long writtenIndex;
   private long busyUntilNanos = Long.MIN_VALUE;
 
-  /** Others do wait for splits, merges and changes of voters. The first entry stands for those of before. */
+  /**
+   * Others do wait for splits, merges and changes of voters. The first entry stands for those of
+   * before.
+   */
   private long urgentIndex = -1;
 
   void written(Entry entry, long nowNanos) {
@@ -36,7 +39,8 @@ final class ApplyLag {
 
   void applied(Entry entry) {
     // Entries that were overwritten, or passed by a snapshot, count only until none is left.
-    unappliedBytes = entry.index() >= writtenIndex ? 0 : Math.max(0, unappliedBytes - entry.command().length);
+    unappliedBytes =
+        entry.index() >= writtenIndex ? 0 : Math.max(0, unappliedBytes - entry.command().length);
   }
 
   boolean isHarmless(long appliedIndex, long nowNanos) {

@@ -212,7 +212,9 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     }
   }
 
-  /** Once a turn. What followers have put off is made up for gradually, or calls would wait again. */
+  /**
+   * Once a turn. What followers have put off is made up for gradually, or calls would wait again.
+   */
   public void noteCallsWait(boolean wait) {
     followersLag = wait ? ApplyLag.MOST_ENTRIES : Math.max(0, followersLag - 1);
   }
