@@ -71,3 +71,35 @@ To try it, start a new node once with `-XX:ArchiveClassesAtExit=FILE`, stop it, 
 | No verification of classes | It seemed to save a fifth in two runs. In turn and three times, it and the loading above together saved 3% of the CPU |
 | The rehearsal's opening beside the replay, to link the code early | The first decision came after 3.8 and 3.3 s, against 3.4 without |
 | A first heap of 256 MB | No gain |
+
+## The archive, built in
+
+`ClassArchive` makes a static archive where it will be used. A child JVM runs three nodes on loopback and lists the classes that they load, and a second one writes 62 MB from that list.
+That took 17 to 19 s on a crowded machine, at the lowest priority. A lock, a sync and a rename make it safe beside other nodes and power cuts, and the JVM checks its sums.
+
+| Option | Verdict |
+|---|---|
+| The JVM's automatic archive | It is written only at a clean exit |
+| A dynamic archive | It needs the JDK's own archive, which a runtime from `jlink` lacks |
+| The ahead-of-time cache | No faster above, under ZGC |
+| The real node's list of classes | An image's build has no real node |
+| **A static archive from a trial** | Chosen |
+
+Netty's builder for the JDK's TLS also loaded about 500 classes of Bouncy Castle, whose signed jars no archive takes. We now build that context ourselves.
+
+| One empty node with TLS, twice in turn | Ports open, s | CPU, s |
+|---|--:|--:|
+| Before | 1.7; 1.5 | 6.1; 5.5 |
+| Without that builder | 1.8; 1.6 | 5.8; 5.4 |
+| And with the archive | 1.0; 1.1 | 3.7; 3.9 |
+
+These are single runs of `restart-all`, cut to 32 s, on one quiet 32-core VM. The build had probes, and the audits were clean.
+
+| Seconds from the restart | Ports open | First decision | Backlog gone |
+|---|--:|--:|--:|
+| With the archive | 1.5 to 2.0 | 2.7 | 5.6 |
+| **And the rehearsal's opening and a handshake beside the replay** | 1.3 to 1.8 | 2.0 | 4.9 |
+| The archive, the handshake and six compiler threads | 1.9 to 2.1 | 3.4 | 6.0 |
+
+So the opening, which had lost without an archive, was kept. It has not been timed on four real cores, where it competes with the replay.
+The measured handshake probably stopped at its first delegated task, and the kept one runs to its end. Reading the folder, at 0.7 to 1.3 s, is now the longest stage.
