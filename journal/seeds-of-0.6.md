@@ -151,3 +151,16 @@ Our first guess was a warning just before: a node that shared no range with the 
 Seed 72041143 at `ca3dc178`. A member's limit was put at 14, replaced 2 s later, and put back at 8. A restore that accepted guesses billed 2 of the 10 spent in between as overage.
 Work that raced a change is meant to get the greatest size, but only the two ends of the clocks' error were looked at, and the size of 14 lay wholly between them.
 Now every size in that time counts. Test: `RestoreSubjectsTest.aChargeBetweenTwoCloseChangesHasTheSizeBetweenThem`.
+
+## The hunt on the last builds
+
+Of 13,600 seeds from 72038800, seven failed. Of 900 from 73004000, run with `--backups 0 --lanes 0.5`, two failed. These stalls are open:
+
+| Seed | Build | What happened |
+|---|---|---|
+| 72046911 | `85d1b5ea` | Calls were not decided during clean restarts beside a dead node. Not traced |
+| 72047428 | `85d1b5ea` | A healed cluster did not finish reading the feed. Not traced |
+| 72049537 | `d5280f8f` | A restored cluster did not become ready. Not traced |
+| 73004307 | `19f1410f` | Beside a dead node, two new leaders waited over 60 s behind 16 other snapshots to a voter that was 2.8 s away. The queue kept moving |
+
+For the last, we guessed that the ranges ahead had entries waiting, and counted those as progress. Then we guessed that they were idle, and sent snapshots first to ranges with uncommitted entries. Neither change altered the run, so neither was kept.
