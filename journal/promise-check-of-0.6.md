@@ -43,6 +43,8 @@ a0c5b9f1 has the final code, that of d5280f8f. Its four faults were a wipe, a SI
 Two more runs on a0c5b9f1 were inconclusive. They ran together on the same four cores while CI ran, and killed all nodes twice.
 Nodes were often killed again before they answered, so callers gave up on hundreds of calls after 150 s, and five of six backups failed.
 The likely cause is lack of CPU, but that was not shown. The checks need every call's outcome.
+One run failed its sums. Its feed differed from the recorded answers for 31 keys, of which 31 had a call that was given up. The other run's record could not be checked, and it had no backup to restore.
+Both clusters became healthy again, and every invoice could be read.
 
 On 2fa3a6e1, one caller also made the same 1,998 steps on unsplit workspaces and their split twins, through six node faults. The steps included grants, take-backs, refunds and plan changes.
 Sixty pairs answered alike, and one doctored pair was caught. Their reads agreed too, though seven had to be repeated first. A pair was dropped when a step crossed a period's end, as happened to 21.
