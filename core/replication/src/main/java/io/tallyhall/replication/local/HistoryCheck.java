@@ -32,7 +32,7 @@ public final class HistoryCheck {
   private static final int TICKS_PER_QUESTION = 3;
 
   /** A long question is repeated less often. */
-  private static final int CLAIMS_PER_TICK = 1_000;
+  private static final int BYTES_PER_TICK = 10_000;
 
   /** For a peer that is silent, or a rival, which may come back on its right folder. */
   private static final int PATIENCE = 8;
@@ -281,7 +281,7 @@ public final class HistoryCheck {
     peer.heardTick = tick;
     switch (HistoryMessage.decode(bytes)) {
       case Question question -> {
-        send(from, HistoryEvidence.answer(replicas, question, verdicts.lanes()));
+        send(from, HistoryEvidence.answer(replicas, question, verdicts.lanes()).encode());
         if (!accepts(peer) || question.accuses()) {
           ask(from, peer, 1);
         }
@@ -300,9 +300,9 @@ public final class HistoryCheck {
         || !host.peers().allReadFormat6()) {
       return;
     }
-    Question question = HistoryEvidence.question(replicas, ++questions, peer.isRival());
+    byte[] question = HistoryEvidence.question(replicas, ++questions, peer.isRival()).encode();
     peer.askedTick = tick;
-    ticksPerQuestion = Math.max(TICKS_PER_QUESTION, question.claims().size() / CLAIMS_PER_TICK);
+    ticksPerQuestion = Math.max(TICKS_PER_QUESTION, question.length / BYTES_PER_TICK);
     send(node, question);
   }
 
@@ -360,8 +360,8 @@ public final class HistoryCheck {
     exchangeVerdicts();
   }
 
-  private void send(long node, HistoryMessage message) {
-    host.peers().send(node, Peers.Topic.HISTORY, message.encode());
+  private void send(long node, byte[] message) {
+    host.peers().send(node, Peers.Topic.HISTORY, message);
   }
 
   private Peer peer(long node) {
