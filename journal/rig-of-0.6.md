@@ -82,3 +82,25 @@ We suppose that the tunnel is in another control group.
 
 5. On 200 servers, [sound nodes stepped aside](sizes-of-0.6.md) when a zone was cut off. With that mended, is the fleet normal within 3 s? One machine cannot show the overload that followed, since it comes from real packets.
 6. The build for the release has new rounds for its I/O threads, cheaper waiting claims and a faster start. What do the split and the five harder cases give now?
+
+The build was `d5280f8f`. Every audit was complete, with no violation. **Question 5 got no answer:** we started that run too late for its slot, twice. So the fix is shown only in the simulation.
+
+| `brief-slice.json`, three runs | | Goal |
+|---|---|--:|
+| The hot workspace's worst second, ms | 387; 1,016; 696 | |
+| The bare tail, ms | 27; 26; 28 | |
+| **The worst second in bare tails** | **14; 39; 25** | 3 |
+| The fleet's median beyond two bare round trips, ms | 9.5; 10.3; 10.1 | 5 |
+| CPU a decision, µs | 68.1; 67.8; 68.6 | 55 |
+
+| One run each | Result | Goal |
+|---|---|--:|
+| `long-holds.json`: the worst second after the warm-up, which had seconds of 2.9 s | 114 ms, or 5.8 bare tails | 8 |
+| `polled-hot.json`: the reads' p99 | 58 ms, or 4.9 bare tails | 4 |
+| `sudden-workspace.json` | The p99 was under 100 ms after 8 s, but stayed over twice the idle fleet's | 8 s |
+| `retry-storm.json`: drained after | 4.1 s | 3 s |
+| All servers are killed and start at once | The backlog was gone after 19 s, and 18,677 calls passed their deadline | 10 s |
+
+**The split and the restart were both worse than in the second visit**, and this time each worst second was the split's own. The machines were others, so that leaves a question.
+
+7. Is that the machines, the I/O threads' new rounds, or followers that put off applying? Only those three builds in turn on one set of servers can tell.
