@@ -60,7 +60,8 @@ These runs were on three cores of a crowded, shared machine, so they only show t
 At `d9b288e3`, three runs at `--scale 0.3` on 12 quiet cores of that machine each gave 1.7 million rows, with none lost or repeated.
 One reader read them again at 725,000, 738,000 and 657,000 rows a second, and the greatest lags were 1.3, 1.3 and 2.0 s.
 
-We have not measured by itself what the feature costs a workspace that does not itemise.
+At full size the reader fell 23 s behind. Its pages were read in the lane of copies, which rests for up to 27 times its work on a busy node.
+They now have a lane that never rests, and gives way only by its niceness. On four nodes, the greatest lag fell from 19.7 s to 1.9. [Performance](../docs/performance.md#what-features-cost) has the final figures.
 
 ## Limits that remain
 

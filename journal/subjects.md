@@ -37,6 +37,22 @@ The history was 100,000 keys and holds lived 8 s. No audit found anything. At th
 One node took 20 million subjects of one workspace, with two limits each, and 2,000 sampled subjects read right. Its live heap went from 39 MB to 708 MB at 5 million, and 1,936 MB at 20 million.
 That is 82 bytes for each further subject, or 95 with the buffers of recent keys. It had a heap of 22 GiB. With 10 GiB it refused new subjects at 10.5 million, since one workspace gets only a share.
 
+## At full size
+
+On eight nodes at 80,000 requests a second, the goal for CPU held, and **both goals for the worst second were missed.** Each cell is one run of 40 to 60 s, with a clean audit. A plain run on a quiet host has 22 to 24 ms.
+
+| | Own keys: the worst second, ms | Any keys: calls with no final answer |
+|---|--:|--:|
+| At first | 590 | 92,668 in 51 s |
+| A commit's row is loaded ahead, I/O threads probe a bound key's second position, and [turns wake fewer threads](wake-ups.md) | 173 | 4,204 in 40 s |
+| The rehearsal splits a workspace with subjects | 397 | Not run |
+
+These runs cannot show each step's gain. In a profile, the commit's row took 6% of the decision threads, and the second look-up 8%.
+At 55,000 a second on three nodes, the rehearsal halved the compilers' work after the split, from 34% of a core to 17, in one pair.
+
+With any keys, the one leader's decision thread is three quarters full at 50,000 a second. After the split each call takes two round trips, and nodes and generator then filled the machine.
+With own keys, the worst second is the split's. A profile at 60,000 a second showed no one cause, and we did not trace it at full size.
+
 ## What the simulation found
 
 | Wrong guess | What happened | Now |
