@@ -104,3 +104,14 @@ The build was `d5280f8f`. Every audit was complete, with no violation. **Questio
 **The split and the restart were both worse than in the second visit**, and this time each worst second was the split's own. The machines were others, so that leaves a question.
 
 7. Is that the machines, the I/O threads' new rounds, or followers that put off applying? Only those three builds in turn on one set of servers can tell.
+
+So we ran them in turn, twice, on another set of 24. The runs ended seven seconds after the split and were not audited. The figures are one generator's, whose log gives no p99 while over 1% of a second's calls still wait.
+
+| Build | The split's worst second, ms | That generator's refusals |
+|---|--:|--:|
+| `a3ab18ac`, before both changes | 293; over 594 | 785; 12,133 |
+| `85d1b5ea`, with the I/O threads' rounds | 578; over 309 | 4,670; 5,976 |
+| `d5280f8f`, with followers that wait too | 733; 140 | 9,177; 8 |
+
+After the first pair we were about to take the followers' change out. The second pair reversed it. **One build differs from itself by more than the builds differ**, so two runs of each cannot show a regression or rule one out.
+Where the hot range happens to lie probably decides it: all its slices begin on its three servers. The same old build took 89 and 145 ms among 200.

@@ -164,3 +164,6 @@ Of 13,600 seeds from 72038800, seven failed. Of 900 from 73004000, run with `--b
 | 73004307 | `19f1410f` | Beside a dead node, two new leaders waited over 60 s behind 16 other snapshots to a voter that was 2.8 s away. The queue kept moving |
 
 For the last, we guessed that the ranges ahead had entries waiting, and counted those as progress. Then we guessed that they were idle, and sent snapshots first to ranges with uncommitted entries. Neither change altered the run, so neither was kept.
+
+Two more may be wrong answers, and neither has been traced. In seed 72050972 at `a0c5b9f1`, credit was left beside overage.
+In seed 73004658 at `19f1410f`, with the options above, a limit with rollover read 1,635 where the audit expected 1,567.
