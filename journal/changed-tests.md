@@ -532,3 +532,20 @@ A second model has checked the change to `Lull`, and found it as strict. The oth
 | `ReplacedSoftLimitTest` | Home changes its leader before the return that must be `busy` | The old leader still knows both budgets exactly, and may go on |
 | `ReplacedSoftLimitTest`, `RolloverTest` | Two tests of open faults are folded into their neighbours, which no longer wait or skip a variant | The faults are fixed |
 | `RangeMachine.balances` | The sum of all budget leaves out a soft limit's links | They now carry usage, and never budget |
+
+## Fault scripts at the release
+
+These copies have not been checked by a second model. Each keeps its trigger and its right answer, except where the table says otherwise.
+
+| Script | Change |
+|---|---|
+| `all-logs-damaged-goes-on`, `repair-forgets-second-loss`, `one-hold-blocks-all-invoices`, `old-rate-limit-blocks-all-invoices` | Much as [for 0.5.0](#testers-scripts-that-no-longer-fitted) |
+| `records-missing` | It looks in every lane's folder |
+| `full-disk-keeps-expired-keys` | The 30 hours pass in two leaps. After one leap no key expired, probably because the last keys reached their file after it, and a file is as young as its newest key |
+| `node-engines-admit-lost-bills` | A client that cannot be made at all is right too, if `engines` rules that Node.js out |
+| `slow-leader-never-hands-over` | It slows the node that leads by then, since balancing undid its move to a fuller node |
+| `version-not-raised` | It reads the earlier release's number from the journal |
+| Two scenarios with a restore | No `init` comes before the restore |
+| The reviews' Java tests | Their rig sends pulses. The late handover is a succession, whose taker proposes only if it serves. A clean stop became a kill that leaves its boot note |
+
+The planted bug `soft-hold-ends-unheard` now runs all of `ReplacedSoftLimitTest`. The one case that it named did not catch it.
