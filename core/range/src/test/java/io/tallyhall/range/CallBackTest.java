@@ -142,6 +142,44 @@ class CallBackTest {
         .containsExactly(tuple(true, 400L, 400L, 0L), tuple(false, 800L, 0L, 0L));
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void holdsAndCreditThatExpireInOneOutageDoNotWaitForEachOther(int seed) {
+    Random random = new Random(seed);
+    Rig rig = with1000OfCredit(PLANS.get(seed % PLANS.size()).name(), 4);
+    int periods = 2 + random.nextInt(3);
+    long outageMs = Rig.START_MS + (periods - 1) * HOUR_MS + 600_000;
+    long work = 0;
+    for (int period = 0; period < periods; period++) {
+      rig.skipTo(Rig.START_MS + period * HOUR_MS + 10_000);
+      rig.pass(MOVE_MS);
+      if (random.nextBoolean()) {
+        long endsAtMs = outageMs + random.nextInt(60_000);
+        decided(rig, new Request.Grant(SHOP, "tokens", "brief" + period, 300, endsAtMs));
+      }
+      String key = rig.keyIn(random.nextInt(4));
+      long ttlMs = outageMs + random.nextInt(60_000) - rig.millis();
+      long total = 1 + random.nextInt(1_200);
+      decided(rig, Decide.reserve(SHOP, key, tokens(random.nextInt(250)), ttlMs));
+      decided(rig, Decide.report(SHOP, key, tokens(total), ttlMs));
+      work += total;
+    }
+    rig.skipTo(outageMs + 120_000 + random.nextInt(3) * HOUR_MS);
+    List.copyOf(rig.ranges).forEach(range -> range.changeLeader(true));
+    rig.passWithoutRest(5_000);
+
+    assertThat(rig.ask(new Request.ReadUsage(SHOP, null))).isInstanceOf(Answer.Usage.class);
+    assertThat(
+            IntStream.range(0, periods)
+                .mapToObj(period -> usageAt(rig, Rig.START_MS + period * HOUR_MS))
+                .flatMap(List::stream)
+                .filter(row -> row.name().equals("tokens"))
+                .mapToLong(row -> row.used() + row.overage())
+                .sum())
+        .isEqualTo(work);
+    rig.assertSound();
+  }
+
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("seeds", 30));
   }

@@ -364,6 +364,15 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
     }
   }
 
+  /** Time passes even while ranges keep asking each other, as it does on real links. */
+  void passWithoutRest(long millis) {
+    for (long left = millis; left > 0; left--) {
+      elapsedMs++;
+      timers.runDue();
+      step();
+    }
+  }
+
   /** Moves the time of day without running a timer. */
   void skipTo(long epochMs) {
     noteSurpluses();

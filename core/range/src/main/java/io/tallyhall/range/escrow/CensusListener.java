@@ -66,4 +66,9 @@ public abstract class CensusListener {
 
   /** Home is elsewhere now. */
   protected abstract void evict();
+
+  /** It takes no census that counts a hold which was overdue at this time. */
+  protected long holdsEndedByMs(Account account) {
+    return sinceMs;
+  }
 }

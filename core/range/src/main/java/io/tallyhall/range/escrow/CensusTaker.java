@@ -63,6 +63,12 @@ final class CensusTaker {
   private long askedAtNanos;
   private long restUntilNanos = Long.MIN_VALUE;
 
+  /** The soonest expiry that the last census found, and when a census first found it overdue. */
+  private long oldestOverdueMs = Long.MAX_VALUE;
+
+  private long oldestOverdueAtNanos;
+  private boolean holdIsStuck;
+
   /** The newest limit set that a census has asked about, and when the first such began. */
   private long askedVersion;
 
@@ -118,7 +124,25 @@ final class CensusTaker {
   /** A cut must not stop above a hold that was overdue before the cut was made. */
   boolean settles(Account account, CensusRound complete) {
     return complete.settles(account)
-        && (account.caps().beingCut().isEmpty() || !complete.countsOverdueAt(askedVersionSinceMs));
+        && (account.caps().beingCut().isEmpty()
+            || !complete.countsOverdueAt(askedVersionSinceMs)
+            || creditGoesFirst(account));
+  }
+
+  /**
+   * Overdue holds end before credit ends or moves. But one whose work needs that credit waits for
+   * it in turn, so a hold that does not end is counted as open.
+   */
+  boolean creditGoesFirst(Account account) {
+    return holdIsStuck && account.hasCredit();
+  }
+
+  private void noteOldestOverdue(long expiryMs) {
+    if (expiryMs != oldestOverdueMs || expiryMs == Long.MAX_VALUE) {
+      oldestOverdueMs = expiryMs;
+      oldestOverdueAtNanos = node.nanos();
+    }
+    holdIsStuck = node.nanos() - oldestOverdueAtNanos > waits.nanos(Wait.CENSUS_READER) / 2;
   }
 
   Recall recall(Account account) {
@@ -209,13 +233,14 @@ final class CensusTaker {
       gathering.censusEnded(account, exactness);
       long timeMs = Math.max(sum.latestMs(), ledger.timeMs());
       boolean overdue = complete.countsOverdueAt(Long.MAX_VALUE);
+      noteOldestOverdue(overdue ? complete.noExpiryBeforeMs() : Long.MAX_VALUE);
       if (overdue) {
         restUntilNanos = complete.startedAtNanos + REST_AFTER_OVERDUE_NANOS;
         pipeline.keepTicking();
       }
       beingCounted.removeIf(
           reader ->
-              !(overdue && complete.countsOverdueAt(reader.sinceMs))
+              !(overdue && complete.countsOverdueAt(reader.holdsEndedByMs(account)))
                   && reader.tryAnswer(account, sum, timeMs));
       endRound();
     }

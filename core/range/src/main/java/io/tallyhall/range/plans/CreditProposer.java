@@ -163,6 +163,11 @@ public final class CreditProposer {
           .toList();
     }
 
+    @Override
+    protected long holdsEndedByMs(Account account) {
+      return escrow.home(account).creditGoesFirst(account) ? 0 : sinceMs;
+    }
+
     void gather(Account account, long timeMs) {
       budgets(account, timeMs).forEach(escrow.home(account)::makeExact);
     }
@@ -172,7 +177,7 @@ public final class CreditProposer {
       Home home = escrow.home(account);
       List<CreditCommand.Tally> tallies = new ArrayList<>();
       for (Budget budget : budgets(account, timeMs)) {
-        if (home.room(account, budget, sinceMs) > account.peek(budget).free()
+        if (home.room(account, budget, holdsEndedByMs(account)) > account.peek(budget).free()
             || account.peek(budget).pool().isBeingCut()) {
           gather(account, timeMs);
           return null;
@@ -189,7 +194,7 @@ public final class CreditProposer {
                   command.takeBack(),
                   ended,
                   tallies,
-                  home.grounds(account, sinceMs)),
+                  home.grounds(account, holdsEndedByMs(account))),
               step);
       return COUNTED;
     }
