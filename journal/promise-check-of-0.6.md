@@ -60,6 +60,10 @@ Meanwhile `status` had returned to `healthy`, and stored keys replayed. Both res
 
 It was seen once, and there is no small script for it. The part that the grant played is a guess. One of the inconclusive runs was the attempt to repeat it.
 
+The likely cause is a circle of waits. Credit ends or moves only after overdue holds have ended, but a hold whose reported work needs that credit cannot end before it moves.
+Now a hold that stays overdue for half a reader's wait is counted as open, and the credit goes first. That is a rule by time, and an exact one would be better.
+`CallBackTest.holdsAndCreditThatExpireInOneOutageDoNotWaitForEachOther` covers it in memory. The check above and the fault scripts were not run again after this change.
+
 ## Alarms that were no fault
 
 - A report after its hold had expired became overage on a full limit, as documented. The check was corrected.
