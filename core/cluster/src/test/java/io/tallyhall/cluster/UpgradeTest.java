@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.cluster.net.ClusterFormat;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes of different releases, and nodes with different settings, in one cluster. */
 class UpgradeTest {
@@ -16,16 +18,17 @@ class UpgradeTest {
 
   @Test
   void aNewClusterUsesTheNewestFormat() {
-    assertThat(cluster.nodes).allMatch(node -> formatOf(node) == 6);
+    assertThat(cluster.nodes).allMatch(node -> formatOf(node) == 7);
   }
 
-  @Test
-  void aClusterOfFormatFiveKeepsItUntilItsLastNodeIsUpgraded() {
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void aClusterKeepsAnEarlierFormatUntilItsLastNodeIsUpgraded(int earlier) {
     TestCluster old = new TestCluster(1).plan(3);
-    old.nodes.forEach(node -> node.format = 5);
+    old.nodes.forEach(node -> node.format = earlier);
     old.startAll().run(10_000);
     for (TestNode next : old.nodes) {
-      assertThat(old.nodes).allMatch(node -> formatOf(node) == 5);
+      assertThat(old.nodes).allMatch(node -> formatOf(node) == earlier);
       next.kill();
       next.format = TODAY;
       next.start();

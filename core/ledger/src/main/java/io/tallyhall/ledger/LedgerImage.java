@@ -15,8 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A ledger at one instant, for checkpoints and snapshots. Any one thread may encode it, once. */
 public final class LedgerImage {
+  /** Of a ledger that {@link Ledger#usesFormat7}. */
+  private static final int FORMAT = 5;
+
   /** Of a ledger that {@link Ledger#usesFormat6}. */
-  private static final int FORMAT = 4;
+  private static final int FORMAT_WITH_GENERATION = 4;
 
   private static final int FORMAT_WITH_DEBTS = 3;
 
@@ -56,7 +59,9 @@ public final class LedgerImage {
 
   LedgerImage(Ledger ledger) {
     if (ledger.usesFormat6()) {
-      head.u8(FORMAT).varint(ledger.timeMs()).varint(ledger.generation());
+      head.u8(ledger.usesFormat7() ? FORMAT : FORMAT_WITH_GENERATION)
+          .varint(ledger.timeMs())
+          .varint(ledger.generation());
     } else {
       head.u8(ledger.isUpgraded() ? FORMAT_WITH_DEBTS : FORMAT_WITHOUT_DEBTS)
           .varint(ledger.timeMs());
@@ -96,7 +101,11 @@ public final class LedgerImage {
       throw new MalformedException("ledger format " + format + " is unknown to this release");
     }
     ledger.advanceTo(head.varint());
-    ledger.extend(upper, format >= FORMAT_WITH_DEBTS, format == FORMAT ? head.varint() : 0);
+    ledger.extend(
+        upper, format >= FORMAT_WITH_DEBTS, format >= FORMAT_WITH_GENERATION ? head.varint() : 0);
+    if (format == FORMAT) {
+      ledger.enterFormat7();
+    }
     if (head.remaining() > 0) {
       ledger.setRestoreState(ledger.restoreState().joined(RestoreState.read(head)));
     }

@@ -46,7 +46,7 @@ public final class LedgerMerge {
     if (right.claims().anyPending()) {
       throw new AssertionError("a range was sealed while claims were pending");
     }
-    right.beginEntry(6, left.timeMs());
+    right.beginEntry(left.usesFormat7() ? 7 : 6, left.timeMs());
     for (Account home : homes) {
       right.apply(new Command.Adopt(home.first(), home.name(), home.limitSet()));
       Account holder = right.accounts().get(home.slot(), home.rank());

@@ -44,6 +44,11 @@ public interface Peers {
     return true;
   }
 
+  /** Likewise for release 0.7.0. */
+  default boolean allReadFormat7() {
+    return allReadFormat6();
+  }
+
   /**
    * Whether other nodes have confirmed that a group of which this is the only voter has no more.
    */

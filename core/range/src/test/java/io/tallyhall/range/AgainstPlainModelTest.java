@@ -27,7 +27,7 @@ class AgainstPlainModelTest {
   @MethodSource("seeds")
   void everyAnswerMatches(int seed) {
     Random random = new Random(seed);
-    Rig rig = new Rig(6);
+    Rig rig = new Rig();
     PlainModel model = new PlainModel();
     List<Rig.SentMessage> seen = new ArrayList<>();
     rig.delivers = seen::add;

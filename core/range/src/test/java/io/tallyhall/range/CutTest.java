@@ -22,7 +22,7 @@ class CutTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 4})
   void itFallsAsHoldsAreReleasedCommittedAndExpire(int ways) {
-    Rig rig = Rig.withLimit(1_000, ways, 6);
+    Rig rig = Rig.withLimit(1_000, ways);
     String released = hold(rig, ways - 1, 300, HOUR_MS);
     String committed = hold(rig, 0, 300, HOUR_MS);
     hold(rig, ways / 2, 300, 5_000);
@@ -44,7 +44,7 @@ class CutTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 4})
   void whatFallsAwayPaysNoOverage(int ways) {
-    Rig rig = Rig.withLimit(1_000, ways, 6);
+    Rig rig = Rig.withLimit(1_000, ways);
     String held = hold(rig, ways - 1, 800, HOUR_MS);
     rig.ask(Request.Decide.record(SHOP, rig.keyIn(0), tokens(500)));
     rig.put("tokens", 250);
@@ -57,7 +57,7 @@ class CutTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 4})
   void aGrantOrRaiseLiftsOnlyWhereItWillLand(int ways) {
-    Rig rig = Rig.withLimit(1_000, ways, 6);
+    Rig rig = Rig.withLimit(1_000, ways);
     String held = hold(rig, ways - 1, 500, HOUR_MS);
     rig.put("tokens", 100);
     rig.ask(new Request.Grant(SHOP, "tokens", "paid", 200));
@@ -72,7 +72,7 @@ class CutTest {
 
   @Test
   void itMakesNoOverageWhileAHolderMayStillAdmitWork() {
-    Rig rig = Rig.withLimit(1_000, 4, 6);
+    Rig rig = Rig.withLimit(1_000, 4);
     rig.charge(rig.keyIn(1), 1);
     rig.usage();
     rig.ranges.get(1).frozen = true;
@@ -90,7 +90,7 @@ class CutTest {
 
   @Test
   void itBindsTheChildrenOfALaterSplitAndTheirNextLeaders() {
-    Rig rig = Rig.withLimit(1_000, 1, 6);
+    Rig rig = Rig.withLimit(1_000, 1);
     List<String> held = List.of("a", "b", "c", "d", "e", "f", "g", "h");
     held.forEach(key -> rig.reserve(key, 100, HOUR_MS));
     rig.put("tokens", 10);
@@ -109,7 +109,7 @@ class CutTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 4})
   void itGoesOnAfterItsPeriodHasEnded(int ways) {
-    Rig rig = Rig.withLimit(1_000, ways, 6);
+    Rig rig = Rig.withLimit(1_000, ways);
     long endMs = rig.usage().periodEndMs();
     rig.skipTo(endMs - 60_000);
     String held = hold(rig, ways - 1, 800, HOUR_MS);

@@ -13,7 +13,7 @@ class LateExtensionTest {
   @ParameterizedTest
   @CsvSource({"1, false", "1, true", "4, true"})
   void aLateAttemptOfOneCallExtendsNoFurtherButAnotherCallDoes(int ways, boolean newLeader) {
-    Rig rig = Rig.withLimit(100, ways, 6);
+    Rig rig = Rig.withLimit(100, ways);
     rig.reserve("k", 1, 3_000);
     Request.Decide extend = call(rig, "k");
     var first = (Answer.Extended) rig.ask(extend);
@@ -29,7 +29,7 @@ class LateExtensionTest {
 
   @Test
   void norDoesOneThatManyOtherExtensionsHaveOvertaken() {
-    Rig rig = Rig.withLimit(100, 1, 6);
+    Rig rig = Rig.withLimit(100, 1);
     rig.reserve("k", 1, 3_000);
     rig.reserve("other", 1, 3_000);
     Request.Decide extend = call(rig, "k");
@@ -46,7 +46,7 @@ class LateExtensionTest {
 
   @Test
   void anExtensionNeverCountsFromTheFuture() {
-    Rig rig = Rig.withLimit(100, 1, 6);
+    Rig rig = Rig.withLimit(100, 1);
     rig.reserve("k", 1, 3_000);
     assertThat(rig.ask(Request.Decide.extend(SHOP, "k", 8_000).countingFrom(Long.MAX_VALUE)))
         .isEqualTo(new Answer.Extended(rig.millis() + 8_000));

@@ -27,7 +27,7 @@ class ReportTest {
   private String key;
 
   private void reserve(long limit, int ways, long amount, long ttlMs) {
-    rig = Rig.withLimit(limit, ways, 6);
+    rig = Rig.withLimit(limit, ways);
     key = rig.keyIn(ways - 1);
     assertThat(rig.reserve(key, amount, ttlMs).status()).isEqualTo(Status.ALLOWED);
   }
@@ -74,7 +74,7 @@ class ReportTest {
 
   @Test
   void noDenialCountsAnExpiredHoldWhoseTotalsWait() {
-    rig = Rig.withLimit(100, 1, 6);
+    rig = Rig.withLimit(100, 1);
     rig.put("images", 10);
     rig.ask(Decide.reserve(SHOP, "k", both(10, 100), 1_000));
     rig.ask(Decide.report(SHOP, "k", both(0, 200), 1));
@@ -220,7 +220,7 @@ class ReportTest {
 
   @Test
   void lateWorkOnADeletedLimitNamesItsMeterAndSparesTheOthers() {
-    rig = Rig.withLimit(1_000, 1, 6);
+    rig = Rig.withLimit(1_000, 1);
     rig.put("images", 10);
     rig.ask(Decide.reserve(SHOP, "k", both(1, 1), 100));
     rig.pass(500);

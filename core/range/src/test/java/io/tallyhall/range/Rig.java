@@ -176,7 +176,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   private int rangesMade;
 
   Rig() {
-    this(6);
+    this(7);
   }
 
   Rig(int format) {
@@ -201,7 +201,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   }
 
   static Rig withLimit(long size, int ways) {
-    return withLimit(size, ways, 6);
+    return withLimit(size, ways, 7);
   }
 
   static Rig withLimit(long size, int ways, int clusterFormat) {

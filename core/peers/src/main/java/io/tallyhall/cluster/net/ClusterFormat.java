@@ -20,8 +20,11 @@ public final class ClusterFormat {
   /** What release 0.6.0 added may be sent, logged or stored only from this version on. */
   public static final int RELEASE_0_6 = 6;
 
+  /** Likewise for release 0.7.0. */
+  public static final int RELEASE_0_7 = 7;
+
   /** The newest version that this release reads. */
-  public static final int NEWEST = RELEASE_0_6;
+  public static final int NEWEST = RELEASE_0_7;
 
   /** A node of 0.5.0 starts at this version, and keeps it until it hears of a later one. */
   static final int OLDEST_FRAME = 3;
@@ -83,7 +86,7 @@ public final class ClusterFormat {
   /** An older frame is no objection: a node uses an older version until it hears of this one. */
   @Nullable String objectionTo(Member sender, int frameVersion) {
     if (sender.format() < RELEASE_0_5) {
-      return "it runs release 0.4.0 or older, and only 0.5.0 can run beside this one. Upgrade every"
+      return "it runs release 0.4.0 or older, which cannot run beside this one. Upgrade every"
           + " node to 0.5.0 first, or stop them all and start them on this release";
     } else if (sender.format() < inUse) {
       return "it reads format %d and the cluster uses %d; upgrade it"

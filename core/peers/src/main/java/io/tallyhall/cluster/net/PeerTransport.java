@@ -85,6 +85,11 @@ public final class PeerTransport implements Peers {
   }
 
   @Override
+  public boolean allReadFormat7() {
+    return format.inUse() >= ClusterFormat.RELEASE_0_7;
+  }
+
+  @Override
   public long self() {
     return book.selfId();
   }

@@ -37,6 +37,11 @@ public interface LeaderContext {
     return clusterFormat() >= StepBatch.FORMAT_6;
   }
 
+  /** Likewise for release 0.7.0. */
+  default boolean usesFormat7() {
+    return clusterFormat() >= StepBatch.FORMAT_7;
+  }
+
   /** It stays through a move of the whole cluster. */
   long clusterId();
 
