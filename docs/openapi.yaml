@@ -1792,6 +1792,7 @@ components:
       required: [url]
       properties:
         url: { type: string, maxLength: 900 }
+        new_secret: { type: boolean, description: Replaces the secret even if the URL stays the same. }
     BackupWebhookCall:
       type: object
       additionalProperties: false
@@ -1806,7 +1807,7 @@ components:
       properties:
         status: { type: string, enum: [ok] }
         url: { type: string }
-        secret: { type: string, description: Signs each alert. It is the same for the same URL. }
+        secret: { type: string, description: Signs each alert. It is random and stays until the URL changes or a new one is asked for. }
     NewToken:
       type: object
       additionalProperties: false
@@ -2498,11 +2499,12 @@ components:
         self:
           type: object
           additionalProperties: false
-          required: [name, http, zone_rules, rivals]
+          required: [name, http, zone_rules, rivals, founded_for_restore]
           properties:
             name: { type: string }
             http: { type: string }
             zone_rules: { type: string }
+            founded_for_restore: { type: boolean }
             rivals:
               type: array
               description: The nodes whose folders have another history than this one's.

@@ -28,7 +28,7 @@ def test_work_is_recorded_once_its_key_is_voided_or_denied(tmp_path: Path) -> No
             gate.start(client, workspace, ["use", "wait"])
 
         cluster.start_empty()
-        cluster.command("restore", tmp_path / "backup")
+        cluster.command("restore", tmp_path / "backup", "--with-webhook")
         outcomes = {}
         for workspace, (_, decision) in cases.items():
             again = HOLD | {"amounts": {"tokens": 101}, "finish_only": decision == "voided"}

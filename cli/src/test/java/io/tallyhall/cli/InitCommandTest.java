@@ -46,6 +46,8 @@ class InitCommandTest {
     try (ProcessCluster cluster = ProcessCluster.start(dir.resolve("cluster"), 3)) {
       String workspace = cluster.workspace(100);
       cluster.http(0).charge(workspace, "k", 30).expect(200, "allowed");
+      run(cluster, 0, "webhook set http://shop.invalid/alerts").ok();
+      String webhook = run(cluster, 0, "webhook show").ok();
       run(cluster, 0, "backup " + dir.resolve("backup")).ok();
 
       wipe(cluster);
@@ -59,6 +61,7 @@ class InitCommandTest {
       Thread.ofVirtual().start(early);
       run(cluster, 0, restore + " --timeout 120").ok();
       assertThat(early.get().ok()).contains("allowed");
+      assertThat(run(cluster, 0, "webhook show").ok()).isEqualTo(webhook);
     }
   }
 

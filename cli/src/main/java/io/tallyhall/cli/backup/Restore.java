@@ -1,5 +1,8 @@
 package io.tallyhall.cli.backup;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import io.tallyhall.cli.backup.BackupManifest.RecordsFile;
 import io.tallyhall.cli.billing.LimitRow;
 import io.tallyhall.ledger.LostKeys;
@@ -40,6 +43,7 @@ public final class Restore {
    * @param clockErrorMs how far the clock of that log may be from the cluster's
    * @param guesses whether to go on though the logs leave some bill undetermined
    * @param nowMs the latest that a change without a time can have been made; 0 if the logs tell
+   * @param keepsWebhook null keeps it unless the restore is a rehearsal
    */
   public record Options(
       List<WorkLine> work,
@@ -51,12 +55,12 @@ public final class Restore {
       long clockErrorMs,
       boolean guesses,
       long nowMs,
-      boolean keepsWebhook) {
+      @Nullable Boolean keepsWebhook) {
     public static final long CLOCK_ERROR_MS = 500;
 
     public Options(
         List<WorkLine> work, List<LimitRow> limits, boolean skipDamagedKeys, Zones zones) {
-      this(work, limits, skipDamagedKeys, zones, null, List.of(), CLOCK_ERROR_MS, false, 0, true);
+      this(work, limits, skipDamagedKeys, zones, null, List.of(), CLOCK_ERROR_MS, false, 0, null);
     }
 
     public Options withChanges(List<? extends LoggedChange> log) {
@@ -270,11 +274,7 @@ public final class Restore {
       for (Map.Entry<String, String> token : tokens().entrySet()) {
         cluster.restoreToken(token.getKey(), token.getValue());
       }
-      Webhook webhook = backup.manifest().webhook();
-      if (webhook != null && options.keepsWebhook()) {
-        cluster.restoreWebhook(webhook);
-        progress.print("alerts will go to " + webhook);
-      }
+      restoreWebhook(map.overview());
     }
     List<Integer> partsLeft = loads && share.count() > 1 ? target.markLoaded(share) : List.of();
     if (partsLeft.isEmpty()) {
@@ -282,6 +282,23 @@ public final class Restore {
     }
     map.refresh();
     return result(displacedTokens(map.overview()), finishedBefore, partsLeft);
+  }
+
+  private void restoreWebhook(BackupReply.Inventory target) throws IOException {
+    Webhook webhook = backup.manifest().webhook();
+    if (webhook == null) {
+      return;
+    } else if (!requireNonNullElse(
+        options.keepsWebhook(), requireNonNull(target.self()).foundedForRestore())) {
+      progress.print("the webhook is left out, so this cluster sends no alerts");
+      return;
+    }
+    cluster.restoreWebhook(webhook);
+    progress.print("alerts will go to " + webhook);
+    if (webhook.hasGuessableSecret()) {
+      progress.print(
+          "the webhook's secret could be guessed, so it has a new one. Get it from `tallyhall webhook show`, and give it to the receiver within 24 hours");
+    }
   }
 
   private KeyBytes layOut(RestoreTarget target, RestoreLayout layout) throws IOException {

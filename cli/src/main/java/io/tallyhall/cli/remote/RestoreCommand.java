@@ -90,8 +90,14 @@ public final class RestoreCommand extends RemoteCommand {
 
   @Option(
       names = "--without-webhook",
-      description = "Leave the webhook out, so that a rehearsal sends no alerts.")
+      description =
+          "Leave the webhook out, so that the cluster sends no alerts. This is the default for a `dev` cluster.")
   private boolean withoutWebhook;
+
+  @Option(
+      names = "--with-webhook",
+      description = "Restore the webhook even into a `dev` cluster, which then sends real alerts.")
+  private boolean withWebhook;
 
   @Option(
       names = "--single",
@@ -128,6 +134,8 @@ public final class RestoreCommand extends RemoteCommand {
     WrittenAmount.checkThousands(thousands);
     if (clockErrorMs < 0) {
       throw new IllegalArgumentException("--clock-error must be 0 or more");
+    } else if (withWebhook && withoutWebhook) {
+      throw new IllegalArgumentException("give --with-webhook or --without-webhook, not both");
     }
     WorkFile reader = new WorkFile(thousands, zone);
     List<WorkLine> work = workFiles.stream().flatMap(file -> reader.read(file).stream()).toList();
@@ -147,7 +155,7 @@ public final class RestoreCommand extends RemoteCommand {
         clockErrorMs,
         acceptGuesses,
         System.currentTimeMillis(),
-        !withoutWebhook);
+        (withWebhook || withoutWebhook) ? withWebhook : null);
   }
 
   @Override

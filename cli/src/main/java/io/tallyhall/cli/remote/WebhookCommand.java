@@ -1,10 +1,12 @@
 package io.tallyhall.cli.remote;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -23,9 +25,13 @@ public final class WebhookCommand {
     @Parameters(paramLabel = "URL")
     String receiver = "";
 
+    @Option(names = "--new-secret", description = "Replace the secret, even if the URL stays.")
+    boolean newSecret;
+
     @Override
     JsonNode ask(Api api) throws IOException {
-      return api.send("PUT", PATH, Api.body().put("url", receiver), true);
+      ObjectNode body = Api.body().put("url", receiver);
+      return api.send("PUT", PATH, newSecret ? body.put("new_secret", true) : body, true);
     }
 
     @Override

@@ -10,11 +10,12 @@ import io.tallyhall.server.security.Webhook;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** These clusters are in memory, and send nothing to the webhook. */
 class RestoreWebhookTest {
-  private static final Webhook WEBHOOK = Webhook.of("https://shop.invalid/secret-path", "key");
+  private static final Webhook WEBHOOK = Webhook.withNewSecret("https://shop.invalid/secret-path");
 
   private final RestoreRig rig = new RestoreRig(3);
   private final List<String> said = new ArrayList<>();
@@ -43,7 +44,13 @@ class RestoreWebhookTest {
     assertThat(RestoreRig.figures(copy, "acme", rig.nowMs())).containsExactly(7L, 0L, 0L);
   }
 
-  private MemoryAccess restore(boolean keepsWebhook) throws IOException {
+  @Test
+  void aClusterThatFoundedItselfGetsNoWebhookByDefault() throws IOException {
+    assertThat(restore(null).webhooks).isEmpty();
+    assertThat(said).anyMatch(line -> line.contains("sends no alerts"));
+  }
+
+  private MemoryAccess restore(@Nullable Boolean keepsWebhook) throws IOException {
     MemoryAccess copy = rig.newCluster(60_000);
     var options =
         new Restore.Options(

@@ -339,6 +339,10 @@ public final class Cluster implements ReplicaListener {
     return member != null && identity.isMember() && member.isReady();
   }
 
+  public boolean wasFoundedForRestore() {
+    return foundedForRestore;
+  }
+
   /** Whether the cluster was founded for a restore, whose end this node has yet to hear of. */
   public boolean awaitsRestore() {
     return foundedForRestore && restoredAtMs == 0;

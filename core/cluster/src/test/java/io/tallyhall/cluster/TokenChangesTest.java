@@ -34,6 +34,19 @@ class TokenChangesTest {
   }
 
   @Test
+  void ofSecretsThatReplaceTheSameOneOnlyOneIsKept() {
+    List<AdminReply> replies =
+        atOnce(i -> new AdminRequest.PutSetting("webhook", "secret " + i, null, ""));
+
+    assertThat(replies).filteredOn(Done.class::isInstance).hasSize(1);
+    String kept = "secret " + replies.indexOf(new Done("saved"));
+    assertThat(cluster.directoryLeader().cluster.sharedSettings().values())
+        .containsEntry("webhook", kept);
+    assertThat(atOnce(_ -> new AdminRequest.PutSetting("webhook", "next", null, kept)))
+        .allMatch(Done.class::isInstance);
+  }
+
+  @Test
   void tokensMadeAtOnceKeepToTheirBound() {
     assertThat(atOnce(i -> put("app" + i, "secret", null, 4)))
         .filteredOn(Done.class::isInstance)

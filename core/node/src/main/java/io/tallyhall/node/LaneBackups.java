@@ -98,7 +98,8 @@ record LaneBackups(int lanes, Caller caller) {
         first.settingsVersion(),
         first.settings(),
         List.copyOf(bestReplicas(all).values()),
-        new BackupReply.Self(self.name(), self.http(), self.zoneRules(), rivals));
+        new BackupReply.Self(
+            self.name(), self.http(), self.zoneRules(), rivals, self.foundedForRestore()));
   }
 
   private static Map<Long, ReplicaInfo> bestReplicas(List<BackupReply> inventories) {

@@ -18,6 +18,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -63,7 +64,13 @@ public final class WebhookSender {
 
   /** With this node's copy of the shared settings. */
   public void update(Map<String, String> values) {
+    String before = settings.get(Webhook.SETTING);
     settings = values;
+    Webhook changed = Objects.equals(before, values.get(Webhook.SETTING)) ? null : current();
+    if (changed != null && changed.hasGuessableSecret()) {
+      log.warn(
+          "Anyone who knows the webhook's URL can work out its secret. Run `tallyhall webhook set` again, and give the receiver the new secret");
+    }
   }
 
   @Nullable Webhook current() {

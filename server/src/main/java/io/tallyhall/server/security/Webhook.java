@@ -2,11 +2,13 @@ package io.tallyhall.server.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Rules;
 import io.tallyhall.cluster.directory.SharedSettings;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.Map;
 import javax.crypto.Mac;
@@ -21,22 +23,26 @@ public record Webhook(String url, String secret) {
   private static final String SECRET_PREFIX = "whsec_";
   private static final String HMAC = "HmacSHA256";
   private static final int LONGEST_URL = 900;
+  private static final int SECRET_BYTES = 32;
+  private static final SecureRandom RANDOM = new SecureRandom();
 
   public Webhook {
-    Rules.check(
-        url.length() <= LONGEST_URL && isHttp(url),
-        "url must be an http or https URL of up to "
-            + LONGEST_URL
-            + " ASCII characters, with no user name or password");
+    checkUrl(url);
     Rules.check(
         secret.matches(SECRET_PREFIX + "[A-Za-z0-9+/]{43}="),
         "secret is not one that a cluster has made");
   }
 
-  /** The secret follows from the URL and the cluster's key, so every node makes the same. */
-  public static Webhook of(String url, String clusterKey) {
-    return new Webhook(
-        url, SECRET_PREFIX + mac(clusterKey.getBytes(UTF_8), "webhook\n", url.getBytes(UTF_8)));
+  public static Webhook withNewSecret(String url) {
+    byte[] bits = new byte[SECRET_BYTES];
+    RANDOM.nextBytes(bits);
+    return new Webhook(url, SECRET_PREFIX + Base64.getEncoder().encodeToString(bits));
+  }
+
+  /** A cluster of release 0.6.0 without credentials made the secret from the URL alone. */
+  public boolean hasGuessableSecret() {
+    return secret.equals(
+        SECRET_PREFIX + mac("node".getBytes(UTF_8), "webhook\n", url.getBytes(UTF_8)));
   }
 
   public static @Nullable Webhook in(Map<String, String> settings) {
@@ -63,16 +69,24 @@ public record Webhook(String url, String secret) {
     return URI.create(url).getAuthority();
   }
 
-  private static boolean isHttp(String url) {
+  private static void checkUrl(String url) {
+    Rules.check(url.length() <= LONGEST_URL, "url may have " + LONGEST_URL + " characters");
+    Rules.check(url.matches("[!-~]*"), "url must be in ASCII, without spaces");
+    Rules.check(url.matches("https?://.*"), "url must begin with http:// or https://");
+    URI uri;
     try {
-      URI uri = new URI(url);
-      return url.matches("https?://[!-~]+")
-          && uri.getHost() != null
-          && uri.getUserInfo() == null
-          && uri.getPort() <= 0xffff;
-    } catch (URISyntaxException _) {
-      return false;
+      uri = new URI(url).parseServerAuthority();
+    } catch (URISyntaxException e) {
+      // The JDK's HTTP client cannot call such a host.
+      throw new InvalidRequestException(
+          url.matches("https?://[^/?#@]*_.*")
+              ? "the host in url cannot have an underscore; use its IP address, or give it an alias without one"
+              : "url is malformed: " + e.getReason());
     }
+    Rules.check(uri.getHost() != null, "url must have a host");
+    Rules.check(uri.getUserInfo() == null, "url cannot have a user name or password");
+    Rules.check(
+        uri.getPort() != 0 && uri.getPort() <= 0xffff, "the port in url must be from 1 to 65535");
   }
 
   private static String mac(byte[] key, String head, byte[] rest) {

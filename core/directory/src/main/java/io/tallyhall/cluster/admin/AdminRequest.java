@@ -123,11 +123,20 @@ public sealed interface AdminRequest {
     }
   }
 
-  /** Sets, or with a null {@code value} deletes, a setting that every node keeps a copy of. */
-  record PutSetting(String key, @Nullable String value, @Nullable TokenTerms terms)
+  /**
+   * Sets, or with a null {@code value} deletes, a setting that every node keeps a copy of.
+   *
+   * @param replaces if not null, the value that the setting must have, or "" if it must have none
+   */
+  record PutSetting(
+      String key, @Nullable String value, @Nullable TokenTerms terms, @Nullable String replaces)
       implements TicketedChange {
     public PutSetting(String key, @Nullable String value) {
       this(key, value, null);
+    }
+
+    public PutSetting(String key, @Nullable String value, @Nullable TokenTerms terms) {
+      this(key, value, terms, null);
     }
 
     public PutSetting {

@@ -173,15 +173,30 @@ public final class DirectoryProtocol {
   /** Ranges that have changed since a cursor. */
   public record RangeChanges(RangePage page, Cursor next, boolean more) {}
 
-  /** {@code members} are those that it names, which a relay or the directory may not know. */
+  /**
+   * @param members those that it names, which a relay or the directory may not know
+   * @param replaces the value that its setting must have, if that matters; "" stands for none
+   */
   public record Proposal(
-      DirectoryCommand change, List<Member> members, @Nullable TokenTerms terms) {
+      DirectoryCommand change,
+      List<Member> members,
+      @Nullable TokenTerms terms,
+      @Nullable String replaces) {
     public Proposal(DirectoryCommand change, List<Member> members) {
-      this(change, members, null);
+      this(change, members, null, null);
     }
 
     public Proposal(DirectoryCommand change) {
       this(change, List.of());
+    }
+
+    /** A repeat of a change that has been made is not. */
+    boolean isOvertakenIn(SharedSettings settings) {
+      if (replaces == null || !(change instanceof DirectoryCommand.SetSetting set)) {
+        return false;
+      }
+      String stored = settings.values().getOrDefault(set.key(), "");
+      return !stored.equals(replaces) && !stored.equals(set.value());
     }
   }
 

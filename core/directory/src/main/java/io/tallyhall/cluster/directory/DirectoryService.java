@@ -384,7 +384,10 @@ public final class DirectoryService {
     if (change instanceof DirectoryCommand.Publish) {
       asked.members().forEach(member -> registerIfUnknown(state, member));
     }
-    String refusal = refusal(state, change);
+    String refusal =
+        asked.isOvertakenIn(state.proposedSettings())
+            ? "another call has just changed this setting"
+            : refusal(state, change);
     long drained =
         change instanceof DirectoryCommand.SetDraining(long node, boolean draining)
                 && draining

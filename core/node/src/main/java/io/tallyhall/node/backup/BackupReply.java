@@ -38,8 +38,10 @@ public sealed interface BackupReply {
    * @param http the address that the node advertises
    * @param zoneRules the edition of its time zone table
    * @param rivals the names of nodes whose folders have another history than this one's
+   * @param foundedForRestore if not, as for a {@code dev} cluster, a restore into it is a rehearsal
    */
-  record Self(String name, String http, String zoneRules, List<String> rivals) {}
+  record Self(
+      String name, String http, String zoneRules, List<String> rivals, boolean foundedForRestore) {}
 
   /**
    * @param damaged its disk was found damaged, so its log may end before its records do

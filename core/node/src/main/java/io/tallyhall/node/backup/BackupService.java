@@ -133,7 +133,11 @@ public final class BackupService {
         cluster.sharedSettings().values(),
         replicas,
         new BackupReply.Self(
-            cluster.self().name(), cluster.self().http(), environment.zones().edition(), rivals()));
+            cluster.self().name(),
+            cluster.self().http(),
+            environment.zones().edition(),
+            rivals(),
+            cluster.wasFoundedForRestore()));
   }
 
   private List<String> rivals() {

@@ -135,7 +135,7 @@ public final class DirectoryChanges {
       Consumer<AdminReply> reply,
       LongConsumer saved) {
     var change = new DirectoryCommand.SetSetting(put.key(), put.value());
-    var proposal = new DirectoryProtocol.Proposal(change, List.of(), put.terms());
+    var proposal = new DirectoryProtocol.Proposal(change, List.of(), put.terms(), put.replaces());
     senderOf(proposal, caller, reply, saved).start(timers);
   }
 
