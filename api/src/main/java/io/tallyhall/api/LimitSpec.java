@@ -136,6 +136,19 @@ public record LimitSpec(
     return identity().equals(other.identity());
   }
 
+  /** Whether both count work by periods, and differ at most in their calendar or in being soft. */
+  public boolean sharesItsSizeWith(LimitSpec other) {
+    return keepsWork()
+        && isSameLimitAs(
+            other.withCalendar(timeZone, anchorMs).withSoft(soft && other.keepsWork()));
+  }
+
+  /** Whether its zone is one that an anchor may have brought, as {@link #zoneOf} gives it. */
+  public boolean followsItsAnchorsOffset() {
+    return anchorMs != null
+        && (timeZone.equals("UTC") || timeZone.startsWith("+") || timeZone.startsWith("-"));
+  }
+
   private boolean hasExtras() {
     return !extras.equals(LimitExtras.NONE);
   }

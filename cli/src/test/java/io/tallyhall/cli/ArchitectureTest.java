@@ -170,9 +170,9 @@ class ArchitectureTest {
   /** All others ask what a limit does, and so serve a new kind as they are. */
   @Test
   void fewClassesAskWhichKindALimitIs() {
-    // Limit and Transition compare two specs, and LimitSet finds those that refuse a charge.
+    // Limit and ChangeRule compare two specs, and LimitSet finds those that refuse a charge.
     assertThat(callersOf(LimitSpec.class, List.of("soft", "sliding", "isConcurrent")::contains))
-        .containsExactly("Limit", "LimitKind", "LimitSet", "PlanLimit", "PutLimit", "Transition");
+        .containsExactly("ChangeRule", "Limit", "LimitKind", "LimitSet", "PlanLimit", "PutLimit");
   }
 
   @Test

@@ -2,8 +2,10 @@ package io.tallyhall.ledger;
 
 import io.tallyhall.api.Alert;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitExtras;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.AlertCommand.Count;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.AlertWatch;
@@ -19,6 +21,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,16 +33,19 @@ import org.jspecify.annotations.Nullable;
 public final class AlertRules {
   private final Account home;
   private final long nowMs;
+  private final boolean usesFormat7;
   private final List<Alert> raised = new ArrayList<>();
 
-  private AlertRules(Account home, long nowMs) {
+  private AlertRules(Ledger ledger, Account home, long nowMs) {
+    usesFormat7 = ledger.usesFormat7();
     this.home = home;
     this.nowMs = nowMs;
   }
 
   /** The alerts once home has looked at those counts, from a census of that version. */
-  public static Alerts after(Account home, List<Count> counts, long version, long nowMs) {
-    return new AlertRules(home, nowMs).look(counts, version);
+  public static Alerts after(
+      Ledger ledger, Account home, List<Count> counts, long version, long nowMs) {
+    return new AlertRules(ledger, home, nowMs).look(counts, version);
   }
 
   /** When home's leader has something to do. In a split workspace it must keep counting. */
@@ -72,8 +78,8 @@ public final class AlertRules {
   }
 
   static void review(Ledger ledger, Account account, List<Count> counts, long version) {
-    if (account.isHome() && account.hasAlerts()) {
-      Alerts after = after(account, counts, version, ledger.timeMs());
+    if (account.isHome() && (account.hasAlerts() || hasHadAlerts(ledger, account))) {
+      Alerts after = after(ledger, account, counts, version, ledger.timeMs());
       if (!after.equals(account.alerts())) {
         Account home = ledger.accounts().edit(account);
         home.setAlerts(after);
@@ -82,14 +88,63 @@ public final class AlertRules {
     }
   }
 
+  /** A refund may open another period of a limit that has been replaced or deleted. */
+  private static boolean hasHadAlerts(Ledger ledger, Account account) {
+    return ledger.usesFormat7()
+        && account.limitSet().remembered().stream().anyMatch(Limit::hasAlerts);
+  }
+
+  /** Before that limit is put. A period is judged by the list that stood at its end. */
+  static void keepListsOfEndedPeriods(Account home, Limit put, long nowMs) {
+    Limit before = home.limitSet().find(put.name(), put.spec());
+    if (before != null && !before.spec().extras().alertAt().equals(put.spec().extras().alertAt())) {
+      replace(
+          home,
+          home.alerts().watches().stream()
+              .filter(
+                  watch ->
+                      watch.budget().limit() == put.id()
+                          && home.peek(watch.budget()).period().endMs() <= nowMs)
+              .map(watch -> watch.keepingTheListOf(before))
+              .toList());
+    }
+  }
+
+  /** For two budgets of one period, whose usage home knows. No alert comes twice in it. */
+  static void carryOver(Account home, Budget from, Budget to) {
+    AlertWatch old = home.alerts().watchOf(from.limit(), home.peek(from));
+    if (old == null && !home.limitSet().limit(to.limit()).hasAlerts()) {
+      return;
+    }
+    old = watchOf(home, from);
+    long takenOver = old.history().takenOver() + home.peek(from).taken() - home.peek(to).taken();
+    replace(
+        home,
+        List.of(
+            old.handedOn(),
+            watchOf(home, to).after(old, Math.clamp(takenOver, 0, Rules.MAX_AMOUNT))));
+  }
+
+  /** A new one, if there is none. */
+  private static AlertWatch watchOf(Account home, Budget budget) {
+    Allotment pool = home.peek(budget);
+    return Objects.requireNonNullElse(
+        home.alerts().watchOf(budget.limit(), pool),
+        AlertWatch.of(budget, pool.period().endMs(), pool.pool().cap()));
+  }
+
+  private static void replace(Account home, List<AlertWatch> watches) {
+    home.setAlerts(home.alerts().plus(new Alerts(watches, List.of())));
+  }
+
   /** For a decision that has changed those counters. Most cause no alert, and end here. */
   static void noteCount(Ledger ledger, Account account, int limit, Allotment share) {
     AlertWatch watch = account.alerts().watchOf(limit, share);
     if (watch != null
-        && (watch.cap() != share.pool().cap()
+        && (watch.cap() != withTakenOver(watch, share.pool().cap())
             || (!account.isShared()
                 && (share.period().endMs() <= ledger.timeMs()
-                    || reached(account.limitSet().limit(limit), share.work(), watch.cap())
+                    || reached(account.limitSet().limit(limit), watch, share.work())
                         > watch.toldPercent())))) {
       review(ledger, account);
     }
@@ -104,17 +159,27 @@ public final class AlertRules {
     }
   }
 
-  /** The highest of the limit's thresholds that so much work reaches, or 0. */
-  private static int reached(Limit limit, long work, long cap) {
-    List<Integer> percentages = limit.spec().extras().alertAt();
+  /** The highest of the period's thresholds that so much work reaches, or 0. */
+  private static int reached(Limit limit, AlertWatch watch, long work) {
+    List<Integer> percentages = watch.percentagesOf(limit);
+    int percent = percentOf(watch, work);
     int reached = 0;
-    // The largest cap times the highest percentage fits in a long.
-    for (int i = 0;
-        work > 0 && i < percentages.size() && work * 100 >= cap * percentages.get(i);
-        i++) {
+    for (int i = 0; i < percentages.size() && percentages.get(i) <= percent; i++) {
       reached = percentages.get(i);
     }
     return reached;
+  }
+
+  private static int percentOf(AlertWatch watch, long ownWork) {
+    long work = withTakenOver(watch, ownWork);
+    if (watch.cap() == 0) {
+      return work == 0 ? 0 : LimitExtras.HIGHEST_PERCENT;
+    }
+    return (int) Math.min(work * 100 / watch.cap(), LimitExtras.HIGHEST_PERCENT);
+  }
+
+  private static long withTakenOver(AlertWatch watch, long own) {
+    return own + watch.history().takenOver();
   }
 
   private Alerts look(List<Count> counts, long version) {
@@ -125,8 +190,15 @@ public final class AlertRules {
       Limit limit = home.limitSet().limit(before.budget().limit());
       Allotment pool = home.peek(before.budget());
       boolean ended = pool.period().endMs() <= nowMs;
-      // Credit that moves on lowers a past period's limit, which is no cause for an alert.
-      long cap = Math.max(pool.pool().cap(), ended || !limit.live() ? before.cap() : 0);
+      boolean hasItsLimit = UsageRows.hasItsLimit(home, limit.id(), pool, nowMs);
+      // Credit that moves on lowers a past period's limit, which is no cause for an alert. Nor is a
+      // takeover that is under way.
+      long cap =
+          before.history().takenOver() > 0 && !hasItsLimit
+              ? before.cap()
+              : Math.max(
+                  withTakenOver(before, pool.pool().cap()),
+                  ended || !limit.live() ? before.cap() : 0);
       AlertWatch watch =
           before
               .withCap(cap, home.roomVersion())
@@ -136,9 +208,9 @@ public final class AlertRules {
               ? counted.get(watch.budget())
               : new Count(
                   watch.budget(), pool.counters(), ended && pool.counters().openHolds() == 0);
-      if (!limit.hasAlerts()) {
+      if (watch.percentagesOf(limit).isEmpty()) {
         watch = ended ? null : watch;
-      } else if (count != null && UsageRows.hasItsLimit(home, limit.id(), pool, nowMs)) {
+      } else if (count != null && hasItsLimit) {
         watch = look(watch, limit, count, home.isShared() ? version : home.roomVersion());
       }
       if (watch != null) {
@@ -154,7 +226,11 @@ public final class AlertRules {
   private List<AlertWatch> watches() {
     List<AlertWatch> watches = new ArrayList<>(home.alerts().watches());
     watches.removeIf(watch -> !home.has(watch.budget()));
-    for (Limit limit : home.limitSet().live()) {
+    List<Limit> limits = home.limitSet().live();
+    if (usesFormat7) {
+      home.limitSet().remembered().stream().filter(it -> !it.live()).forEach(limits::add);
+    }
+    for (Limit limit : limits) {
       for (Allotment pool : home.periods(limit.id()).unpacked()) {
         Period period = pool.period();
         if (limit.hasAlerts()
@@ -175,17 +251,10 @@ public final class AlertRules {
     if (row == null) {
       return count.closed() ? null : before;
     }
-    AlertWatch watch = before;
-    int reached = reached(limit, row.used() + row.overage(), watch.cap());
-    for (int percent : limit.spec().extras().alertAt()) {
-      if (watch.toldPercent() < percent && percent <= reached) {
-        raise(Alert.Type.THRESHOLD, percent, watch.rearmings(), limit, row);
-      }
-    }
-    // A census from before the rise may lack work that still reaches the threshold.
-    if (reached > watch.toldPercent() || version >= watch.roseIn()) {
-      watch = watch.withToldPercent(reached);
-    }
+    AlertWatch watch =
+        before.history().handedOn() && !limit.live()
+            ? before
+            : tellThresholds(before, limit, row, version);
     if (count.sum().deniedIn() >= watch.denialsFrom()) {
       raise(Alert.Type.FIRST_DENIAL, 0, watch.rearmings(), limit, row);
       watch = watch.afterDenialIn(count.sum().deniedIn());
@@ -195,6 +264,25 @@ public final class AlertRules {
     }
     raise(Alert.Type.FINAL, 0, 0, limit, row);
     return null;
+  }
+
+  private AlertWatch tellThresholds(AlertWatch watch, Limit limit, LimitUsage row, long version) {
+    long work = row.used() + row.overage();
+    int reached = reached(limit, watch, work);
+    for (int percent : watch.percentagesOf(limit)) {
+      if (watch.toldPercent() < percent && percent <= reached) {
+        raise(Alert.Type.THRESHOLD, percent, watch.rearmings(), limit, row);
+      }
+    }
+    if (reached > watch.toldPercent()) {
+      return watch.withToldPercent(reached);
+    } else if (version < watch.roseIn()) {
+      // A census from before the rise may lack work that still reaches the threshold.
+      return watch;
+    }
+    // A threshold that has left the list stays told, since it may be put back.
+    return watch.withToldPercent(
+        usesFormat7 ? Math.min(watch.toldPercent(), percentOf(watch, work)) : reached);
   }
 
   /** That will lower the period's limit. */

@@ -122,8 +122,9 @@ final class LimitChanges {
     }
     for (Limit namesake : account.limitSet().namesakes(grant.name())) {
       for (Allotment allotment : account.periods(namesake.id()).unpacked()) {
-        Long granted = allotment.pool().grants().get(grant.key());
-        if (granted != null) {
+        if (allotment.pool().grants().containsKey(grant.key())) {
+          long granted =
+              account.credits().amountOfPlainGrant(grant.name(), allotment.period(), grant.key());
           return PastChange.repeatGrant(grant, granted, allotment.period().startMs());
         }
       }
@@ -142,7 +143,7 @@ final class LimitChanges {
     Pool pool = account.peek(live.id(), nowMs).pool();
     if (pool.capForNewWork() + grant.amount() > Rules.MAX_AMOUNT) {
       return invalid("amount would raise this period's limit above " + Rules.MAX_AMOUNT);
-    } else if (pool.grants().size() == Pool.MAX_GRANTS) {
+    } else if (pool.grants().size() >= Pool.MAX_GRANTS) {
       return invalid("key: a limit may have " + Pool.MAX_GRANTS + " grants in one period");
     }
     if (grant.expiresAtMs() == null) {

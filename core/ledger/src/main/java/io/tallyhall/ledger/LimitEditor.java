@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.ResizeRule;
+import io.tallyhall.ledger.limits.ChangeRule;
+import io.tallyhall.ledger.limits.CounterKey;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +34,47 @@ record LimitEditor(Ledger ledger, Account account, ResizeRule rule) {
     if (live != null && live.id() != limit.id()) {
       delete(put.name());
     }
+    if (ledger.usesFormat7()) {
+      AlertRules.keepListsOfEndedPeriods(account, limit, ledger.timeMs());
+    }
     account.caps().resize(stamped(limit), current, rule, ledger.timeMs());
+    if (!limit.spec().isPooled()) {
+      // If it has handed this period's counters on, they come back.
+      continueCounters(limit, limit);
+    }
     return limit;
+  }
+
+  /**
+   * Has a limit that was just put go on from the other's current period, whose usage home knows.
+   */
+  void succeed(Limit old, Limit successor) {
+    long nowMs = ledger.timeMs();
+    if (!account.hasPeriod(old.id(), nowMs)) {
+      return;
+    } else if (!successor.spec().isPooled()) {
+      continueCounters(old, successor);
+      return;
+    }
+    Budget from = account.budgetAt(old.id(), nowMs);
+    Budget to = account.budgetAt(successor.id(), nowMs);
+    boolean samePeriod =
+        ledger.usesFormat7() && account.peek(from).period().hasBoundsOf(account.peek(to).period());
+    if (samePeriod) {
+      AlertRules.carryOver(account, from, to);
+    }
+    account.caps().takeOver(from, to, ChangeRule.of(ledger.usesFormat7()), samePeriod);
+  }
+
+  private void continueCounters(Limit old, Limit successor) {
+    account
+        .limitSet()
+        .handingOn(counterOf(old), counterOf(successor), ledger.timeMs())
+        .forEach(account::define);
+  }
+
+  private CounterKey counterOf(Limit limit) {
+    return new CounterKey(limit.id(), account.peek(limit.id(), ledger.timeMs()).period().endMs());
   }
 
   Limit delete(String name) {

@@ -15,6 +15,7 @@ import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.ledger.subjects.Destination;
 import io.tallyhall.ledger.subjects.SubjectRow;
 import io.tallyhall.ledger.subjects.Undecided;
 import java.util.Arrays;
@@ -92,16 +93,19 @@ public final class PartyBudgets {
   }
 
   /** As {@link LimitKind#shortfall}, on one limit that applies. */
-  public long shortfall(Limit limit, Period period, Use use, long held, long asked, Position key) {
+  public long shortfall(Limit met, Period metIn, Use use, long held, long asked, Position key) {
+    Destination counted = Destination.of(account.limitSet(), met, metIn);
+    Limit limit = counted.limit();
+    Period period = counted.period();
     SubjectRow row = row(limit.spec().per());
     if (use.isOnHold() && !row.countsHolds(limit, period.endMs())) {
       return use == Use.GROW ? LimitKind.DENIED : 0;
     }
-    LimitKind kind = LimitKind.ofOneCounter(limit.spec());
+    LimitKind kind = LimitKind.ofOneCounter(met.spec());
     long need = kind.need(use, held, asked);
     long room = row.room(limit, period.endMs(), ledger.timeMs());
-    Undecided.Sums pending =
-        ledger.claims().ofParties().of(row.position(), limit.id(), period.endMs());
+    Undecided undecided = ledger.claims().ofParties().across(account.limitSet());
+    Undecided.Sums pending = undecided.of(row.position(), limit.id(), period.endMs());
     long free = Math.max(0, room - pending.taking());
     if (need <= free) {
       return 0;
@@ -138,17 +142,20 @@ public final class PartyBudgets {
       Limit limit = limitSet.limit(needs.limit(line));
       if (applies(limit.spec(), party)) {
         long asked = needs.asked(account, line);
+        Destination counted = Destination.of(limitSet, limit, periodOf(needs, line));
+        boolean soft = LimitKind.ofOneCounter(limit.spec()).isSoft();
+        long fits = fitted == null ? asked : fitted.on(limit.meter());
         row(limit.spec().per())
             .count(
-                limit,
-                periodOf(needs, line),
+                counted.limit(),
+                counted.period(),
                 needs.use(),
                 needs.held(account, line),
                 asked,
-                fitted == null ? asked : fitted.on(limit.meter()),
+                soft ? 0 : fits,
                 Math.min(ledger.timeMs(), decidedAtMs));
-        if (LimitKind.ofOneCounter(limit.spec()).isSoft()) {
-          row(limit.spec().per()).repayAsOf(limit, periodOf(needs, line), asked, decidedAtMs);
+        if (soft) {
+          row(limit.spec().per()).repayAsOf(counted.limit(), counted.period(), asked, decidedAtMs);
         }
       }
     }

@@ -7,6 +7,7 @@ import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.subjects.Destination;
 import io.tallyhall.ledger.subjects.SubjectRow;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,7 +102,8 @@ public final class Refunds {
         account.touch(limit.id(), pending.claim().timeMs()).count(refunded);
       } else if (PartyBudgets.applies(limit.spec(), party)) {
         SubjectRow row = ledger.subjects().of(account, party, limit.spec().per());
-        row.count(limit, line.period(), refunded);
+        Destination counted = Destination.of(account.limitSet(), limit, line.period());
+        row.count(counted.limit(), counted.period(), refunded);
         ledger.subjects().store(row, account.limitSet(), ledger);
       }
     }

@@ -54,9 +54,11 @@ public final class Subjects extends TablePart<Subjects> {
   /** A copy of the row, or an empty one. */
   public SubjectRow of(Account account, Party party, Per level) {
     SubjectRow stored = get(SubjectRow.positionOf(account, party, level));
-    return stored == null || !stored.isReadableBy(account.limitSet())
-        ? SubjectRow.empty(account.slot().workspace(), account.rank(), party, level)
-        : stored;
+    if (stored == null || !stored.isReadableBy(account.limitSet())) {
+      return SubjectRow.empty(account.slot().workspace(), account.rank(), party, level);
+    }
+    stored.follow(account.limitSet());
+    return stored;
   }
 
   @Nullable SubjectRow get(Position position) {

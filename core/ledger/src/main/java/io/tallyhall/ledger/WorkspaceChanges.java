@@ -9,6 +9,7 @@ import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.ResizeRule;
+import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
@@ -79,7 +80,9 @@ final class WorkspaceChanges {
   }
 
   private @Nullable Answer make() {
-    Transition transition = command.transition(account.limitSet(), nowMs, mayHaveHolds());
+    Transition transition =
+        command.transition(
+            ChangeRule.of(ledger.usesFormat7()), account.limitSet(), nowMs, mayHaveHolds());
     String refusal = transition.refusal();
     if (refusal != null) {
       return new Answer.Refused(Status.INVALID, "plan: " + refusal);
@@ -113,7 +116,7 @@ final class WorkspaceChanges {
   private void put(PlanLimit put, @Nullable Limit continued) {
     Limit limit = editor().put(put, requireNonNull(currentPeriod(put)));
     if (continued != null) {
-      account.caps().takeOverUsage(continued, limit, nowMs);
+      editor().succeed(continued, limit);
     }
   }
 

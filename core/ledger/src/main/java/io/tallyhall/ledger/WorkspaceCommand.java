@@ -11,6 +11,7 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.claims.DenialGrounds;
+import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Moment;
 import io.tallyhall.ledger.limits.Period;
@@ -59,13 +60,13 @@ public record WorkspaceCommand(
   }
 
   /** What it would do to that limit set. */
-  public Transition transition(LimitSet before, long nowMs, boolean mayHaveHolds) {
+  public Transition transition(ChangeRule rule, LimitSet before, long nowMs, boolean mayHaveHolds) {
     Moment now = new Moment(nowMs, retentionMs, mayHaveHolds);
     return switch (cause) {
-      case ASKED -> Transition.of(before, requireNonNull(request).action(), plan, now);
-      case DEFAULT_PLAN -> Transition.ofDefault(before, requireNonNull(plan));
-      case APPLIED_PLAN -> Transition.ofApplied(before, requireNonNull(plan));
-      case DUE -> Transition.ofDue(before, now);
+      case ASKED -> Transition.of(rule, before, requireNonNull(request).action(), plan, now);
+      case DEFAULT_PLAN -> Transition.ofDefault(rule, before, requireNonNull(plan));
+      case APPLIED_PLAN -> Transition.ofApplied(rule, before, requireNonNull(plan));
+      case DUE -> Transition.ofDue(rule, before, now);
     };
   }
 

@@ -105,7 +105,7 @@ class ReplacedSoftLimitTest {
     rig.ask(new Request.Grant(SHOP, "tokens", "plain", 40));
     moveTo(rig, "big");
 
-    assertThat(rig.usage().limit()).isEqualTo(4_900);
+    assertThat(rig.usage().limit()).isEqualTo(4_940);
   }
 
   static IntStream seeds() {

@@ -81,6 +81,7 @@ final class ChangeReplay {
     LimitSet before = history.latest();
     if (!change.defined()) {
       history.make(change, mayStandForAReplacement(line, idle) || doubts.isAbout(line.name()));
+      history.continueCounters(line.name(), budgets.takeovers().predecessorOf(line), change.atMs());
     } else if (!line.isGrant()) {
       budgets.replaySizesOf(line.name());
       history.noteImaged(change, true);

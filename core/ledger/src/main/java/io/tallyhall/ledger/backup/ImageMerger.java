@@ -16,6 +16,7 @@ import io.tallyhall.ledger.Subjects;
 import io.tallyhall.ledger.Version1;
 import io.tallyhall.ledger.budget.AbsorbedHolders;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.limits.ChangeRule;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -69,6 +70,8 @@ public final class ImageMerger {
   /** By the last image of a range that had been used, which shows the old cluster's format. */
   private boolean cutsFall = true;
 
+  private ChangeRule changeRule = ChangeRule.FORMAT_7;
+
   public ImageMerger(MergeInput input) {
     this.input = input;
     lostKeys = new ArrayList<>(input.lostKeys());
@@ -102,6 +105,7 @@ public final class ImageMerger {
     Ledger image = LedgerImage.restore(bounds, sink, NO_CALENDAR, pieces.iterator());
     imageTimes.put(used.first(), image.timeMs());
     cutsFall = image.timeMs() == 0 ? cutsFall : image.usesFormat6();
+    changeRule = image.timeMs() == 0 ? changeRule : ChangeRule.of(image.usesFormat7());
     boolean wasAbsorbed = noteMergesAtHome(image, used);
     if (!bounds.equals(used) || wasAbsorbed) {
       behind.add(new Behind(used, image.timeMs(), image.timeMs() != 0 || used.equals(current)));
@@ -325,6 +329,6 @@ public final class ImageMerger {
         name,
         _ ->
             new WorkspaceMerger(
-                name, input, changes.getOrDefault(name, List.of()), report, cutsFall));
+                name, input, changes.getOrDefault(name, List.of()), report, cutsFall, changeRule));
   }
 }

@@ -57,7 +57,14 @@ final class ImagedHomes {
         for (Allotment each : home.periods(limit.id()).unpacked()) {
           each.pool()
               .grants()
-              .forEach((key, amount) -> grants.put(key, KnownGrant.in(each.period(), amount)));
+              .keySet()
+              .forEach(
+                  key ->
+                      grants.put(
+                          key,
+                          KnownGrant.in(
+                              each.period(),
+                              home.credits().amountOfPlainGrant(name, each.period(), key))));
           each.pool()
               .credits()
               .entries()

@@ -8,6 +8,7 @@ import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Credits;
 import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.ledger.budget.Pool;
+import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import java.util.ArrayList;
@@ -28,11 +29,14 @@ import org.jspecify.annotations.Nullable;
 final class MergedBudgets {
   /**
    * @param granted null for a PUT
+   * @param moved by key, what a takeover gave to that budget's plain grants, or took of them
    */
-  private record Replayed(TimedChange change, @Nullable MergedBudget granted) {}
+  private record Replayed(
+      TimedChange change, @Nullable MergedBudget granted, Map<String, Long> moved) {}
 
   private final MergeInput.Calendar calendar;
   private final boolean cutsFall;
+  private final ChangeRule changeRule;
   private final MergedPeriods periods;
   private final Map<MergedBudget, PeriodLimit> allowed = new HashMap<>();
 
@@ -53,7 +57,8 @@ final class MergedBudgets {
   private LimitHistory history;
   private long imagedAtMs = Long.MIN_VALUE;
 
-  MergedBudgets(MergeInput.Calendar calendar, boolean cutsFall) {
+  MergedBudgets(MergeInput.Calendar calendar, boolean cutsFall, ChangeRule changeRule) {
+    this.changeRule = changeRule;
     this.cutsFall = cutsFall;
     this.calendar = calendar;
     periods = new MergedPeriods(calendar, this::limitSet);
@@ -63,6 +68,11 @@ final class MergedBudgets {
   /** With the changes that have been defined. */
   LimitSet limitSet() {
     return history.latest();
+  }
+
+  /** The old cluster's. */
+  ChangeRule changeRule() {
+    return changeRule;
   }
 
   MergedPeriods periods() {
@@ -193,12 +203,29 @@ final class MergedBudgets {
   /** Opens its period, since a gap has the size of the period before it. */
   void resize(int limit, TimedChange put) {
     periods.at(limit, put.atMs());
-    replaysOf(limit).add(new Replayed(put, null));
+    replaysOf(limit).add(new Replayed(put, null, Map.of()));
     takeovers.noteMade(put);
   }
 
   void grant(MergedBudget budget, TimedChange grant) {
-    replaysOf(budget.limit).add(new Replayed(grant, budget));
+    replaysOf(budget.limit).add(new Replayed(grant, budget, Map.of()));
+  }
+
+  /** Just before that PUT, by key. */
+  void moveGrants(MergedBudget budget, TimedChange put, Map<String, Long> moved) {
+    replaysOf(budget.limit)
+        .add(replaysBefore(budget, put).size(), new Replayed(put, budget, moved));
+  }
+
+  /** With the size and the plain grants that it had just before that PUT. */
+  Pool poolBefore(MergedBudget budget, TimedChange put) {
+    return replay(budget, replaysBefore(budget, put)).pool(0, 0);
+  }
+
+  private List<Replayed> replaysBefore(MergedBudget budget, TimedChange put) {
+    return replaysOf(budget.limit).stream()
+        .takeWhile(each -> !each.change.equals(put) && each.change.atMs() <= put.atMs())
+        .toList();
   }
 
   private List<Replayed> replaysOf(int limit) {
@@ -222,9 +249,16 @@ final class MergedBudgets {
   }
 
   private PeriodLimit replayOn(MergedBudget budget) {
-    List<Replayed> changes = replaysOf(budget.limit);
+    PeriodLimit limit = replay(budget, replaysOf(budget.limit));
+    limit.refundThrough(Long.MAX_VALUE, budget);
+    Optional.ofNullable(credited.get(budget)).ifPresent(limit::takeCreditOf);
+    limit.settle(budget);
+    return limit;
+  }
+
+  private PeriodLimit replay(MergedBudget budget, List<Replayed> changes) {
     long firstSize =
-        changes.stream()
+        replaysOf(budget.limit).stream()
             .filter(each -> each.granted == null)
             .mapToLong(each -> PeriodLimit.sizeOf(each.change))
             .findFirst()
@@ -237,8 +271,10 @@ final class MergedBudgets {
     for (Replayed each : changes) {
       limit.refundThrough(each.change.atMs(), budget);
       if (each.granted != null) {
-        if (each.granted.equals(budget)) {
+        if (each.granted.equals(budget) && each.change.line().isGrant()) {
           limit.grant(each.change);
+        } else if (each.granted.equals(budget)) {
+          limit.moveGrants(each.moved, each.change.atMs());
         }
       } else if (budget.period.contains(each.change.atMs())) {
         limit.resize(each.change, takeovers.amountOf(each.change), budget);
@@ -246,9 +282,6 @@ final class MergedBudgets {
         limit.beginWith(each.change);
       }
     }
-    limit.refundThrough(Long.MAX_VALUE, budget);
-    Optional.ofNullable(credited.get(budget)).ifPresent(limit::takeCreditOf);
-    limit.settle(budget);
     return limit;
   }
 

@@ -20,13 +20,14 @@ import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.limits.Sizes;
+import io.tallyhall.ledger.subjects.Destination;
 import io.tallyhall.ledger.subjects.SubjectRow;
 import io.tallyhall.ledger.subjects.Undecided;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,6 +46,9 @@ final class MergedSubjects {
 
   private record Counted(Party party, MergedBudget budget) {}
 
+  /** One counter, with all that go on in it. */
+  private record Total(Party party, int limit, long periodEndMs) {}
+
   /** Usage that no line proves to have fitted, and the greatest size that the lines have met. */
   private record Presumed(long used, long size) {}
 
@@ -55,7 +59,8 @@ final class MergedSubjects {
   private final Set<Position> logged = new HashSet<>();
   private final Map<Position, SubjectRow> rows = new TreeMap<>();
   private final Map<Position, List<Replaced>> replaced = new HashMap<>();
-  private final Map<Counted, Long> loggedWork = new LinkedHashMap<>();
+  private final Set<Counted> withLoggedWork = new LinkedHashSet<>();
+  private final Map<Total, Long> loggedWork = new HashMap<>();
   private final Map<Counted, Presumed> presumed = new HashMap<>();
 
   MergedSubjects(
@@ -150,6 +155,9 @@ final class MergedSubjects {
       return amount;
     }
     SubjectRow row = rowOf(party, limit);
+    if (asOf(line.timeMs(), limit).live()) {
+      row.follow(budgets.history().setAt(line.timeMs()));
+    }
     long endMs = budget.period.endMs();
     // Work that raced a change gets the greatest size.
     long size =
@@ -209,26 +217,37 @@ final class MergedSubjects {
   void noteLogged(Party party, MergedBudget budget, long amount) {
     LimitSpec spec = budgets.limitSet().limit(budget.limit).spec();
     if (PartyBudgets.applies(spec, party)) {
+      var counted = new Counted(party.upTo(spec.per()), budget);
+      withLoggedWork.add(counted);
       loggedWork.merge(
-          new Counted(party.upTo(spec.per()), budget),
-          amount,
-          (sum, more) -> Math.min(sum + more, Rules.MAX_AMOUNT));
+          totalOf(counted), amount, (sum, more) -> Math.min(sum + more, Rules.MAX_AMOUNT));
     }
   }
 
   /** A row and the log each count no work twice, so neither does the greater of them. */
-  private void raiseToLogged(Counted counted, long work, long timeMs) {
-    Limit limit = budgets.limitSet().limit(counted.budget.limit);
-    SubjectRow row = rowOf(counted.party, limit);
-    LimitUsage known = row.usage(limit, counted.budget.period, timeMs, Undecided.NOTHING);
-    long missing = work - known.used() - known.overage();
-    if (counted.budget.unsure && missing > 0 && limit.spec().keepsWork()) {
-      row.count(limit, counted.budget.period, Use.RECORD, 0, missing, 0, timeMs);
+  private void raiseToLogged(Counted counted, long timeMs) {
+    Destination in = destinationOf(counted.budget);
+    SubjectRow row = rowOf(counted.party, in.limit());
+    row.follow(budgets.limitSet());
+    LimitUsage known = row.usage(in.limit(), in.period(), timeMs, Undecided.NOTHING);
+    long missing = loggedWork.getOrDefault(totalOf(counted), 0L) - known.used() - known.overage();
+    if (counted.budget.unsure && missing > 0 && in.limit().spec().keepsWork()) {
+      row.count(in.limit(), in.period(), Use.RECORD, 0, missing, 0, timeMs);
     }
   }
 
+  private Destination destinationOf(MergedBudget budget) {
+    return Destination.of(
+        budgets.limitSet(), budgets.limitSet().limit(budget.limit), budget.period);
+  }
+
+  private Total totalOf(Counted counted) {
+    Destination in = destinationOf(counted.budget);
+    return new Total(counted.party, in.limit().id(), in.period().endMs());
+  }
+
   void addItemsTo(List<RestoreItem> items, long timeMs) {
-    loggedWork.forEach((counted, work) -> raiseToLogged(counted, work, timeMs));
+    withLoggedWork.forEach(counted -> raiseToLogged(counted, timeMs));
     for (SubjectRow row : rows.values()) {
       row.repay(budgets.limitSet(), Undecided.NOTHING);
       row.dropStale(budgets.limitSet(), timeMs);

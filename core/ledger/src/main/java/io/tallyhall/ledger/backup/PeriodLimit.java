@@ -246,6 +246,16 @@ final class PeriodLimit {
     raise(grant.amount(), change.atMs());
   }
 
+  /** Those that leave are negative, and unspent. */
+  void moveGrants(Map<String, Long> moved, long atMs) {
+    moved.forEach(
+        (key, amount) -> {
+          grants.merge(key, amount, Long::sum);
+          grants.remove(key, 0L);
+          raise(amount, atMs);
+        });
+  }
+
   /**
    * Gives back the room of the holders' refunds, and of the logged ones until then. Home's image is
    * from another instant, so it may have some of that room already.

@@ -3,7 +3,10 @@ package io.tallyhall.ledger.backup;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Request;
 import io.tallyhall.ledger.budget.Adjustments;
+import io.tallyhall.ledger.budget.GrantMove;
 import io.tallyhall.ledger.budget.Pool;
+import io.tallyhall.ledger.budget.Spending;
+import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.Limit;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -30,6 +33,11 @@ final class Takeovers {
     }
   }
 
+  /** Null if that PUT replaced nothing that it goes on from. */
+  @Nullable LimitSpec predecessorOf(ChangeLine put) {
+    return replaced.get(put);
+  }
+
   /** Null if that PUT took over nothing. */
   @Nullable Long amountOf(TimedChange put) {
     return amounts.get(put.line());
@@ -44,7 +52,7 @@ final class Takeovers {
           TimedChange change = timed.get(line);
           Limit old = budgets.limitSet().find(put.name(), oldSpec);
           Limit next = budgets.limitSet().find(put.name(), put.spec());
-          if (change == null || old == null || next == null) {
+          if (change == null || old == null || next == null || !next.spec().isPooled()) {
             return;
           }
           MergedBudget from = budgets.periods().at(old.id(), change.atMs());
@@ -57,12 +65,14 @@ final class Takeovers {
                   ofSize(
                       budgets,
                       from,
+                      change,
                       fromBefore,
                       from.lessRefundsBy(change, leastTaken(budgets, from, change))),
                   fromBefore,
                   ofSize(
                       budgets,
                       to,
+                      change,
                       toBefore,
                       to.lessRefundsBy(change, mostTaken(budgets, to, change))),
                   toBefore);
@@ -71,18 +81,21 @@ final class Takeovers {
                   ofSize(
                       budgets,
                       from,
+                      change,
                       fromBefore,
                       from.lessRefundsBy(change, mostTaken(budgets, from, change))),
                   fromBefore,
                   ofSize(
                       budgets,
                       to,
+                      change,
                       toBefore,
                       to.lessRefundsBy(change, leastTaken(budgets, to, change))),
                   toBefore);
+          long ofGrants = moveGrants(budgets, from, to, change, doubts);
           Long read = line.periodLimit();
           if (read != null && (read > to.mostTakenAt(change) || read == 0)) {
-            least = Math.clamp(put.size() - read, least, most);
+            least = Math.clamp(put.size() + ofGrants - read, least, most);
           } else if (least < Math.min(most, put.size())) {
             doubts.add(
                 to.limit,
@@ -95,9 +108,44 @@ final class Takeovers {
         });
   }
 
-  /** What fitted beyond the size and the plain grants was paid by credit. */
+  /** Returns how much of the plain grants moves along. In doubt, it is the least. */
+  private static long moveGrants(
+      MergedBudgets budgets,
+      MergedBudget from,
+      MergedBudget to,
+      TimedChange change,
+      Doubts doubts) {
+    if (budgets.changeRule() == ChangeRule.FORMAT_6 || !from.period.hasBoundsOf(to.period)) {
+      return 0;
+    }
+    Pool pool = budgets.poolBefore(from, change);
+    Map<String, Long> left = grantsLeft(pool, from, mostTaken(budgets, from, change));
+    if (!left.equals(grantsLeft(pool, from, leastTaken(budgets, from, change)))) {
+      doubts.add(
+          to.limit,
+          to.period,
+          "how much of the period's grants was spent at " + change.line().place());
+    }
+    Map<String, Long> leaving = new HashMap<>(left);
+    leaving.replaceAll((_, amount) -> -amount);
+    budgets.moveGrants(from, change, leaving);
+    budgets.moveGrants(to, change, left);
+    return left.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  private static Map<String, Long> grantsLeft(Pool pool, MergedBudget budget, long taken) {
+    return GrantMove.unspent(new Spending(pool, budget.period, taken));
+  }
+
+  /** What fitted beyond the size was paid by grants. Format 6 counted plain ones with the size. */
   private static long ofSize(
-      MergedBudgets budgets, MergedBudget budget, long takenOver, long taken) {
+      MergedBudgets budgets, MergedBudget budget, TimedChange change, long takenOver, long taken) {
+    if (budgets.changeRule() != ChangeRule.FORMAT_6) {
+      Pool then = budgets.poolBefore(budget, change);
+      long ofGrants = budgets.mayHaveCredit(change.line().name()) ? taken : then.granted();
+      return taken
+          - Math.clamp(taken - Math.max(0, then.size() - takenOver), 0, Math.max(0, ofGrants));
+    }
     if (!budgets.mayHaveCredit(budgets.limitSet().limit(budget.limit).name())) {
       return taken;
     }

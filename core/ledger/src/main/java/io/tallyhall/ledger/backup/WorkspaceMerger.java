@@ -8,6 +8,7 @@ import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.backup.MergeReport.Fate;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.limits.WorkspaceSettings;
@@ -59,13 +60,14 @@ final class WorkspaceMerger {
       MergeInput input,
       List<LoggedChange> changes,
       MergeReport report,
-      boolean cutsFall) {
+      boolean cutsFall,
+      ChangeRule changeRule) {
     this.name = name;
     this.input = input;
     log = changes;
     this.report = report;
     history = new MergedHistory(name);
-    budgets = new MergedBudgets(input.calendar(), cutsFall);
+    budgets = new MergedBudgets(input.calendar(), cutsFall, changeRule);
     subjects = new MergedSubjects(name, budgets, input.work(), changes);
   }
 

@@ -127,7 +127,8 @@ final class WorkspaceReplay {
       giveDefaultBy(line.sentAtMs());
     }
     Transition change =
-        Transition.of(limitsAt(line.timeMs()), action, plan, momentAt(line.timeMs()));
+        Transition.of(
+            budgets.changeRule(), limitsAt(line.timeMs()), action, plan, momentAt(line.timeMs()));
     if (change.settings().version() != line.version()) {
       lacking =
           "a change of the workspace, or the order of those near %s, whose version %d does not follow from %d"
@@ -151,7 +152,7 @@ final class WorkspaceReplay {
         giveDefaultBy(nextMs);
       } else if (nextMs == dueMs) {
         make(
-            Transition.ofDue(limitsAt(dueMs), momentAt(dueMs)),
+            Transition.ofDue(budgets.changeRule(), limitsAt(dueMs), momentAt(dueMs)),
             unasked("its pending change", dueMs, dueMs + DUE_SLACK_MS));
       } else {
         apply(applies.remove());
@@ -160,8 +161,10 @@ final class WorkspaceReplay {
   }
 
   private void apply(PlanHistory.Span apply) {
-    if (!Transition.ofApplied(trial.latest(), apply.plan()).changesNothing()) {
-      Transition change = Transition.ofApplied(limitsAt(apply.throughMs()), apply.plan());
+    if (!Transition.ofApplied(budgets.changeRule(), trial.latest(), apply.plan())
+        .changesNothing()) {
+      Transition change =
+          Transition.ofApplied(budgets.changeRule(), limitsAt(apply.throughMs()), apply.plan());
       if (change.refusal() == null) {
         make(change, unasked(apply.place(), apply.fromMs(), apply.throughMs()));
       }
@@ -183,7 +186,7 @@ final class WorkspaceReplay {
     long atMs = Math.max(timeMs - 1, clocks.imageMs()) - clocks.errorMs();
     PlanHistory.Span last = defaults.getLast();
     make(
-        Transition.ofDefault(trial.latest(), last.plan()),
+        Transition.ofDefault(budgets.changeRule(), trial.latest(), last.plan()),
         new Occasion(last.place(), atMs, atMs, List.of()));
   }
 

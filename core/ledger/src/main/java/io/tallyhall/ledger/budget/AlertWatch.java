@@ -3,6 +3,10 @@ package io.tallyhall.ledger.budget;
 import io.tallyhall.api.LimitExtras;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.limits.Limit;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What has been said of one period of a limit with alerts. Home keeps it until the period is final.
@@ -13,6 +17,7 @@ import io.tallyhall.api.bytes.ByteWriter;
  * @param roseIn the limit set's version when that last rose
  * @param denialsFrom a denial in this version of the limit set or a later one raises an alert
  * @param rearmings tells the alerts of one kind apart
+ * @param history what changes of the limit have left to the period
  */
 public record AlertWatch(
     Budget budget,
@@ -21,21 +26,84 @@ public record AlertWatch(
     long cap,
     long roseIn,
     long denialsFrom,
-    long rearmings) {
+    long rearmings,
+    History history) {
   private static final long DISARMED = Long.MAX_VALUE;
 
+  /** Set in the stored {@code rearmings}, so that every other watch keeps its bytes. */
+  private static final long HISTORY_FOLLOWS = 1L << 62;
+
+  /**
+   * Only cluster format 7 has any.
+   *
+   * @param takenOver what limits that this one replaced had taken of the same period. It counts
+   *     towards both the work and the {@code cap}.
+   * @param handedOn whether a limit that replaced this one tells the period's thresholds
+   * @param listAtEnd null unless {@code alert_at} has changed since the period ended
+   */
+  public record History(long takenOver, boolean handedOn, @Nullable List<Integer> listAtEnd) {
+    private static final History NONE = new History(0, false, null);
+
+    private void write(ByteWriter out) {
+      out.varint(takenOver)
+          .bool(handedOn)
+          .optional(listAtEnd, (list, to) -> to.list(list, (percent, it) -> it.varint(percent)));
+    }
+
+    private static History read(ByteReader in) {
+      return new History(
+          in.varint(),
+          in.bool(),
+          in.optional(list -> list.list(from -> from.upTo(LimitExtras.HIGHEST_PERCENT))));
+    }
+  }
+
   public static AlertWatch of(Budget budget, long lookAtMs, long cap) {
-    return new AlertWatch(budget, lookAtMs, 0, cap, 0, 1, 0);
+    return new AlertWatch(budget, lookAtMs, 0, cap, 0, 1, 0, History.NONE);
+  }
+
+  /** The percentages by which the period is judged. Without any, it raises no alerts. */
+  public List<Integer> percentagesOf(Limit limit) {
+    return Objects.requireNonNullElse(history.listAtEnd, limit.spec().extras().alertAt());
+  }
+
+  /** For a period that has ended, just before that limit gets another list. */
+  public AlertWatch keepingTheListOf(Limit limit) {
+    return with(new History(history.takenOver, history.handedOn, percentagesOf(limit)));
+  }
+
+  public AlertWatch handedOn() {
+    return with(new History(history.takenOver, true, history.listAtEnd));
+  }
+
+  /** Goes on from what was said of the same period under the limit that this one replaces. */
+  public AlertWatch after(AlertWatch old, long takenOver) {
+    return new AlertWatch(
+        budget,
+        lookAtMs,
+        Math.max(toldPercent, old.toldPercent),
+        old.cap,
+        old.roseIn,
+        old.denialsFrom,
+        Math.max(rearmings, old.rearmings),
+        new History(takenOver, false, null));
+  }
+
+  private AlertWatch with(History other) {
+    return new AlertWatch(
+        budget, lookAtMs, toldPercent, cap, roseIn, denialsFrom, rearmings, other);
   }
 
   public AlertWatch lookingAt(long timeMs) {
-    return new AlertWatch(budget, timeMs, toldPercent, cap, roseIn, denialsFrom, rearmings);
+    return new AlertWatch(
+        budget, timeMs, toldPercent, cap, roseIn, denialsFrom, rearmings, history);
   }
 
   /** With the period's limit as that version of the limit set has it. */
   public AlertWatch withCap(long newCap, long version) {
     if (newCap <= cap) {
-      return new AlertWatch(budget, lookAtMs, toldPercent, newCap, roseIn, denialsFrom, rearmings);
+      return new AlertWatch(
+          budget, lookAtMs, toldPercent, newCap, roseIn, denialsFrom, rearmings, history);
     }
     return new AlertWatch(
         budget,
@@ -44,7 +112,8 @@ public record AlertWatch(
         newCap,
         version,
         Math.min(denialsFrom, version),
-        rearmings + (denialsFrom == DISARMED ? 1 : 0));
+        rearmings + (denialsFrom == DISARMED ? 1 : 0),
+        history);
   }
 
   public AlertWatch withToldPercent(int percent) {
@@ -55,14 +124,15 @@ public record AlertWatch(
         cap,
         roseIn,
         denialsFrom,
-        rearmings + (percent < toldPercent ? 1 : 0));
+        rearmings + (percent < toldPercent ? 1 : 0),
+        history);
   }
 
   /** A census may bring word of a denial only after the limit has risen again. */
   public AlertWatch afterDenialIn(long version) {
     return version < roseIn
-        ? new AlertWatch(budget, lookAtMs, toldPercent, cap, roseIn, roseIn, rearmings + 1)
-        : new AlertWatch(budget, lookAtMs, toldPercent, cap, roseIn, DISARMED, rearmings);
+        ? new AlertWatch(budget, lookAtMs, toldPercent, cap, roseIn, roseIn, rearmings + 1, history)
+        : new AlertWatch(budget, lookAtMs, toldPercent, cap, roseIn, DISARMED, rearmings, history);
   }
 
   void write(ByteWriter out) {
@@ -72,17 +142,28 @@ public record AlertWatch(
         .varint(cap)
         .varint(roseIn)
         .varint(denialsFrom)
-        .varint(rearmings);
+        .varint(rearmings | (history.equals(History.NONE) ? 0 : HISTORY_FOLLOWS));
+    if (!history.equals(History.NONE)) {
+      history.write(out);
+    }
   }
 
   static AlertWatch read(ByteReader in) {
+    Budget budget = Budget.read(in);
+    long lookAtMs = in.varint();
+    int toldPercent = in.upTo(LimitExtras.HIGHEST_PERCENT);
+    long cap = in.varint();
+    long roseIn = in.varint();
+    long denialsFrom = in.varint();
+    long rearmings = in.varint();
     return new AlertWatch(
-        Budget.read(in),
-        in.varint(),
-        in.upTo(LimitExtras.HIGHEST_PERCENT),
-        in.varint(),
-        in.varint(),
-        in.varint(),
-        in.varint());
+        budget,
+        lookAtMs,
+        toldPercent,
+        cap,
+        roseIn,
+        denialsFrom,
+        rearmings & ~HISTORY_FOLLOWS,
+        (rearmings & HISTORY_FOLLOWS) == 0 ? History.NONE : History.read(in));
   }
 }

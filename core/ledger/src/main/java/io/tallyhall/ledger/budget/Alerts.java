@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record Alerts(List<AlertWatch> watches, List<Alert> unsent) {
   public static final Alerts NONE = new Alerts(List.of(), List.of());
 
-  private static final int WATCH_BYTES = 96;
+  private static final int WATCH_BYTES = 128;
 
   /** With its texts, and what the leader notes of it. */
   private static final int ALERT_BYTES = 640;

@@ -1,6 +1,7 @@
 package io.tallyhall.ledger.budget;
 
 import io.tallyhall.api.PlanLimit;
+import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
@@ -128,7 +129,7 @@ public record Caps(Account account) {
    * among them, since it must not take over its own.
    */
   public List<Budget> countedFor(PlanLimit put, @Nullable Limit continued, long nowMs) {
-    if (!account.isShared() || continued == null) {
+    if (!account.isShared() || continued == null || !continued.spec().isPooled()) {
       return List.of();
     }
     return Stream.concat(
@@ -144,20 +145,34 @@ public record Caps(Account account) {
    * Takes what is used and held of the old limit off its successor's current period. What the old
    * one had taken over from that same period is counted there already. Home must know the usage of
    * both.
+   *
+   * @param withGrants whether what is unspent of the plain grants moves along
    */
-  public void takeOverUsage(Limit old, Limit successor, long nowMs) {
-    Allotment from = account.periods(old.id()).find(nowMs);
-    if (from != null) {
-      Allotment to = account.peek(successor.id(), nowMs);
-      Adjustments before = to.pool().adjustments();
-      long takenOver =
-          Adjustments.takenOver(
-              from.takenOfSize(),
-              from.pool().adjustments().takenOver(),
-              to.takenOfSize(),
-              before.takenOver());
-      adjust(account.budgetAt(successor.id(), nowMs), to.pool().with(before.takingOver(takenOver)));
+  public void takeOver(Budget old, Budget successor, ChangeRule rule, boolean withGrants) {
+    Allotment from = account.peek(old);
+    Allotment to = account.peek(successor);
+    long takenOver =
+        Adjustments.takenOver(
+            takenOfSize(from, rule),
+            from.pool().adjustments().takenOver(),
+            takenOfSize(to, rule),
+            to.pool().adjustments().takenOver());
+    Pool next = to.pool();
+    if (withGrants) {
+      GrantMove move = GrantMove.of(spendingOf(from), spendingOf(to));
+      adjust(old, move.from());
+      next = move.to();
     }
+    adjust(successor, next.with(next.adjustments().takingOver(takenOver)));
+  }
+
+  private static long takenOfSize(Allotment period, ChangeRule rule) {
+    long ofGrants = rule == ChangeRule.FORMAT_6 ? 0 : spendingOf(period).paidByPlainGrants();
+    return Math.max(0, period.takenOfSize() - ofGrants);
+  }
+
+  private static Spending spendingOf(Allotment period) {
+    return new Spending(period.pool(), period.period(), period.usedAndHeld());
   }
 
   /** The budgets of which holders may have something free that a cut wants. */

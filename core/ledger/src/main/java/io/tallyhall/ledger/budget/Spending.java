@@ -15,8 +15,11 @@ import java.util.stream.Stream;
 public record Spending(Pool pool, Period period, long used) {
   /** How much of the usage only credit can cover. */
   public long beyond() {
-    long ofPlainGrants = paid().stream().limit(pool.grants().size()).mapToLong(Credit::share).sum();
-    return beyondTheSize() - ofPlainGrants;
+    return beyondTheSize() - paidByPlainGrants();
+  }
+
+  long paidByPlainGrants() {
+    return paid().stream().limit(pool.grants().size()).mapToLong(Credit::share).sum();
   }
 
   private long beyondTheSize() {

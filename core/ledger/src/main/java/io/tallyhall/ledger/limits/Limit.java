@@ -6,6 +6,7 @@ import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param id its index in the {@link LimitSet}, which never changes
  * @param meter its meter's index in the limit set
  * @param sizes null unless each subject or member has a counter
+ * @param successors of those counters, for each period in which it was replaced
  */
 public record Limit(
     int id,
@@ -26,9 +28,11 @@ public record Limit(
     long version,
     boolean live,
     Pauses pauses,
-    @Nullable Sizes sizes) {
+    @Nullable Sizes sizes,
+    List<Successor> successors) {
   private static final int LIVE = 1;
   private static final int HAS_PAUSES = 2;
+  private static final int HAS_SUCCESSORS = 4;
 
   public Limit {
     name = Alike.shared(name);
@@ -39,7 +43,8 @@ public record Limit(
   public static Limit first(
       int id, String name, int meter, LimitSpec spec, long createdAtMs, long size, long version) {
     Sizes sizes = spec.isPooled() ? null : Sizes.of(Lineage.begin(id, version), size);
-    return new Limit(id, name, meter, spec, createdAtMs, size, version, true, Pauses.NONE, sizes);
+    return new Limit(
+        id, name, meter, spec, createdAtMs, size, version, true, Pauses.NONE, sizes, List.of());
   }
 
   /** The one period of a lifetime, sliding or concurrent limit; null for every other kind. */
@@ -108,16 +113,32 @@ public record Limit(
       next = next.ofLineage(Lineage.begin(id, newVersion));
     }
     return new Limit(
-        id, name, meter, spec, createdAtMs, newSize, newVersion, nowLive, pauses, next);
+        id, name, meter, spec, createdAtMs, newSize, newVersion, nowLive, pauses, next, successors);
   }
 
   Limit with(LimitExtras extras) {
     return new Limit(
-        id, name, meter, spec.with(extras), createdAtMs, size, version, live, pauses, sizes);
+        id,
+        name,
+        meter,
+        spec.with(extras),
+        createdAtMs,
+        size,
+        version,
+        live,
+        pauses,
+        sizes,
+        successors);
   }
 
   Limit with(Sizes newSizes) {
-    return new Limit(id, name, meter, spec, createdAtMs, size, version, live, pauses, newSizes);
+    return new Limit(
+        id, name, meter, spec, createdAtMs, size, version, live, pauses, newSizes, successors);
+  }
+
+  Limit with(List<Successor> others) {
+    return new Limit(
+        id, name, meter, spec, createdAtMs, size, version, live, pauses, sizes, others);
   }
 
   /**
@@ -136,7 +157,8 @@ public record Limit(
   /** Notes that it was deleted, or put again, at that instant. Only format 3 can store this. */
   public Limit switchedAt(long nowMs) {
     Pauses next = live ? pauses.ended(createdAtMs, nowMs) : pauses.begun(nowMs);
-    return new Limit(id, name, meter, spec, createdAtMs, size, version, live, next, sizes);
+    return new Limit(
+        id, name, meter, spec, createdAtMs, size, version, live, next, sizes, successors);
   }
 
   /** Of a live limit: when it was first put, or last came back. */
@@ -165,12 +187,18 @@ public record Limit(
     out.varint(id).string(name).varint(meter);
     spec.write(out);
     out.varint(createdAtMs).varint(size).varint(version);
-    out.u8((live ? LIVE : 0) | (pauses.isEmpty() ? 0 : HAS_PAUSES));
+    out.u8(
+        (live ? LIVE : 0)
+            | (pauses.isEmpty() ? 0 : HAS_PAUSES)
+            | (successors.isEmpty() ? 0 : HAS_SUCCESSORS));
     if (!pauses.isEmpty()) {
       pauses.write(out);
     }
     if (sizes != null) {
       sizes.write(out);
+    }
+    if (!successors.isEmpty()) {
+      out.list(successors, Successor::write);
     }
   }
 
@@ -194,6 +222,7 @@ public record Limit(
         version,
         (flags & LIVE) != 0,
         pauses,
-        spec.isPooled() ? null : Sizes.read(in));
+        spec.isPooled() ? null : Sizes.read(in),
+        (flags & HAS_SUCCESSORS) == 0 ? List.of() : in.list(Successor::read));
   }
 }

@@ -16,6 +16,11 @@ public record Period(long startMs, long endMs) {
     return isEndless() || (startMs <= timeMs && timeMs < endMs);
   }
 
+  /** Lifetimes count as one period, whenever each was first put. */
+  public boolean hasBoundsOf(Period other) {
+    return equals(other) || (isEndless() && other.isEndless());
+  }
+
   public boolean overlaps(Period other) {
     return startMs < other.endMs && other.startMs < endMs;
   }

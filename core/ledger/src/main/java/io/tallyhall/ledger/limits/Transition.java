@@ -1,13 +1,11 @@
 package io.tallyhall.ledger.limits;
 
-import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.api.WorkspaceEdit;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,14 +16,23 @@ import org.jspecify.annotations.Nullable;
  * @param deletes names of live limits
  */
 public record Transition(
-    LimitSet before, WorkspaceSettings settings, List<PlanLimit> puts, List<String> deletes) {
+    ChangeRule rule,
+    LimitSet before,
+    WorkspaceSettings settings,
+    List<PlanLimit> puts,
+    List<String> deletes) {
   /** {@code plan} is the one that the change names. */
   public static Transition of(
-      LimitSet before, WorkspaceChange.Action action, @Nullable Plan plan, Moment now) {
+      ChangeRule rule,
+      LimitSet before,
+      WorkspaceChange.Action action,
+      @Nullable Plan plan,
+      Moment now) {
     WorkspaceSettings settings = before.settings();
     return switch (action) {
       case WorkspaceChange.Delete(boolean purge) ->
           finish(
+              rule,
               before,
               settings
                   .with(WorkspaceEdit.NONE, null)
@@ -36,6 +43,7 @@ public record Transition(
       case WorkspaceChange.Put(WorkspaceEdit edit, Long fromMs)
           when fromMs != null && fromMs > now.timeMs() ->
           ofSettings(
+              rule,
               before,
               settings
                   .with(settings.life().active())
@@ -45,19 +53,19 @@ public record Transition(
         boolean cancels =
             waiting != null
                 && (put.fromMs() != null || put.edit().sharesAFieldWith(waiting.change().edit()));
-        yield edit(before, cancels ? settings.scheduling(null) : settings, put.edit(), plan);
+        yield edit(rule, before, cancels ? settings.scheduling(null) : settings, put.edit(), plan);
       }
     };
   }
 
-  public static Transition ofDefault(LimitSet before, Plan plan) {
+  public static Transition ofDefault(ChangeRule rule, LimitSet before, Plan plan) {
     return before.takesDefaultPlan()
-        ? edit(before, before.settings(), WorkspaceEdit.NONE, plan)
-        : none(before);
+        ? edit(rule, before, before.settings(), WorkspaceEdit.NONE, plan)
+        : none(rule, before);
   }
 
   /** Brings an earlier version of the plan up to date, whether it is in force or waits. */
-  public static Transition ofApplied(LimitSet before, Plan plan) {
+  public static Transition ofApplied(ChangeRule rule, LimitSet before, Plan plan) {
     WorkspaceSettings settings = before.settings();
     WorkspaceSettings.Scheduled waiting = settings.scheduled();
     if (waiting != null && precedes(waiting.plan(), plan)) {
@@ -67,20 +75,21 @@ public record Transition(
                   waiting.change().fromMs(), waiting.change().edit(), plan));
     }
     return precedes(settings.plan(), plan)
-        ? edit(before, settings, WorkspaceEdit.NONE, plan)
-        : ofSettings(before, settings);
+        ? edit(rule, before, settings, WorkspaceEdit.NONE, plan)
+        : ofSettings(rule, before, settings);
   }
 
-  public static Transition ofDue(LimitSet before, Moment now) {
+  public static Transition ofDue(ChangeRule rule, LimitSet before, Moment now) {
     WorkspaceSettings settings = before.settings();
     WorkspaceSettings.Scheduled waiting = settings.scheduled();
     if (settings.dueAtMs() > now.timeMs()) {
-      return none(before);
+      return none(rule, before);
     } else if (waiting != null) {
-      return edit(before, settings.scheduling(null), waiting.change().edit(), waiting.plan());
+      return edit(rule, before, settings.scheduling(null), waiting.change().edit(), waiting.plan());
     }
     Lifecycle next = settings.life().next(before.limits().size(), now);
     return new Transition(
+        rule,
         before,
         (next.isForgotten() ? WorkspaceSettings.NONE : settings).with(next),
         List.of(),
@@ -102,35 +111,22 @@ public record Transition(
     return puts.stream().filter(put -> before.find(put.name(), put.spec()) == null).toList();
   }
 
-  /**
-   * The live limit whose usage the put takes over, since it only counts the same meter by another
-   * calendar, or turns soft or hard.
-   */
+  /** See {@link ChangeRule#predecessorOf}. */
   public @Nullable Limit continuedBy(PlanLimit put) {
-    Limit live = before.live(put.name());
-    if (live == null) {
-      return null;
-    }
-    LimitSpec old = live.spec();
-    LimitSpec next = put.spec();
-    boolean moved =
-        !old.timeZone().equals(next.timeZone())
-            || !Objects.equals(old.anchorMs(), next.anchorMs())
-            || old.soft() != next.soft();
-    return moved && old.meter().equals(next.meter()) && old.takesGrants() && next.takesGrants()
-        ? live
-        : null;
+    return rule.predecessorOf(put, before);
   }
 
   private static boolean precedes(@Nullable Plan own, Plan applied) {
     return own != null && own.name().equals(applied.name()) && own.version() < applied.version();
   }
 
-  /**
-   * Without a plan, a new anchor or zone moves the present plan's limits, which keep their sizes.
-   */
+  /** Limits that a new anchor or zone moves keep their sizes. */
   private static Transition edit(
-      LimitSet before, WorkspaceSettings settings, WorkspaceEdit edit, @Nullable Plan plan) {
+      ChangeRule rule,
+      LimitSet before,
+      WorkspaceSettings settings,
+      WorkspaceEdit edit,
+      @Nullable Plan plan) {
     Plan last = settings.plan();
     WorkspaceSettings next =
         settings.with(edit, plan == null ? last : plan).with(settings.life().active());
@@ -138,14 +134,21 @@ public record Transition(
         before.live().stream()
             .filter(limit -> last != null && last.limit(limit.name()) != null)
             .toList();
-    List<PlanLimit> wanted = List.of();
+    List<PlanLimit> wanted = new ArrayList<>();
     List<String> deletes = List.of();
     if (plan != null) {
-      wanted = plan.limits();
+      wanted.addAll(plan.limits());
       deletes =
           ofLastPlan.stream().map(Limit::name).filter(name -> plan.limit(name) == null).toList();
-    } else if (edit.anchor() != null || edit.timeZone() != null) {
-      wanted = ofLastPlan.stream().map(Limit::terms).toList();
+    } else if (rule == ChangeRule.FORMAT_6 && (edit.anchor() != null || edit.timeZone() != null)) {
+      ofLastPlan.forEach(limit -> wanted.add(limit.terms()));
+    }
+    if (rule != ChangeRule.FORMAT_6 && !next.hasCalendarOf(settings)) {
+      for (Limit limit : before.live()) {
+        if (!deletes.contains(limit.name()) && (plan == null || plan.limit(limit.name()) == null)) {
+          wanted.add(limit.terms().with(settings.ownSpecOf(limit)));
+        }
+      }
     }
     List<PlanLimit> puts = new ArrayList<>();
     for (PlanLimit each : wanted) {
@@ -155,21 +158,30 @@ public record Transition(
         puts.add(put);
       }
     }
-    return finish(before, next, puts, deletes);
+    return finish(rule, before, next, puts, deletes);
   }
 
-  private static Transition none(LimitSet before) {
-    return ofSettings(before, before.settings());
+  private static Transition none(ChangeRule rule, LimitSet before) {
+    return ofSettings(rule, before, before.settings());
   }
 
-  private static Transition ofSettings(LimitSet before, WorkspaceSettings settings) {
-    return finish(before, settings, List.of(), List.of());
+  private static Transition ofSettings(
+      ChangeRule rule, LimitSet before, WorkspaceSettings settings) {
+    return finish(rule, before, settings, List.of(), List.of());
   }
 
   private static Transition finish(
-      LimitSet before, WorkspaceSettings settings, List<PlanLimit> puts, List<String> deletes) {
+      ChangeRule rule,
+      LimitSet before,
+      WorkspaceSettings settings,
+      List<PlanLimit> puts,
+      List<String> deletes) {
     boolean same = settings.equals(before.settings()) && puts.isEmpty() && deletes.isEmpty();
     return new Transition(
-        before, same ? settings : settings.withVersion(settings.version() + 1), puts, deletes);
+        rule,
+        before,
+        same ? settings : settings.withVersion(settings.version() + 1),
+        puts,
+        deletes);
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Plan;
+import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.WorkspaceEdit;
 import io.tallyhall.api.WorkspaceView;
 import io.tallyhall.api.bytes.ByteReader;
@@ -104,7 +105,7 @@ public record WorkspaceSettings(
         .withVersion(version + 1);
   }
 
-  /** A plan's limit with this workspace's anchor and zone, if it has periods that they can move. */
+  /** A limit with this workspace's anchor and zone, if it has periods that they can move. */
   LimitSpec localize(LimitSpec spec) {
     WorkspaceEdit.Anchor anchor = own.anchor();
     if (spec.isEndless() || (anchor == null && own.timeZone() == null)) {
@@ -114,6 +115,26 @@ public record WorkspaceSettings(
     return spec.withCalendar(
         requireNonNullElse(own.timeZone(), zone),
         anchor == null ? spec.anchorMs() : (Long) anchor.epochMs());
+  }
+
+  boolean hasCalendarOf(WorkspaceSettings other) {
+    return Objects.equals(own.anchor(), other.own.anchor())
+        && Objects.equals(own.timeZone(), other.own.timeZone());
+  }
+
+  /** What to {@link #localize} anew. An offset that came with an anchor must go with it too. */
+  LimitSpec ownSpecOf(Limit limit) {
+    LimitSpec spec = limit.spec();
+    PlanLimit ofPlan = plan == null ? null : plan.limit(limit.name());
+    if (ofPlan != null && localize(ofPlan.spec()).isSameLimitAs(spec)) {
+      return ofPlan.spec().with(spec.extras());
+    }
+    WorkspaceEdit.Anchor anchor = own.anchor();
+    boolean isOfAnchor =
+        (anchor != null && Objects.equals(spec.anchorMs(), anchor.epochMs()))
+            ? spec.timeZone().equals(anchor.zone())
+            : spec.followsItsAnchorsOffset();
+    return isOfAnchor && !spec.isEndless() ? spec.withCalendar("UTC", spec.anchorMs()) : spec;
   }
 
   public WorkspaceView view() {

@@ -1,6 +1,7 @@
 package io.tallyhall.ledger.subjects;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Rules;
 import io.tallyhall.api.Window;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
@@ -40,6 +41,17 @@ final class Counter {
 
   boolean isEmpty() {
     return (used | holds | overage | refunded.amount()) == 0 && window.older() == null;
+  }
+
+  /** Adds the counter of a limit that this one's has replaced. */
+  void absorb(Counter old) {
+    used += old.used;
+    held += old.held;
+    holds += old.holds;
+    overage = Math.min(overage + old.overage, Rules.MAX_AMOUNT);
+    refunded = refunded.plus(old.refunded);
+    // Its overage has missed the sizes that the new limit has had since.
+    visitedIn = old.overage > 0 ? Math.min(visitedIn, old.visitedIn) : visitedIn;
   }
 
   /** Turns overage into usage, as far as that room goes. */

@@ -17,6 +17,7 @@ import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.ledger.budget.Refunded;
 import io.tallyhall.ledger.budget.Use;
+import io.tallyhall.ledger.limits.CounterKey;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Lineage;
@@ -203,8 +204,27 @@ public final class SubjectRow {
         - taken(limit, counter);
   }
 
+  /** Moves the counters of replaced limits to those that go on from them. */
+  public void follow(LimitSet limitSet) {
+    for (int i = 0; !limitSet.successors().isEmpty() && i < counters.size(); i++) {
+      Counter old = counters.get(i);
+      CounterKey key = limitSet.successors().after(new CounterKey(old.limit, old.endMs));
+      if (key != null) {
+        Limit limit = limitSet.limit(old.limit);
+        visit(limit, old);
+        old.repay(sizeWithRefunds(limit, old) - taken(limit, old));
+        counters.remove(i);
+        Counter next = open(key.limit(), key.period());
+        visit(limitSet.limit(key.limit()), next);
+        next.absorb(old);
+        i = -1;
+      }
+    }
+  }
+
   /** Turns overage into usage as far as there is room. Returns whether there was any. */
   public boolean repay(LimitSet limitSet, Undecided undecided) {
+    follow(limitSet);
     boolean repaid = false;
     for (Counter counter : counters) {
       if (counter.overage > 0) {
@@ -214,7 +234,7 @@ public final class SubjectRow {
         counter.repay(
             sizeWithRefunds(limit, counter)
                 - taken(limit, counter)
-                - undecided.of(position, counter.limit, counter.endMs).taking());
+                - undecided.across(limitSet).of(position, counter.limit, counter.endMs).taking());
         repaid |= counter.overage < owed;
       }
     }

@@ -1,15 +1,35 @@
 package io.tallyhall.ledger.subjects;
 
 import io.tallyhall.api.Position;
+import io.tallyhall.api.Rules;
+import io.tallyhall.ledger.limits.CounterKey;
+import io.tallyhall.ledger.limits.LimitSet;
 
 /** What pending claims will do to subjects' counters, if home grants them. */
 public interface Undecided {
   /** Each sum stops at the greatest amount. */
   record Sums(int claims, long taking, long freeing) {
     public static final Sums NONE = new Sums(0, 0, 0);
+
+    Sums plus(Sums other) {
+      return new Sums(
+          claims + other.claims,
+          Math.min(taking + other.taking, Rules.MAX_AMOUNT),
+          Math.min(freeing + other.freeing, Rules.MAX_AMOUNT));
+    }
   }
 
   Undecided NOTHING = (_, _, _) -> Sums.NONE;
 
   Sums of(Position row, int limit, long periodEndMs);
+
+  /** Adds to each counter the claims on those that go on in it. */
+  default Undecided across(LimitSet limitSet) {
+    return limitSet.successors().isEmpty()
+        ? this
+        : (row, limit, periodEndMs) ->
+            limitSet.successors().endingIn(new CounterKey(limit, periodEndMs)).stream()
+                .map(key -> of(row, key.limit(), key.periodEndMs()))
+                .reduce(Sums.NONE, Sums::plus);
+  }
 }

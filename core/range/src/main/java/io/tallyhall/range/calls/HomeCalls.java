@@ -172,8 +172,8 @@ public final class HomeCalls {
     List<Answer.Grant> grants = new ArrayList<>();
     for (Limit limit : account.limitSet().limits()) {
       for (Allotment allotment : account.periods(limit.id()).unpacked()) {
-        Long amount = allotment.pool().grants().get(key);
-        if (amount != null) {
+        if (allotment.pool().grants().containsKey(key)) {
+          long amount = account.credits().amountOfPlainGrant(limit.name(), allotment.period(), key);
           grants.add(new Answer.Grant(limit.name(), key, amount, allotment.period().startMs()));
         }
       }

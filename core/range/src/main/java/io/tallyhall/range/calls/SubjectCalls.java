@@ -208,7 +208,7 @@ public final class SubjectCalls {
     }
     SubjectRow row = ledger.subjects().of(account, read.party(), level);
     return isSettled(attempt, account, List.of(row))
-        ? new Answer.Usage(usageOf(row, periods))
+        ? new Answer.Usage(usageOf(account, row, periods))
         : null;
   }
 
@@ -246,7 +246,9 @@ public final class SubjectCalls {
         ? new Answer.Subjects(
             listed.stream()
                 .map(
-                    row -> new Answer.Subject(requireNonNull(row.subject()), usageOf(row, periods)))
+                    row ->
+                        new Answer.Subject(
+                            requireNonNull(row.subject()), usageOf(account, row, periods)))
                 .toList(),
             next)
         : null;
@@ -275,7 +277,7 @@ public final class SubjectCalls {
     return settled;
   }
 
-  private List<LimitUsage> usageOf(SubjectRow row, Map<Limit, Period> periods) {
+  private List<LimitUsage> usageOf(Account account, SubjectRow row, Map<Limit, Period> periods) {
     return periods.entrySet().stream()
         .filter(
             it ->
@@ -284,7 +286,11 @@ public final class SubjectCalls {
                     || row.has(it.getKey(), it.getValue().endMs()))
         .map(
             it ->
-                row.usage(it.getKey(), it.getValue(), ledger.timeMs(), ledger.claims().ofParties()))
+                row.usage(
+                    it.getKey(),
+                    it.getValue(),
+                    ledger.timeMs(),
+                    ledger.claims().ofParties().across(account.limitSet())))
         .toList();
   }
 

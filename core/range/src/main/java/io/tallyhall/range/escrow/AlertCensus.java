@@ -10,6 +10,8 @@ import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.range.leader.LeaderTerm;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Has a split workspace with alerts counted now and then, and passes on what any census shows. */
 final class AlertCensus {
@@ -61,10 +63,11 @@ final class AlertCensus {
       return List.of();
     }
     Census census = round.sum(account);
+    Set<Budget> watched =
+        account.alerts().watches().stream().map(AlertWatch::budget).collect(Collectors.toSet());
     List<AlertCommand.Count> counts = new ArrayList<>();
     for (Census.Total total : census.totals()) {
-      if (account.limitSet().limit(total.budget().limit()).hasAlerts()
-          && !total.awaitsRepayment()) {
+      if (watched.contains(total.budget()) && !total.awaitsRepayment()) {
         counts.add(
             new AlertCommand.Count(total.budget(), total.sum(), census.closes(account, total)));
       }
@@ -75,7 +78,9 @@ final class AlertCensus {
             : SHORTEST_GAP_NANOS;
     lastCounts = counts;
     countedAtNanos = term.node().nanos();
-    Alerts after = AlertRules.after(account, counts, round.limitSetVersion, term.time().nowMs());
+    Alerts after =
+        AlertRules.after(
+            term.ledger(), account, counts, round.limitSetVersion, term.time().nowMs());
     return settles || !after.equals(account.alerts())
         ? List.of(
             new AlertCommand.Look(account.first(), account.name(), round.limitSetVersion, counts))

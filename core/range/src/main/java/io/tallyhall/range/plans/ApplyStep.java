@@ -6,6 +6,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.WorkspaceCommand;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Transition;
 import io.tallyhall.range.leader.LeaderTerm;
@@ -100,7 +101,8 @@ final class ApplyStep {
   /** A split workspace is done once all of its ranges obey the plan. */
   private boolean isDone(Account account) {
     LimitSet limitSet = account.limitSet();
-    return Transition.ofApplied(limitSet, apply.plan()).changesNothing()
+    return Transition.ofApplied(ChangeRule.of(term.node().usesFormat7()), limitSet, apply.plan())
+            .changesNothing()
         && (account.settledVersion() >= limitSet.version()
             || !apply.plan().equals(limitSet.settings().plan()));
   }

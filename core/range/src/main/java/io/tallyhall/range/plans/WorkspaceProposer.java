@@ -9,6 +9,7 @@ import io.tallyhall.ledger.WorkspaceCommand;
 import io.tallyhall.ledger.WorkspaceCommand.Cause;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.claims.DenialGrounds;
+import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.limits.Transition;
@@ -74,7 +75,10 @@ public final class WorkspaceProposer {
     Account account = term.ledger().accounts().find(draft.home(), draft.workspace());
     Transition expected =
         draft.transition(
-            account == null ? LimitSet.EMPTY : account.limitSet(), term.time().nowMs(), true);
+            ChangeRule.of(term.node().usesFormat7()),
+            account == null ? LimitSet.EMPTY : account.limitSet(),
+            term.time().nowMs(),
+            true);
     if (account != null && !expected.puts().isEmpty() && term.overdue().mayBeMet(draft.home())) {
       return term.refusals().busy(RangeRefusals.EXPIRING);
     }
