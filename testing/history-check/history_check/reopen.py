@@ -23,6 +23,8 @@ from .record.cluster import Cluster, NotRecovered, stop
 _WORKSPACES = [f"customer{number}" for number in range(24)]
 _CALLERS = 12
 _FEWEST_REPLICATED = 3
+# From this release on, a small cluster knows that it has never grown.
+_FIRST_WITH_INIT = "0.6.0"
 _LAUNCHER = Path(__file__).parents[3] / "tallyhall"
 
 
@@ -62,7 +64,7 @@ def _init_existing(cluster: Cluster) -> None:
             raise NotRecovered(run.stderr)
 
 
-def _reopen(cluster: Cluster, caller: Caller) -> int:
+def _reopen(cluster: Cluster, caller: Caller, *, needs_init: bool) -> int:
     """One node is killed and the others stop cleanly, so that both kinds of folder are opened."""
     _fill(caller)
     stop(cluster.nodes[:1])
@@ -75,7 +77,7 @@ def _reopen(cluster: Cluster, caller: Caller) -> int:
                 arguments = node.command[node.command.index("node") :]
                 node.command = [str(_LAUNCHER), *arguments, "--warm-up-seconds=0"]
                 node.start()
-            if len(cluster.nodes) < _FEWEST_REPLICATED:
+            if needs_init:
                 _init_existing(cluster)
             cluster.await_health(caller)
             time.sleep(2)
@@ -98,8 +100,9 @@ def main() -> int:
     options, _ = parser.parse_known_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     threes = [(launcher, _FEWEST_REPLICATED) for launcher in options.launchers]
-    first, last = options.launchers[0], options.launchers[-1]
-    for launcher, size in [*threes, (first, 2), (last, 2), (last, 1)]:
+    small = itertools.product(options.launchers[-2:], (2, 1))
+    for launcher, size in [*threes, (options.launchers[0], 2), *small]:
+        needs_init = size < _FEWEST_REPLICATED and launcher.parents[1].name < _FIRST_WITH_INIT
         release = f"{launcher.parents[1].name} on {size} nodes"
         folder = Path(tempfile.mkdtemp(prefix="reopen-"))
         with (
@@ -109,9 +112,8 @@ def main() -> int:
             contextlib.closing(Journal(folder / "history.jsonl")) as journal,
         ):
             try:
-                allowed = _reopen(
-                    cluster, Caller([node.address for node in cluster.nodes], journal)
-                )
+                caller = Caller([node.address for node in cluster.nodes], journal)
+                allowed = _reopen(cluster, caller, needs_init=needs_init)
             except NotRecovered as problem:
                 print(f"FAILED on the data of {release}: {problem}; see {folder}")
                 return 1

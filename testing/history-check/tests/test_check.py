@@ -222,10 +222,9 @@ class CheckTest(unittest.TestCase):
         both(amend("refused", status="lost"), charged("c", 5))(script)
         assert not check(script.history()).broken
 
-    def test_a_cut_falls_when_its_hold_ends_unless_it_came_before_an_upgrade(self) -> None:
-        for limit, upgraded_at, broken in ((55, 1, False), (60, 1, True), (60, 30, False)):
+    def test_a_cut_falls_when_its_hold_ends(self) -> None:
+        for limit, broken in ((55, False), (60, True)):
             script = Script()
-            fault("upgraded", upgraded_at)(script)
             held = answer("allowed", decided_at=at(17.5), hold="open", expires_at=at(47.5))
             script.add("hold", 17.5, "reserve", held, key="r", amounts=tokens(5), ttl_ms=30_000)
             script.amend("after cut", usage=usage(60, 55, 5, next_limit=20))

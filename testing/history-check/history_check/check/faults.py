@@ -32,10 +32,6 @@ class Timeline:
         starts = self._starts[kinds]
         return bisect_left(starts, first) < bisect_left(starts, last)
 
-    def is_upgraded(self, time: float) -> bool:
-        """Beside 0.5.0 a cut stops at once, and a window lists deleted limits only if asked."""
-        return all(fault.ended < time for fault in self._faults if fault.fault == "upgraded")
-
     def skewed(self, time: float, margin: float = 0) -> bool:
         return any(began - margin <= time <= ended + margin for began, ended in self._skews)
 

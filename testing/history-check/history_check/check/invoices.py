@@ -41,13 +41,12 @@ def _judge_window(ledgers: Ledgers, read: Attempt, report: Report) -> None:
     report.expect("windows", len(set(shown)) == len(shown), "a period is repeated", read)
     inside = all(first <= ledger.end < last for ledger in shown)
     report.expect("windows", inside, "a period ended outside the window", read)
-    with_deleted = "include_deleted" in read.request or ledgers.timeline.is_upgraded(read.sent)
     for limit in ledgers.limits:
         live = limit.states(Span(read.sent, read.ended)) == {"put"}
         ledger = ledgers.at(limit, first - 0.001)
         while ledger.end < last:
             present = not limit.may_be_absent(ledger.start, ledger.end)
-            if (live and present) or (with_deleted and ledger.least_work(read.sent)):
+            if (live and present) or ledger.least_work(read.sent):
                 report.count("windows", None if live else "of a replaced limit")
                 report.expect("windows", ledger in shown, f"{limit.name} skips a period", read)
             ledger = ledgers.at(limit, ledger.end)

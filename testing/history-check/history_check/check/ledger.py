@@ -55,7 +55,7 @@ class Ledger:
         self.least_taken, self.expired = least.least_taken, least.expired
         self.most_work, self.most_held = most.most_work, most.most_held
         self.quiet_from = max([self.end, *most.hold_ends])
-        self._sizes = self._fold(limit.changes, timeline)
+        self._sizes = self._fold(limit.changes)
         self._superseded = [size.change.span.latest for size in self._sizes[1:]]
         self._proposed = [size.change.span.earliest for size in self._sizes]
 
@@ -95,7 +95,7 @@ class Ledger:
     def most_spendable(self, span: Span) -> int:
         return max(size.spendable for size in self.sizes(span))
 
-    def _fold(self, changes: list[Change], timeline: Timeline) -> list[Size]:
+    def _fold(self, changes: list[Change]) -> list[Size]:
         created = changes[0].request["limit"]
         sizes = [Size(created, created, created, created, changes[0])]
         granted = 0
@@ -116,7 +116,7 @@ class Ledger:
                     most, spendable = max(asked, last.most), max(asked, last.spendable)
                 else:
                     most = max(asked, min(last.most, self.most_taken(span)))
-                    spendable = asked if timeline.is_upgraded(span.earliest) else most
+                    spendable = asked
                 if span.latest > self.end - CLOCK_SECONDS:
                     least, most = min(least, last.least), max(most, last.most)
                     spendable = max(spendable, last.spendable)

@@ -1,9 +1,4 @@
-"""A workspace that the earlier release splits, and that is due to merge halfway through an upgrade.
-
-That release could not apply a merge, so none may begin before the last node has left it.
-"""
-
-import time
+"""A workspace that the earlier release splits, and that merges halfway through an upgrade."""
 
 from ..history import Json
 from .caller import Caller
@@ -32,16 +27,11 @@ class ColdRanges:
         self._expect(_calls("reserve", "hold", 5, ttl_ms=3_600_000), status="allowed")
         return f"{len(self._ranges())} ranges"
 
-    def stay_apart(self, upgraded: Node) -> str:
-        """The leader of the first range would begin the merges, so that is an upgraded node."""
+    def merge(self, upgraded: Node) -> str:
+        """The leader of the first range begins the merges, so that is an upgraded node."""
         await_that(lambda: self._is_led_by(upgraded), f"{upgraded.name} does not take the lead")
-        time.sleep(3 * MERGE_AFTER_SECONDS)
-        await_that(lambda: len(self._ranges()) >= _WAYS, "ranges merged beside the old release")
-        # A range that was frozen for a merge would refuse these.
         self._expect(_calls("charge", "halfway", 1), status="allowed")
-        return "stay apart beside the old release"
-
-    def merge(self) -> str:
+        self._caller.insist("admin/split", _WORKSPACE | {"ways": 1}, first_timeout=30)
         await_that(lambda: len(self._ranges()) == 1, "the cold ranges do not merge")
         for kind in ("charge", "halfway"):
             self._expect(_calls("charge", kind, 1), status="allowed", replayed=True)
