@@ -46,3 +46,12 @@ tests:
         exp_samples:
           - {labels: '{alertname="TallyhallHttpFailing"}', value: 1}
           - {labels: '{alertname="TallyhallRefusing"}', value: 1}
+  - name: the heap's budget warns before the default plan's sign-ups are refused
+    interval: 1m
+    input_series:
+      - {series: 'tallyhall_state_bytes', values: 45x30}
+      - {series: 'tallyhall_state_max_bytes', values: 100x30}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing",alertname="TallyhallStateFilling"})
+        eval_time: 20m
+        exp_samples: [{labels: '{}', value: 1}]

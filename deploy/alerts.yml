@@ -59,7 +59,8 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Raise index-memory-mb, or add nodes."}
       - alert: TallyhallStateFilling
-        expr: tallyhall_state_bytes / tallyhall_state_max_bytes > 0.7
+        # Sign-ups on the default plan are refused from half of the budget on.
+        expr: tallyhall_state_bytes / tallyhall_state_max_bytes > 0.4
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "New workspaces will soon be refused. Raise -Xmx, or add nodes."}
