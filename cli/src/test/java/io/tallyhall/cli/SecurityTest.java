@@ -95,10 +95,11 @@ class SecurityTest {
             List.of(
                 http.charge("a", scope, 1).code(),
                 http.get("/v1/workspaces/a/usage").code(),
+                http.get("/v1/workspaces/a/subjects/ann/usage").code(),
                 http.post("/v1/workspaces/a/limits/tokens/grants", "{'key':'g','amount':1}").code(),
                 http.get("/v1/admin/nodes").code(),
                 http.get("/v1/admin/tokens").code()))
-        .containsExactly(charge, usage, grant, nodes, tokens);
+        .containsExactly(charge, usage, usage, grant, nodes, tokens);
   }
 
   @Test

@@ -1,11 +1,13 @@
 package io.tallyhall.server.security;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.ListSubjects;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.ReadFeed;
 import io.tallyhall.api.ReadHistory;
 import io.tallyhall.api.ReadPlans;
+import io.tallyhall.api.ReadSubject;
 import io.tallyhall.api.ReadWorkspace;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.SetOverride;
@@ -58,7 +60,8 @@ public sealed interface Access {
                 decide.op() == Op.CHECK || decide.op() == Op.LOOKUP ? DECIDE_OR_READ : DECIDE,
                 decide.workspace());
         case Request.ReadUsage read -> refuse(ANY, read.workspace());
-        case Request.SubjectRead read -> refuse(READ_OR_BILLING, read.workspace());
+        case ReadSubject read -> refuse(ANY, read.workspace());
+        case ListSubjects list -> refuse(READ_OR_BILLING, list.workspace());
         case SetOverride override -> refuse(BILLING, override.workspace());
         case Request.ListLimits list -> refuse(READ_OR_BILLING, list.workspace());
         case Request.PutLimit put -> refuse(BILLING, put.workspace());
