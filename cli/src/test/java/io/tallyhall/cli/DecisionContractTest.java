@@ -159,6 +159,19 @@ class DecisionContractTest {
   }
 
   @Test
+  void aSettlingCallsUsageHasItsSubjectsRows() {
+    String limit = "{'limit':50,'period':'month','meter':'tokens','per':'subject'}";
+    first.send("PUT", "/v1/workspaces/" + workspace + "/limits/each", limit).expect(200, "ok");
+    reserve("k", 20, ",'subject':'ann'");
+    for (String op : List.of("commit", "lookup", "refund")) {
+      second
+          .decide(op, workspace, "k", ",'include_usage':true")
+          .with("/usage/1/name", "'each'")
+          .with("/usage/1/used", "20");
+    }
+  }
+
+  @Test
   void reportsAreBilledOnceAtTheirHighestTotals() {
     reserve("k", 20, "");
     first

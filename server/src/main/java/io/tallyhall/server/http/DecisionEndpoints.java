@@ -188,14 +188,8 @@ final class DecisionEndpoints {
           if (includeUsage
               && !(answer instanceof Answer.Retry)
               && answer.status() != Status.FORBIDDEN) {
-            call.ask(
-                new Request.ReadUsage(request.workspace(), null),
-                usage ->
-                    PartyUsage.add(
-                        usage,
-                        request.party().usageReads(request.workspace()),
-                        (read, heard) -> call.forwarded().send(read, 0, heard),
-                        all -> done.accept(new CallResult(index, echo, answer, all))));
+            PartyUsage.after(
+                call, request, usage -> done.accept(new CallResult(index, echo, answer, usage)));
           } else {
             done.accept(new CallResult(index, echo, answer, null));
           }
