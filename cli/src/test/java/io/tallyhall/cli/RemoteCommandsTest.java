@@ -58,6 +58,7 @@ class RemoteCommandsTest {
     String feed = "feed --once --workspace items --to " + dir.resolve("rows");
     run("record items first tokens=7 --label model=large").ok();
     assertThat(run(feed).ok()).startsWith("wrote 1 ");
+    assertThat(cluster.http(1).get("/v1/feed?workspace=items").json().has("as_of")).isTrue();
     cluster
         .http(1)
         .decide("charge", "items", "second", ",'amounts':{'tokens':3},'labels':{'model':'large'}")

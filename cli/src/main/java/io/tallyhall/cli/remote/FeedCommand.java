@@ -55,12 +55,17 @@ public final class FeedCommand extends RemoteCommand {
   private JsonNode follow(Api api, FeedFolder files) throws IOException {
     long rows = 0;
     long dueNanos = System.nanoTime();
-    Instant began = Instant.now();
+    Instant beganHere = Instant.now();
+    Instant began = null;
     for (JsonNode page = read(api, files.cursor()); ; ) {
       String cursor = page.path("next_cursor").asText();
       String through = page.path("complete_through").asText();
       boolean hasMore = page.path("has_more").asBoolean();
-      boolean ends = once && Instant.parse(through).isAfter(began);
+      if (began == null && page.hasNonNull("as_of")) {
+        began = Instant.parse(page.get("as_of").asText());
+      }
+      // A node of 0.6.0 does not tell the cluster's time.
+      boolean ends = once && Instant.parse(through).isAfter(began == null ? beganHere : began);
       files.append(page.path("rows"));
       rows += page.path("rows").size();
       if (ends || System.nanoTime() - dueNanos >= 0 || files.draftBytes() >= FILE_BYTES) {

@@ -28,7 +28,7 @@ public final class HttpApi {
     WorkspaceEndpoints.addTo(routes, node);
     gateways = new Gateways(metrics);
     GateEndpoint.addTo(routes, gateways, metrics);
-    LineItemEndpoints.addTo(routes);
+    LineItemEndpoints.addTo(routes, node);
     AdminEndpoints.addTo(routes, node);
     BackupEndpoints.addTo(routes, node);
     TokenEndpoints.addTo(routes, node, tokens);

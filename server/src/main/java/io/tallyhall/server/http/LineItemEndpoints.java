@@ -8,14 +8,21 @@ import io.tallyhall.api.HistorySum;
 import io.tallyhall.api.ReadFeed;
 import io.tallyhall.api.ReadHistory;
 import io.tallyhall.api.Rules;
+import io.tallyhall.server.runtime.RunningNode;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The feed, and usage by hour and day. Each answer is gathered from as many ranges as it takes. */
 final class LineItemEndpoints {
   private LineItemEndpoints() {}
 
-  static void addTo(Routes routes) {
-    routes.add("GET /v1/feed?cursor&workspace&part&page_size", LineItemEndpoints::fillFeed);
+  static void addTo(Routes routes, RunningNode node) {
+    routes.add(
+        "GET /v1/feed?cursor&workspace&part&page_size",
+        call -> {
+          ReadFeed request = feedRequest(call);
+          node.readTime(call.thread(), nowMs -> fillFeed(call, request, nowMs));
+        });
     routes.add(
         "GET /v1/workspaces/{workspace}/usage/history?by&group",
         call -> addHistory(call, historyRequest(call), new HistorySum()));
@@ -32,13 +39,13 @@ final class LineItemEndpoints {
             : (int) Rules.checkRange("page_size", size, 1, ReadFeed.MAX_ROWS));
   }
 
-  private static void fillFeed(HttpCall call) {
+  private static void fillFeed(HttpCall call, ReadFeed request, @Nullable Long nowMs) {
     long beganNanos = System.nanoTime();
     FeedPager.fill(
-        feedRequest(call),
+        request,
         call::ask,
         () -> System.nanoTime() - beganNanos < FeedPager.PAGE_NANOS,
-        page -> reply(call, page));
+        page -> reply(call, page, nowMs));
   }
 
   private static ReadHistory historyRequest(HttpCall call) {
@@ -57,7 +64,7 @@ final class LineItemEndpoints {
           if (answer instanceof HistoryPage page) {
             HttpCall.OFF_THREAD.execute(() -> addPage(call, request, sum, page));
           } else {
-            reply(call, answer);
+            reply(call, answer, null);
           }
         });
   }
@@ -68,12 +75,12 @@ final class LineItemEndpoints {
     if (next != null) {
       call.thread().execute(() -> addHistory(call, next, sum));
     } else {
-      reply(call, sum.total());
+      reply(call, sum.total(), null);
     }
   }
 
   /** Writing thousands of rows would hold up the I/O thread's decisions. */
-  private static void reply(HttpCall call, Answer answer) {
-    HttpCall.OFF_THREAD.execute(() -> call.replyFromAnyThread(Responses.of(answer)));
+  private static void reply(HttpCall call, Answer answer, @Nullable Long nowMs) {
+    HttpCall.OFF_THREAD.execute(() -> call.replyFromAnyThread(Responses.asOf(answer, nowMs)));
   }
 }

@@ -19,7 +19,9 @@ import io.tallyhall.api.Status;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Makes HTTP responses. */
 final class Responses {
@@ -43,6 +45,18 @@ final class Responses {
 
   static FullHttpResponse of(Answer answer) {
     return of(answer, json -> new AnswerJson(json).write(answer));
+  }
+
+  /** With the cluster's time, if the node knows it. */
+  static FullHttpResponse asOf(Answer answer, @Nullable Long nowMs) {
+    return of(
+        answer,
+        json -> {
+          new AnswerJson(json).write(answer);
+          if (nowMs != null) {
+            json.writeStringField("as_of", Instant.ofEpochMilli(nowMs).toString());
+          }
+        });
   }
 
   /** The code and headers that {@code answer} calls for, over a body of these fields. */

@@ -1,6 +1,5 @@
 package io.tallyhall.server.http;
 
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.PeriodKind;
@@ -11,7 +10,6 @@ import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.UsageWindow;
 import io.tallyhall.server.runtime.RunningNode;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -200,18 +198,7 @@ final class WorkspaceEndpoints {
               && found.next() != null) {
             fillWorkspaces(call, page, found.next(), withDeleted, nowMs);
           } else {
-            call.reply(asOf(new Answer.Workspaces(page.items(), found.next()), nowMs));
-          }
-        });
-  }
-
-  private static FullHttpResponse asOf(Answer answer, @Nullable Long nowMs) {
-    return Responses.of(
-        answer,
-        json -> {
-          new AnswerJson(json).write(answer);
-          if (nowMs != null) {
-            json.writeStringField("as_of", Instant.ofEpochMilli(nowMs).toString());
+            call.reply(Responses.asOf(new Answer.Workspaces(page.items(), found.next()), nowMs));
           }
         });
   }
