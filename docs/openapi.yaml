@@ -1888,7 +1888,7 @@ components:
         amounts: { $ref: "#/components/schemas/Amounts", description: The highest totals so far. All are billed unless the hold is open. }
         hold: { $ref: "#/components/schemas/HoldState" }
         expires_at: { $ref: "#/components/schemas/Instant" }
-        grown: { type: boolean, description: Whether the hold has the size that `hold` asked for. False is not final. }
+        grown: { type: boolean, description: Whether the hold has the size that `hold` asked for. False means that it did not fit or may not grow; a later report may ask again. }
         decided_at: { $ref: "#/components/schemas/Instant", description: Of the last work that was billed after the hold had ended. }
         usage: { $ref: "#/components/schemas/UsageList" }
         usage_error: { $ref: "#/components/schemas/UsageError" }
@@ -2176,6 +2176,7 @@ components:
         rows: { type: array, items: { $ref: "#/components/schemas/FeedRow" } }
         next_cursor: { type: string }
         complete_through: { $ref: "#/components/schemas/Instant", description: Every row that was made before this has been given. A hold's row is made when the hold ends. }
+        as_of: { $ref: "#/components/schemas/Instant" }
         has_more: { type: boolean, description: "If false, wait a moment before asking again." }
     HistoryRow:
       type: object

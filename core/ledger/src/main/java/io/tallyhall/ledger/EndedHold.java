@@ -24,20 +24,36 @@ public record EndedHold(KeyRecord.HoldEnd end, KeyRecord.@Nullable Addition last
    * @param holdDecidedAtMs tells this hold from one that used the key before it was forgotten
    * @param before all the work that was billed until then
    * @param fitBefore how much of that fitted
+   * @param releases whether it stands for the release of an expired hold, which no addition follows
    */
-  public record Link(long holdDecidedAtMs, long number, Cost before, Fit fitBefore) {
+  public record Link(
+      long holdDecidedAtMs, long number, Cost before, Fit fitBefore, boolean releases) {
+    /** In the stored number, from format 7. */
+    private static final long RELEASES = 1L << 62;
+
+    public Link(long holdDecidedAtMs, long number, Cost before, Fit fitBefore) {
+      this(holdDecidedAtMs, number, before, fitBefore, false);
+    }
+
+    public Link asRelease() {
+      return new Link(holdDecidedAtMs, number, before, fitBefore, true);
+    }
+
     void write(ByteWriter out) {
-      before.write(out.varint(holdDecidedAtMs).varint(number));
+      before.write(out.varint(holdDecidedAtMs).varint(releases ? number | RELEASES : number));
       fitBefore.charged().write(out);
       out.varint(fitBefore.passedLimit() + 1L);
     }
 
     static Link read(ByteReader in) {
+      long holdDecidedAtMs = in.varint();
+      long number = in.varint();
       return new Link(
-          in.varint(),
-          in.varint(),
+          holdDecidedAtMs,
+          number & ~RELEASES,
           Cost.read(in),
-          new Fit(Cost.read(in), in.upTo(LimitSet.MAX_LIMITS_EVER + 1) - 1));
+          new Fit(Cost.read(in), in.upTo(LimitSet.MAX_LIMITS_EVER + 1) - 1),
+          (number & RELEASES) != 0);
     }
   }
 
@@ -54,7 +70,13 @@ public record EndedHold(KeyRecord.HoldEnd end, KeyRecord.@Nullable Addition last
 
   /** If so, a commit is a final report. */
   public boolean hasReport() {
-    return last != null || reportedSize() != null;
+    return (last != null && last.link().number() > (isReleased() ? 1 : 0))
+        || reportedSize() != null;
+  }
+
+  /** Whether it was released after it had expired, so that it will never bill anything. */
+  public boolean isReleased() {
+    return last != null && last.link().releases();
   }
 
   /** What a commit of the whole hold bills. */

@@ -54,6 +54,9 @@ final class PlainModel {
     HoldState hold;
     long expiresAtMs;
 
+    /** Also after it had expired. */
+    boolean released;
+
     /** What it holds, which may have grown. */
     Amounts size;
 
@@ -169,11 +172,10 @@ final class PlainModel {
       if (key.hold == HoldState.OPEN) {
         end(key, HoldState.RELEASED);
       }
-      return key.hold == HoldState.COMMITTED ? "CONFLICT" : "RELEASED";
+      key.released = key.hold != HoldState.COMMITTED && key.billed.isZero();
+      return key.released ? "RELEASED" : "CONFLICT";
     } else if (request.op() == Op.REPORT || (request.op() == Op.COMMIT && key.totals != null)) {
-      return key.hold == null || key.hold == HoldState.RELEASED
-          ? "CONFLICT"
-          : report(key, request, nowMs);
+      return key.hold == null || key.released ? "CONFLICT" : report(key, request, nowMs);
     } else if (key.hold == HoldState.EXPIRED) {
       return "EXPIRED";
     } else if (request.op() == Op.EXTEND && key.hold == HoldState.OPEN) {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReportTest {
@@ -209,9 +210,69 @@ class ReportTest {
     // Home puts the claim off for as long as it cannot gather another holder's budget.
     rig.charge(rig.keyIn(1), 1);
     rig.ranges.get(1).frozen = true;
-    var answer = (Answer.Reported) rig.ask(report(30).growingTo(tokens(1_001)));
-    assertThat(answer.amounts()).isEqualTo(tokens(30));
-    assertThat(answer.grown()).isFalse();
+    assertThat(rig.ask(report(30).growingTo(tokens(1_001))).status()).isEqualTo(Status.UNKNOWN);
+    assertThat(((Answer.Reported) rig.ask(report(1))).amounts()).isEqualTo(tokens(30));
+
+    rig.ranges.get(1).frozen = false;
+    assertThat(grow(1_001)).isFalse();
+  }
+
+  @Test
+  void growthThatFitsIsNotRefusedForASilentHolder() {
+    reserve(1_000, 4, 100, 60_000);
+    rig.charge(rig.keyIn(1), 1);
+    rig.ranges.get(1).frozen = true;
+    assertThat(rig.ask(report(30).growingTo(tokens(999))).status()).isEqualTo(Status.UNKNOWN);
+    rig.ranges.get(1).frozen = false;
+    assertThat(grow(999)).isTrue();
+  }
+
+  @Test
+  void growthThatFitsIsNotRefusedInASplit() {
+    rig = Rig.withLimit(1_000, 1);
+    key = Rig.withLimit(1_000, 4).keyIn(3);
+    rig.reserve(key, 100, 60_000);
+    List<Answer> answers = rig.send(report(30).growingTo(tokens(200)));
+    rig.split(4);
+    assertThat(rig.await(answers).status()).isEqualTo(Status.UNKNOWN);
+    assertThat(grow(200)).isTrue();
+    assertUsage(0, 200, 0);
+  }
+
+  @Test
+  void growthIsNotRefusedForHoldsThatHaveExpired() {
+    reserve(1_000, 1, 100, 60_000);
+    for (int i = 0; i < 10 * Rig.EXPIRING_AT_ONCE; i++) {
+      rig.reserve("dead" + i, 4, 1_000);
+    }
+    rig.skipTo(rig.millis() + 10_000);
+    assertThat(rig.ask(report(30).growingTo(tokens(1_000))).status()).isEqualTo(Status.UNKNOWN);
+    rig.pass(1_000);
+    assertThat(grow(1_000)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aKeyThatALateReportHasBilledCannotBeReleased(int ways) {
+    reserve(1_000, ways, 100, 1_000);
+    rig.pass(2_000);
+    rig.ask(report(50));
+    assertThat(rig.ask(Decide.release(SHOP, key)).status()).isEqualTo(Status.CONFLICT);
+    assertUsage(50, 0, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,true", "4,true", "1,false", "4,false"})
+  void aReportAfterTheReleaseOfAnExpiredHoldBillsNothing(int ways, boolean swept) {
+    reserve(1_000, ways, 100, 1_000);
+    rig.pass(swept ? 2_000 : 0);
+    rig.skipTo(rig.millis() + 1_000);
+    assertThat(rig.ask(Decide.release(SHOP, key)).status()).isEqualTo(Status.RELEASED);
+    rig.ranges.getLast().changeLeader(true);
+    assertThat(rig.ask(report(50)).status()).isEqualTo(Status.CONFLICT);
+    assertThat(rig.ask(Decide.release(SHOP, key)).status()).isEqualTo(Status.RELEASED);
+    assertThat(lookUp().hold().state()).isEqualTo(HoldState.EXPIRED);
+    assertUsage(0, 0, 0);
   }
 
   private Boolean grow(long size) {

@@ -151,6 +151,10 @@ public final class KeyRules {
             Promise.P3,
             attempt);
         key.require(key.ending != HoldState.COMMITTED, Promise.P2, attempt);
+        key.require(
+            key.reports == null || key.reports.mostShown(Reports.Shown::billed).isZero(),
+            Promise.P2,
+            attempt);
       }
       case EXTENDED -> key.require(op == Op.EXTEND && key.isHold(), Promise.P3, attempt);
       case EXPIRED -> key.require(needsHold && key.isHold(), Promise.P3, attempt);
@@ -198,7 +202,11 @@ public final class KeyRules {
               && key.firstStart(a -> a.op() == Op.RESERVE && !a.decide().owner().equals(owner))
                   <= attempt.end();
       case COMMIT, REPORT -> neverGranted || key.ending == HoldState.RELEASED;
-      case RELEASE -> key.ending == HoldState.COMMITTED;
+      case RELEASE ->
+          key.ending == HoldState.COMMITTED
+              || (key.ending == HoldState.EXPIRED
+                  && key.reports != null
+                  && !key.reports.mostAsked(it -> it.start() <= attempt.end()).isZero());
       case EXTEND ->
           neverGranted || key.ending == HoldState.RELEASED || key.ending == HoldState.COMMITTED;
       default -> false;

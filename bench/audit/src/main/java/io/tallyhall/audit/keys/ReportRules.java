@@ -83,7 +83,11 @@ record ReportRules(KeyOutcome key, Reports reports) {
       case EXPIRED -> !isReport && !reports.hadAReportBefore(attempt.start());
       case MISMATCH ->
           !namesItsMeters(attempt) || (!isReport && !reports.hadAReportBefore(attempt.start()));
-      case CONFLICT -> key.ending == HoldState.RELEASED;
+      case CONFLICT ->
+          key.ending == HoldState.RELEASED
+              || (key.ending == HoldState.EXPIRED
+                  && key.firstStart(it -> it.op() == Op.RELEASE) <= attempt.end()
+                  && reports.mostShown(Shown::billed).isZero());
       case NO_LIMIT -> key.surelyOpenUntil() <= attempt.end();
       default -> throw new AssertionError(attempt);
     };

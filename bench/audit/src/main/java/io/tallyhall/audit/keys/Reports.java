@@ -135,6 +135,12 @@ public final class Reports {
     return attempt.answer() instanceof Answer.Reported it && Boolean.TRUE.equals(it.grown());
   }
 
+  public static boolean isRefusedGrowth(Exchange attempt) {
+    return attempt.answer() instanceof Answer.Reported it
+        && Boolean.FALSE.equals(it.grown())
+        && it.hold().state() == HoldState.OPEN;
+  }
+
   public boolean mayHaveGrown(Exchange attempt) {
     return hasGrown(attempt) || (isInDoubt(attempt) && attempt.start() <= key.possiblyOpenUntil());
   }

@@ -12,6 +12,7 @@ import io.tallyhall.audit.history.Exchange;
 import io.tallyhall.audit.history.Findings;
 import io.tallyhall.audit.history.Promise;
 import io.tallyhall.audit.keys.KeyOutcome;
+import io.tallyhall.audit.keys.Reports;
 import io.tallyhall.audit.limits.FactLog.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,8 +35,18 @@ public final class BudgetEffects {
   record WorkUnderName(
       AuditedWorkspace workspace, String limitName, long amount, long decidedAtMs, long seenAt) {}
 
+  /** An open hold was refused that much more of each limit. The answer does not say by which. */
+  record RefusedGrowth(
+      AuditedWorkspace workspace,
+      List<AuditedLimit> limits,
+      Amounts more,
+      long heldAtMs,
+      long from,
+      long to) {}
+
   final FactLog facts = new FactLog();
   final List<Shortfall> shortfalls = new ArrayList<>();
+  final List<RefusedGrowth> refusedGrowths = new ArrayList<>();
   final List<WorkUnderName> workUnderNames = new ArrayList<>();
 
   private final AuditSettings settings;
@@ -59,6 +70,13 @@ public final class BudgetEffects {
           took(workspace, key, meter, key.decidedAtMs);
         } else {
           new ReportEffects(this, workspace, key, key.reports, meter, key.decidedAtMs).note();
+        }
+      }
+      if (key.reports != null) {
+        for (Exchange attempt : key.attempts) {
+          if (Reports.isRefusedGrowth(attempt)) {
+            refusedGrowth(workspace, key, key.reports, key.decidedAtMs, attempt);
+          }
         }
       }
     } else if (key.decision == Status.DENIED) {
@@ -238,6 +256,28 @@ public final class BudgetEffects {
           from,
           to);
     }
+  }
+
+  /** A limit that may have been put since the hold is reason enough to refuse. */
+  private void refusedGrowth(
+      AuditedWorkspace workspace, KeyOutcome key, Reports reports, long heldAtMs, Exchange report) {
+    Amounts size = reports.sureSize(report.start());
+    List<AuditedLimit> limits = new ArrayList<>();
+    for (AuditedLimit limit : workspace.limits) {
+      SentChanges changes = limit.changes();
+      if (!size.toMap().containsKey(limit.spec().meter())) {
+        continue;
+      }
+      if (changes.mayExist(report.start(), report.end())
+          && !changes.mustExist(key.askedAt, key.decisionSeenAt)) {
+        return;
+      } else if (changes.mayExist(key.askedAt, key.decisionSeenAt)) {
+        limits.add(limit);
+      }
+    }
+    Amounts more = report.decide().growTo().beyond(size);
+    refusedGrowths.add(
+        new RefusedGrowth(workspace, limits, more, heldAtMs, report.start(), report.end()));
   }
 
   private void anyPeriod(

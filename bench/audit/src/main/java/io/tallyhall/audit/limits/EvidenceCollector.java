@@ -52,6 +52,7 @@ public final class EvidenceCollector {
       thread.facts.forEach(
           (kind, workspace, limit, _, amount, _, _, _) ->
               collectors[workspace][limit].preview(kind, amount));
+      thread.refusedGrowths.forEach(this::add);
     }
     for (WorkspaceRead read : reads) {
       read.check(settings(read.workspace()), findings);
@@ -130,6 +131,20 @@ public final class EvidenceCollector {
                 shortfall.amount(),
                 periods(workspace, limits, shortfall.decidedAtMs()),
                 periods(workspace, sure, shortfall.decidedAtMs())));
+  }
+
+  private void add(BudgetEffects.RefusedGrowth growth) {
+    AuditedWorkspace workspace = growth.workspace();
+    growth.limits().forEach(it -> collectors[workspace.id][it.index()].preview(Kind.DENIED, 0));
+    evidence
+        .get(workspace.id)
+        .refusedGrowths
+        .add(
+            new WorkspaceEvidence.RefusedGrowth(
+                settings(workspace).tickNoLaterThan(growth.from()),
+                settings(workspace).tickNoEarlierThan(growth.to()),
+                periods(workspace, growth.limits(), growth.heldAtMs()),
+                growth.limits().stream().map(it -> growth.more().get(it.spec().meter())).toList()));
   }
 
   private List<PeriodId> periods(AuditedWorkspace workspace, List<AuditedLimit> limits, long atMs) {

@@ -23,6 +23,9 @@ public final class WorkspaceEvidence {
   public record SharedShortfall(
       long from, long to, long amount, List<PeriodId> periods, List<PeriodId> sure) {}
 
+  /** A hold could not grow, so one of these periods must have lacked its amount. */
+  public record RefusedGrowth(long from, long to, List<PeriodId> periods, List<Long> amounts) {}
+
   /**
    * A read of all limits that ever had one name, deleted or not.
    *
@@ -35,6 +38,7 @@ public final class WorkspaceEvidence {
   public String label = "";
   public final List<LimitEvidence> limits = new ArrayList<>();
   public final List<SharedShortfall> shortfalls = new ArrayList<>();
+  public final List<RefusedGrowth> refusedGrowths = new ArrayList<>();
   public final List<NameReading> nameReadings = new ArrayList<>();
 
   public void add(WorkspaceEvidence other) {
@@ -42,6 +46,7 @@ public final class WorkspaceEvidence {
       limits.get(i).add(other.limits.get(i));
     }
     shortfalls.addAll(other.shortfalls);
+    refusedGrowths.addAll(other.refusedGrowths);
     nameReadings.addAll(other.nameReadings);
   }
 
@@ -68,6 +73,11 @@ public final class WorkspaceEvidence {
       new BudgetRules(period, settings, reporter).check(seconds);
       new UsageRules(period, settings, reporter).check();
     }
+    for (RefusedGrowth growth : refusedGrowths) {
+      if (fitted(growth, bounds)) {
+        findings.report(Promise.P8, workspace, growth + " though every limit had room");
+      }
+    }
     for (NameReading read : nameReadings) {
       long least = read.onEither;
       for (PeriodId id : read.periods) {
@@ -80,6 +90,18 @@ public final class WorkspaceEvidence {
             "%s: the work under this name is %d, not %d".formatted(read, read.work, least));
       }
     }
+  }
+
+  private static boolean fitted(RefusedGrowth growth, Map<PeriodId, PeriodBounds> bounds) {
+    for (int i = 0; i < growth.periods.size(); i++) {
+      PeriodBounds period = requireNonNull(bounds.get(growth.periods.get(i)));
+      long leastRoom =
+          period.size.least(growth.from, growth.to) - period.mostTaken(growth.from, growth.to);
+      if (!period.limit.soft && growth.amounts.get(i) > Math.max(0, leastRoom)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**

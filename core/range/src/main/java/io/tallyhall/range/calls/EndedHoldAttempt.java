@@ -3,6 +3,7 @@ package io.tallyhall.range.calls;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Status;
 import io.tallyhall.ledger.Command;
@@ -12,15 +13,17 @@ import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.KeyState;
 import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.range.leader.RangeAttempt;
 import io.tallyhall.range.leader.RangeRefusals;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A commit, report or look-up on a hold that has expired or was committed. A report bills what
- * exceeds the key's work so far. An answer that bills nothing takes a place in the log all the
- * same, since a later leader may have billed more.
+ * A commit, report, release or look-up on a hold that has expired or was committed. A report bills
+ * what exceeds the key's work so far, and a release closes a key that has billed nothing. An answer
+ * that bills nothing takes a place in the log all the same, since a later leader may have billed
+ * more.
  */
 final class EndedHoldAttempt extends KeyAttempt {
   private static final Answer ADDITIONS_LOST =
@@ -60,7 +63,7 @@ final class EndedHoldAttempt extends KeyAttempt {
     if (lastStoredMs() <= term.node().records().forgottenThroughMs(term.node().millis())) {
       // A later addition may have expired with another file, so the key counts as forgotten.
       withTheTime(new KeyAttempt(calls, attempt)::absent);
-    } else if (reports()) {
+    } else if (reports() || closesTheKey()) {
       withTheTime(this::decide);
     } else {
       decide();
@@ -71,11 +74,26 @@ final class EndedHoldAttempt extends KeyAttempt {
     return request.op() == Op.REPORT || (request.op() == Op.COMMIT && ended.hasReport());
   }
 
+  /** Or else a report that is on its way would be billed after the release was answered. */
+  private boolean closesTheKey() {
+    return request.op() == Op.RELEASE
+        && ended.end().state() == HoldState.EXPIRED
+        && ended.billed().isZero()
+        && !ended.isReleased()
+        && term.node().usesFormat7();
+  }
+
   private void decide() {
     if (!stillOwned()) {
       return;
+    } else if (closesTheKey()) {
+      close();
+      return;
     }
-    Cost totals = reports() ? KeyCalls.askedOf(request, ended.size(), limitSet()) : null;
+    Cost totals =
+        reports() && !ended.isReleased()
+            ? KeyCalls.askedOf(request, ended.size(), limitSet())
+            : null;
     if (totals != null && !(ended.hasReport() && ended.billed().covers(totals))) {
       add(totals.beyond(ended.billed()).withoutZeros());
       return;
@@ -88,6 +106,21 @@ final class EndedHoldAttempt extends KeyAttempt {
       new RefundSearch(calls, attempt, found).begin();
     } else {
       replyInTurn(answer);
+    }
+  }
+
+  private void close() {
+    if (mayHaveLostRecordsSince(lastStoredMs())) {
+      replyInTurn(ADDITIONS_LOST);
+    } else {
+      propose(
+          new Command.RecordWork(
+              attempt.position(),
+              requireNonNull(account()).rank(),
+              ended.billed().withoutZeros(),
+              Proof.NONE,
+              ended.nextLink().asRelease(),
+              details));
     }
   }
 

@@ -98,7 +98,7 @@ final class Replies {
 
   /** Whether the answer depends on the work that was billed after a hold's end. */
   static boolean readsAdditions(Op op) {
-    return op == Op.COMMIT || op == Op.REPORT || op == Op.LOOKUP;
+    return op == Op.COMMIT || op == Op.REPORT || op == Op.LOOKUP || op == Op.RELEASE;
   }
 
   /** For such a call, once it has nothing more to bill. */
@@ -112,6 +112,12 @@ final class Replies {
           : found(end, ended.billed(), ended.fit(), limitSet);
     } else if (request.op() == Op.COMMIT && billsNothing) {
       return EXPIRED;
+    } else if (request.op() == Op.RELEASE) {
+      return end.state() == HoldState.EXPIRED && !ended.billed().isZero()
+          ? new Answer.Conflict("a report was billed after the hold had expired", end.state())
+          : settlement(request, end, limitSet, replayed);
+    } else if (ended.isReleased()) {
+      return new Answer.Conflict("the hold was released after it had expired", end.state());
     }
     Cost asked = KeyCalls.askedOf(request, ended.size(), limitSet);
     if (request.op() == Op.COMMIT && !ended.hasReport() && !ended.billed().equals(asked)) {
