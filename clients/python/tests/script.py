@@ -3,6 +3,7 @@
 import json
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import httpx
@@ -24,6 +25,12 @@ BUSY = {"status": "busy", "message": "busy", "retry_after_ms": 1}
 UNKNOWN = BUSY | {"status": "unknown"}
 LOST = httpx.ReadError("reset")
 URLS = ["http://a.invalid", "http://b.invalid"]
+
+
+def table(name: str) -> list[list[str]]:
+    """The rows of a table that all clients share."""
+    lines = (Path(__file__).parents[2] / "conformance" / name).read_text().splitlines()
+    return [line.split(",") for line in lines if not line.startswith("#")]
 
 
 def refusal(status: str) -> dict[str, str]:

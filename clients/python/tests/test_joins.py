@@ -2,21 +2,23 @@
 
 import asyncio
 from datetime import UTC, datetime
-from pathlib import Path
 from typing import Any
 
 import pytest
-from script import ALLOWED, AT, BUSY, COMMITTED, ONE, refusal
+from script import ALLOWED, AT, BUSY, COMMITTED, ONE, refusal, table
 from tallyhall import Answer
 from test_batching import Node, Request
 
-TABLE = Path(__file__).parents[2] / "conformance" / "joins.csv"
-CASES = [line.split(",") for line in TABLE.read_text().splitlines() if not line.startswith("#")]
-FIRST_SENT = {"first_sent_at": datetime(2027, 1, 1, tzinfo=UTC)}
+FIRST = {
+    "first_sent_at": datetime(2027, 1, 1, tzinfo=UTC),
+    "subject": "first",
+    "member": "first",
+    "labels": {"model": "first"},
+}
 ARGUMENTS: dict[str, dict[str, Any]] = {
-    "charge": {"key": "k", "amounts": ONE, **FIRST_SENT},
-    "reserve": {"key": "k", "amounts": ONE, **FIRST_SENT},
-    "record": {"key": "k", "amounts": ONE, **FIRST_SENT},
+    "charge": {"key": "k", "amounts": ONE, **FIRST},
+    "reserve": {"key": "k", "amounts": ONE, **FIRST},
+    "record": {"key": "k", "amounts": ONE, **FIRST},
     "commit": {"key": "k", "amounts": ONE},
     "release": {"key": "k"},
     "extend": {"key": "k", "ttl": 1},
@@ -30,6 +32,9 @@ DIFFERENCES: dict[str, dict[str, Any]] = {
     "other_workspace": {"workspace": "elsewhere"},
     "other_amounts": {"amounts": {"tokens": 2}},
     "other_owner": {"owner": "other"},
+    "other_subject": {"subject": "other"},
+    "other_member": {"member": "other"},
+    "other_labels": {"labels": {"model": "other"}},
     "other_ttl": {"ttl": 2},
     "other_first_sent_at": {"first_sent_at": datetime(2027, 1, 2, tzinfo=UTC)},
     "finish_only": {"finish_only": True},
@@ -48,7 +53,7 @@ def body_of(call: str, status: str) -> dict[str, Any]:
     return (undecided if is_undecided else bodies.get(status, refusal(status))) | {"status": status}
 
 
-@pytest.mark.parametrize(("call", "second", "first_is", "said", "outcome"), CASES)
+@pytest.mark.parametrize(("call", "second", "first_is", "said", "outcome"), table("joins.csv"))
 def test_the_table(call: str, second: str, first_is: str, said: str, outcome: str) -> None:
     node, body = Node(), body_of(call, said)
 

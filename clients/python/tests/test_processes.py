@@ -20,7 +20,7 @@ from tallyhall import Answer, AsyncClient, Bill, Client, _scope
 from tallyhall._batching import batch
 
 # A crowded machine must add no running report.
-IMPORT = "import tallyhall; tallyhall._scope.FIRST_REPORT_SECONDS = 600"
+IMPORT = "import tallyhall; tallyhall._scope.REPORT_SECONDS = 600"
 
 
 class Node(ThreadingHTTPServer):
@@ -166,6 +166,49 @@ worker.start()
 worker.join()
 """)
     assert {name for path, name, _ in node.calls if path == "/v1/report"} == {"first", "later"}
+
+
+def test_a_worker_that_ends_with_os_exit_first_tries_its_delayed_bill_again(node: Node) -> None:
+    node.run(f"""
+import contextlib
+class Transport(httpx.HTTPTransport):
+    def handle_request(self, request):
+        if is_down:
+            raise httpx.ConnectError("down")
+        return super().handle_request(request)
+# The exit comes before any resend.
+tallyhall._runner.Runner.start = lambda *_: None
+if os.fork() == 0:
+    client, is_down = tallyhall.Client(url, transport=Transport(), timeout=3), False
+    with contextlib.suppress(tallyhall.Refused), client.reservation("w", {ONE}):
+        is_down = True
+    is_down = False
+    os._exit(7)
+assert os.waitstatus_to_exitcode(os.wait()[1]) == 7
+""")
+    assert [path for path, _, _ in node.calls] == ["/v1/reserve", "/v1/report"]
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_a_failed_handshake_is_followed_by_a_new_connection(is_async: bool) -> None:
+    def charge() -> None:
+        while not is_over.is_set():
+            answer = client.charge("w", ONE)
+            asyncio.run(answer) if is_async else answer
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.settimeout(30)
+        kind: Any = AsyncClient if is_async else Client
+        client = kind(f"https://127.0.0.1:{listener.getsockname()[1]}", timeout=1)
+        is_over = threading.Event()
+        (caller := threading.Thread(target=charge)).start()
+        try:
+            for _ in range(5):
+                with listener.accept()[0] as connection:
+                    connection.recv(1)
+        finally:
+            is_over.set()
+            caller.join()
 
 
 def test_a_retired_celery_worker_bills_its_open_scopes(node: Node, tmp_path: Path) -> None:
@@ -415,7 +458,7 @@ def test_work_is_reported_while_its_event_loop_is_blocked(
             hold.use("tokens", 1)
             until(lambda: node.calls[-1][0] == "/v1/report")
 
-    monkeypatch.setattr(_scope, "FIRST_REPORT_SECONDS", 0.01)
+    monkeypatch.setattr(_scope, "REPORT_SECONDS", 0.01)
     asyncio.run(work())
 
 

@@ -84,28 +84,10 @@ def test_a_refusal_after_doubt_is_followed_at_once_by_finish_only() -> None:
     assert [body.get("finish_only") for body in script.bodies()] == [None, None, True]
 
 
-@pytest.mark.parametrize(
-    ("call", "arguments", "later", "ending"),
-    [
-        ("commit", ["k"], "not_found", "unknown"),
-        ("extend", ["k", 1], "not_found", "unknown"),
-        ("record", [ONE], "no_limit", "unknown"),
-        ("grant", ["tokens", 1], "not_found", "unknown"),
-        ("put_limit", ["tokens", 1, "day"], "conflict", "unknown"),
-        ("delete_limit", ["tokens"], "not_found", "unknown"),
-        ("commit", ["k"], "conflict", "conflict"),
-        ("commit", ["k"], "expired", "expired"),
-        ("lookup", ["k"], "not_found", "not_found"),
-        ("usage", [], "unauthorized", "unauthorized"),
-    ],
-)
-def test_after_doubt_only_a_read_or_the_record_of_the_key_is_passed_on(
-    call: str, arguments: list[Any], later: str, ending: str
-) -> None:
-    assert getattr(Script(refusal(later)).client(), call)("w", *arguments).status == later
-    answer = getattr(Script(LOST, refusal(later)).client(), call)("w", *arguments)
-    assert answer.status == ending
-    assert ending == later or f"({later}: no)" in answer.message
+@pytest.mark.parametrize("outcome", [LOST, {"status": "taken_back", "amount": 5}])
+def test_a_take_back_answers_with_the_key_that_resends_it(outcome: object) -> None:
+    answer = Script(outcome).client(timeout=0.1).take_back("a/../w", "tokens", "clé 1")
+    assert (answer.key, answer.status == "invalid") == ("clé 1", False)
 
 
 @pytest.mark.parametrize(

@@ -5,7 +5,7 @@ import json
 import threading
 import time
 from collections.abc import AsyncIterator
-from contextlib import suppress
+from contextlib import AsyncExitStack, suppress
 from datetime import UTC, datetime, timedelta
 from typing import Any
 
@@ -50,6 +50,28 @@ def test_a_cancelled_task_still_commits_what_it_used() -> None:
         asyncio.run(stream())
     assert script.calls() == ["reserve", "report"]
     assert script.bodies()[1]["amounts"] == {"tokens": 4}
+
+
+def test_a_task_cancelled_in_its_reserve_releases_the_hold_beside_many_scopes() -> None:
+    def node(body: Any) -> object:
+        if body["key"] == "cancelled" and "owner" in body:
+            tasks[0].cancel()
+        return ALLOWED if "owner" in body else agree(body)
+
+    async def work() -> None:
+        async with client.reservation("w", NINE, key="cancelled"):
+            pytest.fail("the work ran")
+
+    async def run() -> None:
+        async with AsyncExitStack() as crowd:
+            for _ in range(1_100):
+                await crowd.enter_async_context(client.reservation("w", NINE, ttl=600))
+            tasks.append(asyncio.create_task(work()))
+            await asyncio.to_thread(until, lambda: "release" in script.calls())
+
+    script, tasks = Script(node), list[asyncio.Task[None]]()
+    client = script.async_client()
+    asyncio.run(run())
 
 
 @pytest.mark.parametrize("turns", range(40))
@@ -167,7 +189,6 @@ def test_work_is_recorded_if_a_restored_cluster_lacks_its_hold() -> None:
 
 @pytest.fixture
 def reporting(monkeypatch: pytest.MonkeyPatch) -> Script:
-    monkeypatch.setattr(_scope, "FIRST_REPORT_SECONDS", 0.01)
     monkeypatch.setattr(_scope, "REPORT_SECONDS", 0.01)
     return Script(ALLOWED, agree)
 

@@ -15,7 +15,7 @@ TTL = 0.3
 @pytest.fixture
 def script(monkeypatch: pytest.MonkeyPatch) -> Script:
     monkeypatch.setattr(_scope, "MIN_IDLE_SECONDS", 0)
-    monkeypatch.setattr(_scope, "FIRST_REPORT_SECONDS", 0.1)
+    monkeypatch.setattr(_scope, "REPORT_SECONDS", 0.1)
     return Script(ALLOWED, agree)
 
 

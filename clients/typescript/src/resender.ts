@@ -59,8 +59,13 @@ export class Resender {
     this.#batcher = isolatesRequests() ? () => new Batcher(nodes, http) : () => shared;
   }
 
-  async send(call: Call, withinMs = Number.POSITIVE_INFINITY): Promise<AnyAnswer> {
-    const answer = await this.#resend(call, Math.min(this.#timeoutMs, withinMs), false);
+  /** It resends for no longer than `withinMs`, and only while the call `isWanted`. */
+  async send(
+    call: Call,
+    withinMs = Number.POSITIVE_INFINITY,
+    isWanted?: () => boolean,
+  ): Promise<AnyAnswer> {
+    const answer = await this.#resend(call, Math.min(this.#timeoutMs, withinMs), false, isWanted);
     // A finish-only resend would close the key of a call that was most likely just refused.
     const isUnanswered = answer.status === "unknown" && answer.cause === undefined;
     if (isUnanswered && (call.op === "charge" || call.op === "reserve")) {
@@ -70,7 +75,12 @@ export class Resender {
     return answer;
   }
 
-  async #resend(call: Call, timeoutMs: number, startsInDoubt: boolean): Promise<AnyAnswer> {
+  async #resend(
+    call: Call,
+    timeoutMs: number,
+    startsInDoubt: boolean,
+    isWanted?: () => boolean,
+  ): Promise<AnyAnswer> {
     const deadline = performance.now() + timeoutMs;
     const content = JSON.stringify(call.body);
     let inDoubt = startsInDoubt;
@@ -114,10 +124,13 @@ export class Resender {
         backoffMs = Math.min(2 * backoffMs, MAX_PAUSE_MS);
       }
       leftMs = deadline - performance.now() - pauseMs;
-      if (attempt.dropped || leftMs < MIN_ATTEMPT_MS) {
+      const hasTime = !attempt.dropped && leftMs >= MIN_ATTEMPT_MS;
+      if (hasTime) {
+        await new Promise((resolve) => setTimeout(resolve, pauseMs));
+      }
+      if (!hasTime || isWanted?.() === false) {
         return inDoubt && answer.status !== "unknown" ? stillInDoubt(answer) : answer;
       }
-      await new Promise((resolve) => setTimeout(resolve, pauseMs));
     }
   }
 }
@@ -127,11 +140,10 @@ function mayHideEffect(answer: AnyAnswer, { call, dropped }: Attempt): boolean {
   return answer.ticket === undefined && isUndecided(answer) && !dropped && !isRead(call);
 }
 
-/** True if the answer comes from the key's record, which also governs a late attempt. */
-function resolvesDoubt(answer: AnyAnswer, call: Call): boolean {
-  return answer.status === "conflict"
-    ? isDecision(call)
-    : isRead(call) || !REFUSALS.has(answer.status);
+/** True if the answer also binds a late attempt. `clients/conformance/doubts.csv` has each. */
+function resolvesDoubt({ status }: AnyAnswer, call: Call): boolean {
+  const conflictBinds = isDecision(call) && call.op !== "refund";
+  return isRead(call) || (status === "conflict" ? conflictBinds : !REFUSALS.has(status));
 }
 
 function stillInDoubt({ status, message }: AnyAnswer): AnyAnswer {

@@ -54,7 +54,8 @@ export class ScopeLog {
       const place = `${answer.decided_at} ${line.key}`;
       const old = this.lines.get(place);
       if (!old || sumOf(line.amounts) >= sumOf(old.amounts)) {
-        if (this.lines.size >= MAX_LINES) {
+        // A later report has the work of an earlier one, but each record has its own.
+        if (this.lines.size >= MAX_LINES && op === "report") {
           this.lines.delete([...this.lines.keys()].at(-1) as string);
         }
         this.lines.set(place, { ...old, ...line, ...ending });

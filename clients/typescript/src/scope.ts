@@ -9,36 +9,42 @@ import { RefusedError, type Reservation, type Settled, type Work } from "./reser
 import { unlessAborted, unrefTimer } from "./runtime.js";
 import { billedBy, detailsOf, ScopeLog } from "./scope-log.js";
 import { beyond, recordKey, Tally, withoutMeter } from "./tally.js";
+import { Turn } from "./turn.js";
 import { type Bill, logUnbilled, sumOf, unsettled } from "./unbilled.js";
 
 /** Work that has counted and then falls silent for this long, or a time to live, is abandoned. */
 const MIN_IDLE_MS = 60_000;
-/** Shorter work needs only its final report. Later reports leave some slack for a late timer. */
-const [FIRST_REPORT_MS, REPORT_MS] = [1_000, 900];
-/** Above this many unsettled scopes, a reserve that ended `unknown` is left to expire. */
-const MAX_SCOPES_FOR_FOLLOW_UP = 1_000;
+/** A kill may lose a second of work, of which some is slack for a late timer and the way there. */
+const REPORT_MS = 900;
+/** While this many reserves in doubt are followed up, the hold of a further one is left to expire. */
+const MAX_FOLLOW_UPS = 10_000;
 /** If these are all slow, the time to live is shorter than a round trip. */
 const MAX_CONFIRMATIONS = 3;
+
+/** The scopes that have yet to learn whether their reserve made a hold. */
+const followingUp = new Set<Scope>();
 
 /** The life of a scope's hold. A report carries totals, so any of these steps may overlap. */
 export class Scope implements Reservation {
   readonly key: string;
   usage?: Usage[];
   settlement?: Settled;
-  /** The bill that is being resent, as it was logged. */
-  delayed?: Bill;
+  /** The bills that are being resent, as they were logged. */
+  delayed?: Bill[];
   unbilled: Bill[] = [];
   readonly #log: ScopeLog;
   readonly #tally: Tally;
   readonly #options: ReserveOptions;
   readonly #ttlMs: number;
-  readonly #isResumable: boolean;
-  #isInDoubt = false;
+  /** Only a scope that was given its owner can meet another under one hold. */
+  readonly #turn?: Turn;
   #isGone = false;
   #timer?: ReturnType<typeof setTimeout>;
   #reported: Amounts;
   #extendAt = 0;
   #idleAt = 0;
+  /** When the newest running report or extension left, until it ends. */
+  #askedAt?: number;
 
   constructor(
     readonly resender: Resender,
@@ -46,10 +52,12 @@ export class Scope implements Reservation {
     amounts: Amounts,
     options: ReserveOptions,
   ) {
-    const { owner = crypto.randomUUID(), firstSentAt = new Date(), ttlMs = 60_000 } = options;
+    const { owner: given = "", firstSentAt = new Date(), ttlMs = 60_000 } = options;
+    const owner = given === "" ? crypto.randomUUID() : given;
     this.key = options.key ?? newKey(options.subject);
     this.#options = { ...options, key: this.key, owner, firstSentAt };
-    [this.#ttlMs, this.#isResumable] = [ttlMs, options.owner !== undefined];
+    this.#ttlMs = ttlMs;
+    this.#turn = given ? new Turn(workspace, this.key) : undefined;
     this.#log = new ScopeLog(workspace, this.key, flatten(Object(amounts)), detailsOf(options));
     this.#tally = new Tally(this.#log);
     this.#reported = this.#tally.totals;
@@ -65,7 +73,7 @@ export class Scope implements Reservation {
 
   get logLines(): string[] {
     const tally = this.#tally;
-    const due = tally.isDue() && !tally.releases ? [this.#log.unanswered(tally.bill())] : [];
+    const due = tally.releases ? [] : tally.due().map((bill) => this.#log.unanswered(bill));
     return [...this.#log.lines.values(), ...due].map((line) => JSON.stringify(line));
   }
 
@@ -104,7 +112,20 @@ export class Scope implements Reservation {
         const problem = reserved.allowed ? "the hold has already ended" : "nothing was reserved";
         throw new RefusedError(problem, reserved);
       }
+      if (this.#turn?.take(this.#log.admittedAt) === false) {
+        const message =
+          "another scope of this process works under this hold, or has yet to settle it";
+        const refusal = {
+          status: "conflict",
+          hold: "open",
+          allowed: false,
+          message,
+          key: this.key,
+        };
+        throw new RefusedError("nothing was reserved", refusal as Decision);
+      }
     } catch (failure) {
+      this.#turn?.end(true);
       reserving.then((answer) => this.#leaveUnused(answer)).catch(() => unsettled.delete(this));
       throw failure;
     }
@@ -128,22 +149,24 @@ export class Scope implements Reservation {
   async settle(isLastTry = false): Promise<boolean> {
     const tally = this.#tally;
     unsettled.add(this);
-    if (this.#isInDoubt) {
+    if (followingUp.has(this)) {
       const options = { ...this.#options, finishOnly: true };
       const answer = await this.#calls().reserve(this.#log.workspace, this.#log.reserved, options);
       if (isUndecided(answer) && !isLastTry) {
         return false;
       }
-      [this.#isInDoubt, tally.covered] = [false, isOpen(answer) ? undefined : tally.totals];
+      followingUp.delete(this);
+      tally.covered = isOpen(answer) ? undefined : tally.totals;
     }
-    const { totals } = tally;
-    const answer = tally.isDue(totals) && (await this.#make(totals));
-    if (answer && tally.isDue(totals)) {
-      if (isUndecided(answer) && !isLastTry) {
-        this.#delay(tally.bill(totals), answer.message);
-        return false;
+    for (const counted = tally.totals; tally.isDue(counted); ) {
+      const [totals, answer] = await this.#makeBill();
+      if (tally.isDue(totals)) {
+        if (isUndecided(answer) && !isLastTry) {
+          this.#delay(tally.bill(totals), answer.message);
+          return false;
+        }
+        this.#conclude(totals, answer);
       }
-      this.#conclude(totals, answer);
     }
     if (!tally.isDue() && (tally.hasEnded || !this.#timer)) {
       unsettled.delete(this);
@@ -153,8 +176,8 @@ export class Scope implements Reservation {
 
   /** Logs all that is counted and not known to be billed. */
   giveUp(why: string): void {
-    if (this.#tally.isDue()) {
-      this.#conclude(this.#tally.totals, { ...undecided("unknown", why), key: this.key });
+    for (const { key } of this.#tally.due()) {
+      this.#conclude(this.#tally.nextTotals(), { ...undecided("unknown", why), key });
     }
   }
 
@@ -163,10 +186,10 @@ export class Scope implements Reservation {
     let sentAt = performance.now();
     let answer = await this.#calls().reserve(this.#log.workspace, amounts, this.#options);
     this.usage = answer.usage;
-    if (isOpen(answer) && answer.replayed && this.#isResumable) {
+    if (isOpen(answer) && answer.replayed && this.#turn) {
       const earlier = await this.#report(this.#reported);
       this.#reported = { ...this.#reported, ...billedBy(earlier) };
-      this.#tally.totals = this.#tally.covered = this.#reported;
+      this.#tally.totals = this.#tally.covered = this.#tally.sent = this.#reported;
       answer = asOf(answer, earlier);
     }
     // The hold may have expired while its answer was on the way.
@@ -181,8 +204,10 @@ export class Scope implements Reservation {
 
   /** The caller's next try, as the same owner, may already be working under the hold. */
   #leaveUnused(reserved: Decision): Promise<void> {
-    if (!this.#isResumable) {
-      this.#isInDoubt = reserved.status === "unknown" && unsettled.size <= MAX_SCOPES_FOR_FOLLOW_UP;
+    if (!this.#turn) {
+      if (reserved.status === "unknown" && followingUp.size < MAX_FOLLOW_UPS) {
+        followingUp.add(this);
+      }
       this.#tally.covered = isOpen(reserved) ? undefined : this.#tally.totals;
     }
     return this.#end(false, this.#ttlMs);
@@ -199,15 +224,14 @@ export class Scope implements Reservation {
     const now = performance.now();
     this.#idleAt = Math.max(this.#idleAt, now + Math.max(forMs, this.#ttlMs, MIN_IDLE_MS));
     if (!this.#timer) {
-      this.#lookAt(now + FIRST_REPORT_MS);
+      this.#lookAt(Math.min(now + REPORT_MS, this.#extendAt));
     }
   }
 
   #lookAt(instant: number): void {
     if (!this.#tally.hasEnded) {
       unsettled.add(this);
-      const waitMs = Math.min(instant, this.#extendAt) - performance.now();
-      this.#timer = unrefTimer(() => this.#look(), waitMs);
+      this.#timer = unrefTimer(() => this.#look(), instant - performance.now());
     }
   }
 
@@ -218,16 +242,39 @@ export class Scope implements Reservation {
       [this.#timer, this.#extendAt] = [undefined, Number.POSITIVE_INFINITY];
       return this.#settleOrResend();
     }
-    const hasNews = sumOf(beyond(totals, this.#reported)) > 0 && !this.#isGone;
-    if (hasNews || now >= this.#extendAt) {
-      // A silent node must leave time to ask another before the hold expires.
-      const withinMs = Math.max(this.#ttlMs / 3, 250);
-      const answer = await (hasNews ? this.#report(totals, withinMs) : this.#extend(withinMs));
-      this.#reported = isUndecided(answer) ? this.#reported : totals;
-      const hasEnded = answer.status === "expired" || answer.status === "conflict";
-      this.#extendAt = hasEnded ? Number.POSITIVE_INFINITY : now + this.#ttlMs / 3;
+    if (sumOf(beyond(totals, this.#reported)) === 0 || !this.#tally.billsAtOnce()) {
+      void this.#reportOrExtend(totals, now);
+    } else if (!this.delayed) {
+      this.#extendAt = Number.POSITIVE_INFINITY;
+      await this.#settleOrResend();
     }
-    this.#lookAt(now + REPORT_MS);
+    const extendAt = this.#extendAt > now ? this.#extendAt : now + this.#ttlMs / 3;
+    this.#lookAt(Math.min(now + REPORT_MS, extendAt));
+  }
+
+  /** Newer totals wait for no answer, which may be lost. Their report replaces that call. */
+  async #reportOrExtend(totals: Amounts, now: number): Promise<void> {
+    const hasNews = sumOf(beyond(totals, this.#reported)) > 0;
+    const isNeeded =
+      this.#askedAt === undefined
+        ? hasNews || now >= this.#extendAt
+        : sumOf(beyond(totals, this.#tally.sent)) > 0 && now - this.#askedAt > REPORT_MS / 2;
+    if (!isNeeded) {
+      return;
+    }
+    [this.#askedAt, this.#tally.sent] = [now, totals];
+    const isWanted = () => this.#askedAt === now && !this.#tally.hasEnded;
+    // A silent node must leave time to ask another before the hold expires.
+    const calls = this.#calls(Math.max(this.#ttlMs / 3, 250), isWanted);
+    const answer = await (hasNews ? this.#report(totals, calls) : this.#extend(calls));
+    if (this.#askedAt === now) {
+      this.#askedAt = undefined;
+      if (!isUndecided(answer)) {
+        const hasEnded = answer.status === "expired" || answer.status === "conflict";
+        this.#reported = totals;
+        this.#extendAt = hasEnded ? Number.POSITIVE_INFINITY : now + this.#ttlMs / 3;
+      }
+    }
   }
 
   /** It waits for one timeout, and then leaves the bill to the background. */
@@ -238,25 +285,27 @@ export class Scope implements Reservation {
   }
 
   /** Every call of the scope passes here. None takes longer than `withinMs`. */
-  #calls(withinMs?: number): Calls {
+  #calls(withinMs?: number, isWanted?: () => boolean): Calls {
     const ask = async (call: Call): Promise<AnyAnswer> => {
-      const first = await this.resender.send(call, withinMs);
+      const first = await this.resender.send(call, withinMs, isWanted);
       // Only the reserve admits work, so an unseen copy of a later call hides nothing.
-      const answer = call.op === "reserve" && !this.#isInDoubt ? first : (first.cause ?? first);
+      const answer =
+        call.op === "reserve" && !followingUp.has(this) ? first : (first.cause ?? first);
       this.#log.heard(call, answer as Decision);
+      this.#tally.heard(answer as Decision);
       const capped = answer.status === "no_limit" && withoutMeter(call, answer as Rejected);
       return capped ? ask(capped) : answer;
     };
     return new Calls(ask);
   }
 
-  #extend(withinMs?: number): Promise<Extension> {
-    return this.#calls(withinMs).extend(this.#log.workspace, this.key, this.#ttlMs);
+  #extend(calls = this.#calls()): Promise<Extension> {
+    return calls.extend(this.#log.workspace, this.key, this.#ttlMs);
   }
 
-  #report(totals: Amounts, withinMs?: number): Promise<Settled> {
+  #report(totals: Amounts, calls = this.#calls()): Promise<Settled> {
     const options = { ttlMs: this.#ttlMs };
-    return this.#calls(withinMs).report(this.#log.workspace, this.key, totals, options);
+    return calls.report(this.#log.workspace, this.key, totals, options);
   }
 
   #send({ call, workspace, key, amounts, firstSentAt }: Bill): Promise<Settled> {
@@ -271,8 +320,9 @@ export class Scope implements Reservation {
   }
 
   /** A restore may yet bring back a hold that is gone, so each try asks the hold first. */
-  async #make(totals: Amounts): Promise<Settled> {
-    const answer = await this.#send(this.#tally.bill(totals));
+  async #makeBill(): Promise<[Amounts, Settled]> {
+    const [totals, bill] = this.#tally.beginBill();
+    const answer = await this.#send(bill);
     if (
       (answer.status === "not_found" || answer.status === "conflict") &&
       answer.key === this.key
@@ -281,21 +331,19 @@ export class Scope implements Reservation {
       // A restored cluster may lack the hold. But a try that timed out may be in its backup.
       this.#isGone ||= answer.hold ? answer.hold === "released" : !this.delayed;
       if (this.#isGone && this.#tally.isDue(totals)) {
-        const key = this.#tally.nextRecordKey ?? firstKey;
-        return this.#send({ ...this.#tally.bill(totals), call: "record", key });
+        const [recorded, record] = this.#tally.beginRecord(totals, firstKey);
+        return [recorded, await this.#send(record)];
       }
     }
-    return answer;
+    return [totals, answer];
   }
 
   /** Logs it at once, since a process can end unannounced. */
   #delay(bill: Bill, cause: string): void {
-    if (
-      !this.delayed ||
-      (this.#tally.hasEnded && sumOf(bill.amounts) !== sumOf(this.delayed.amounts))
-    ) {
-      this.delayed = bill;
-      logUnbilled("resending", bill, cause);
+    const logged = (this.delayed ?? []).map((each) => JSON.stringify(each));
+    this.delayed = this.#tally.hasEnded ? this.#tally.due() : (this.delayed ?? [bill]);
+    for (const each of this.delayed.filter((each) => !logged.includes(JSON.stringify(each)))) {
+      logUnbilled("resending", each, cause);
     }
     const message = `the bill is resent for an hour or until the client closes: ${cause}`;
     this.settlement = { ...undecided("unknown", message), key: bill.key };
@@ -307,6 +355,7 @@ export class Scope implements Reservation {
       this.#log.lines.set(bill.key, this.#log.unanswered(bill));
     }
     this.delayed = undefined;
+    this.#turn?.end(isBilled(answer));
     this.settlement = isUndecided(answer) ? { ...answer, status: "unknown" } : answer;
     this.usage = answer.usage;
     const lost = this.#tally.conclude(totals, answer);

@@ -1,4 +1,4 @@
-import type { Amounts, Rejected } from "./answers.js";
+import type { Amounts, Decision, Extension, Rejected } from "./answers.js";
 import { isBilled } from "./replies.js";
 import type { Call } from "./request.js";
 import type { Settled } from "./reservation.js";
@@ -6,6 +6,8 @@ import { billedBy, type ScopeLog } from "./scope-log.js";
 import { type Bill, sumOf } from "./unbilled.js";
 
 export const RECORD_PREFIX = "record:";
+/** The cluster may forget a key a day after its hold ends, and a bill is resent for an hour. */
+const KEY_MS = 23 * 3_600_000;
 
 /** The key under which work is recorded if the hold of `key` was released or is missing. */
 export async function recordKey(key: string): Promise<string> {
@@ -13,7 +15,7 @@ export async function recordKey(key: string): Promise<string> {
   return RECORD_PREFIX + Array.from(hash, (byte) => byte.toString(16).padStart(2, "0")).join("");
 }
 
-/** A scope's bill is a final report. Once a record has stood in for one, the rest is recorded too. */
+/** A scope's bill is a final report. Once the hold is gone or its key is old, the rest is recorded. */
 export class Tally {
   totals: Amounts;
   /** The totals that have been billed or given up on. None while an open hold needs its bill. */
@@ -21,18 +23,34 @@ export class Tally {
   counts = false;
   hasEnded = false;
   releases = false;
-  nextRecordKey?: string;
+  /** The highest totals that a report has carried, and that the cluster is known to have. */
+  sent: Amounts;
+  #stored: Amounts = {};
+  #seenOpenAt = Date.now();
+  /** A record is under way, and its key can take no other totals. */
+  #pinned?: { totals: Amounts; nextKey: string };
+  #nextRecordKey?: string;
   #firstSentAt?: string;
 
   constructor(private readonly log: ScopeLog) {
-    this.totals = this.covered = mapAmounts(log.reserved, () => 0);
+    this.totals = this.covered = this.sent = mapAmounts(log.reserved, () => 0);
+  }
+
+  heard(answer: Decision | Extension | Settled): void {
+    const hold = "hold" in answer ? answer.hold : undefined;
+    if (hold === "open" || answer.status === "extended") {
+      this.#seenOpenAt = Date.now();
+    }
+    if (answer.status === "reported") {
+      this.#stored = highest(answer.amounts, this.#stored);
+    } else if (hold === "released") {
+      this.#stored = {};
+    }
   }
 
   end(succeeded: boolean): void {
     if (succeeded && !this.counts) {
-      this.totals = mapAmounts(this.log.reserved, (n, meter) =>
-        Math.max(n, this.totals[meter] ?? 0),
-      );
+      this.totals = highest(this.log.reserved, this.totals);
     }
     this.releases = !succeeded && !this.counts && sumOf(this.totals) === 0;
     this.hasEnded = true;
@@ -42,11 +60,55 @@ export class Tally {
     return !this.covered || sumOf(beyond(totals, this.covered)) > 0;
   }
 
-  bill(totals = this.totals): Bill {
+  /** Whether new work needs a bill, since a running report could not keep it safe. */
+  billsAtOnce(): boolean {
+    return Boolean(this.#nextRecordKey || this.#pinned) || this.#keyIsOld();
+  }
+
+  /** Those of the next bill. It leaves an old key, unless a report on that is in doubt. */
+  nextTotals(): Amounts {
+    if (this.#keyIsOld() && !this.#nextRecordKey && !this.#pinned) {
+      const known = { ...this.#stored, ...highest(this.covered ?? {}, this.#stored) };
+      const isInDoubt = sumOf(beyond(this.sent, known)) > 0;
+      if (!isInDoubt && sumOf(beyond(this.totals, known)) > 0) {
+        [this.covered, this.#firstSentAt] = [known, undefined];
+        this.#nextRecordKey = crypto.randomUUID();
+      }
+    }
+    return this.#pinned?.totals ?? this.totals;
+  }
+
+  due(): Bill[] {
+    const totals = this.nextTotals();
+    if (!this.isDue(totals)) {
+      return [];
+    }
+    const [bill, amounts] = [this.bill(totals), beyond(this.totals, totals)];
+    return this.#pinned && sumOf(amounts) > 0
+      ? [bill, { ...bill, call: "record", key: this.#pinned.nextKey, amounts }]
+      : [bill];
+  }
+
+  beginBill(): [Amounts, Bill] {
+    const totals = this.nextTotals();
+    if (this.#nextRecordKey) {
+      return this.beginRecord(totals, this.#nextRecordKey);
+    }
+    this.sent = highest(this.sent, totals);
+    return [totals, this.bill(totals)];
+  }
+
+  beginRecord(totals: Amounts, firstKey: string): [Amounts, Bill] {
+    this.#pinned ??= { totals, nextKey: crypto.randomUUID() };
+    const key = this.#nextRecordKey ?? firstKey;
+    return [this.#pinned.totals, { ...this.bill(this.#pinned.totals), call: "record", key }];
+  }
+
+  bill(totals: Amounts): Bill {
     const { workspace, key, expiresAt, details } = this.log;
     // After a long suspension, the key may have been billed at its expiry and forgotten.
-    const isStale = this.counts && Date.now() - +expiresAt > 3_600_000;
-    this.#firstSentAt ??= (isStale ? expiresAt : new Date()).toISOString();
+    const isStale = this.counts && !this.#nextRecordKey && Date.now() - +expiresAt > 3_600_000;
+    this.#firstSentAt ??= new Date(isStale ? expiresAt : Date.now()).toISOString();
     const firstSentAt = this.#firstSentAt;
     const report: Bill = {
       call: "report",
@@ -56,11 +118,11 @@ export class Tally {
       firstSentAt,
       ...details,
     };
-    return this.nextRecordKey && this.covered
+    return this.#nextRecordKey && this.covered
       ? {
           ...report,
           call: "record",
-          key: this.nextRecordKey,
+          key: this.#nextRecordKey,
           amounts: beyond(totals, this.covered),
         }
       : report;
@@ -75,8 +137,16 @@ export class Tally {
       bill = { ...bill, call: "record", key: crypto.randomUUID(), amounts };
     }
     this.covered = totals;
-    this.nextRecordKey = bill.call === "record" ? crypto.randomUUID() : undefined;
+    if (this.#pinned || this.#nextRecordKey) {
+      this.#nextRecordKey = this.#pinned?.nextKey ?? crypto.randomUUID();
+      this.#pinned = this.#firstSentAt = undefined;
+    }
     return sumOf(rest) > 0 ? bill : undefined;
+  }
+
+  /** By the wall clock, which also runs while the machine is suspended. */
+  #keyIsOld(): boolean {
+    return this.counts && Date.now() - this.#seenOpenAt > KEY_MS;
   }
 }
 
@@ -89,8 +159,16 @@ export function withoutMeter(call: Call, { meter = "" }: Rejected): Call | undef
 }
 
 export function beyond(totals: Amounts, known: Amounts): Amounts {
-  // A meter may be called `constructor`, which every object inherits.
-  return mapAmounts(totals, (n, meter) => Math.max(0, n - (Number(known[meter]) || 0)));
+  return mapAmounts(totals, (n, meter) => Math.max(0, n - amountOf(known, meter)));
+}
+
+function highest(totals: Amounts, others: Amounts): Amounts {
+  return mapAmounts(totals, (n, meter) => Math.max(n, amountOf(others, meter)));
+}
+
+/** A meter may be called `constructor`, which every object inherits. */
+function amountOf(amounts: Amounts, meter: string): number {
+  return Number(amounts[meter]) || 0;
 }
 
 function mapAmounts(amounts: Amounts, change: (amount: number, meter: string) => number): Amounts {

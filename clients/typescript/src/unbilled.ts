@@ -77,9 +77,9 @@ function writeQueuedLines(): void {
 export const unsettled = new Set<Scope>();
 
 if (node?.versions?.node) {
-  // Node.js has nothing left to run, so this work will never end.
+  // Node.js has nothing left to run, so this work will never end, and no resend will come.
   node.on("beforeExit", () => {
-    for (const scope of [...unsettled].filter(({ delayed }) => !delayed)) {
+    for (const scope of [...unsettled]) {
       void scope.settle(true);
     }
   });

@@ -1,11 +1,17 @@
 // The joining rules, from the table that all clients share.
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
 import { scenario } from "./held-node.js";
-import { ALLOWED, BUSY, COMMITTED, refusal } from "./script.js";
+import { bodyOf, table } from "./script.js";
 
-const TABLE = readFileSync(new URL("../../conformance/joins.csv", import.meta.url), "utf8");
-const FIRST = { workspace: "w", key: "k", tokens: 1, firstSentAt: new Date("2027-01-01") };
+const FIRST = {
+  workspace: "w",
+  key: "k",
+  tokens: 1,
+  subject: "first",
+  member: "first",
+  labels: { model: "first" },
+  firstSentAt: new Date("2027-01-01"),
+};
 const DIFFERENCES = {
   identical: {},
   record_instead: { call: "record" },
@@ -13,6 +19,9 @@ const DIFFERENCES = {
   other_workspace: { workspace: "elsewhere" },
   other_amounts: { tokens: 2 },
   other_owner: { owner: "other" },
+  other_subject: { subject: "other" },
+  other_member: { member: "other" },
+  other_labels: { labels: { model: "other" } },
   other_ttl: { ttlMs: 2_000 },
   other_first_sent_at: { firstSentAt: new Date("2027-01-02") },
   finish_only: { finishOnly: true },
@@ -29,24 +38,9 @@ function start(client, { call, workspace, tokens, ...options }) {
   return client[call](workspace, ...(rest[call] ?? [{ tokens }, options]));
 }
 
-function bodyOf(call, status) {
-  const { decided_at } = ALLOWED;
-  // A pause beyond the timeout ends the call, so its answer can be seen.
-  const undecided = { ...BUSY, retry_after_ms: 1e7 };
-  const bodies = {
-    allowed: call === "reserve" ? ALLOWED : { decided_at },
-    denied: { decided_at, limit: "tokens" },
-    committed: COMMITTED,
-    moving: undecided,
-    busy: undecided,
-    unknown: undecided,
-  };
-  return { ...(bodies[status] ?? refusal(status)), status };
-}
-
-for (const line of TABLE.split("\n").filter((each) => each && !each.startsWith("#"))) {
-  const [call, second, firstIs, said, outcome] = line.split(",");
-  scenario(line, async (node) => {
+for (const row of table("joins.csv")) {
+  const [call, second, firstIs, said, outcome] = row;
+  scenario(row.join(), async (node) => {
     const make = (difference) => start(node.client, { call, ...FIRST, ...difference });
     const calls = [make({})];
     const requests = firstIs === "sent" ? [await node.next()] : [];

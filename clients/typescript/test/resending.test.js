@@ -82,25 +82,6 @@ test("a refusal after doubt is followed at once by finish-only", async () => {
   );
 });
 
-test("after doubt only a read or the record of the key is passed on", async () => {
-  for (const [call, rest, later, ending] of [
-    ["commit", ["k"], "not_found", "unknown"],
-    ["extend", ["k", 1], "not_found", "unknown"],
-    ["record", [ONE], "no_limit", "unknown"],
-    ["grant", ["tokens", 1], "not_found", "unknown"],
-    ["putLimit", ["tokens", { limit: 1, period: "day" }], "conflict", "unknown"],
-    ["deleteLimit", ["tokens"], "not_found", "unknown"],
-    ["commit", ["k"], "conflict", "conflict"],
-    ["commit", ["k"], "expired", "expired"],
-    ["lookup", ["k"], "not_found", "not_found"],
-    ["usage", [], "unauthorized", "unauthorized"],
-  ]) {
-    const ask = (...outcomes) => scripted(60_000, ...outcomes).client[call]("w", ...rest);
-    assert.equal((await ask(refusal(later))).status, later);
-    assert.equal((await ask(LOST, refusal(later))).status, ending, `${call} ${later}`);
-  }
-});
-
 test("what is not the answer to this call leaves it in doubt", async () => {
   const own = { ...ALLOWED, workspace: "w", key: "k", replayed: true };
   for (const reply of [

@@ -2,7 +2,6 @@
 import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { recordKey, UnbilledError } from "tallyhall";
 import {
   ALLOWED,
@@ -14,6 +13,7 @@ import {
   REPORTED,
   refusal,
   scripted,
+  until,
 } from "./script.js";
 
 const NINE = { tokens: 9 };
@@ -26,13 +26,6 @@ const linesOf = (hold) =>
     .map(
       (it) => `${it.op} ${it.amounts.tokens} ${it.decided_at.slice(0, 4)} ${it.answered ?? true}`,
     );
-
-async function until(condition) {
-  for (let tries = 0; !condition(); tries++) {
-    assert.ok(tries < 3_000, "it did not happen");
-    await sleep(10);
-  }
-}
 
 test("a scope shows when its hold was admitted", async () => {
   const { client } = scripted(1_000, { ...ALLOWED, expires_at: "2099-01-01T00:00:00Z" }, COMMITTED);

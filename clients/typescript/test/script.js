@@ -1,3 +1,6 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Client } from "tallyhall";
 
 const AT = "2027-01-01T00:00:00Z";
@@ -20,6 +23,34 @@ export const agree = ({ amounts, ttl_ms }) => {
 export const withCode = (status, body) => (call) =>
   Response.json(echoing(call?.key ? { workspace: "w", ...call } : {}, body), { status });
 
+/** The rows of a table that all clients share. */
+export function table(name) {
+  const lines = readFileSync(new URL(`../../conformance/${name}`, import.meta.url), "utf8");
+  return lines.match(/^[^#\n].*/gm).map((line) => line.split(","));
+}
+
+export async function until(condition) {
+  for (let tries = 0; !condition(); tries++) {
+    assert.ok(tries < 3_000, "it did not happen");
+    await sleep(10);
+  }
+}
+
+export function bodyOf(call, status) {
+  const { decided_at } = ALLOWED;
+  // A pause beyond the timeout ends the call, so its answer can be seen.
+  const undecided = { ...BUSY, retry_after_ms: 1e7 };
+  const bodies = {
+    allowed: call === "reserve" ? ALLOWED : { decided_at },
+    denied: { decided_at, limit: "tokens" },
+    committed: COMMITTED,
+    moving: undecided,
+    busy: undecided,
+    unknown: undecided,
+  };
+  return { ...(bodies[status] ?? refusal(status)), status };
+}
+
 /** As a node answers, unless the body has an echo of its own. */
 function echoing({ workspace, key }, body) {
   return body?.status && !body.workspace && !body.key ? { workspace, key, ...body } : body;
@@ -40,7 +71,7 @@ export function scripted(timeoutMs, ...outcomes) {
     if (outcome instanceof Error) {
       throw outcome;
     }
-    const [, inPath] = url.match(/workspaces\/([^/]+)/) ?? [];
+    const [, inPath] = url.match(/workspaces\/([^/?]+)/) ?? [];
     return outcome instanceof Response
       ? outcome
       : Response.json(echoing({ workspace: inPath, ...request.body }, outcome));

@@ -134,6 +134,19 @@ test("a program that has nothing left to run bills its open scopes", () => {
   assert.deepEqual([String(stdout), String(stderr)], ["[2]\n", ""]);
 });
 
+test("a program that has nothing left to run tries its delayed bills again", () => {
+  const program = `
+    import { ALLOWED, BUSY, agree, scripted } from "${new URL("script.js", import.meta.url)}";
+    let [answer, hold] = [() => BUSY];
+    const { client } = scripted(1_000, ALLOWED, (body) => answer(body));
+    await client.withReservation("w", { tokens: 9 }, {}, (open) => (hold = open)).catch(() => {});
+    console.log(hold.settlement.status);
+    answer = agree;
+    process.on("exit", () => console.log(hold.settlement.status));`;
+  const { stdout } = spawnSync(process.execPath, ["--input-type=module", "-e", program]);
+  assert.equal(String(stdout), "unknown\ncommitted\n");
+});
+
 test("a program that ends in an outage exits, though its resends overlap", () => {
   const program = `
     import { setTimeout as sleep } from "node:timers/promises";

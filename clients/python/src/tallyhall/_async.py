@@ -80,7 +80,7 @@ class AsyncClient(BaseClient[Awaited]):
                 await self._drive(scope.reserve(), is_bounded=True)
             except BaseException:
                 scope.end(succeeded=False)
-                scope.hand_over()
+                _exit.hand_over(scope)
                 raise
         try:
             yield hold
@@ -175,7 +175,7 @@ class AsyncClient(BaseClient[Awaited]):
             await self._drive(scope.settle(), is_bounded=True)
             raise
         finally:
-            scope.hand_over()
+            _exit.hand_over(scope)
         hold._check_settled(failure)
 
     async def _run(self, call: Call) -> Answer:

@@ -120,12 +120,12 @@ class BaseClient(Calls[Result]):
     ) -> Scope:
         self._check_not_closed()
         watch_exit(os.getpid())
-        own = str(uuid.uuid4()) if owner is None else owner
+        own = str(uuid.uuid4()) if owner in (None, "") else owner
         reserve = BUILD.reserve(workspace, amounts, owner=own, **options)
         if str(reserve.key).startswith(RECORD_PREFIX):
             problem = f"a scope's key cannot begin with {RECORD_PREFIX}"
             raise Refused("nothing was reserved", Answer("invalid", reserve.key, problem))
-        return Scope(self._resender, send, reserve, is_resumable=owner is not None)
+        return Scope(self._resender, send, reserve, is_resumable=bool(owner))
 
     @contextmanager
     def _closing(self) -> Iterator[list[Scope]]:

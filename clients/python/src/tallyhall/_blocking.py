@@ -74,7 +74,7 @@ class Client(BaseClient[Answer]):
             self._drive(scope.reserve())
         except BaseException:
             scope.end(succeeded=False)
-            scope.hand_over()
+            _exit.hand_over(scope)
             raise
         try:
             yield hold
@@ -141,7 +141,7 @@ class Client(BaseClient[Answer]):
             if not is_dropped:
                 self._drive(scope.settle())
         finally:
-            scope.hand_over()
+            _exit.hand_over(scope)
         if is_dropped and not threading.current_thread().name.startswith("tallyhall-"):
             self._drive(_exit.let_settle([scope], _GENERATOR_EXIT_SECONDS))
         hold._check_settled(failure)

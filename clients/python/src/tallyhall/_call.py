@@ -14,10 +14,21 @@ _HEADER_KEY = re.compile(r"[!#-~]+")
 class Call:
     """`segments` are the path below `/v1/workspaces`, and are empty for a decision or the feed.
 
-    Calls may share one request only if they have the same `join_key`.
+    Calls may share one request only if they have the same `join_key`. `key` is the one with which
+    a caller resends the call, and `change_key` is a change's `Idempotency-Key`.
     """
 
-    __slots__ = ("body", "join_key", "key", "method", "op", "query", "segments", "workspace")
+    __slots__ = (
+        "body",
+        "change_key",
+        "join_key",
+        "key",
+        "method",
+        "op",
+        "query",
+        "segments",
+        "workspace",
+    )
 
     def __init__(
         self,
@@ -27,11 +38,13 @@ class Call:
         body: dict[str, Any] | None = None,
         query: dict[str, Any] | None = None,
         change_key: str | None = None,
+        key: str | None = None,
     ) -> None:
         self.op, self.method, self.segments, self.query = op, method, segments, query
         self.body = body = body or {}
         self.workspace: str | None = segments[0] if segments else body.get("workspace")
-        self.key: str | None = body.get("key", change_key)
+        self.change_key = change_key
+        self.key: str | None = body.get("key", change_key) if key is None else key
         is_named = isinstance(self.workspace, str) and isinstance(self.key, str)
         may_join = is_named and op in _JOINABLE and "include_usage" not in body
         self.join_key = (op, self.workspace, self.key) if may_join else None
@@ -76,7 +89,8 @@ class Call:
         for segment in self.segments:
             if not isinstance(segment, str) or segment in ("", ".", ".."):
                 return f"{segment!r} cannot be the name of a workspace or a limit"
-        if self.is_change and not (isinstance(self.key, str) and _HEADER_KEY.fullmatch(self.key)):
+        key = self.change_key
+        if self.is_change and not (isinstance(key, str) and _HEADER_KEY.fullmatch(key)):
             return "the key of a change must be printable ASCII, without spaces or quotes"
         return None
 
@@ -85,7 +99,8 @@ class Call:
         if not self.segments or ".." not in self.segments[0].split("/"):
             return self
         query = (self.query or {}) | {"workspace": self.workspace}
-        moved = Call(self.op, self.method, ("-", *self.segments[1:]), self.body, query, self.key)
+        segments = ("-", *self.segments[1:])
+        moved = Call(self.op, self.method, segments, self.body, query, self.change_key, self.key)
         moved.workspace = self.workspace
         return moved
 

@@ -304,7 +304,7 @@ class Calls(ABC, Generic[Result]):
     def take_back(self, workspace: str, name: str, key: str) -> Result:
         """Takes back what is unspent of the grant with that key, and gives that `amount`."""
         path = (workspace, "limits", name, "grants", key)
-        return self._run(Call("take_back", "DELETE", path, change_key=_key_or_new(None)))
+        return self._run(Call("take_back", "DELETE", path, change_key=_key_or_new(None), key=key))
 
     def grant(
         self,

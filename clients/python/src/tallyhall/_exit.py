@@ -6,6 +6,7 @@ import os
 import sys
 import threading
 import time
+from typing import NoReturn
 
 from tallyhall._resending import Resender, Steps
 from tallyhall._runner import Runner
@@ -55,9 +56,33 @@ def after_use(scope: Scope, amount: int) -> None:
 
 
 def after_end(scope: Scope) -> None:
-    is_at_risk = scope.pid in _sealed and threading.current_thread().daemon
-    if is_at_risk and (bill := scope.due()) and any(bill.amounts.values()):
-        LOG.error("work may be unbilled: %r, since it ended after the last bills", bill)
+    if scope.pid in _sealed and threading.current_thread().daemon:
+        for bill in scope.due():
+            if any(bill.amounts.values()):
+                LOG.error("work may be unbilled: %r, since it ended after the last bills", bill)
+
+
+def hand_over(scope: Scope) -> None:
+    if scope.hand_over():
+        _watch_abrupt_exit()
+
+
+@functools.cache
+def _watch_abrupt_exit() -> None:
+    """A forked worker ends with `os._exit`, which runs no hook, so this wraps it.
+
+    A process cannot tell that it was forked before the import, so any that owes a bill does this.
+    """
+    exit_now = os._exit
+
+    @functools.wraps(exit_now)
+    def settle_and_exit(status: int) -> NoReturn:
+        try:
+            make_last_bills([scope for scope in own_scopes() if scope.tally.has_ended])
+        finally:
+            exit_now(status)
+
+    os._exit = settle_and_exit
 
 
 @atexit.register

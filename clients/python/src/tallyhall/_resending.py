@@ -4,7 +4,7 @@ import json
 import math
 import random
 import time
-from collections.abc import Generator
+from collections.abc import Callable, Generator
 from typing import Any, TypeVar
 
 from tallyhall._answers import UNDECIDED, Answer
@@ -32,17 +32,22 @@ class Resender:
             raise ValueError("timeout must be a positive number of seconds")
         self.timeout = timeout
 
-    def steps(self, call: Call, at_most: float = math.inf) -> Steps[Answer]:
+    def steps(
+        self, call: Call, at_most: float = math.inf, is_wanted: Callable[[], bool] | None = None
+    ) -> Steps[Answer]:
+        """A call is resent for `at_most` seconds, and only while it `is_wanted`."""
         if call.segments and (problem := call.problem()):
             return Answer("invalid", call.key, problem)
-        answer = yield from _resend(call, min(self.timeout, at_most), in_doubt=False)
+        answer = yield from _resend(call, min(self.timeout, at_most), is_wanted, in_doubt=False)
         if answer.status == "unknown" and call.op in ("charge", "reserve"):
             seconds = min(self.timeout, _FINISH_SECONDS)
-            answer = yield from _resend(call.finish_only(), seconds, in_doubt=True)
+            answer = yield from _resend(call.finish_only(), seconds, None, in_doubt=True)
         return answer
 
 
-def _resend(call: Call, seconds: float, *, in_doubt: bool) -> Steps[Answer]:
+def _resend(
+    call: Call, seconds: float, is_wanted: Callable[[], bool] | None, *, in_doubt: bool
+) -> Steps[Answer]:
     deadline = time.monotonic() + seconds
     content = _encode(call.body) if call.method in ("POST", "PUT") else ""
     ticket = None
@@ -69,6 +74,8 @@ def _resend(call: Call, seconds: float, *, in_doubt: bool) -> Steps[Answer]:
         if attempt.dropped or seconds < _MIN_ATTEMPT_SECONDS:
             break
         yield pause
+        if is_wanted and not is_wanted():
+            break
     if in_doubt and answer.status != "unknown":
         message = (
             "the outcome is unknown: an earlier attempt may still take effect, though a later "
@@ -83,11 +90,11 @@ def _headers(call: Call, ticket: str | None) -> dict[str, str]:
     if not call.is_change:
         return {}
     ticketing = {"Tallyhall-Ticket": ticket or "none", "Prefer": "ticket-ok"}
-    return {"Idempotency-Key": str(call.key), **ticketing}
+    return {"Idempotency-Key": str(call.change_key), **ticketing}
 
 
 def _resolves_doubt(answer: Answer, call: Call) -> bool:
-    """True if the answer comes from the key's record, which also governs a late attempt."""
-    if answer.status == "conflict":
-        return call.is_decision
+    """True if the answer also binds a late attempt. `clients/conformance/doubts.csv` has each."""
+    if answer.status == "conflict" and not call.is_read:
+        return call.is_decision and call.op != "refund"
     return call.is_read or bool(answer) or answer.status in ("denied", "voided", "expired")

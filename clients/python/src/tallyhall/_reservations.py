@@ -9,7 +9,7 @@ from typing import Any, Generic
 from tallyhall import _exit
 from tallyhall._answers import Answer, Refused, Usage
 from tallyhall._calls import Calls, Result
-from tallyhall._scope import FIRST_REPORT_SECONDS, Scope
+from tallyhall._scope import REPORT_SECONDS, Scope
 from tallyhall._threads import are_green
 
 Awaited = Coroutine[Any, Any, Answer]
@@ -20,7 +20,7 @@ _MAX_AMOUNT = 2**53 - 1
 class _Hold(Generic[Result]):
     def __init__(self, calls: Calls[Result], scope: Scope) -> None:
         self._calls, self._scope = calls, scope
-        self._yield_at = time.monotonic() + FIRST_REPORT_SECONDS
+        self._yield_at = time.monotonic() + REPORT_SECONDS
 
     @property
     def key(self) -> str:
@@ -37,7 +37,7 @@ class _Hold(Generic[Result]):
     def log_lines(self) -> list[str]:
         """After the block: lines of JSON, to keep for `tallyhall restore --work`."""
         with self._scope.lock:
-            return self._scope.log.text(None if self._scope.tally.releases else self._scope.due())
+            return self._scope.log.text([] if self._scope.tally.releases else self._scope.due())
 
     @property
     def expires_at(self) -> datetime | None:
@@ -81,7 +81,7 @@ class _Hold(Generic[Result]):
     def _extended(self, answer: Answer, ttl: float) -> None:
         if answer.status != "extended":
             raise Refused("the hold was not extended", answer)
-        self._scope.log.heard("extend", answer)
+        self._scope.heard("extend", answer)
         self._scope.still_working(ttl)
 
     def _check_settled(self, failure: BaseException | None) -> None:

@@ -8,6 +8,7 @@ import math
 import os
 import threading
 import time
+from collections.abc import Callable
 from dataclasses import replace
 from datetime import datetime
 from typing import Any
@@ -18,15 +19,16 @@ from tallyhall._calls import BUILD
 from tallyhall._resending import Resender, Steps
 from tallyhall._runner import Send, background
 from tallyhall._scope_log import DETAILS, ScopeLog
-from tallyhall._tally import Tally, record_key
+from tallyhall._tally import Tally
+from tallyhall._turns import Turn
 
 # Work that has counted and then falls silent for this long, or a time to live, is abandoned.
 MIN_IDLE_SECONDS = 60.0
-# Shorter work needs only its final report. Later reports leave some slack for a late timer.
-FIRST_REPORT_SECONDS, REPORT_SECONDS = 1.0, 0.9
+# A kill may lose a second of work, of which some is slack for a late timer and the way there.
+REPORT_SECONDS = 0.9
 LOG = logging.getLogger("tallyhall")
-# Above this many unsettled scopes, a reserve that ended `unknown` is left to expire.
-_MAX_SCOPES_FOR_FOLLOW_UP = 1_000
+# While this many reserves in doubt are followed up, the hold of a further one is left to expire.
+_MAX_FOLLOW_UPS = 10_000
 _MIN_EXTENSION_SECONDS = 0.25
 # If these are all slow, the time to live is shorter than a round trip.
 _MAX_CONFIRMATIONS = 3
@@ -34,6 +36,7 @@ _RESEND_PAUSE_SECONDS, _RESEND_SECONDS = 1.0, 3_600.0
 
 # Abandoned work that has been billed is not here, so that it can be collected.
 unsettled: set["Scope"] = set()
+_following_up: set["Scope"] = set()
 
 
 class Scope:
@@ -49,26 +52,28 @@ class Scope:
         self.settlement: Answer | None = None
         self.usage: list[Usage] | None = None
         self.unbilled: list[Bill] = []
-        # The bill that is being resent, as it was logged.
-        self.delayed: Bill | None = None
+        # The bills that are being resent, as they were logged.
+        self.delayed: list[Bill] = []
         self.needs_loop = self._is_kept = self._is_gone = False
         self._reserve, self._ttl = reserve, reserve.body["ttl_ms"] / 1000
-        self._is_resumable = is_resumable
+        self._turn = Turn(self.workspace, self.key) if is_resumable else None
         # Asks whether a reserve in doubt made a hold. An owner's next try may be using that.
         self._follow_up = None if is_resumable else reserve
         self._reported = self.tally.totals
         self._extend_at = self._idle_at = 0.0
+        # When the newest running report or extension left, until it ends.
+        self._asked_at: float | None = None
 
     def reserve(self) -> Steps[None]:
         """Raises `Refused` unless the hold is open."""
         unsettled.add(self)
         sent = time.monotonic()
         answer = yield from self._ask(self._reserve)
-        if _is_open(answer) and answer.replayed and self._is_resumable:
+        if _is_open(answer) and answer.replayed and self._turn:
             earlier = yield from self._ask(self._report(self.tally.totals))
             self._reported = {**self._reported, **earlier.amounts}
             with self.lock:
-                self.tally.totals = self.tally.covered = self._reported
+                self.tally.totals = self.tally.covered = self.tally.sent = self._reported
             answer = _as_of(answer, earlier)
         for _ in range(_MAX_CONFIRMATIONS):
             if not _is_open(answer) or time.monotonic() - sent < self._ttl * 2 / 3:
@@ -81,6 +86,9 @@ class Scope:
         if not _is_open(answer):
             problem = "the hold has already ended" if answer.allowed else "nothing was reserved"
             raise Refused(problem, answer)
+        if self._turn and not self._turn.take(answer.decided_at):
+            taken = "another scope of this process works under this hold, or has yet to settle it"
+            raise Refused("nothing was reserved", Answer("conflict", self.key, taken, hold="open"))
         self.tally.covered, self.usage, self._extend_at = None, answer.usage, sent + self._ttl / 3
         self.still_working()
 
@@ -91,22 +99,27 @@ class Scope:
             self._idle_at = max(self._idle_at, idle_at)
             if not self._is_kept:
                 unsettled.add(self)
-                look_at = time.monotonic() + FIRST_REPORT_SECONDS
-                background().start(self._keep(look_at), self.send, min(look_at, self._extend_at))
+                look_at = min(time.monotonic() + REPORT_SECONDS, self._extend_at)
+                background().start(self._keep(look_at), self.send, look_at)
                 self._is_kept = True
 
     def end(self, *, succeeded: bool) -> None:
         with self.lock:
             self.tally.end(succeeded=succeeded)
             unsettled.add(self)
-            if len(unsettled) > _MAX_SCOPES_FOR_FOLLOW_UP:
+            if self._turn and not self._turn.is_taken:
+                self._turn.end(is_settled=True)
+            if len(_following_up) >= _MAX_FOLLOW_UPS:
                 self._follow_up = None
+            elif self._follow_up:
+                _following_up.add(self)
 
-    def hand_over(self) -> None:
-        """After the end: leaves to the background whatever the caller has not settled."""
-        if self._follow_up or self.due():
+    def hand_over(self) -> bool:
+        """After the end: leaves to the background whatever the caller has not settled, if any."""
+        if is_left := bool(self._follow_up or self.due()):
             background().start(self._resend(), self.send)
         self._leave_if_settled()
+        return is_left
 
     def settle(self, *, is_last_try: bool = False) -> Steps[bool]:
         """Ends the hold and bills all that is counted. False if an answer did not come in time."""
@@ -115,11 +128,16 @@ class Scope:
             if (answer := (yield from self._ask(call))).status in UNDECIDED:
                 return False
             tally.covered, self._follow_up = None if _is_open(answer) else tally.totals, None
-        with self.lock:
-            totals, bill = tally.totals, self.due()
-        if bill:
+        counted = tally.totals
+        while True:
+            with self.lock:
+                totals, bill = tally.begin_bill() if tally.is_due(counted) else (counted, None)
+            if not bill:
+                self._leave_if_settled()
+                return True
             answer = yield from self._ask(self._call_for(bill))
-            if record := self._record_instead(totals, answer):
+            if instead := self._record_instead(totals, answer):
+                totals, record = instead
                 answer = yield from self._ask(self._call_for(record))
             with self.lock:
                 if tally.is_due(totals):
@@ -127,49 +145,74 @@ class Scope:
                         self._delay(tally.bill(totals), answer)
                         return False
                     self._conclude(totals, answer)
-        self._leave_if_settled()
-        return True
 
-    def due(self) -> Bill | None:
+    def due(self) -> list[Bill]:
         with self.lock:
-            totals = self.tally.totals
-            return self.tally.bill(totals) if self.tally.is_due(totals) else None
+            return self.tally.due()
 
     def give_up(self, why: str) -> None:
         """Logs all that is counted and not known to be billed."""
         with self.lock:
-            if bill := self.due():
-                self._conclude(self.tally.totals, Answer("unknown", bill.key, why))
+            for bill in self.due():
+                self._conclude(self.tally.next_totals(), Answer("unknown", bill.key, why))
             self._follow_up = None
             self._leave_if_settled()
+
+    def heard(self, op: str, answer: Answer) -> None:
+        with self.lock:
+            self.log.heard(op, answer)
+            self.tally.heard(answer)
 
     def _leave_if_settled(self) -> None:
         with self.lock:
             if not (self._follow_up or self.due()) and (self.tally.has_ended or not self._is_kept):
                 unsettled.discard(self)
+                _following_up.discard(self)
 
     def _keep(self, look_at: float) -> Steps[None]:
         """Reports and extends until the work ends or is abandoned."""
         tally = self.tally
-        # A silent node must leave time to ask another before the hold expires.
-        at_most = max(self._ttl / 3, _MIN_EXTENSION_SECONDS)
         while not tally.has_ended:
-            yield min(look_at, self._extend_at) - time.monotonic()
+            yield look_at - time.monotonic()
             if tally.has_ended:
                 return
-            look_at = (now := time.monotonic()) + REPORT_SECONDS
-            has_news = (totals := tally.totals) != self._reported and not self._is_gone
-            if tally.counts and now >= self._idle_at:
+            now = time.monotonic()
+            with self.lock:
+                is_idle = tally.counts and now >= self._idle_at
+                bills = is_idle or (tally.totals != self._reported and tally.bills_at_once())
+                if not bills:
+                    self._report_or_extend(now)
+            if bills:
                 yield from self._resend()
                 with self.lock:
                     self._is_kept, self._extend_at = self._idle_at > now, math.inf
                     if not self._is_kept:
                         return self._leave_if_settled()
-            elif has_news or now >= self._extend_at:
-                call = self._report(totals) if has_news else self._extension()
-                status = (yield from self._ask(call, at_most)).status
-                self._reported = self._reported if status in UNDECIDED else totals
+            extend_at = self._extend_at if self._extend_at > now else now + self._ttl / 3
+            look_at = min(now + REPORT_SECONDS, extend_at)
+
+    def _report_or_extend(self, now: float) -> None:
+        """Newer totals wait for no answer, which may be lost. Their report replaces that call."""
+        tally = self.tally
+        if self._asked_at is None:
+            is_needed = tally.totals != self._reported or now >= self._extend_at
+        else:
+            is_needed = tally.totals != tally.sent and now - self._asked_at > REPORT_SECONDS / 2
+        if is_needed:
+            self._asked_at, tally.sent = now, tally.totals
+            background().start(self._keep_open(tally.totals, now), self.send)
+
+    def _keep_open(self, totals: Amounts, now: float) -> Steps[None]:
+        call = self._extension() if totals == self._reported else self._report(totals)
+        # A silent node must leave time to ask another before the hold expires.
+        at_most = max(self._ttl / 3, _MIN_EXTENSION_SECONDS)
+        steps = self._ask(call, at_most, lambda: self._asked_at == now and not self.tally.has_ended)
+        status = (yield from steps).status
+        if self._asked_at == now:
+            self._asked_at = None
+            if status not in UNDECIDED:
                 has_ended = status in ("expired", "conflict")
+                self._reported = totals
                 self._extend_at = math.inf if has_ended else now + self._ttl / 3
 
     def _resend(self) -> Steps[None]:
@@ -179,9 +222,11 @@ class Scope:
                 return self.give_up("no answer came in an hour")
             yield _RESEND_PAUSE_SECONDS
 
-    def _ask(self, call: Call, at_most: float = math.inf) -> Steps[Answer]:
+    def _ask(
+        self, call: Call, at_most: float = math.inf, is_wanted: Callable[[], bool] | None = None
+    ) -> Steps[Answer]:
         """Leaves out of a report or record each meter that has lost its limit."""
-        answer = yield from self.resender.steps(call, at_most)
+        answer = yield from self.resender.steps(call, at_most, is_wanted)
         if answer.meter and call.op != "reserve":
             # A report must name every meter, and a record only those with a limit.
             rest = call.body["amounts"] | {answer.meter: 0}
@@ -189,9 +234,8 @@ class Scope:
                 del rest[answer.meter]
             if any(rest.values()) and rest != call.body["amounts"]:
                 capped = Call(call.op, call.method, (), call.body | {"amounts": rest})
-                return (yield from self._ask(capped, at_most))
-        with self.lock:
-            self.log.heard(call.op, answer)
+                return (yield from self._ask(capped, at_most, is_wanted))
+        self.heard(call.op, answer)
         return answer
 
     def _extension(self) -> Call:
@@ -211,7 +255,7 @@ class Scope:
             )
         return BUILD.report(self.workspace, self.key, bill.amounts, final=True, **options)
 
-    def _record_instead(self, totals: Amounts, answer: Answer) -> Bill | None:
+    def _record_instead(self, totals: Amounts, answer: Answer) -> tuple[Amounts, Bill] | None:
         """If the hold is gone. A restore may yet bring it back, so each try asks the hold first."""
         if answer.status not in ("not_found", "conflict") or answer.key != self.key:
             return None
@@ -220,15 +264,15 @@ class Scope:
             self._is_gone |= answer.hold == "released" if answer.hold else not self.delayed
             if not self._is_gone or not self.tally.is_due(totals):
                 return None
-            key = self.tally.next_record_key or record_key(self.key)
-            return replace(self.tally.bill(totals), call="record", key=key)
+            return self.tally.begin_record(totals)
 
     def _delay(self, bill: Bill, answer: Answer) -> None:
         """Logs it at once, since a process can end unannounced, as a task queue's workers do."""
-        if not self.delayed or (self.tally.has_ended and bill != self.delayed):
-            self.delayed = bill
-            if any(bill.amounts.values()):
-                LOG.warning("resending work that may be unbilled: %r, after %r", bill, answer)
+        bills = self.due() if self.tally.has_ended else self.delayed or [bill]
+        for each in bills:
+            if each not in self.delayed and any(each.amounts.values()):
+                LOG.warning("resending work that may be unbilled: %r, after %r", each, answer)
+        self.delayed = bills
         message = f"the bill is resent for an hour or until the client closes: {answer.message}"
         self.settlement = Answer("unknown", bill.key, message)
 
@@ -238,7 +282,9 @@ class Scope:
             if not self.tally.releases:
                 bill = self.tally.bill(totals)
                 self.log.lines[bill.key] = self.log.unanswered(bill)
-        self.delayed, self.settlement, self.usage = None, answer, answer.usage
+        self.delayed, self.settlement, self.usage = [], answer, answer.usage
+        if self._turn:
+            self._turn.end(is_settled=bool(answer))
         if lost := self.tally.conclude(totals, answer):
             self.unbilled.append(lost)
             cause = "a meter had lost its limit" if answer else repr(answer)

@@ -41,7 +41,8 @@ class ScopeLog:
             place, totals = (answer.key, answer.decided_at), billed_by(answer)
             old = self.lines.get(place, {"amounts": {}})
             if sum(totals.values()) >= sum(old["amounts"].values()):
-                if len(self.lines) >= _MAX_LINES:
+                # A later report has the work of an earlier one, but each record has its own.
+                if len(self.lines) >= _MAX_LINES and op == "report":
                     self.lines.popitem()
                 self.lines[place] = old | self._line(op, answer.key, totals, answer.decided_at)
                 if answer.status == "committed":
@@ -51,8 +52,8 @@ class ScopeLog:
         at = datetime.now(UTC) if bill.call == "record" else None
         return self._line(bill.call, bill.key, bill.amounts, at) | {"answered": False}
 
-    def text(self, due: Bill | None) -> list[str]:
-        lines = [*self.lines.values(), *([self.unanswered(due)] if due else [])]
+    def text(self, due: list[Bill]) -> list[str]:
+        lines = [*self.lines.values(), *map(self.unanswered, due)]
         return [json.dumps(line, default=datetime.isoformat) for line in lines]
 
     def _line(

@@ -1,6 +1,7 @@
 """What a scope's work has used, and which bill is due for it. The scope's lock guards it."""
 
 import hashlib
+import time
 import uuid
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
@@ -9,6 +10,8 @@ from tallyhall._answers import Amounts, Answer, Bill
 from tallyhall._scope_log import ScopeLog, billed_by
 
 RECORD_PREFIX = "record:"
+# The cluster may forget a key a day after its hold ends, and a bill is resent for an hour.
+_KEY_SECONDS = 23 * 3_600
 
 
 def record_key(key: str) -> str:
@@ -17,7 +20,7 @@ def record_key(key: str) -> str:
 
 
 class Tally:
-    """The bill is a final report. Once a record has stood in for one, the rest is recorded too."""
+    """The bill is a final report. Once the hold is gone or its key is old, the rest is recorded."""
 
     def __init__(self, log: ScopeLog) -> None:
         self._log = log
@@ -25,7 +28,21 @@ class Tally:
         self.counts = self.has_ended = self.releases = False
         # The totals that have been billed or given up on. None while an open hold needs its bill.
         self.covered: Amounts | None = self.totals
-        self.next_record_key = self._first_sent_at = ""
+        # The highest totals that a report has carried, and that the cluster is known to have.
+        self.sent: Amounts = self.totals
+        self._stored: Amounts = self.totals
+        self._seen_open_at = time.time()
+        # The totals of a record that is under way. Its key can take no others.
+        self._pinned: Amounts | None = None
+        self._next_record_key = self._key_after_pinned = self._first_sent_at = ""
+
+    def heard(self, answer: Answer) -> None:
+        if answer.hold == "open" or answer.status == "extended":
+            self._seen_open_at = time.time()
+        if answer.status == "reported":
+            self._stored = _highest(self._stored, answer.amounts)
+        elif answer.hold == "released":
+            self._stored = dict.fromkeys(self.totals, 0)
 
     def end(self, *, succeeded: bool) -> None:
         if succeeded and not self.counts:
@@ -36,35 +53,78 @@ class Tally:
     def is_due(self, totals: Amounts) -> bool:
         return self.covered is None or any(_beyond(totals, self.covered).values())
 
+    def bills_at_once(self) -> bool:
+        """Whether new work needs a bill, since a running report could not keep it safe."""
+        return bool(self._next_record_key or self._pinned) or self._key_is_old()
+
+    def next_totals(self) -> Amounts:
+        """Those of the next bill. It leaves an old key, unless a report on that is in doubt."""
+        if self._key_is_old() and not (self._next_record_key or self._pinned):
+            known = _highest(self._stored, self.covered or {})
+            is_in_doubt = any(_beyond(self.sent, known).values())
+            if not is_in_doubt and any(_beyond(self.totals, known).values()):
+                self.covered, self._next_record_key, self._first_sent_at = known, _new_key(), ""
+        return self._pinned or self.totals
+
+    def due(self) -> list[Bill]:
+        if not self.is_due(totals := self.next_totals()):
+            return []
+        bill, rest = self.bill(totals), _beyond(self.totals, totals)
+        if not any(rest.values()):
+            return [bill]
+        return [bill, replace(bill, call="record", key=self._key_after_pinned, amounts=rest)]
+
+    def begin_bill(self) -> tuple[Amounts, Bill | None]:
+        if not self.is_due(totals := self.next_totals()):
+            return totals, None
+        if self._next_record_key:
+            return self.begin_record(totals)
+        self.sent = _highest(self.sent, totals)
+        return totals, self.bill(totals)
+
+    def begin_record(self, totals: Amounts) -> tuple[Amounts, Bill]:
+        if not self._pinned:
+            self._pinned, self._key_after_pinned = totals, _new_key()
+        key = self._next_record_key or record_key(self._log.key)
+        return self._pinned, replace(self.bill(self._pinned), call="record", key=key)
+
     def bill(self, totals: Amounts) -> Bill:
         log = self._log
         if not self._first_sent_at:
-            at = datetime.now(UTC)
+            at = datetime.fromtimestamp(time.time(), UTC)
             # After a long suspension, the key may have been billed at its expiry and forgotten.
-            if self.counts and log.expires_at and at - log.expires_at > timedelta(hours=1):
+            may_be_billed = self.counts and not self._next_record_key
+            if may_be_billed and log.expires_at and at - log.expires_at > timedelta(hours=1):
                 at = log.expires_at
             self._first_sent_at = at.isoformat()
-        if self.next_record_key and self.covered:
+        report = Bill("report", log.workspace, log.key, totals, self._first_sent_at, **log.details)
+        if self._next_record_key and self.covered:
             rest = _beyond(totals, self.covered)
-            return Bill(
-                "record",
-                log.workspace,
-                self.next_record_key,
-                rest,
-                self._first_sent_at,
-                **log.details,
-            )
-        return Bill("report", log.workspace, log.key, totals, self._first_sent_at, **log.details)
+            return replace(report, call="record", key=self._next_record_key, amounts=rest)
+        return report
 
     def conclude(self, totals: Amounts, answer: Answer) -> Bill | None:
         """Gives the bill for whatever was not billed."""
         bill, self.covered = self.bill(totals), totals
         rest = {m: n for m, n in _beyond(bill.amounts, billed_by(answer)).items() if n}
         if answer and answer.key != self._log.key:
-            bill = replace(bill, call="record", key=str(uuid.uuid4()), amounts=rest)
-        if bill.call == "record":
-            self.next_record_key = str(uuid.uuid4())
+            bill = replace(bill, call="record", key=_new_key(), amounts=rest)
+        if self._pinned or self._next_record_key:
+            self._next_record_key = self._key_after_pinned if self._pinned else _new_key()
+            self._pinned, self._first_sent_at = None, ""
         return bill if rest else None
+
+    def _key_is_old(self) -> bool:
+        """By the wall clock, which also runs while the machine is suspended."""
+        return self.counts and time.time() - self._seen_open_at > _KEY_SECONDS
+
+
+def _new_key() -> str:
+    return str(uuid.uuid4())
+
+
+def _highest(totals: Amounts, others: Amounts) -> Amounts:
+    return {meter: max(total, others.get(meter, 0)) for meter, total in totals.items()}
 
 
 def _beyond(totals: Amounts, known: Amounts) -> Amounts:

@@ -103,7 +103,10 @@ export class Entry {
   }
 }
 
-function identity({ op, body = {} }: Call): string {
-  const amounts = Object.entries(body.amounts ?? {}).sort();
-  return JSON.stringify([op, body.workspace, body.key, amounts, body.ttl_ms, body.owner]);
+/** Every field but two, so that a new one cannot be forgotten. */
+function identity({ op, body }: Call): string {
+  const compared = { ...body, op, first_sent_at: 0, finish_only: 0 };
+  return JSON.stringify(compared, (_, value) =>
+    value instanceof Object ? Object.fromEntries(Object.entries(value).sort()) : value,
+  );
 }

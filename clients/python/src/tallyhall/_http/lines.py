@@ -39,9 +39,12 @@ class DirectLine:
             self._socket.sendall(self._wire.request(batch))
             while not self._wire.read(self._socket.recv(_READ_BYTES), batch, received):
                 _check_time(batch)
-        finally:
-            if not self._wire.is_reusable():
-                self.close()
+        except BaseException:
+            # The wire may look idle even so, as after a failed handshake.
+            self.close()
+            raise
+        if not self._wire.is_reusable():
+            self.close()
 
     def close(self) -> None:
         if self._socket:

@@ -24,13 +24,15 @@ final class Refusals {
   /**
    * Whether the answer says that nothing changed, although another copy of the request could still
    * change something: its limit or its hold may appear before that copy arrives. A key's {@code
-   * conflict} is not one, since it comes from a record that binds every copy.
+   * conflict} comes from a record that binds every copy, but a refund's lasts only until the key is
+   * billed. {@code clients/conformance/doubts.csv} has every case.
    */
   static boolean speaksForOneAttempt(Request request, Answer answer) {
-    if (answer instanceof Answer.Conflict) {
-      return !(request instanceof Request.Decide);
+    if (answer instanceof Answer.Conflict && request instanceof Request.Decide decide) {
+      return decide.op() == Op.REFUND;
     }
-    return answer instanceof Answer.Refused && !onlyReads(request);
+    boolean refuses = answer instanceof Answer.Refused || answer instanceof Answer.Conflict;
+    return refuses && !onlyReads(request);
   }
 
   /** What a caller is told in place of such an answer. */
@@ -75,6 +77,8 @@ final class Refusals {
     return request instanceof Request.ReadUsage
         || request instanceof Request.ListLimits
         || request instanceof Request.FindGrants
+        || request instanceof Request.ListGrants
+        || request instanceof Request.CustomerRead
         || request instanceof Request.ListHolds
         || request instanceof Request.SubjectRead
         || request instanceof Request.ReadAllotments

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.HoldState;
+import io.tallyhall.api.Labels;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Party;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 
@@ -68,18 +72,26 @@ class JoinsTest {
     Amounts amounts = difference.equals("other_amounts") ? Amounts.of("tokens", 2) : ONE;
     long ttlMs = difference.equals("other_ttl") ? 2_000 : 1_000;
     String key = difference.equals("other_key") ? "other" : "k";
-    return new Decide(
-        difference.equals("record_instead") ? Op.RECORD : op,
-        difference.equals("other_workspace") ? "other" : "w",
-        op == Op.CHECK ? "" : key,
-        hasAmounts ? amounts : Amounts.NONE,
-        op == Op.RESERVE || op == Op.EXTEND ? ttlMs : 0,
-        difference.equals("finish_only"),
-        difference.equals("other_first_sent_at") ? 2 : 1,
-        difference.equals("other_owner") ? "other" : "");
+    Decide request =
+        new Decide(
+            difference.equals("record_instead") ? Op.RECORD : op,
+            difference.equals("other_workspace") ? "other" : "w",
+            op == Op.CHECK ? "" : key,
+            hasAmounts ? amounts : Amounts.NONE,
+            op == Op.RESERVE || op == Op.EXTEND ? ttlMs : 0,
+            difference.equals("finish_only"),
+            difference.equals("other_first_sent_at") ? 2 : 1,
+            difference.equals("other_owner") ? "other" : "");
+    if (!op.takesBudget()) {
+      return request;
+    }
+    UnaryOperator<String> text = field -> difference.equals("other_" + field) ? "other" : "first";
+    return request
+        .by(Party.of(text.apply("subject"), text.apply("member")))
+        .labelled(Labels.of(Map.of("model", text.apply("labels"))));
   }
 
-  private static Answer answer(Op op, Status status, boolean replayed) {
+  static Answer answer(Op op, Status status, boolean replayed) {
     return switch (status) {
       case ALLOWED ->
           new Answer.Allowed(

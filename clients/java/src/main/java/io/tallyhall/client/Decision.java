@@ -39,6 +39,10 @@ public record Decision(String key, Answer answer, Answer.@Nullable Usage usage) 
         || (answer instanceof Answer.Conflict conflict && conflict.hold() == null);
   }
 
+  boolean isSettled() {
+    return status() == Status.COMMITTED || status() == Status.RELEASED;
+  }
+
   boolean isUndecided() {
     return answer instanceof Answer.Retry;
   }

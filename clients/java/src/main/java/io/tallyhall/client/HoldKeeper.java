@@ -1,9 +1,10 @@
 package io.tallyhall.client;
 
-import static io.tallyhall.client.ClientThread.nowMs;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
 import java.util.List;
@@ -17,16 +18,24 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The scope waits only for its bills.
 final class HoldKeeper {
-  private static final long FIRST_LOOK_MS = 1_000;
+  /** A kill may lose a second of work, of which some is slack for a late timer and the way. */
   private static final long LOOK_MS = 900;
 
+  private static final Answer TAKEN =
+      new Answer.Conflict(
+          "another scope of this process works under this hold, or has yet to settle it",
+          HoldState.OPEN);
+
+  /** A running report or an extension. */
+  private record Asked(Amounts totals, long atMs) {}
+
   final Decide reserve;
-  final boolean ownerGiven;
   final WorkTally tally;
   final ScopeLog log;
   final WorkBiller biller;
   final CompletableFuture<Decision> reserved = new CompletableFuture<>();
   private final TallyhallClient client;
+  private final @Nullable Turn turn;
   private final HoldOpener opener;
   private final CompletableFuture<Void> opened = new CompletableFuture<>();
 
@@ -34,37 +43,67 @@ final class HoldKeeper {
   private CompletableFuture<Void> bills = opened;
 
   private @Nullable Future<?> nextLook;
+  private @Nullable Asked awaited;
+  private long heardAtMs = Long.MIN_VALUE;
   private Amounts reported;
   private long extendAtMs = Long.MAX_VALUE;
   private long abandonedAtMs = Long.MIN_VALUE;
   private boolean resting;
 
   HoldKeeper(TallyhallClient client, Decide reserve, boolean ownerGiven, boolean withUsage) {
-    this.ownerGiven = ownerGiven;
+    turn = ownerGiven ? new Turn(reserve) : null;
     this.client = client;
     this.reserve = reserve;
     tally = new WorkTally(reserve.amounts());
     opener = new HoldOpener(client, reserve, tally);
     log = new ScopeLog(reserve);
-    biller = new WorkBiller(client, reserve, tally, log, withUsage);
+    biller = new WorkBiller(client, reserve, tally, log, withUsage, turn);
     reported = tally.totals();
   }
 
-  void open(boolean pursues) {
+  void open() {
     long sentMs = nowMs();
     client
         .reserveForHold(reserve)
-        .thenCompose(decision -> opener.confirm(decision, sentMs, ownerGiven, 0))
+        .thenCompose(decision -> opener.confirm(decision, sentMs, turn != null, 0))
         .thenCompose(decision -> begin(decision, sentMs))
         .thenCompose(
             decision -> {
               reserved.complete(decision);
-              boolean inDoubt = pursues && decision.status() == Status.UNKNOWN;
-              long untilMs = nowMs() + (inDoubt ? reserve.ttlMs() : 0);
-              return WorkBiller.pursue(client, reserve.asFinishOnly(), decision, untilMs);
+              return followUp(decision);
             })
         .thenAccept(decision -> biller.leaveHoldIf(!decision.holdIsOpen()))
         .thenRun(() -> opened.complete(null));
+  }
+
+  /** The reserve's answer, unless another scope has its hold. */
+  Decision takeTurn(Decision reserved) {
+    boolean isTaken =
+        turn != null
+            && reserved.holdIsOpen()
+            && reserved.answer() instanceof Answer.Allowed allowed
+            && !turn.take(allowed.decidedAtMs());
+    return isTaken ? new Decision(reserve.key(), TAKEN, null) : reserved;
+  }
+
+  /** The work will not run. If it has an owner, another try may be working under the hold. */
+  void leaveUnused() {
+    if (turn != null) {
+      biller.leaveHoldIf(true);
+      turn.end(true);
+    }
+    end(false);
+  }
+
+  /** Whoever gave an owner may try again as that owner, and must find the hold still there. */
+  private CompletableFuture<Decision> followUp(Decision decision) {
+    boolean inDoubt = turn == null && decision.status() == Status.UNKNOWN;
+    if (!inDoubt || client.scopes.closing || !client.scopes.followUps.tryAcquire()) {
+      return completedFuture(decision);
+    }
+    long untilMs = ClientThread.nowMs() + reserve.ttlMs();
+    return WorkBiller.pursue(client, reserve.asFinishOnly(), untilMs)
+        .whenComplete((last, failure) -> client.scopes.followUps.release());
   }
 
   void use(String meter, long amount) {
@@ -80,13 +119,14 @@ final class HoldKeeper {
 
   /** Work that has counted is abandoned once it is silent for longer than any of these times. */
   synchronized void stillWorking(long forMs) {
-    long patienceMs = Math.max(forMs, Math.max(reserve.ttlMs(), client.minIdleMs));
+    long patienceMs = Math.max(forMs, Math.max(reserve.ttlMs(), client.clock.minIdleMs()));
     abandonedAtMs = Math.max(abandonedAtMs, nowMs() + patienceMs);
   }
 
   /** Ends when there is a settlement, which is {@code unknown} after one timeout. */
   synchronized CompletableFuture<?> end(boolean succeeded) {
     tally.end(succeeded);
+    biller.logIfWaiting();
     return CompletableFuture.anyOf(billNow(), biller.stalled);
   }
 
@@ -104,9 +144,10 @@ final class HoldKeeper {
   /** The read of usage may take a third of the time to live, and must not delay an extension. */
   private synchronized CompletableFuture<Decision> begin(Decision decision, long sentMs) {
     log.answered(reserve, decision);
+    biller.key.sent(tally.totals());
     if (decision.holdIsOpen()) {
       extendAtMs = sentMs + reserve.ttlMs() / 3;
-      lookBy(nowMs() + FIRST_LOOK_MS);
+      lookBy(nowMs() + LOOK_MS);
     }
     return biller.addUsage(decision, decision.holdIsOpen() ? reserve.ttlMs() / 3 : Long.MAX_VALUE);
   }
@@ -114,33 +155,55 @@ final class HoldKeeper {
   private synchronized void look() {
     long nowMs = nowMs();
     Amounts totals = tally.totals();
-    boolean changed = !totals.equals(reported) && !biller.records();
+    boolean changed = !totals.equals(reported);
     if (nextLook == null) {
       return;
-    } else if (tally.counts() && nowMs >= abandonedAtMs) {
+    } else if ((tally.counts() && nowMs >= abandonedAtMs) || (changed && biller.billsAtOnce())) {
       billNow();
-    } else if (changed || nowMs >= extendAtMs) {
-      Decide call = opener.keepOpen(changed ? totals : null);
-      WorkBiller.onCappedMeters(call, client::decideForHold)
-          .thenAccept(decision -> heard(call, totals, decision, nowMs));
-    } else {
-      lookBy(nowMs + LOOK_MS);
+      return;
+    }
+    // Newer totals wait for no answer, which may be lost. Their report replaces that call.
+    if (awaited == null
+        ? changed || nowMs >= extendAtMs
+        : !totals.equals(awaited.totals) && nowMs - awaited.atMs > LOOK_MS / 2) {
+      ask(opener.keepOpen(changed ? totals : null), new Asked(totals, nowMs));
+    }
+    lookAt(
+        Math.min(nowMs + LOOK_MS, extendAtMs > nowMs ? extendAtMs : nowMs + reserve.ttlMs() / 3));
+  }
+
+  private void ask(Decide call, Asked asked) {
+    awaited = asked;
+    biller.key.sent(asked.totals);
+    WorkBiller.onCappedMeters(call, each -> client.decideWhile(each, () -> awaits(asked)))
+        .thenAccept(decision -> heard(call, asked, decision));
+  }
+
+  private synchronized boolean awaits(Asked asked) {
+    return asked.equals(awaited);
+  }
+
+  private synchronized void heard(Decide call, Asked asked, Decision decision) {
+    awaited = awaits(asked) ? null : awaited;
+    if (nextLook != null && !decision.isUndecided() && asked.atMs >= heardAtMs) {
+      heardAtMs = asked.atMs;
+      reported = asked.totals;
+      extendAtMs = decision.holdIsOpen() ? asked.atMs + reserve.ttlMs() / 3 : Long.MAX_VALUE;
+      biller.key.heard(log.answered(call, decision));
     }
   }
 
-  private synchronized void heard(Decide call, Amounts totals, Decision decision, long sentMs) {
-    if (nextLook != null) {
-      reported = decision.isUndecided() ? reported : totals;
-      boolean mayBeOpen = decision.isUndecided() || decision.holdIsOpen();
-      extendAtMs = mayBeOpen ? sentMs + reserve.ttlMs() / 3 : Long.MAX_VALUE;
-      log.answered(call, decision);
-      lookBy(sentMs + LOOK_MS);
-    }
+  private long nowMs() {
+    return client.clock.nowMs();
   }
 
   private void lookBy(long atMs) {
+    lookAt(Math.min(atMs, extendAtMs));
+  }
+
+  private void lookAt(long atMs) {
     stopLooking();
-    nextLook = client.thread.after(Math.min(atMs, extendAtMs) - nowMs(), this::look);
+    nextLook = client.thread.after(atMs - nowMs(), this::look);
   }
 
   private void stopLooking() {
@@ -152,6 +215,9 @@ final class HoldKeeper {
 
   private synchronized CompletableFuture<Void> beginBill() {
     stopLooking();
+    awaited = null;
+    // The bill's answer is newer than that of any report under way.
+    heardAtMs = nowMs() + 1;
     extendAtMs = Long.MAX_VALUE;
     return biller.bill();
   }

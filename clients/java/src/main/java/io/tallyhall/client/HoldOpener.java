@@ -1,6 +1,5 @@
 package io.tallyhall.client;
 
-import static io.tallyhall.client.ClientThread.nowMs;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallyhall.api.Amounts;
@@ -17,7 +16,7 @@ record HoldOpener(TallyhallClient client, Decide reserve, WorkTally tally) {
   /** A hold may have expired while its answer was on the way, and a resumed one may have work. */
   CompletableFuture<Decision> confirm(
       Decision decision, long sentMs, boolean mayResume, int tries) {
-    long nowMs = nowMs();
+    long nowMs = client.clock.nowMs();
     boolean resumes = mayResume && decision.answer() instanceof Answer.Allowed it && it.replayed();
     boolean slow = nowMs - sentMs >= reserve.ttlMs() * 2 / 3 && tries < MAX_CONFIRMATIONS;
     if (!decision.holdIsOpen() || !(slow || resumes)) {

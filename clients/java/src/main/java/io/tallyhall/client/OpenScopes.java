@@ -1,6 +1,5 @@
 package io.tallyhall.client;
 
-import io.tallyhall.api.Request.Decide;
 import java.lang.System.Logger.Level;
 import java.util.HashSet;
 import java.util.List;
@@ -8,12 +7,20 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A client's scopes that owe a bill, which it makes when it closes or the JVM exits. */
 final class OpenScopes {
   private static final long GRACE_MS = 2_000;
+
+  /**
+   * While this many reserves in doubt are followed up, the hold of a further one is left to expire.
+   */
+  private static final int MAX_FOLLOW_UPS = 10_000;
+
+  final Semaphore followUps = new Semaphore(MAX_FOLLOW_UPS);
 
   /** From now on a bill is resent for no more than one timeout. */
   volatile boolean closing;
@@ -25,7 +32,7 @@ final class OpenScopes {
   private final ClientThread thread;
   private final long longestBillMs;
   private final Set<HoldKeeper> owing = new HashSet<>();
-  private final Map<List<String>, Decide> givenUp = new ConcurrentHashMap<>();
+  private final Map<List<String>, Bill> givenUp = new ConcurrentHashMap<>();
   private @Nullable Thread exitHook;
   private boolean closed;
 
@@ -69,7 +76,7 @@ final class OpenScopes {
   }
 
   /** Takes no new scopes, bills all that is counted, and returns the bills that were given up. */
-  List<Decide> close() {
+  List<Bill> close() {
     synchronized (this) {
       closing = closed = true;
       remove(null);
@@ -90,16 +97,16 @@ final class OpenScopes {
     }
   }
 
-  void giveUp(Decide bill, Object cause) {
+  void giveUp(Bill bill, Object cause) {
     if (log(Level.ERROR, "gave up on ", bill, cause) && closing) {
-      givenUp.put(List.of(bill.workspace(), bill.key()), bill);
+      givenUp.put(List.of(bill.call().workspace(), bill.call().key()), bill);
     }
   }
 
   /** Says whether the bill has any work. */
-  boolean log(Level level, String action, Decide bill, Object cause) {
+  boolean log(Level level, String action, Bill bill, Object cause) {
     String message = action + "work that may be unbilled: " + bill + ", after " + cause;
-    if (bill.amounts().isZero()) {
+    if (bill.call().amounts().isZero()) {
       return false;
     } else if (exiting) {
       // Logging has an exit hook too, and may have shut down already.

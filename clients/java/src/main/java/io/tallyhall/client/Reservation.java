@@ -27,7 +27,7 @@ public final class Reservation {
 
   private Reservation(TallyhallClient client, HoldKeeper keeper, Decision reserved) {
     if (!reserved.holdIsOpen() || !reserved.allowed()) {
-      var unused = keeper.end(false);
+      keeper.leaveUnused();
       boolean ended = reserved.hold() != null || reserved.status() == Status.EXPIRED;
       throw new RefusedException(
           ended ? "the hold has already ended" : "nothing was reserved", reserved);
@@ -110,7 +110,7 @@ public final class Reservation {
 
   static <T, E extends Exception> T run(
       TallyhallClient client, HoldKeeper keeper, TallyhallClient.Work<T, E> work) throws E {
-    Reservation hold = new Reservation(client, keeper, keeper.reserved.join());
+    Reservation hold = new Reservation(client, keeper, keeper.takeTurn(keeper.reserved.join()));
     T result;
     try {
       result = work.run(hold);
@@ -134,16 +134,17 @@ public final class Reservation {
     result.whenComplete((value, failure) -> keeper.billNow());
     keeper
         .reserved
-        .thenApply(decision -> new Reservation(client, keeper, decision))
-        .thenCompose(hold -> hold.settleAfter(result.isDone() ? Reservation::skipWork : work))
+        .thenApply(
+            decision -> {
+              if (result.isDone()) {
+                keeper.leaveUnused();
+                throw new CancellationException();
+              }
+              return new Reservation(client, keeper, keeper.takeTurn(decision));
+            })
+        .thenCompose(hold -> hold.settleAfter(work))
         .handle((value, e) -> e == null ? result.complete(value) : result.completeExceptionally(e));
     return result;
-  }
-
-  /** The caller's next try, if it gave an owner, may already be working under the hold. */
-  private <T> CompletableFuture<T> skipWork() {
-    keeper.biller.leaveHoldIf(keeper.ownerGiven);
-    throw new CancellationException();
   }
 
   private <T> CompletableFuture<T> settleAfter(Function<Reservation, CompletionStage<T>> work) {
@@ -158,7 +159,7 @@ public final class Reservation {
         .thenApply(
             nothing -> {
               Decision last = requireNonNullElse(settlement(), reserved);
-              if (last.status() != Status.COMMITTED && last.status() != Status.RELEASED) {
+              if (!last.isSettled()) {
                 throw new RefusedException("the hold was not settled", last);
               }
               return last;

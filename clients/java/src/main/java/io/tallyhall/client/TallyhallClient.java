@@ -46,6 +46,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -61,14 +62,6 @@ public final class TallyhallClient implements AutoCloseable {
   /** How long a charge or reservation in doubt is resent finish-only, after its timeout. */
   private static final long MAX_FINISH_MS = 2_000;
 
-  /** With this many holds in its care, a client leaves a reserve that ended unknown to expire. */
-  private static final int MAX_HOLDS_TO_PURSUE = 1_000;
-
-  /** Work that has counted and is then silent for this long, or a time to live, is abandoned. */
-  private static final long MIN_IDLE_MS = 60_000;
-
-  private static final long RESEND_PAUSE_MS = 1_000;
-
   /** Work done while budget is held. */
   public interface Work<T, E extends Exception> {
     T run(Reservation reservation) throws E;
@@ -76,7 +69,7 @@ public final class TallyhallClient implements AutoCloseable {
 
   final ClientThread thread;
   final OpenScopes scopes;
-  final long minIdleMs;
+  final ScopeClock clock;
   private final long timeoutMs;
   private final int maxCalls;
   private final Semaphore room;
@@ -84,11 +77,11 @@ public final class TallyhallClient implements AutoCloseable {
 
   /** Connects only when the first call is made. */
   public TallyhallClient(ClientSettings settings) {
-    this(settings, MIN_IDLE_MS);
+    this(settings, ScopeClock.REAL);
   }
 
-  TallyhallClient(ClientSettings settings, long minIdleMs) {
-    this.minIdleMs = minIdleMs;
+  TallyhallClient(ClientSettings settings, ScopeClock clock) {
+    this.clock = clock;
     // The second half is for extensions and settlements, which new calls must not crowd out.
     int allCalls = (int) Math.min(Integer.MAX_VALUE, 2L * settings.maxCalls());
     this.thread = new ClientThread(settings, allCalls);
@@ -396,25 +389,29 @@ public final class TallyhallClient implements AutoCloseable {
   /** A caller that cancels the future, or lets it time out, may go on to make a later change. */
   private CompletableFuture<Answer> changeUnlessGivenUp(Request change, Position position) {
     CompletableFuture<Answer> result = new CompletableFuture<>();
-    ClientThread.Call call =
-        (resender, done) ->
-            resender.forward(
-                change,
-                position,
-                timeoutMs,
-                new Resender.Listener() {
-                  @Override
-                  public void ended(Answer answer, boolean resent) {
-                    done.accept(answer);
-                  }
-
-                  @Override
-                  public boolean wantsResends() {
-                    return !result.isDone();
-                  }
-                });
-    var unused = submit(call).thenAccept(result::complete);
+    var unused =
+        submit(resentWhile(change, position, () -> !result.isDone())).thenAccept(result::complete);
     return result;
+  }
+
+  private ClientThread.Call resentWhile(
+      Request request, Position position, BooleanSupplier wanted) {
+    return (resender, done) ->
+        resender.forward(
+            request,
+            position,
+            timeoutMs,
+            new Resender.Listener() {
+              @Override
+              public void ended(Answer answer, boolean resent) {
+                done.accept(answer);
+              }
+
+              @Override
+              public boolean wantsResends() {
+                return wanted.getAsBoolean();
+              }
+            });
   }
 
   /**
@@ -428,7 +425,7 @@ public final class TallyhallClient implements AutoCloseable {
     checkMayBlock();
     boolean isConnected = !closed;
     closed = true;
-    List<Request.Decide> unbilled = scopes.close();
+    List<Bill> unbilled = scopes.close();
     if (isConnected) {
       room.acquireUninterruptibly(maxCalls);
       thread.release();
@@ -459,8 +456,11 @@ public final class TallyhallClient implements AutoCloseable {
     return decideAsync(request, call -> thread.call(call, () -> {}));
   }
 
-  CompletableFuture<Decision> decideAfterPause(Request.Decide request) {
-    return thread.after(RESEND_PAUSE_MS).thenCompose(passed -> decideForHold(request));
+  /** The same, for a call that is resent only while it is wanted. */
+  CompletableFuture<Decision> decideWhile(Request.Decide request, BooleanSupplier wanted) {
+    return thread
+        .call(resentWhile(stamped(request), request.position(), wanted), () -> {})
+        .thenApply(answer -> new Decision(request.key(), answer, null));
   }
 
   private void checkMayBlock() {
@@ -477,12 +477,10 @@ public final class TallyhallClient implements AutoCloseable {
       throw new InvalidRequestException("a scope's key cannot begin with " + RecordKey.PREFIX);
     }
     boolean ownerGiven = !reserve.owner().isEmpty();
-    // Whoever gave an owner may try again as that owner, and must find the hold still there.
-    boolean pursues = !ownerGiven && scopes.size() < MAX_HOLDS_TO_PURSUE;
     Request.Decide owned = stamped(ownerGiven ? reserve : reserve.ownedBy(newKey()));
     HoldKeeper keeper = new HoldKeeper(this, owned, ownerGiven, withUsage);
     scopes.add(keeper, true);
-    keeper.open(pursues);
+    keeper.open();
     return keeper;
   }
 

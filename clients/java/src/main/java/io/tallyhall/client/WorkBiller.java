@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
-import io.tallyhall.api.RecordKey;
 import io.tallyhall.api.Request.Decide;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Bills a scope's totals by a final report, or by records if its hold is released or missing. */
 final class WorkBiller {
   private static final long HOUR_MS = 3_600_000;
+  private static final long PAUSE_MS = 1_000;
   private static final String RESENT = "it is resent for an hour or until the client closes: ";
 
   /** Done while a bill is being resent behind the scope's back. */
@@ -24,6 +24,11 @@ final class WorkBiller {
 
   volatile @Nullable Decision settlement;
   volatile boolean onlyLogs;
+  final KeyKnowledge key;
+
+  /** Only a scope that was given its owner can meet another under one hold. */
+  private final @Nullable Turn turn;
+
   private final TallyhallClient client;
   private final Decide reserve;
   private final WorkTally tally;
@@ -34,7 +39,15 @@ final class WorkBiller {
   private volatile @Nullable String nextRecordKey;
   private long firstSentAtMs;
 
-  WorkBiller(TallyhallClient client, Decide reserve, WorkTally tally, ScopeLog log, boolean usage) {
+  WorkBiller(
+      TallyhallClient client,
+      Decide reserve,
+      WorkTally tally,
+      ScopeLog log,
+      boolean usage,
+      @Nullable Turn turn) {
+    this.turn = turn;
+    key = new KeyKnowledge(client.clock);
     this.client = client;
     this.reserve = reserve;
     this.tally = tally;
@@ -42,7 +55,7 @@ final class WorkBiller {
     this.withUsage = usage;
   }
 
-  /** Leaves out each meter that has lost its limit. */
+  /** Leaves out each meter that has lost its limit, if another has work. */
   static CompletableFuture<Decision> onCappedMeters(
       Decide call, Function<Decide, CompletableFuture<Decision>> send) {
     return send.apply(call)
@@ -52,26 +65,40 @@ final class WorkBiller {
               Map<String, Long> rest = call.amounts().toMap();
               // A report must name every meter, and a record only those with a limit.
               rest.computeIfPresent(meter, (name, total) -> call.op() == Op.REPORT ? 0L : null);
-              return rest.isEmpty() || Amounts.of(rest).equals(call.amounts())
+              return Amounts.of(rest).isZero() || Amounts.of(rest).equals(call.amounts())
                   ? completedFuture(decision)
                   : onCappedMeters(call.withAmounts(Amounts.of(rest)), send);
             });
   }
 
-  /** While {@code last} is undecided, asks again until that time or until the client closes. */
-  static CompletableFuture<Decision> pursue(
-      TallyhallClient client, Decide call, Decision last, long untilMs) {
-    if (!last.isUndecided() || client.scopes.closing || nowMs() >= untilMs) {
-      return completedFuture(last);
-    }
-    return client.decideAfterPause(call).thenCompose(next -> pursue(client, call, next, untilMs));
+  /** Asks until it is decided, that time has come, or a try has failed since closing began. */
+  static CompletableFuture<Decision> pursue(TallyhallClient client, Decide call, long untilMs) {
+    return client
+        .thread
+        .after(PAUSE_MS)
+        .thenCompose(
+            passed -> {
+              boolean isLast = client.scopes.closing || nowMs() >= untilMs;
+              return client
+                  .decideForHold(call)
+                  .thenCompose(
+                      next ->
+                          next.isUndecided() && !isLast
+                              ? pursue(client, call, untilMs)
+                              : completedFuture(next));
+            });
   }
 
   CompletableFuture<Decision> addUsage(Decision decision, long withinMs) {
     return withUsage ? client.addUsage(reserve, decision, withinMs) : completedFuture(decision);
   }
 
-  boolean records() {
+  /** Whether new work needs a bill, since a running report could not keep it safe. */
+  boolean billsAtOnce() {
+    return records() || (tally.counts() && key.isOld());
+  }
+
+  private boolean records() {
     return nextRecordKey != null;
   }
 
@@ -81,6 +108,13 @@ final class WorkBiller {
 
   synchronized void leaveHoldIf(boolean isNotOurs) {
     taken = isNotOurs ? tally.totals() : taken;
+  }
+
+  /** Work that ends behind a bill that is being resent, since a process can end unannounced. */
+  synchronized void logIfWaiting() {
+    if (stalled.isDone() && owes()) {
+      logResending(dated(nextBill()), "an earlier bill had no answer");
+    }
   }
 
   synchronized List<String> logLines() {
@@ -107,8 +141,11 @@ final class WorkBiller {
   /** From now on nothing is sent, since there is no time to wait for each further bill. */
   synchronized void logOwed(String cause) {
     onlyLogs = true;
+    if (turn != null) {
+      turn.end(false);
+    }
     for (Decide bill = underWay; bill != null || owes(); bill = null) {
-      client.scopes.giveUp(bill != null ? bill : take(), cause);
+      giveUp(bill != null ? bill : take(), cause);
       settlement = Decision.unknown(reserve.key(), cause);
     }
     underWay = null;
@@ -116,28 +153,33 @@ final class WorkBiller {
 
   private Decide nextBill() {
     Amounts totals = tally.totals();
+    Amounts onOldKey = !records() && billsAtOnce() ? key.share(totals, taken) : null;
+    if (onOldKey != null && !totals.beyond(onOldKey).isZero()) {
+      taken = onOldKey;
+      nextRecordKey = TallyhallClient.newKey();
+    }
     if (nextRecordKey != null) {
-      return recordOf(nextRecordKey, totals.beyond(taken));
+      return Bill.record(reserve, nextRecordKey, totals.beyond(taken));
     }
     return tally.failedWithoutWork() && taken.isEmpty()
         ? Decide.release(reserve.workspace(), reserve.key())
         : Decide.finalReport(reserve.workspace(), reserve.key(), totals);
   }
 
-  private Decide recordOf(String key, Amounts work) {
-    return Decide.record(reserve.workspace(), key, work)
-        .by(reserve.party())
-        .labelled(reserve.labels());
+  private Decide dated(Decide bill) {
+    long now = client.clock.wallMs();
+    if (bill.op() == Op.RECORD) {
+      return bill.firstSentAt(now);
+    } else if (firstSentAtMs == 0) {
+      // After a long suspension the key may be forgotten, and its reported work billed.
+      firstSentAtMs = tally.counts() && now - log.expiresAtMs > HOUR_MS ? log.expiresAtMs : now;
+    }
+    return bill.firstSentAt(firstSentAtMs);
   }
 
   private Decide take() {
-    if (firstSentAtMs == 0) {
-      // After a long suspension the key may be forgotten, and its reported work billed.
-      long now = System.currentTimeMillis();
-      firstSentAtMs = tally.counts() && now - log.expiresAtMs > HOUR_MS ? log.expiresAtMs : now;
-    }
     synchronized (tally) {
-      Decide bill = log.sent(nextBill().firstSentAt(firstSentAtMs));
+      Decide bill = log.sent(dated(nextBill()));
       taken = tally.totals();
       nextRecordKey = records() ? TallyhallClient.newKey() : null;
       return bill;
@@ -147,8 +189,7 @@ final class WorkBiller {
   /** A restore may bring a missing hold back with its totals, so that record is not resent. */
   private synchronized CompletableFuture<Decision> record(Decide report, Decision refusal) {
     nextRecordKey = TallyhallClient.newKey();
-    Decide record = recordOf(RecordKey.of(report.key()), report.amounts());
-    return send(log.sentInstead(record.firstSentAt(firstSentAtMs)), !refusal.holdIsMissing());
+    return send(log.sentInstead(new Bill(report, reserve).asRecord()), !refusal.holdIsMissing());
   }
 
   private CompletableFuture<Decision> send(Decide bill, boolean resends) {
@@ -164,27 +205,44 @@ final class WorkBiller {
   private CompletableFuture<Decision> resend(Decide call, Decision first) {
     if (!(first.answer() instanceof Answer.Retry retry)) {
       return completedFuture(first);
-    } else if (!client.scopes.closing) {
-      client.scopes.log(System.Logger.Level.WARNING, "still resending ", call, retry);
-      settlement = Decision.unknown(call.key(), RESENT + retry.message());
-      stalled.complete(null);
+    }
+    Decision unknown = Decision.unknown(call.key(), retry.message());
+    if (client.scopes.closing) {
+      return completedFuture(unknown);
+    }
+    logResending(call, retry);
+    settlement = Decision.unknown(call.key(), RESENT + retry.message());
+    stalled.complete(null);
+    if (tally.ended.isDone()) {
+      logIfWaiting();
     }
     // If the hold is then missing, the first try may be in a backup that is yet to be restored.
-    Decision unknown = Decision.unknown(call.key(), retry.message());
-    return pursue(client, call, first, nowMs() + HOUR_MS)
+    return pursue(client, call, nowMs() + HOUR_MS)
         .thenApply(last -> last.isUndecided() || last.holdIsMissing() ? unknown : last);
   }
 
+  private void logResending(Decide bill, Object cause) {
+    client.scopes.log(
+        System.Logger.Level.WARNING, "still resending ", new Bill(bill, reserve), cause);
+  }
+
+  private void giveUp(Decide bill, Object cause) {
+    client.scopes.giveUp(new Bill(bill, reserve), cause);
+  }
+
   private synchronized void conclude(Decide bill, Decision decision) {
+    if (turn != null) {
+      turn.end(decision.isSettled());
+    }
     underWay = null;
     settlement = decision;
     stalled = stalled.isDone() ? new CompletableFuture<>() : stalled;
     if (!(decision.answer() instanceof Answer.Committed done)) {
-      client.scopes.giveUp(bill, decision.answer());
+      giveUp(bill, decision.answer());
     } else if (!bill.amounts().beyond(done.billed()).isZero()) {
       Amounts rest = bill.amounts().beyond(done.billed());
-      Decide record = recordOf(TallyhallClient.newKey(), rest);
-      client.scopes.giveUp(records() ? record.firstSentAt(firstSentAtMs) : bill, "no_limit");
+      Decide record = Bill.record(reserve, TallyhallClient.newKey(), rest);
+      giveUp(records() ? record.firstSentAt(bill.firstSentAtMs()) : bill, "no_limit");
     }
     if (decision.isUndecided() && client.scopes.billsEachUse) {
       logOwed("an earlier bill had no answer");

@@ -17,7 +17,9 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.HoldState;
+import io.tallyhall.api.Labels;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Party;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import java.time.Duration;
@@ -36,6 +38,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Ways out of a scoped reservation that a real cluster cannot be made to produce on demand. */
 class ReservationTest {
   private static final Request.Decide BRIEF = Request.Decide.reserve("w", "k", tokens(9), 500);
+  private static final ScopeClock IMPATIENT =
+      new ScopeClock(ClientThread::nowMs, System::currentTimeMillis, 0);
   private static final Duration SHORT = Duration.ofSeconds(2);
 
   @Test
@@ -292,6 +296,28 @@ class ReservationTest {
     }
   }
 
+  @Test
+  void aBillThatWasGivenUpSaysWhoseWorkItIs() throws Exception {
+    Party party = Party.of("annika", "laptop");
+    Labels labels = Labels.of(Map.of("model", "large"));
+    try (var node = new ScriptedNode(r -> isFinal(r) ? BUSY : agree(r))) {
+      var client = new TallyhallClient(node.settings().withTimeout(SHORT));
+      assertThatThrownBy(
+              () -> client.withReservation(RESERVE.by(party).labelled(labels), hold -> 7))
+          .hasMessageContaining("not settled");
+      UnbilledException thrown = catchThrowableOfType(UnbilledException.class, client::close);
+
+      Request.Decide bill = thrown.bills().get(0);
+      assertThat(thrown).hasMessageContainingAll("annika", "laptop", "large");
+      assertThat(thrown.recordFor(bill))
+          .isEqualTo(
+              Request.Decide.record("w", Reservation.recordKey("k"), tokens(9))
+                  .by(party)
+                  .labelled(labels)
+                  .firstSentAt(bill.firstSentAtMs()));
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void abandonedWorkIsBilledAndSoIsWhatFollows(boolean streams) throws Exception {
@@ -302,7 +328,7 @@ class ReservationTest {
                   billed.release(isFinal(r) ? 1 : 0);
                   return agree(r);
                 });
-        var client = new TallyhallClient(node.settings(), 0)) {
+        var client = new TallyhallClient(node.settings(), IMPATIENT)) {
       TallyhallClient.Work<Integer, InterruptedException> work =
           hold -> {
             for (int amount = 1; amount <= 2; amount++) {
@@ -330,7 +356,7 @@ class ReservationTest {
                   extended.release(op(r) == Op.EXTEND ? 1 : 0);
                   return agree(r);
                 });
-        var client = new TallyhallClient(node.settings(), 0)) {
+        var client = new TallyhallClient(node.settings(), IMPATIENT)) {
       client.withReservation(
           BRIEF,
           hold -> {

@@ -1,0 +1,31 @@
+"""Every client's scopes through one outage of the whole cluster."""
+
+from pathlib import Path
+
+from cluster import Cluster
+from conftest import DRIVERS, Driver
+from test_scopes import HOLD, Gate
+
+JOB = {"owner": "job", "streams": True, "timeout_ms": 5_000}
+
+
+def test_a_job_that_is_tried_again_leaves_its_first_trys_bill_whole(
+    cluster: Cluster, workspace: str, tmp_path: Path
+) -> None:
+    drivers = {f"{workspace} {language}": Driver(language, cluster) for language in DRIVERS}
+    gates = {name: Gate(tmp_path / name) for name in drivers}
+    for name, driver in drivers.items():
+        cluster.put(name, "tokens", 100, "lifetime", "tokens")
+        gates[name].folder.mkdir()
+        driver("usage", name)
+        gates[name].start(driver, name, ["wait", "use", "use"], **JOB)
+    with cluster.killed(*cluster.nodes):
+        for gate in gates.values():
+            gate.open()
+        assert {driver.receive()["status"] for driver in drivers.values()} == {"unknown"}
+        for name, driver in drivers.items():
+            driver.send("scope", name, **HOLD | JOB | {"timeout_ms": 120_000}, steps=["use"])
+    for name, driver in drivers.items():
+        assert not driver.receive()["ran"], name
+        driver.stop()
+        assert cluster.figures(name) == (2, 0), name

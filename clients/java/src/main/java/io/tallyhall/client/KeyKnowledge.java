@@ -1,0 +1,47 @@
+package io.tallyhall.client;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.HoldState;
+import org.jspecify.annotations.Nullable;
+
+/** What a scope knows of its key's bill, so that it can leave a key that may be forgotten. */
+final class KeyKnowledge {
+  /** The cluster may forget a key a day after its hold ends, and a bill is resent for an hour. */
+  private static final long KEY_MS = 23 * 3_600_000L;
+
+  private final ScopeClock clock;
+  private Amounts sent = Amounts.NONE;
+  private Amounts stored = Amounts.NONE;
+  private long seenOpenAtMs;
+
+  KeyKnowledge(ScopeClock clock) {
+    this.clock = clock;
+    seenOpenAtMs = clock.wallMs();
+  }
+
+  synchronized void sent(Amounts totals) {
+    sent = totals;
+  }
+
+  synchronized void heard(Decision decision) {
+    if (decision.holdIsOpen()) {
+      seenOpenAtMs = clock.wallMs();
+    }
+    if (decision.answer() instanceof Answer.Reported reported) {
+      stored = reported.amounts();
+    } else if (decision.answer() instanceof Answer.Conflict no && no.hold() == HoldState.RELEASED) {
+      stored = Amounts.NONE;
+    }
+  }
+
+  synchronized boolean isOld() {
+    return clock.wallMs() - seenOpenAtMs > KEY_MS;
+  }
+
+  /** The part of the totals that this key accounts for, or null while a report is in doubt. */
+  synchronized @Nullable Amounts share(Amounts totals, Amounts billed) {
+    Amounts known = totals.map((meter, total) -> Math.max(stored.get(meter), billed.get(meter)));
+    return sent.beyond(known).isZero() ? known : null;
+  }
+}

@@ -1,0 +1,141 @@
+// What a scope does when answers fail or time passes, from the table that all clients share.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { UnbilledError } from "tallyhall";
+import {
+  ALLOWED,
+  agree,
+  BUSY,
+  clientWithNodesFetch,
+  GONE,
+  refusal,
+  table,
+  until,
+} from "./script.js";
+
+const NINE = { tokens: 9 };
+const ANSWERS = {
+  busy: BUSY,
+  unknown: { ...BUSY, status: "unknown" },
+  released: GONE,
+  no_limit: { ...refusal("no_limit"), meter: "tokens" },
+};
+
+class Node {
+  answers = {};
+  owners = [];
+  /** Each by what a resend repeats. */
+  calls = new Map();
+  bills = new Map();
+
+  fetch = async (url, { body }) => {
+    const sent = JSON.parse(body ?? "{}");
+    const lines = (sent.requests ?? [{ ...sent, op: url.split("/").at(-1) }]).map((call, index) => {
+      const { workspace, key } = call;
+      return `${JSON.stringify({ ...this.#answer(call), workspace, key, index })}\n`;
+    });
+    return new Response(lines.join(""), { headers: { "content-type": "application/x-ndjson" } });
+  };
+
+  #answer(call) {
+    if (call.workspace === "crowd") {
+      return call.op === "reserve" ? ALLOWED : agree(call);
+    }
+    const kind = call.op.replace("report", call.final ? "final" : "running");
+    const tokens = call.amounts?.tokens ?? 0;
+    const name = `${kind} ${tokens}`;
+    const said = this.answers[call.finish_only ? "finish" : kind] ?? "ok";
+    this.calls.set(`${name} ${call.key} ${call.first_sent_at}`, name);
+    if (said !== "ok" && (tokens > 0 || said !== "no_limit")) {
+      return ANSWERS[said] ?? refusal(said);
+    }
+    if (kind === "reserve") {
+      const replayed = this.owners.push(call.owner) > 1;
+      return call.owner === this.owners[0] ? { ...ALLOWED, replayed } : refusal("conflict");
+    }
+    if (kind === "final" || kind === "record") {
+      this.bills.set(`${name} ${call.key}`, name);
+    }
+    return agree(call);
+  }
+}
+
+/** Resolves once the work runs, which goes on until it is told to `end` or `fail`. */
+function start(client, method, workspace, options) {
+  return new Promise((started, refused) => {
+    const work = (hold) => new Promise((end, fail) => started({ hold, end, fail, ended }));
+    const ended = client[method](workspace, NINE, { ...options, ttlMs: 600_000 }, work);
+    ended.catch(refused);
+  });
+}
+
+const statusOf = (scope) =>
+  scope.then(
+    () => "committed",
+    (error) => error.answer?.status ?? error,
+  );
+
+for (const [name, owner, timeout, script, bills] of table("scopes.csv")) {
+  test(name, async (t) => {
+    t.mock.method(console, "error", () => {});
+    let passedMs = 0;
+    for (const clock of [performance, Date]) {
+      const now = clock.now;
+      clock.now = () => now.call(clock) + passedMs;
+      t.after(() => Object.assign(clock, { now }));
+    }
+    const node = new Node();
+    const connect = () =>
+      clientWithNodesFetch("http://a.invalid", timeout === "short" ? 2_000 : 1e9, node.fetch);
+    const options = { key: name, owner: owner === "none" ? undefined : owner.replace("empty", "") };
+    const [crowd, awaited] = [[], []];
+    let [client, scope] = [connect()];
+    const open = (method) => async () => {
+      scope = await start(client, method, "w", options);
+    };
+    const steps = {
+      open: open("withStreamReservation"),
+      open_plain: open("withReservation"),
+      refused: async (status) => {
+        const twin = client.withStreamReservation("w", NINE, options, () => assert.fail("it ran"));
+        assert.equal(await statusOf(twin), status);
+      },
+      use: (amount) => scope.hold.use("tokens", Number(amount)),
+      end: async (status) => {
+        scope.end();
+        assert.equal(await statusOf(scope.ended), status);
+      },
+      fail: () => {
+        scope.fail(new RangeError());
+        return assert.rejects(scope.ended, RangeError);
+      },
+      close: async () => {
+        await assert.rejects(client.close(), UnbilledError);
+        client = connect();
+      },
+      crowd: async (count) => {
+        while (crowd.length < count) {
+          crowd.push(await start(client, "withReservation", "crowd"));
+        }
+      },
+      pass: (seconds) => {
+        passedMs += seconds * 1_000;
+      },
+      node: (kind, answer) => Object.assign(node.answers, { [kind]: answer }),
+      await: (kind, tokens) => {
+        const count = (names) => [...names].filter((each) => each === `${kind} ${tokens}`).length;
+        awaited.push(`${kind} ${tokens}`);
+        return until(() => count(node.calls.values()) >= count(awaited));
+      },
+    };
+    for (const [step, ...words] of script.split("; ").map((each) => each.split(" "))) {
+      await steps[step](...words);
+    }
+    for (const other of crowd) {
+      other.end();
+      await other.ended;
+    }
+    await client.close();
+    assert.equal([...node.bills.values()].join("; "), bills);
+  });
+}
