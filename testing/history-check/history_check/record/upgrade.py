@@ -94,8 +94,7 @@ class Upgrade:
 
     def _command(self, node: Node, release: str) -> list[str]:
         arguments = [it for it in node.command[node.command.index("node") :] if it != _MERGE_SOON]
-        arguments += [_MERGE_SOON] if release == "new" else []
-        return ["env", _SMALL_HEAP, str(self._launchers[release]), *arguments]
+        return ["env", _SMALL_HEAP, str(self._launchers[release]), *arguments, _MERGE_SOON]
 
     def _switch(self, releases: dict[str, str], number: int) -> str:
         nodes = [node for node in self._nodes if node.name in releases]
