@@ -7,6 +7,7 @@ import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.LimitSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -34,6 +35,10 @@ public final class LabelTotals {
   // A cell's key has its step, its start in steps, its combination and its meter, in this order.
   private static final int FIELD_BITS = 12;
   private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
+
+  /** Keys are stored, so a meter's 13th bit lies where no combination's number reaches. */
+  private static final int HIGH_METER = 1 << (2 * FIELD_BITS - 1);
+
   private static final int STEP_SHIFT = 2 * FIELD_BITS + Integer.SIZE;
   private static final ReadHistory.Step[] STEPS = ReadHistory.Step.values();
 
@@ -54,7 +59,7 @@ public final class LabelTotals {
           step,
           step.lengthMs * in.upTo(Integer.MAX_VALUE),
           in.bool() ? Labels.read(in) : null,
-          in.upTo(FIELD_MASK),
+          in.upTo(LimitSet.MAX_LIMITS_EVER),
           in.varint() & Rules.MAX_AMOUNT);
     }
   }
@@ -164,12 +169,12 @@ public final class LabelTotals {
         step,
         step.lengthMs * (int) (key >>> (2 * FIELD_BITS)),
         number == OTHER ? null : combinations[number],
-        (int) key & FIELD_MASK,
+        ((int) key & FIELD_MASK) | ((key & HIGH_METER) == 0 ? 0 : 1 << FIELD_BITS),
         amounts[index]);
   }
 
   private static int numberIn(long key) {
-    return (int) (key >>> FIELD_BITS) & FIELD_MASK;
+    return (int) ((key & ~HIGH_METER) >>> FIELD_BITS) & FIELD_MASK;
   }
 
   private void addAt(int index, long amount) {
@@ -191,7 +196,8 @@ public final class LabelTotals {
         ((long) step.ordinal() << STEP_SHIFT)
             | ((timeMs / step.lengthMs) << (2 * FIELD_BITS))
             | ((long) number << FIELD_BITS)
-            | meter;
+            | (meter > FIELD_MASK ? HIGH_METER : 0)
+            | (meter & FIELD_MASK);
     int index = Arrays.binarySearch(keys, 0, size, key);
     if (index >= 0) {
       return index;

@@ -5,48 +5,49 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongBinaryOperator;
-import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Amounts with each meter named by its index in the {@link LimitSet}; never empty. */
 public final class Cost {
-  private static final int AMOUNT_BITS = 53;
+  private static final long[] NO_OTHERS = {};
 
-  private static final long[] NO_PARTS = {};
+  private final int firstMeter;
+  private final long firstAmount;
 
-  /** A part holds a meter above an amount. They are in the order of the meters' names. */
-  private final long first;
-
+  /** Each further meter and its amount. All are in the order of the meters' names. */
   private final long[] others;
 
-  private Cost(long first, long[] others) {
-    this.first = first;
+  private Cost(int firstMeter, long firstAmount, long[] others) {
+    this.firstMeter = firstMeter;
+    this.firstAmount = firstAmount;
     this.others = others;
   }
 
   public static Cost of(int meter, long amount) {
-    return new Cost(part(meter, amount), NO_PARTS);
+    return new Cost(meter, amount, NO_OTHERS);
   }
 
   /** This cost with one more meter, whose name comes last. */
   Cost and(int meter, long amount) {
-    long[] more = Arrays.copyOf(others, others.length + 1);
-    more[others.length] = part(meter, amount);
-    return new Cost(first, more);
+    long[] more = Arrays.copyOf(others, others.length + 2);
+    more[others.length] = meter;
+    more[others.length + 1] = amount;
+    return new Cost(firstMeter, firstAmount, more);
   }
 
   public int size() {
-    return 1 + others.length;
+    return 1 + others.length / 2;
   }
 
   public int meter(int index) {
-    return (int) (partAt(index) >>> AMOUNT_BITS);
+    return index == 0 ? firstMeter : (int) others[2 * index - 2];
   }
 
   public long amount(int index) {
-    return partAt(index) & Rules.MAX_AMOUNT;
+    return index == 0 ? firstAmount : others[2 * index - 1];
   }
 
   /** The amount on that meter, or 0. */
@@ -82,9 +83,7 @@ public final class Cost {
 
   /** The same cost, with at most {@code amount} on that meter. */
   public Cost capped(int meter, long amount) {
-    LongUnaryOperator cap =
-        part -> part >>> AMOUNT_BITS == meter ? Math.min(part, part(meter, amount)) : part;
-    return new Cost(cap.applyAsLong(first), Arrays.stream(others).map(cap).toArray());
+    return withAmounts(i -> meter(i) == meter ? Math.min(amount(i), amount) : amount(i));
   }
 
   public boolean isZero() {
@@ -108,19 +107,25 @@ public final class Cost {
 
   /** Without the meters at 0, unless all are. */
   public Cost withoutZeros() {
-    long[] parts =
-        IntStream.range(0, size()).filter(i -> amount(i) > 0).mapToLong(this::partAt).toArray();
-    return parts.length == 0
-        ? this
-        : new Cost(parts[0], Arrays.copyOfRange(parts, 1, parts.length));
+    Cost rest = null;
+    for (int i = 0; i < size(); i++) {
+      if (amount(i) > 0) {
+        rest = rest == null ? of(meter(i), amount(i)) : rest.and(meter(i), amount(i));
+      }
+    }
+    return rest == null ? this : rest;
   }
 
   private Cost combined(Cost other, LongBinaryOperator rule) {
-    long[] rest = others.length == 0 ? NO_PARTS : new long[others.length];
+    return withAmounts(i -> rule.applyAsLong(amount(i), other.on(meter(i))));
+  }
+
+  private Cost withAmounts(IntToLongFunction byIndex) {
+    long[] rest = others.length == 0 ? NO_OTHERS : others.clone();
     for (int i = 1; i < size(); i++) {
-      rest[i - 1] = part(meter(i), rule.applyAsLong(amount(i), other.on(meter(i))));
+      rest[2 * i - 1] = byIndex.applyAsLong(i);
     }
-    return new Cost(part(meter(0), rule.applyAsLong(amount(0), other.on(meter(0)))), rest);
+    return new Cost(firstMeter, byIndex.applyAsLong(0), rest);
   }
 
   public void write(ByteWriter out) {
@@ -145,19 +150,14 @@ public final class Cost {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Cost that && first == that.first && Arrays.equals(others, that.others);
+    return other instanceof Cost that
+        && firstMeter == that.firstMeter
+        && firstAmount == that.firstAmount
+        && Arrays.equals(others, that.others);
   }
 
   @Override
   public int hashCode() {
-    return 31 * Long.hashCode(first) + Arrays.hashCode(others);
-  }
-
-  private long partAt(int index) {
-    return index == 0 ? first : others[index - 1];
-  }
-
-  private static long part(int meter, long amount) {
-    return (long) meter << AMOUNT_BITS | amount;
+    return 31 * (31 * firstMeter + Long.hashCode(firstAmount)) + Arrays.hashCode(others);
   }
 }

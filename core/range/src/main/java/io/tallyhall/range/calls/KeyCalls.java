@@ -50,6 +50,12 @@ public final class KeyCalls implements CallRows {
   private static final String AWAITS_UPGRADE =
       "busy: a report or refund needs every node of the cluster to run release 0.6.0 or later";
 
+  /** A replica of release 0.6.0 would bill a later meter's work on an earlier one. */
+  private static final int FORMAT_6_METERS = 2_048;
+
+  private static final String METER_AWAITS_UPGRADE =
+      "busy: a workspace's meters beyond its first 2,048 need every node to run release 0.7.0 or later";
+
   final LeaderTerm term;
   final Escrow escrow;
   final PlanWork plans;
@@ -94,6 +100,9 @@ public final class KeyCalls implements CallRows {
     } else if (request.hasOptions() && !term.node().usesFormat6()) {
       term.refusals().busy(attempt, SubjectCalls.AWAITS_UPGRADE);
       return;
+    } else if (!term.node().usesFormat7() && namesAMeterOfFormat7(position, request)) {
+      term.refusals().busy(attempt, METER_AWAITS_UPGRADE);
+      return;
     } else if (request.asksTime()) {
       tellTime(attempt);
       return;
@@ -127,6 +136,14 @@ public final class KeyCalls implements CallRows {
     } else {
       records.find(position, attempt.filesRuledOut(), new KeyAttempt(this, attempt));
     }
+  }
+
+  private boolean namesAMeterOfFormat7(Position position, Request.Decide request) {
+    Account account = ledger.accounts().find(position, request.workspace());
+    return account != null
+        && account.limitSet().limits().size() > FORMAT_6_METERS
+        && request.amounts().toMap().keySet().stream()
+            .anyMatch(meter -> account.limitSet().meters().indexOf(meter) >= FORMAT_6_METERS);
   }
 
   private boolean isOpen(Position position, long expiresAtMs, long nowMs) {
