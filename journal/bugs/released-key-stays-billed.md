@@ -13,3 +13,5 @@ The other order has the same result. A release of an expired hold stored nothing
 **Cost.** The first release of an expired hold writes one more record. A release of any ended hold now takes a place in the log, so it needs a quorum.
 
 **Tests.** Two cases in `ReportTest`, one for each order. The audit requires that a key which answered `released` never shows a bill. With only the first order checked, 13 of 60 seeds failed before the fix: the simulation had made this fault all along, and nothing looked.
+
+My first test of the second order passed too easily, because the sweeper ended the hold before the release came. A release that itself finds the hold expired did not close the key, and now starts over to do so.

@@ -44,6 +44,17 @@ public final class PartyBudgets {
     return !spec.isPooled() && party.names(spec.per());
   }
 
+  /** The first of the cost's meters on which no live limit would count that party's work. */
+  public static @Nullable String uncountedMeter(LimitSet limitSet, Party party, Cost cost) {
+    for (int i = 0; i < cost.size(); i++) {
+      if (Arrays.stream(limitSet.limitsOn(Cost.of(cost.meter(i), 0)))
+          .noneMatch(limit -> party.names(limitSet.limit(limit).spec().per()))) {
+        return limitSet.meters().get(cost.meter(i));
+      }
+    }
+    return null;
+  }
+
   /**
    * The verdict over all limits, or null if the party's room is unsettled. Changes nothing.
    *
@@ -154,7 +165,8 @@ public final class PartyBudgets {
                 asked,
                 soft ? 0 : fits,
                 Math.min(ledger.timeMs(), decidedAtMs));
-        if (soft) {
+        boolean isWork = !needs.use().holds() || !ledger.usesFormat7();
+        if (soft && isWork) {
           row(limit.spec().per()).repayAsOf(counted.limit(), counted.period(), asked, decidedAtMs);
         }
       }

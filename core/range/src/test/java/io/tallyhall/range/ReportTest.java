@@ -265,6 +265,11 @@ class ReportTest {
   @CsvSource({"1,true", "4,true", "1,false", "4,false"})
   void aReportAfterTheReleaseOfAnExpiredHoldBillsNothing(int ways, boolean swept) {
     reserve(1_000, ways, 100, 1_000);
+    // These keep the sweeper from reaching the key first.
+    for (int i = 0; i < 10 * Rig.EXPIRING_AT_ONCE; i++) {
+      key = rig.keyIn(ways - 1);
+      rig.reserve(key, 1, 1_000);
+    }
     rig.pass(swept ? 2_000 : 0);
     rig.skipTo(rig.millis() + 1_000);
     assertThat(rig.ask(Decide.release(SHOP, key)).status()).isEqualTo(Status.RELEASED);

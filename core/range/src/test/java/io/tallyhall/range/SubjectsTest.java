@@ -72,6 +72,32 @@ class SubjectsTest {
   }
 
   @Test
+  void growingAHoldRepaysNoOverage() {
+    LimitSpec soft = DAILY.withSoft(true);
+    rig.ask(new Request.PutLimit(Rig.SHOP, "each", soft, 1_000, null, 0).replacing());
+    status(reserve("stream", 10, HOUR_MS, ann));
+    rig.pass(100);
+    rig.ask(new Request.PutLimit(Rig.SHOP, "each", soft, 100, null, 0));
+    status(charge("work", 600, ann));
+    status(
+        Request.Decide.report(Rig.SHOP, "stream", Rig.tokens(0), HOUR_MS)
+            .growingTo(Rig.tokens(510)));
+    LimitUsage usage = usage(ann);
+    assertThat(List.of(usage.used(), usage.held(), usage.overage()))
+        .containsExactly(100L, 510L, 500L);
+  }
+
+  @Test
+  void lateWorkThatNoLimitWouldCountIsRefused() {
+    rig = Rig.withLimit(1_000, 1);
+    rig.reserve("stream", 10, 1_000);
+    rig.pass(2_000);
+    rig.ask(new Request.PutLimit(Rig.SHOP, "tokens", DAILY, 1_000, null, 0).replacing());
+    assertThat(status(Request.Decide.report(Rig.SHOP, "stream", Rig.tokens(600), 1_000)))
+        .isEqualTo(Status.NO_LIMIT);
+  }
+
+  @Test
   void aCheckIsNotDatedBeforeThePeriodInWhichItFitted() {
     long endMs = usage(ann).periodEndMs();
     status(charge("all", 10, ann));

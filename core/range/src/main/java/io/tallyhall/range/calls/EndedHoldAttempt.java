@@ -12,6 +12,7 @@ import io.tallyhall.ledger.EndedHold;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.KeyState;
 import io.tallyhall.ledger.Outcome;
+import io.tallyhall.ledger.PartyBudgets;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.limits.Cost;
@@ -126,7 +127,9 @@ final class EndedHoldAttempt extends KeyAttempt {
 
   private void add(Cost excess) {
     String uncapped =
-        excess.isZero() ? null : limitSet().uncappedMeter(limitSet().amountsOf(excess));
+        excess.isZero()
+            ? null
+            : PartyBudgets.uncountedMeter(limitSet(), Details.partyOf(details), excess);
     if (mayHaveLostRecordsSince(lastStoredMs())) {
       replyInTurn(ADDITIONS_LOST);
     } else if (uncapped != null) {
