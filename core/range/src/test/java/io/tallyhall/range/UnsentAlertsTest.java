@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.api.Alert;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** What a workspace keeps while the receiver takes none of its alerts. */
@@ -44,6 +48,28 @@ class UnsentAlertsTest {
     raise(5);
     rig.budgetBytes = rig.usedBytes() / 2;
     assertKeptAndDroppedRounds(5, 0);
+  }
+
+  @Test
+  void alertsThatKeepFailingTakeTurns() {
+    Map<Position, Integer> tries = new HashMap<>();
+    List<Consumer<Boolean>> underWay = new ArrayList<>();
+    rig.receiver =
+        (alert, taken) -> {
+          tries.merge(alert.id(), 1, Integer::sum);
+          underWay.add(taken);
+        };
+    for (int i = 0; i < 1_000; i++) {
+      rig.ask(new Request.PutLimit("w" + i, "tokens", SPEC, 10, null, 0));
+      rig.ask(Request.Decide.charge("w" + i, "k", Rig.tokens(3)));
+    }
+    for (int turn = 0; turn < 100; turn++) {
+      rig.pass(1_000);
+      List<Consumer<Boolean>> refused = List.copyOf(underWay);
+      underWay.clear();
+      refused.forEach(taken -> taken.accept(false));
+    }
+    assertThat(tries.values()).hasSize(1_000).allMatch(count -> count >= 3);
   }
 
   /** Each round reaches every threshold, with its own number as the usage. */

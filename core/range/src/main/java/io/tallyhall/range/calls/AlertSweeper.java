@@ -65,7 +65,7 @@ public final class AlertSweeper {
     }
     looksLeft = LOOKS_A_TICK;
     accounts.scanAlertsDue(term.time().nowMs(), this::visit);
-    return looksLeft <= 0 || !line.hasRoom(true);
+    return line.giveTurns() || looksLeft <= 0;
   }
 
   public void afterSplit() {
@@ -117,15 +117,29 @@ public final class AlertSweeper {
       int most = isRepeat && lacksMemory ? MOST_UNSENT_WITHOUT_MEMORY : MOST_UNSENT;
       if (unsent.size() - i > most || (isRepeat && alert.raisedAtMs() + Alert.LIFE_MS < nowMs)) {
         dropped.add(alert.id());
-      } else if (line.hasRoom(isRepeat)) {
-        resendAtMs.put(alert.id(), UNDER_WAY);
-        line.send(alert, taken -> term.node().soon(() -> sent(alert, taken)));
+      } else if (isRepeat) {
+        line.awaitTurn(alert, () -> repeat(alert));
+      } else if (line.hasRoom()) {
+        deliver(alert);
       }
     }
     if (!dropped.isEmpty()) {
       line.noteDropped(dropped.size());
       forget(account.name(), dropped);
     }
+  }
+
+  /** While it waited, it may have been dropped, or have passed to another leader. */
+  private void repeat(Alert alert) {
+    if (resendAtMs.getOrDefault(alert.id(), UNDER_WAY) != UNDER_WAY
+        && term.pipeline().owns(Position.home(alert.workspace()))) {
+      deliver(alert);
+    }
+  }
+
+  private void deliver(Alert alert) {
+    resendAtMs.put(alert.id(), UNDER_WAY);
+    line.send(alert, taken -> term.node().soon(() -> sent(alert, taken)));
   }
 
   private void sent(Alert alert, boolean taken) {

@@ -1,7 +1,10 @@
 package io.tallyhall.range.leader;
 
 import io.tallyhall.api.Alert;
+import io.tallyhall.api.Position;
 import io.tallyhall.platform.AlertReceiver;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /** The way to the receiver of alerts, which all of a lane's leaders share. */
@@ -9,15 +12,34 @@ public final class AlertLine {
   private static final int MOST_AT_ONCE = 64;
 
   private final AlertReceiver receiver;
+
+  /** By id, so each unsent alert has at most one place. */
+  private final SequencedMap<Position, Runnable> repeats = new LinkedHashMap<>();
+
   private int underWay;
 
   public AlertLine(AlertReceiver receiver) {
     this.receiver = receiver;
   }
 
-  /** Repeats get half, so that alerts on which the receiver hangs keep no new one back. */
-  public boolean hasRoom(boolean forARepeat) {
-    return underWay < (forARepeat ? MOST_AT_ONCE / 2 : MOST_AT_ONCE);
+  public boolean hasRoom() {
+    return underWay < MOST_AT_ONCE;
+  }
+
+  /** One that waits already keeps its place. */
+  public void awaitTurn(Alert alert, Runnable repeat) {
+    repeats.put(alert.id(), repeat);
+  }
+
+  /**
+   * Repeats get half, so that alerts on which the receiver hangs keep no new one back. Returns
+   * whether that half is full.
+   */
+  public boolean giveTurns() {
+    while (underWay < MOST_AT_ONCE / 2 && !repeats.isEmpty()) {
+      repeats.pollFirstEntry().getValue().run();
+    }
+    return underWay >= MOST_AT_ONCE / 2;
   }
 
   public void send(Alert alert, Consumer<Boolean> taken) {
