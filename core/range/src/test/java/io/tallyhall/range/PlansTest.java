@@ -324,6 +324,19 @@ class PlansTest {
         .isEqualTo(rig.charge("k", 101));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCheckBeforeTheFirstCallObeysTheWorkspacesSettings(boolean suspended) {
+    Rig rig = new Rig();
+    var anchor = new WorkspaceEdit.Anchor(Rig.START_MS - 1_000, "UTC");
+    rig.ask(WorkspaceChange.put(SHOP, new WorkspaceEdit(null, anchor, null, null, suspended), 0));
+    rig.ask(PlanChange.put(FREE, true, 0));
+
+    assertThat(rig.ask(Request.Decide.check(SHOP, tokens(101))))
+        .isInstanceOf(Answer.Denied.class)
+        .isEqualTo(rig.charge("k", 101));
+  }
+
   @Test
   void aFirstCallIsBusyWhileThePlansCannotBeRead() {
     Rig rig = new Rig();

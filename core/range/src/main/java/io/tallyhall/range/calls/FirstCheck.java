@@ -5,8 +5,10 @@ import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanLimit;
 import io.tallyhall.api.Request;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.ledger.limits.Transition;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.PeriodOpener;
 import io.tallyhall.range.leader.RangeAttempt;
@@ -24,25 +26,32 @@ record FirstCheck(LeaderTerm term, RangeAttempt attempt, Request.Decide request)
   @Override
   public void fetched(@Nullable Plan plan) {
     if (term.pipeline().owns(attempt.position()) && term.time().isKnown()) {
-      ReadStep.submit(term, attempt, () -> answer(plan == null ? List.of() : plan.limits()));
+      ReadStep.submit(term, attempt, () -> answer(plan));
     } else {
       startOver();
     }
   }
 
-  private @Nullable Answer answer(List<PlanLimit> limits) {
+  private @Nullable Answer answer(@Nullable Plan plan) {
     Account account = term.ledger().accounts().find(attempt.position(), request.workspace());
     if (account != null && !account.limitSet().takesDefaultPlan()) {
       startOver();
       return null;
     }
     long nowMs = term.ledger().timeMs();
-    LimitSet unused = LimitSet.EMPTY;
+    LimitSet unused = account == null ? LimitSet.EMPTY : account.limitSet();
+    List<PlanLimit> limits =
+        plan == null
+            ? List.of()
+            : Transition.ofDefault(ChangeRule.of(term.node().usesFormat7()), unused, plan).puts();
     for (PlanLimit limit : limits) {
       unused = unused.with(unused.afterPut(limit.name(), limit.spec(), limit.size(), nowMs));
     }
     Answer refusal = Replies.refusalByLimits(request, unused);
-    return refusal != null ? refusal : judge(limits, nowMs);
+    if (refusal != null) {
+      return refusal;
+    }
+    return unused.isSuspended() ? Answer.Denied.bySuspension(nowMs, false) : judge(limits, nowMs);
   }
 
   private Answer judge(List<PlanLimit> limits, long nowMs) {
