@@ -46,6 +46,22 @@ class FolderDiskTest {
   }
 
   @Test
+  void aLanesDeletedFolderIsMadeAgain() throws IOException {
+    try (FolderDisk disk = new FolderDisk(dir)) {
+      Disk lane = disk.ofLane(1);
+
+      Files.delete(dir.resolve("lane-1"));
+      assertThat(lane.freeBytes()).isPositive();
+      Files.delete(dir.resolve("lane-1"));
+      lane.syncNames();
+      Files.delete(dir.resolve("lane-1"));
+      lane.open("log").close();
+
+      assertThat(lane.list()).containsExactly("log");
+    }
+  }
+
+  @Test
   void aDeletedLockIsTakenAgain() throws IOException {
     Path file = dir.resolve(FolderLock.NAME);
     try (FolderLock lock = new FolderLock(dir)) {
