@@ -10,7 +10,7 @@ Putting a folder back also overwrites the new identity's, which may have votes i
 
 **Fix.** It says "not a copy", to keep the new folder, and to salvage if a majority is lost for good.
 
-**What is left.** An operator who puts back two copies all the same is stopped only if the third node has run ever since. What it recalls from before a restart
+**What is left.** An operator who puts back two copies all the same is stopped only if the third node has [not rebooted since](two-old-copies-beside-a-restarted-node.md). What it recalls from before a reboot
 [cannot stop a recovery in which all answer](old-disk-with-no-witness.md), since a set of volume snapshots looks the same.
 
 **Test.** `VouchingTest.statusDoesNotSayToStartANodeThatRunsOnAnEmptyDisk` and `statusAsksForNoCopiesOfALostMajority`.

@@ -92,7 +92,8 @@ public final class Cluster implements ReplicaListener {
             node.claims(),
             seeds);
     this.onlyVoters =
-        new OnlyVoters(base.book, base.rpc, base.replicas, base.routes, file, identity::isMember);
+        new OnlyVoters(
+            base.book, base.rpc, base.replicas, base.routes, file, seeds, identity::isMember);
     base.transport.shareVerdicts(node.verdicts());
     base.transport.confirmOnlyVotersBy(onlyVoters::confirms);
     this.announcer =
@@ -106,7 +107,13 @@ public final class Cluster implements ReplicaListener {
         new JoinService(
             environment, settings.bootstrap(), base.transport, base.rpc, file, node.siblings());
     LanePairer.serve(base.rpc, node.siblings()::members);
-    this.init = new InitCommand(base.timers, file, joinService, onlyVoters::mayBecomeSingle);
+    this.init =
+        new InitCommand(
+            base.timers,
+            file,
+            joinService,
+            onlyVoters::mayBecomeSingle,
+            onlyVoters::objectionToInit);
   }
 
   /** The same on all members; 0 until this node has joined. */
@@ -285,8 +292,9 @@ public final class Cluster implements ReplicaListener {
 
   private AdminReply.Health withStage(AdminReply.Health health) {
     if (onlyVoters.awaitsInit()) {
+      String awaited = onlyVoters.describeWait();
       return health.withEachUnavailable(
-          wait -> new AdminReply.Wait(wait.range(), OnlyVoters.INIT, wait.nodes(), null));
+          wait -> new AdminReply.Wait(wait.range(), awaited, wait.nodes(), null));
     } else if (member != null && member.joinResponse() == null) {
       return health.founding();
     }

@@ -243,6 +243,7 @@ final class MemberServices {
     }
     host.views().forEach(base.replicas::changed);
     meter.openWhile(() -> readiness.takesLoad() && !replicas.isSingle());
+    meter.standInWhile(readiness::standsIn);
     base.settings.watch(_ -> heartbeats.sendAll());
     base.agreedClock.onDoubt(this::sendHeartbeatsSoon);
     base.timers.every(TICK_MILLIS, this::tick);
@@ -254,7 +255,7 @@ final class MemberServices {
 
   private void adviseInit() {
     if (onlyVoters.awaitsInit()) {
-      LOG.warn("This folder is of an earlier release, and waits for {}", OnlyVoters.INIT);
+      LOG.warn("This folder is of an earlier release, and waits for {}", onlyVoters.describeWait());
     }
   }
 

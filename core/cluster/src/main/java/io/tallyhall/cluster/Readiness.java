@@ -109,6 +109,11 @@ final class Readiness {
     return returns && !host.isCaughtUp();
   }
 
+  boolean standsIn() {
+    ReportReply lastReply = reporter.lastReply();
+    return lastReply != null && lastReply.inherited() > 0;
+  }
+
   boolean takesLoad() {
     MemberStatus status = reporter.status();
     // Once is enough. A new node would otherwise close itself during each copy that it takes.

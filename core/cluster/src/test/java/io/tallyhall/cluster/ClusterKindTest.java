@@ -14,6 +14,7 @@ import io.tallyhall.cluster.placement.Move;
 import io.tallyhall.cluster.routes.ClusterKind;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.platform.fake.MemoryDisk;
+import io.tallyhall.platform.fake.MemoryNotes;
 import io.tallyhall.storage.PieceFile;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -169,6 +170,33 @@ class ClusterKindTest {
 
     assertThat(cluster.startAll().isWhole(1)).isTrue();
     assertThat(groupIds()).isEqualTo(groups);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noInitOpensAFolderThatItsNoteOrItsSeedsShowToBeOld(boolean byItsNote) throws IOException {
+    TestNode first = cluster.plan(1).node("n1");
+    first.notes = byItsNote ? new MemoryNotes() : null;
+    cluster.startAll().run(2_000);
+    MemoryDisk old = first.disk.copy();
+    setKind(old, EARLIER_RELEASE);
+    first.kill();
+    cluster.startAll().run(2_000);
+    first.kill();
+    first.disk = old;
+    first.bootstrap =
+        new BootstrapSettings(byItsNote ? List.of() : List.of("n1:1", "n2:1", "n3:1"), 1, 3, 4);
+    first.start();
+    cluster.run(10_000);
+
+    assertThat(
+            cluster
+                .admin(first, new AdminRequest.ReadStatus(), AdminReply.Health.class)
+                .unavailable())
+        .isNotEmpty()
+        .noneMatch(wait -> wait.waitsFor().contains("init"));
+    assertThat(cluster.admin(first, EXISTING, Failed.class).message()).contains("old copy");
+    assertNeverLeadsAlone(first, 5_000);
   }
 
   @Test

@@ -39,13 +39,15 @@ public final class LedgerImage {
     PINNED_BINDING,
     HISTORY,
     PLAN,
-    LATE_ROW;
+    LATE_ROW,
+    LOSS_MARK;
 
     private LedgerPart<?> partOf(Ledger ledger) {
       return switch (this) {
         case ACCOUNT -> ledger.accounts();
         case HOLD, WAITING_COMMIT -> ledger.holds();
         case PENDING_CLAIMS, VERDICTS, LATE_ROW -> ledger.claims();
+        case LOSS_MARK -> ledger.lossMark();
         case PLAN -> ledger.plans();
         case HISTORY -> ledger.histories();
         case SUBJECT -> ledger.subjects();

@@ -46,7 +46,8 @@ public final class LedgerMerge {
     if (right.claims().anyPending()) {
       throw new AssertionError("a range was sealed while claims were pending");
     }
-    right.beginEntry(left.usesFormat7() ? 7 : 6, left.timeMs());
+    right.advanceTo(left.timeMs());
+    right.beginEntry(left.usesFormat7() ? 7 : 6, 0);
     for (Account home : homes) {
       right.apply(new Command.Adopt(home.first(), home.name(), home.limitSet()));
       Account holder = right.accounts().get(home.slot(), home.rank());

@@ -16,7 +16,12 @@ public final class LaneVerdicts {
 
   private final Map<Long, Verdict> byLane = new ConcurrentSkipListMap<>();
 
+  private final FolderAge folderAge = new FolderAge();
   private volatile boolean hadData;
+
+  public FolderAge folderAge() {
+    return folderAge;
+  }
 
   public void noteDataAtStart() {
     hadData = true;

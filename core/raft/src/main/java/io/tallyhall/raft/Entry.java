@@ -2,10 +2,11 @@ package io.tallyhall.raft;
 
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import java.util.OptionalLong;
 
 /** One log entry. Nobody changes {@code command} once it is proposed. */
 public record Entry(long term, long index, int kind, byte[] command) {
-  /** Opens a leader's term; there is nothing to apply. It may have a {@link #signer}. */
+  /** Opens a leader's term. It may have a {@link #signer}, and {@link #millisSinceALoss}. */
   public static final int NO_OP = 0;
 
   /** Holds a {@link Membership}. */
@@ -25,9 +26,20 @@ public record Entry(long term, long index, int kind, byte[] command) {
     return new ByteWriter().fixed64(signer).toArray();
   }
 
+  static byte[] afterALoss(long signer, long millisSince) {
+    return new ByteWriter().fixed64(signer).varint(millisSince).toArray();
+  }
+
+  /** If commits may be missing before this entry: they were made at least this much earlier. */
+  public OptionalLong millisSinceALoss() {
+    return kind == NO_OP && command.length > Long.BYTES
+        ? OptionalLong.of(new ByteReader(command, Long.BYTES, command.length - Long.BYTES).varint())
+        : OptionalLong.empty();
+  }
+
   /** See {@link History}. */
   long signer() {
-    return kind == NO_OP && command.length == Long.BYTES
+    return kind == NO_OP && command.length >= Long.BYTES
         ? new ByteReader(command).fixed64()
         : History.UNSIGNED;
   }

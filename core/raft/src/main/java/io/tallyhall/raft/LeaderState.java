@@ -69,7 +69,9 @@ final class LeaderState {
     // A new group's first state already counts as an entry of its first leader's term.
     if (log.last().term() != term) {
       owesSignature = !log.history().isSignedBy(incarnation);
-      if (!signIfOwed()) {
+      if (Terms.isOfALaterEra(term, log.last().term())) {
+        markPossibleLoss();
+      } else if (!signIfOwed()) {
         propose(Entry.NO_OP, new byte[0]);
       }
     }
@@ -77,6 +79,17 @@ final class LeaderState {
     servesFromIndex = inherited ? log.committed() : firstIndex;
     committedAtLastBeat = log.committed();
     committedAtBeatBefore = log.committed();
+  }
+
+  /**
+   * A commit is lost only by a voter that has forgotten it, and so has started since. But the group
+   * may have gone on for any length of time without one that takes itself for the only voter.
+   */
+  private void markPossibleLoss() {
+    long millisSince = log.membership().voters().size() == 1 ? 0 : host.millisSinceAnyStart();
+    long signer = owesSignature ? incarnation : History.UNSIGNED;
+    owesSignature = false;
+    propose(Entry.NO_OP, Entry.afterALoss(signer, millisSince));
   }
 
   /** Returns whether it proposed an entry. */

@@ -263,6 +263,9 @@ public interface Raft {
    */
   VouchOutcome giveUpOn(Collection<Long> gone);
 
+  /** For an only voter that an operator has vouched for. See {@link Entry#millisSinceALoss}. */
+  void notePossibleLoss();
+
   /**
    * An operator states that, if this replica is one of two voters and has no leader, the other is
    * lost for good. After listening to the members for that long it becomes the only voter, unless

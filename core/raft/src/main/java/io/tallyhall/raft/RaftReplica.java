@@ -358,6 +358,11 @@ final class RaftReplica implements Raft {
   }
 
   @Override
+  public void notePossibleLoss() {
+    role.notePossibleLoss();
+  }
+
+  @Override
   public void goOnAlone(long listenMillis, Arbiter arbiter) {
     forcedReconfiguration.begin(leader() != NOBODY, listenMillis, arbiter);
   }

@@ -146,8 +146,13 @@ final class Role {
     }
     if (forcedReconfiguration.tick()) {
       stepDown();
+      boolean mayHaveLost =
+          !recovery.isDone() || Terms.isOfALaterEra(durability.term(), log.last().term());
       recovery.skip();
       forcedReconfiguration.dropTheOther();
+      if (mayHaveLost) {
+        notePossibleLoss();
+      }
     }
     LeaderPresence sleep = sleepAsFollower();
     if (sleep != null) {
@@ -280,6 +285,13 @@ final class Role {
     return outcome;
   }
 
+  /** See {@link Terms}. */
+  void notePossibleLoss() {
+    if (host.readLossMarks()) {
+      observe(Terms.nextEra(durability.term()));
+    }
+  }
+
   /** Takes on a later term. Returns whether {@code seen} is now the current one. */
   boolean observe(long seen) {
     if (seen > durability.term()) {
@@ -295,6 +307,9 @@ final class Role {
       return;
     }
     recovery.advance();
+    if (recovery.takePossibleLoss()) {
+      notePossibleLoss();
+    }
     if (election.leader() == NOBODY) {
       election.standIfAlone();
     }

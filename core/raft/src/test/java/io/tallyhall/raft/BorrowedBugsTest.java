@@ -32,6 +32,8 @@ class BorrowedBugsTest {
   @Test
   void microRaft2_aRefusedPreVoteRaisesTheTermSoElectionsEnd() {
     var group = new TestGroup(3);
+    // The vouches below would otherwise raise both terms by themselves.
+    group.marksLosses = false;
     group.isolate(2);
     group.commit(1, "only on 1 and 3");
     group.nodes.forEach(TestNode::crash);

@@ -47,6 +47,9 @@ public interface StateMachine {
    */
   default void preview(byte[] command) {}
 
+  /** Applies the news that commands, made at least that long before the next, may be lost. */
+  default void markLoss(long millisSince) {}
+
   /**
    * Applies a split: keeps what lies before the first child and hands over the rest. Each child's
    * first position has a {@code keyLow} of 0. On a leader, the children's {@link #lead} is called

@@ -147,7 +147,10 @@ public final class DirectoryState implements StateMachine {
 
   /** The replicas that are still listed on the identities which had that member's name before. */
   int replicasInheritedBy(Listed heir) {
-    if (heir.predecessor() == Peers.NOBODY) {
+    // A new first lane has replaced the other lanes too.
+    Listed first = lane(heir.member().name(), 0);
+    if (heir.predecessor() == Peers.NOBODY
+        && (first == null || first.predecessor() == Peers.NOBODY)) {
       return 0;
     }
     // An image of 0.4.0 has no former names.

@@ -106,6 +106,11 @@ public final class WaitAdvice {
     }
     List<Long> cut =
         nodesOf(stuck, each -> each.damaged() && each.waitsFor() != ReplicaView.Wait.BEST_LOG);
+    if (group.voters().size() == 1 && !cut.isEmpty()) {
+      String text =
+          "the newest data folder of %s, which runs on an old copy: put that back or, if it is lost for good, run backup --salvage";
+      return waitOf(group, cut, text);
+    }
     if (2 * cut.size() > group.voters().size()) {
       String text =
           "a salvage, since the disks of %s were damaged or old, and may all lack acknowledged decisions: run backup --salvage";

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The restart rule for a group's only voter, which has no member to ask whether its disk is old. In
@@ -23,7 +24,7 @@ import java.util.stream.Stream;
  * voters since, so it waits for them to call, or for an operator.
  */
 public final class OnlyVoters {
-  public static final String INIT =
+  private static final String INIT =
       "word that this is the newest disk of a cluster of one or two nodes: if so, run `tallyhall init --existing` on each node";
 
   /** An only voter of release 0.5.0 asks this, and takes a refusal to answer for a yes. */
@@ -34,6 +35,7 @@ public final class OnlyVoters {
   private final LocalReplicas replicas;
   private final RouteCache routes;
   private final NodeFile file;
+  private final List<String> seeds;
   private final BooleanSupplier isMember;
   private final Set<Long> vouchedFor = new HashSet<>();
 
@@ -43,7 +45,9 @@ public final class OnlyVoters {
       LocalReplicas replicas,
       RouteCache routes,
       NodeFile file,
+      List<String> seeds,
       BooleanSupplier isMember) {
+    this.seeds = seeds;
     this.book = book;
     this.replicas = replicas;
     this.routes = routes;
@@ -71,7 +75,9 @@ public final class OnlyVoters {
 
   /** An operator states that the group has had no other voter since this disk was its newest. */
   public VouchOutcome vouch(ReplicaView view) {
-    if (!isMember.getAsBoolean() || hasMovedOn(view)) {
+    if (view.damaged()) {
+      return VouchOutcome.DAMAGED;
+    } else if (!isMember.getAsBoolean() || hasMovedOn(view)) {
       return VouchOutcome.NEWER_MEMBERS;
     }
     vouchedFor.add(view.group());
@@ -102,7 +108,29 @@ public final class OnlyVoters {
         && replicas.all().stream().noneMatch(view -> isOnlyVoter(view) && hasMovedOn(view));
   }
 
-  /** Whether ranges here wait for {@link #INIT}. */
+  /** Why such a folder cannot be the newest, whatever an operator says; null if it can. */
+  public @Nullable String objectionToInit() {
+    if (replicas.all().stream().anyMatch(ReplicaView::damaged)) {
+      return "this data folder is an old copy: put the newest one back or start the other nodes. If they are lost for good, salvage";
+    }
+    List<String> met =
+        Stream.concat(Stream.of(book.self()), file.content().others().stream())
+            .map(Member::peer)
+            .toList();
+    List<String> strangers = seeds.stream().filter(seed -> !met.contains(seed)).toList();
+    return strangers.isEmpty()
+        ? null
+        : "this data folder has never met its seeds %s, so it may be an old copy: start those nodes or, if they never joined, take them out of the seeds"
+            .formatted(String.join(", ", strangers));
+  }
+
+  /** What ranges wait for while {@link #awaitsInit}. */
+  public String describeWait() {
+    String objection = objectionToInit();
+    return objection == null ? INIT : "the newest data, since " + objection;
+  }
+
+  /** Whether ranges here wait for the cluster's kind to be settled. */
   public boolean awaitsInit() {
     return mayBecomeSingle() && replicas.all().stream().anyMatch(this::waitsFor);
   }

@@ -13,6 +13,7 @@ import io.tallyhall.platform.Timers;
 import java.util.Locale;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,14 +27,20 @@ public final class InitCommand {
   private final NodeFile file;
   private final JoinService joining;
   private final BooleanSupplier mayBecomeSingle;
+  private final Supplier<@Nullable String> objectionToFolder;
   private int underWay;
 
   public InitCommand(
-      Timers timers, NodeFile file, JoinService joining, BooleanSupplier mayBecomeSingle) {
+      Timers timers,
+      NodeFile file,
+      JoinService joining,
+      BooleanSupplier mayBecomeSingle,
+      Supplier<@Nullable String> objectionToFolder) {
     this.timers = timers;
     this.file = file;
     this.joining = joining;
     this.mayBecomeSingle = mayBecomeSingle;
+    this.objectionToFolder = objectionToFolder;
   }
 
   public void run(AdminRequest.Init init, Consumer<AdminReply> caller) {
@@ -104,6 +111,10 @@ public final class InitCommand {
     } else if (!mayBecomeSingle.getAsBoolean()) {
       return conflict(
           "this node knows that its cluster has had more nodes, or has moved on without this disk");
+    }
+    String objection = objectionToFolder.get();
+    if (objection != null) {
+      return conflict(objection);
     }
     file.saveKind(ClusterKind.SINGLE);
     return null;

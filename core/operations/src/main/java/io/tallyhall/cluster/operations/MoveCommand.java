@@ -125,7 +125,7 @@ public final class MoveCommand {
               Status.UNKNOWN,
               "the move was given up, because "
                   + move.to()
-                  + " is silent, behind or draining; a step that was under way may still take effect");
+                  + " is silent, behind, draining or still being rebuilt; a step that was under way may still take effect");
     };
   }
 }

@@ -147,12 +147,20 @@ public final class VouchService {
   private Stream<Result> vouch(ReplicaView view, Statement statement) {
     if (onlyVoters.waitsFor(view)) {
       return onlyVoters.mayBecomeSingle()
-          ? Stream.of(new Result(view.group(), false, "waits for " + OnlyVoters.INIT))
-          : describe(view, onlyVoters.vouch(view), "goes on as the only voter");
+          ? Stream.of(new Result(view.group(), false, "waits for " + onlyVoters.describeWait()))
+          : describe(view, vouchForOnlyVoter(view), "goes on as the only voter");
     }
     List<Long> gone = others(view).filter(statement.silent()::contains).toList();
     String change = "no longer waits for " + names(gone);
     return describe(view, host.vouch(view.group(), gone), change);
+  }
+
+  private VouchOutcome vouchForOnlyVoter(ReplicaView view) {
+    VouchOutcome outcome = onlyVoters.vouch(view);
+    if (outcome == VouchOutcome.ACCEPTED) {
+      host.notePossibleLoss(view.group());
+    }
+    return outcome;
   }
 
   private void goOnAlone(

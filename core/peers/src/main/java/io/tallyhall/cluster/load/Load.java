@@ -1,5 +1,6 @@
 package io.tallyhall.cluster.load;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param price how many times as long as a usual machine it takes; see {@link Price}
  * @param priced whether it has measured that, or only taken it from its peers
  * @param slow null unless it is much slower than its peers
+ * @param standsIn ranges still list the folder that it replaced. An operator may yet put that one
+ *     back, so this one takes no replica except as a repair.
  */
 public record Load(
     double led,
@@ -26,11 +29,12 @@ public record Load(
     boolean priced,
     @Nullable SlowResource slow,
     long recordBytes,
-    long recordCapacity) {
+    long recordCapacity,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean standsIn) {
   /** What a range weighs before any request, so that an idle cluster balances by count. */
   public static final double IDLE_WEIGHT = 5;
 
-  public static final Load NONE = new Load(0, 0, 0, 0, 0, 0, false, 1, false, null, 0, 0);
+  public static final Load NONE = new Load(0, 0, 0, 0, 0, 0, false, 1, false, null, 0, 0, false);
 
   /** A node of release 0.3 tells neither its price nor its work. */
   public Load {
@@ -69,7 +73,7 @@ public record Load(
 
   /** Slow nodes share replicas among themselves, since a distant zone stays slow for good. */
   public boolean takesFrom(Load giver) {
-    return open && (slow == null || giver.slow != null);
+    return open && !standsIn && (slow == null || giver.slow != null);
   }
 
   /** With that range's leadership and its replica each gained (1), lost (-1) or neither (0). */
@@ -86,6 +90,7 @@ public record Load(
         priced,
         slow,
         recordBytes,
-        recordCapacity);
+        recordCapacity,
+        standsIn);
   }
 }

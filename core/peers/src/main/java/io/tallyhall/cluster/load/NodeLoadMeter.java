@@ -63,6 +63,7 @@ public final class NodeLoadMeter {
   private long calmlyCutMillis = Long.MIN_VALUE;
   private long roomyMillis;
   private boolean overloaded;
+  private BooleanSupplier standsIn = () -> false;
   private boolean draining;
   private boolean merging;
   private boolean expired;
@@ -93,6 +94,11 @@ public final class NodeLoadMeter {
   /** Sets what {@link Load#open} depends on, beside the disk and the certificate. */
   public void openWhile(BooleanSupplier condition) {
     willing = condition;
+  }
+
+  /** See {@link Load#standsIn}. */
+  public void standInWhile(BooleanSupplier condition) {
+    standsIn = condition;
   }
 
   public void setSlow(@Nullable SlowResource resource) {
@@ -368,7 +374,8 @@ public final class NodeLoadMeter {
         price.isMeasured(),
         slow,
         sizes.storage().bytes(),
-        sizes.storage().capacity());
+        sizes.storage().capacity(),
+        standsIn.getAsBoolean());
   }
 
   /** As it will be once the agreed changes are made. */

@@ -80,6 +80,12 @@ public final class PeerLoads {
     return needingHelp.contains(node);
   }
 
+  /** See {@link Load#standsIn}. False if its load is unknown. */
+  public boolean standsIn(long node) {
+    MemberLoad known = all().get(node);
+    return known != null && known.load().standsIn();
+  }
+
   public void hear(Overview latest) {
     overview = latest;
     overviewMillis = clock.monotonicMillis();

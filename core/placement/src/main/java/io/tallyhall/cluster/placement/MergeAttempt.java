@@ -159,6 +159,8 @@ final class MergeAttempt {
         taker.id() == site.book().selfId()
             ? site.meter().actual()
             : peer == null ? Load.NONE : peer.load();
-    return load.open() && !load.storage().plus(weight.recordBytes()).isNearlyFull();
+    return load.open()
+        && !load.standsIn()
+        && !load.storage().plus(weight.recordBytes()).isNearlyFull();
   }
 }

@@ -136,7 +136,11 @@ public final class MoveExecutor {
       if (move.from() == Peers.NOBODY ? view.voters().size() >= policy.configured() : spareVoter) {
         return Move.State.BLOCKED;
       }
-      if (view.learners().isEmpty()) {
+      if (move.from() != Peers.NOBODY
+          && !failureDetector.isDead(move.from())
+          && site.standsIn(move.to())) {
+        return Move.State.ABANDONED;
+      } else if (view.learners().isEmpty()) {
         site.host().addLearner(group, move.to());
       } else {
         site.host().remove(group, view.learners().getFirst());

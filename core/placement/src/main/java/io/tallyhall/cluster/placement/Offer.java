@@ -86,7 +86,13 @@ record Offer(
   }
 
   boolean suits(Load taker) {
-    return (lead ? taker.canLead() : taker.takesFrom(giver)) && leavesRoomOn(taker);
+    return (lead ? taker.canLead() : taker.takesFrom(giver))
+        && leavesRoomOn(taker)
+        && !isBarredFrom(taker);
+  }
+
+  boolean isBarredFrom(Load taker) {
+    return replica && !isNeeded() && taker.standsIn();
   }
 
   /** Balancing may nearly fill a node only to relieve a fuller one. */

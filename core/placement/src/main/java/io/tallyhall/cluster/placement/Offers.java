@@ -127,6 +127,11 @@ public final class Offers {
   }
 
   void make(long taker, Offer offer, Runnable accepted, Runnable refused) {
+    MemberLoad known = site.peerLoads().all().get(taker);
+    if (known != null && offer.isBarredFrom(known.load())) {
+      // Its refusal would put off the repairs too.
+      return;
+    }
     offered.add(offer.group());
     site.rpc()
         .call(
@@ -174,6 +179,7 @@ public final class Offers {
   private boolean accept(Offer offer) {
     Load load = site.meter().expected();
     if (!load.open()
+        || offer.isBarredFrom(load)
         || (isBeingRebuilt(load) && offer.lead() && !offer.urgent() && !offer.isNeeded())
         || (offer.replica()
             && site.meter().arriving() >= ARRIVALS_AT_ONCE + (offer.isNeeded() ? 1 : 0))

@@ -208,7 +208,9 @@ public final class Repairer {
    */
   private Optional<MemberLoad> bestPlace(ReplicaView view, long leaving) {
     long bytes = site.meter().sizes().of(view.group());
+    boolean isRepair = leaving == Peers.NOBODY || failureDetector.isDead(leaving);
     return offers.takers().stream()
+        .filter(taker -> isRepair || !taker.load().standsIn())
         .filter(taker -> !view.voters().contains(taker.member().id()))
         .filter(taker -> LaneRules.mayJoin(taker.member(), leaving, view, site.book()))
         .min(

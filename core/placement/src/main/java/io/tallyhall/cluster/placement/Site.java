@@ -21,6 +21,11 @@ public record Site(
     LocalRanges ranges,
     NodeLoadMeter meter,
     PeerLoads peerLoads) {
+  /** Whether that node, which may be this one, takes replicas only as repairs. */
+  boolean standsIn(long node) {
+    return node == book.selfId() ? meter.actual().standsIn() : peerLoads.standsIn(node);
+  }
+
   long nowMillis() {
     return timers.nowMillis();
   }

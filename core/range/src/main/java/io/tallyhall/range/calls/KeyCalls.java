@@ -425,10 +425,11 @@ public final class KeyCalls implements CallRows {
     return ledger.restoreState().mayHaveLostBetween(position, request.firstSentAtMs(), decidedAtMs);
   }
 
-  private boolean mayBeForgotten(Position position, Request.Decide request) {
+  boolean mayBeForgotten(Position position, Request.Decide request) {
     RestoreState restore = ledger.restoreState();
     long sentMs = request.firstSentAtMs();
-    if (sentMs != 0 && sentMs < Math.max(remembersSinceMs, restore.finishedAtMs())) {
+    if ((sentMs != 0 && sentMs < Math.max(remembersSinceMs, restore.finishedAtMs()))
+        || ledger.lossMark().covers(sentMs)) {
       return true;
     }
     // Without its age, a new key cannot be told from one that the backup lost. A release's time is

@@ -55,8 +55,7 @@ final class LoggedLives implements KnownLives {
 
   @Override
   public void voidAnswersOf(long node) {
-    // This wakes none, since those that ask take turns.
-    replicas.all().forEach(replica -> replica.raft().voidAnswerOf(node));
+    replicas.voidAnswersOf(node);
   }
 
   /**

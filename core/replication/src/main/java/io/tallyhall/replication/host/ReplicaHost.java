@@ -57,8 +57,6 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Runs all of a node's Raft groups on one log. Decision thread only.
@@ -67,8 +65,6 @@ import org.slf4j.LoggerFactory;
  * sync, and starts one sync for all of them. An idle group sleeps, and gets none of these.
  */
 public final class ReplicaHost {
-  private static final Logger LOG = LoggerFactory.getLogger(ReplicaHost.class);
-
   /** After damage, the leaders of groups that the disk has forgotten have this long to call. */
   private static final long HEAR_LEADERS_MILLIS = 2_000;
 
@@ -92,6 +88,7 @@ public final class ReplicaHost {
   private final Merges merges;
   private long clockTicks;
   private long ticksToHearLeaders;
+  private boolean sparesNote = true;
 
   private ReplicaHost(
       HostContext host, SharedLog log, StartupReplay replay, SnapshotFiles snapshotFiles) {
@@ -144,13 +141,11 @@ public final class ReplicaHost {
 
   private void start(StartupReplay replay) {
     host.replicaLog().write(new ReplicaLogRecord.StoreSaved(host.records().version()));
-    if (log.note().contradictsTheLog()) {
-      LOG.warn("The data folder is an old copy: it lacks what the node's boot note knows of");
-      // All the folders may have been put back together, as with a peer that recalls a later one.
-      replicas.diskIsOld(true);
-    }
     replicas.markRecoveredOncePossible();
     replicas.applyCommitted();
+    if (log.note().contradictsTheLog()) {
+      replicas.witness().noteContradicts();
+    }
     host.records().endReplay();
     replicas.absorbed().endReplay(replay.absorbedWithoutRecords());
     new RecordKeeping(host, replicas, receiver, this::isCaughtUp).start();
@@ -249,16 +244,26 @@ public final class ReplicaHost {
 
   /** Ends a turn: steps, and starts the log's sync. */
   public void flush() {
+    replicas.witness().heedTheNode();
     replicas.step(true);
     startSync();
   }
 
   /** Applies what is committed and tells the listener. A {@link #flush} must follow. */
   public void applyCommitted() {
+    replicas.witness().heedTheNode();
     replicas.step(false);
   }
 
   public void startSync() {
+    replicas.witness().heedTheNode();
+    // A lone old copy promises nothing, so the note stays good for the folder that it knows of.
+    sparesNote =
+        sparesNote
+            && replicas.damage().wasEverFound()
+            && !replicas.witness().hasPeers()
+            && !anyReplicaCounts();
+    log.note().leaveAsFound(sparesNote);
     log.sync();
   }
 
@@ -427,6 +432,11 @@ public final class ReplicaHost {
   /** An operator states that these nodes are lost for good; see {@link Raft#giveUpOn}. */
   public VouchOutcome vouch(long group, Collection<Long> gone) {
     return vouches.giveUpOn(group, gone);
+  }
+
+  /** An operator has vouched for the group's only voter, which nobody can bear out. */
+  public void notePossibleLoss(long group) {
+    requireNonNull(replicas.get(group)).drive().notePossibleLoss();
   }
 
   /**

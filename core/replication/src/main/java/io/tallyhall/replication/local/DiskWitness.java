@@ -1,5 +1,8 @@
 package io.tallyhall.replication.local;
 
+import io.tallyhall.platform.FolderAge;
+import io.tallyhall.platform.FolderAge.Evidence;
+import io.tallyhall.platform.FolderAge.Findings;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.raft.Raft;
 import io.tallyhall.replication.persistence.DiskMark;
@@ -21,10 +24,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Nodes that share a group keep telling each other the last commit that they have synced, and
  * what they remember of the other's. No sound disk loses a committed entry, so one that lacks what
- * a peer remembers is old, and is from then on treated as damaged.
+ * a peer remembers is old, and is from then on treated as damaged, in every lane of its node.
  *
- * <p>A node also stores what it remembers. After its restart that proves less, since its own folder
- * may be one of a set of snapshots, which are never of one instant.
+ * <p>A node also stores what it remembers. After a start without its boot note that proves less,
+ * since its own folder may be one of a set of snapshots, which are never of one instant.
  */
 public final class DiskWitness {
   private static final Logger LOG = LoggerFactory.getLogger(DiskWitness.class);
@@ -34,19 +37,15 @@ public final class DiskWitness {
 
   private static final int TICKS_PER_LISTING = 12 * TICKS_PER_WORD;
 
-  /** That this disk is old, from the weakest to the strongest. */
-  private enum Evidence {
-    NONE,
-    RECALLED,
-    SEEN
-  }
-
   private static final class Peer {
     /** In this run. */
     @Nullable DiskMark heard;
 
     /** What it remembers of this node has been weighed, so a new mark may replace that. */
     boolean hasTestified;
+
+    /** So has what the other lanes of its node remember of the other lanes here. */
+    boolean nodeHasTestified;
 
     /** See {@link DiskWord#recalledRun}. */
     long recalledRun;
@@ -57,6 +56,7 @@ public final class DiskWitness {
   private final HostContext host;
   private final ReplicaRegistry replicas;
   private final HistoryCheck histories;
+  private final FolderAge folder;
 
   /** Those that share a group with this node, and until the next listing any that says so. */
   private final Map<Long, Peer> peers = new TreeMap<>();
@@ -74,20 +74,32 @@ public final class DiskWitness {
   private DiskMark synced = DiskMark.NONE;
   private boolean awaitsSync;
   private Evidence found = Evidence.NONE;
+  private Findings heeded = Findings.NONE;
+
+  /** A peer has forgotten nothing since an earlier run here, so not all folders were put back. */
+  private boolean hasUnbrokenWitness;
+
   private long tick;
 
   DiskWitness(
-      HostContext host, ReplicaRegistry replicas, HistoryCheck histories, Testimony testimony) {
+      HostContext host,
+      ReplicaRegistry replicas,
+      HistoryCheck histories,
+      Testimony testimony,
+      FolderAge folder) {
     this.stored = testimony.marks();
     this.histories = histories;
     this.host = host;
     this.replicas = replicas;
+    this.folder = folder;
+    folder.noteStored(host.self(), heeded);
   }
 
   /** Before anything is heard in a run. */
   void noteStart(DroppedGroups tombstones) {
     hadPeers = !stored.isEmpty() || !peers.isEmpty();
-    peers.values().forEach(peer -> peer.hasTestified = false);
+    peers.values().forEach(peer -> peer.hasTestified = peer.nodeHasTestified = false);
+    hasUnbrokenWitness = false;
     found = Evidence.NONE;
     synced = DiskMark.NONE;
     lastToCommit = null;
@@ -96,6 +108,31 @@ public final class DiskWitness {
     replicas.all().forEach(one -> lastIndexAtStart.put(one.group(), one.raft().lastIndex()));
     tombstones.forEach((group, by) -> droppedAtStart.put(group.longValue(), by.since().index()));
     listPeers();
+  }
+
+  /** The log lacks what the boot note knows of. */
+  public void noteContradicts() {
+    LOG.warn("The data folder is an old copy: it lacks what the node's boot note knows of");
+    tellTheNode(Evidence.RECALLED);
+  }
+
+  /** Acts on what any lane has found. */
+  public void heedTheNode() {
+    Findings known = folder.findings();
+    Evidence evidence = known.strongestSince(heeded);
+    if (evidence == Evidence.NONE) {
+      return;
+    }
+    heeded = known;
+    if (found.compareTo(evidence) < 0) {
+      found = evidence;
+      replicas.diskIsOld(evidence == Evidence.RECALLED);
+    }
+    host.replicaLog().whenDurable(() -> folder.noteStored(host.self(), known));
+  }
+
+  public boolean hasPeers() {
+    return !peers.isEmpty();
   }
 
   void stepped(LocalReplica replica) {
@@ -116,7 +153,7 @@ public final class DiskWitness {
     markLastCommit();
   }
 
-  /** On a disk that has had peers, not before that peer has said whether it knows a newer one. */
+  /** On a disk that has had peers, not before that node has said whether it knows a newer one. */
   boolean mayRecoverWith(long node) {
     if (!hadPeers) {
       return true;
@@ -126,7 +163,11 @@ public final class DiskWitness {
       // A stranger speaks only once it is spoken to.
       tell(node, peer);
     }
-    return peer.hasTestified;
+    peer.nodeHasTestified =
+        peer.nodeHasTestified
+            || (peer.hasTestified && !folder.anyLaneAwaits(histories.lanesOf(node)));
+    heedTheNode();
+    return peer.nodeHasTestified;
   }
 
   /** A node that asks may have restarted, and must have the word before any answer. */
@@ -141,12 +182,14 @@ public final class DiskWitness {
     DiskWord word = DiskWord.decode(bytes);
     Peer peer = peer(from);
     peer.recalledRun = DiskWord.recalledRun(bytes);
+    heedTheNode();
     weigh(from, word);
     if (word.mine().hasCommit()) {
       peer.heard = word.mine();
     }
     if (!peer.hasTestified) {
       peer.hasTestified = true;
+      noteAwaited();
       peer.toldTick = -1;
       tell(from, peer);
     }
@@ -161,11 +204,23 @@ public final class DiskWitness {
           host.peers().nameOf(from),
           seen.index(),
           seen.group());
-      found = evidence;
-      replicas.diskIsOld(word.recalled());
-      // The evidence is kept until a restart would find the verdict.
-      synced = DiskMark.NONE;
+      tellTheNode(evidence);
     }
+    hasUnbrokenWitness |= !word.recalled() && seen.hasCommit() && seen.run() != run();
+    if (hasUnbrokenWitness && found == Evidence.RECALLED) {
+      tellTheNode(Evidence.SEEN);
+    }
+  }
+
+  private void tellTheNode(Evidence evidence) {
+    folder.foundOld(evidence);
+    heedTheNode();
+  }
+
+  private void noteAwaited() {
+    folder.noteAwaited(
+        host.self(),
+        peers.keySet().stream().filter(node -> hadPeers && !peer(node).hasTestified).toList());
   }
 
   /** A group that was dropped has no log to compare, but may have been given to this node again. */
@@ -182,15 +237,14 @@ public final class DiskWitness {
     }
     Raft raft = replica.raft();
     long membersSince = raft.appliedMembership().since().index();
-    var mark = new DiskMark(run(), replica.group(), raft.committed(), membersSince);
-    Evidence known = found;
+    var mark = new DiskMark(run(), replica.group(), raft.committed(), membersSince, 0);
     lastToCommit = null;
     awaitsSync = true;
     host.replicaLog()
         .whenDurable(
             () -> {
               awaitsSync = false;
-              synced = known == found && mark.run() == run() ? mark : DiskMark.NONE;
+              synced = mark.run() == run() ? mark : DiskMark.NONE;
             });
   }
 
@@ -198,17 +252,22 @@ public final class DiskWitness {
   private void tell(long node, Peer peer) {
     if (peer.toldTick != tick && histories.accepts(node)) {
       peer.toldTick = tick;
+      DiskMark kept = stored.getOrDefault(node, DiskMark.NONE);
+      boolean isFirsthand = kept.heardIn() == host.replicaLog().lineage() && found == Evidence.NONE;
+      // The peer keeps its evidence until a restart would find the verdict.
+      boolean mayReplace = peer.hasTestified && folder.isStoredByEveryLane();
       var word =
           new DiskWord(
-              peer.hasTestified ? synced : DiskMark.NONE,
-              peer.heard == null ? stored.getOrDefault(node, DiskMark.NONE) : peer.heard,
-              peer.heard == null);
+              mayReplace ? synced : DiskMark.NONE,
+              peer.heard == null ? kept.asHeardIn(0) : peer.heard,
+              peer.heard == null && !isFirsthand);
       host.peers().send(node, Peers.Topic.DISK_WORD, word.encode(peer.recalledRun));
     }
   }
 
   private void store(long node, Peer peer) {
-    DiskMark heard = peer.heard;
+    long lineage = host.peers().allReadFormat7() ? host.replicaLog().lineage() : 0;
+    DiskMark heard = peer.heard == null ? null : peer.heard.asHeardIn(lineage);
     if (heard != null && !heard.equals(stored.get(node)) && host.replicaLog().hasRoom()) {
       stored.put(node, heard);
       host.replicaLog().write(new Witnessed(node, heard));
@@ -226,6 +285,7 @@ public final class DiskWitness {
     peers.keySet().retainAll(members);
     stored.keySet().retainAll(members);
     histories.keepOnly(members);
+    noteAwaited();
   }
 
   private Peer peer(long node) {

@@ -9,7 +9,7 @@ import io.tallyhall.replication.persistence.DiskMark;
  *
  * @param mine for the receiver to remember, in place of the last
  * @param yours what the sender remembers of the receiver
- * @param recalled the sender has {@code yours} from its own disk, and did not hear it in this run
+ * @param recalled the sender has {@code yours} from its own disk, which may be a snapshot
  */
 record DiskWord(DiskMark mine, DiskMark yours, boolean recalled) {
   /**

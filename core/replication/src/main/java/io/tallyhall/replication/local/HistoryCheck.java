@@ -88,10 +88,10 @@ public final class HistoryCheck {
   private int ticksPerQuestion = TICKS_PER_QUESTION;
   private long tick;
 
-  HistoryCheck(HostContext host, ReplicaRegistry replicas) {
+  HistoryCheck(HostContext host, ReplicaRegistry replicas, LaneVerdicts verdicts) {
     this.host = host;
     this.replicas = replicas;
-    this.verdicts = host.peers().verdicts();
+    this.verdicts = verdicts;
   }
 
   /** Before anything is heard in a run. */
@@ -150,6 +150,12 @@ public final class HistoryCheck {
             .toList();
     verdicts.tell(host.self(), uncompared, rivals);
     peers.values().forEach(this::heedOtherLanes);
+  }
+
+  /** The identities of that peer's node, once it has answered. */
+  List<Long> lanesOf(long node) {
+    Peer peer = peers.get(node);
+    return peer == null ? List.of() : peer.lanes;
   }
 
   /** In order. Either such a peer's folder or this one has run in a copy of the cluster. */

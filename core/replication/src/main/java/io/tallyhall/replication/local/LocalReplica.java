@@ -45,6 +45,8 @@ public final class LocalReplica implements Replica, RaftHost {
 
     PeerNodes peerNodes();
 
+    long millisSinceAnyStart();
+
     void send(long node, RaftEnvelope envelope);
 
     void splitApplied(LocalReplica parent, Entry split, List<AppliedState.Child> children);
@@ -248,6 +250,10 @@ public final class LocalReplica implements Replica, RaftHost {
     return wasMadeByAQuestion && raft().term() == 0;
   }
 
+  boolean isOnlyVoter() {
+    return raft.membership().voters().equals(List.of(host.self()));
+  }
+
   public boolean isRetired() {
     return retired;
   }
@@ -317,6 +323,16 @@ public final class LocalReplica implements Replica, RaftHost {
   @Override
   public boolean readSignatures() {
     return host.peers().allReadFormat6();
+  }
+
+  @Override
+  public boolean readLossMarks() {
+    return host.peers().allReadFormat7();
+  }
+
+  @Override
+  public long millisSinceAnyStart() {
+    return owner.millisSinceAnyStart();
   }
 
   @Override

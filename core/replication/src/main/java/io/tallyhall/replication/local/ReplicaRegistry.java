@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.platform.LaneVerdicts;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.raft.Entry;
 import io.tallyhall.raft.Membership;
@@ -34,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -78,6 +80,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   private final RecoveryMarks marks;
   private final AbsorbedGroups absorbed;
   private long lastOwner;
+  private long lastStartNanos;
 
   public ReplicaRegistry(
       HostContext host,
@@ -92,8 +95,9 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     this.tombstones = replay.dropped();
     this.damage = replay.damage();
     this.testimony = replay.testimony();
-    this.histories = new HistoryCheck(host, this);
-    this.witness = new DiskWitness(host, this, histories, testimony);
+    LaneVerdicts verdicts = host.peers().verdicts();
+    this.histories = new HistoryCheck(host, this, verdicts);
+    this.witness = new DiskWitness(host, this, histories, testimony, verdicts.folderAge());
     this.commitNotes = new CommitNotes(host);
     views.findRivalsBy(histories::rivalsOf);
     this.marks = new RecoveryMarks(host);
@@ -202,10 +206,16 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     return witness;
   }
 
-  /** The replicas that have recovered already count as repaired at their next step. */
-  public void diskIsOld(boolean recalled) {
+  /**
+   * The replicas that have recovered already count as repaired at their next step, except an only
+   * voter, which no peer has repaired.
+   */
+  void diskIsOld(boolean recalled) {
     damage.found(recalled);
     host.replicaLog().write(new FoundOld(recalled));
+    all().stream()
+        .filter(replica -> replica.isOnlyVoter() && replica.raft().hasRecovered())
+        .forEach(this::startAsking);
     for (LocalReplica replica : byGroup.values()) {
       replica.raft().diskIsOld(damage.isOnlyRecalled() && !mayBeForgotten(replica));
       toStep.add(replica);
@@ -237,15 +247,30 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     ticks.pulses().beginRun(host.environment().random().nextLong());
     takenByNewSplits.clear();
     earlyMessages.clear();
-    for (LocalReplica old : all()) {
-      LocalReplica asking = start(old.group(), old.save().start(), old.state());
-      asking.notedIndex = old.notedIndex;
-      asking.keepSilentUntilSynced();
-    }
+    all().forEach(this::startAsking);
     noteStart();
   }
 
+  private void startAsking(LocalReplica old) {
+    LocalReplica asking = start(old.group(), old.save().start(), old.state());
+    asking.notedIndex = old.notedIndex;
+    asking.keepSilentUntilSynced();
+  }
+
+  /** That node has begun a new life, and may have forgotten what it said in the last. */
+  public void voidAnswersOf(long node) {
+    lastStartNanos = host.nanos();
+    // This wakes none, since those that ask take turns.
+    all().forEach(replica -> replica.raft().voidAnswerOf(node));
+  }
+
+  @Override
+  public long millisSinceAnyStart() {
+    return TimeUnit.NANOSECONDS.toMillis(host.nanos() - lastStartNanos);
+  }
+
   private void noteStart() {
+    lastStartNanos = host.nanos();
     witness.noteStart(tombstones);
     histories.noteStart();
     ticks.queueSearches();

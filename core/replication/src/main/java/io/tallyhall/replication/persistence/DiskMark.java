@@ -9,18 +9,28 @@ import java.util.function.LongConsumer;
  * In that run, a node had synced the group's log through a committed {@code index}.
  *
  * @param membersSince the index of the last change of members that it had applied
+ * @param heardIn on a witness's disk, the lineage under which it heard this; otherwise 0
  */
-public record DiskMark(long run, long group, long index, long membersSince) {
+public record DiskMark(long run, long group, long index, long membersSince, long heardIn) {
   /** Every disk has this much. */
-  public static final DiskMark NONE = new DiskMark(0, 0, 0, 0);
+  public static final DiskMark NONE = new DiskMark(0, 0, 0, 0, 0);
 
   public boolean hasCommit() {
     return index > 0;
   }
 
-  /** Ends with no stamps, and no run in which they were heard, for release 0.5.0 to read. */
+  public DiskMark asHeardIn(long lineage) {
+    return new DiskMark(run, group, index, membersSince, lineage);
+  }
+
+  /** It has an empty list of stamps, for release 0.5.0 to read. */
   public ByteWriter write(ByteWriter out) {
-    return out.fixed64(run).fixed64(group).varint(index).varint(membersSince).varint(0).fixed64(0);
+    return out.fixed64(run)
+        .fixed64(group)
+        .varint(index)
+        .varint(membersSince)
+        .varint(0)
+        .fixed64(heardIn);
   }
 
   public static DiskMark read(ByteReader in) {
@@ -29,10 +39,9 @@ public record DiskMark(long run, long group, long index, long membersSince) {
 
   /** Also gives the run of each stamp that release 0.5.0 has put in the mark, oldest first. */
   public static DiskMark read(ByteReader in, LongConsumer stampedRuns) {
-    var mark = new DiskMark(in.fixed64(), in.fixed64(), in.varint(), in.varint());
+    var mark = new DiskMark(in.fixed64(), in.fixed64(), in.varint(), in.varint(), 0);
     runsOfStamps(in).forEach(stampedRuns::accept);
-    in.fixed64();
-    return mark;
+    return mark.asHeardIn(in.fixed64());
   }
 
   /** Release 0.5.0 listed a node's runs, each with two times. */

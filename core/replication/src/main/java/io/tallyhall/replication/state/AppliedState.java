@@ -57,7 +57,7 @@ public final class AppliedState {
       case ABSORB -> absorb(entry.id(), Absorption.decode(entry.command()));
       case CALL_OFF -> config = config.with(null);
       case Entry.MEMBERSHIP -> config = config.nextGeneration();
-      case Entry.NO_OP -> {}
+      case Entry.NO_OP -> entry.millisSinceALoss().ifPresent(machine.unwrapped()::markLoss);
       default -> throw new IllegalStateException("unknown kind of entry: " + entry.kind());
     }
     return List.of();

@@ -2,6 +2,7 @@ package io.tallyhall.storage.log;
 
 import io.tallyhall.platform.BootNote;
 import io.tallyhall.platform.BootNote.Content;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the log's synced end in the {@link BootNote}, and compares the log with it at a start. A
@@ -9,12 +10,14 @@ import io.tallyhall.platform.BootNote.Content;
  */
 public final class LogNote {
   private final BootNote note;
+  private final @Nullable Content last;
   private final LogPosition foundEnd;
   private final long run;
   private final boolean contradicts;
   private long lineage;
   private long end;
   private long withheldUntil;
+  private boolean isLeftAsFound;
 
   /** Whether the note has this process's content, with its lineage. */
   private boolean isCurrent;
@@ -25,7 +28,7 @@ public final class LogNote {
     this.run = run;
     foundEnd = found.replayed();
     end = foundEnd.number();
-    Content last = note.found();
+    last = note.found();
     contradicts = last != null && found.lacks(syncedEnd(last));
     if (last != null && found.isWhole() && endsAsNoted(last)) {
       lineage = last.lineage();
@@ -57,6 +60,23 @@ public final class LogNote {
     }
   }
 
+  /**
+   * Keeps the note as the last process left it, or ends that. Only for as long as this one has
+   * promised nothing, since the next may resume from the last one's log.
+   */
+  public void leaveAsFound(boolean leave) {
+    if (leave == isLeftAsFound) {
+      return;
+    }
+    isLeftAsFound = leave;
+    isCurrent = false;
+    if (!leave) {
+      write();
+    } else if (last != null) {
+      note.write(last);
+    }
+  }
+
   /** As at a start without a note. It is noted once the log is synced up to {@code number}. */
   void beginLineage(long newLineage, long number) {
     lineage = newLineage;
@@ -77,6 +97,9 @@ public final class LogNote {
    * A withheld note still exposes an old disk. It names a lineage under which nothing is stored.
    */
   private void write() {
+    if (isLeftAsFound) {
+      return;
+    }
     isCurrent = end >= withheldUntil;
     note.write(
         new Content(isCurrent ? lineage : ~run, foundEnd.run(), foundEnd.number(), run, end));

@@ -1,5 +1,6 @@
 package io.tallyhall.simulation.faults;
 
+import io.tallyhall.platform.LaneFolders;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.SeededRandom;
@@ -7,6 +8,7 @@ import io.tallyhall.simulation.world.SimulatedCluster;
 import io.tallyhall.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Faults that lose what a node had acknowledged. No system survives those on a majority, so they
@@ -52,8 +54,30 @@ final class DiskLoss {
 
   void restore(Machine victim) {
     if (!backupsOf(victim).isEmpty()) {
-      replaceDisk(victim, random.pick(backupsOf(victim)).copy());
+      replaceDisk(victim, anOldDisk(victim));
     }
+  }
+
+  /** Puts an old or empty folder in the place of the node's, or sometimes of one lane's alone. */
+  void replaceAFolder(Machine victim, boolean withAnOldOne) {
+    List<String> files = victim.disk().list();
+    String folder = LaneFolders.nameOf(1) + "/";
+    if (withAnOldOne && backupsOf(victim).isEmpty()) {
+      return;
+    }
+    MemoryDisk source = withAnOldOne ? anOldDisk(victim) : new MemoryDisk(random.random().split());
+    if (files.stream().noneMatch(name -> name.startsWith(folder)) || random.chance(0.5)) {
+      replaceDisk(victim, source);
+      return;
+    }
+    world.reached(withAnOldOne ? "a lane's folder was old" : "a lane's folder was missing");
+    replaceDisk(victim, victim.disk());
+    victim.takeFiles(
+        source,
+        Stream.concat(victim.disk().list().stream(), source.list().stream())
+            .filter(name -> name.startsWith(folder))
+            .distinct()
+            .toList());
   }
 
   void mixFiles(Machine victim) {
@@ -64,10 +88,6 @@ final class DiskLoss {
   void deleteFiles(Machine victim) {
     struck = true;
     files.delete(victim);
-  }
-
-  void wipe(Machine victim) {
-    replaceDisk(victim, new MemoryDisk(random.random().split()));
   }
 
   /** Rot in the log's last write looks like a torn tail, which makes the disk an old copy. */
@@ -93,6 +113,10 @@ final class DiskLoss {
       victim.kill();
     }
     victim.replaceDisk(replacement);
+  }
+
+  private MemoryDisk anOldDisk(Machine victim) {
+    return random.pick(backupsOf(victim)).copy();
   }
 
   private List<MemoryDisk> backupsOf(Machine victim) {

@@ -139,6 +139,7 @@ final class FolderCopies {
         // Only a node that asks for it, since a vouch also ends other waits.
         if (advises(machine, "tallyhall vouch")) {
           world.reached("a move needed a vouch");
+          cluster.vouches().noteOne();
           operator.ask(machine, new AdminRequest.Vouch(machine.name()), _ -> {});
         }
       }

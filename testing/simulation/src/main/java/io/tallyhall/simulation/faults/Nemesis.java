@@ -88,7 +88,7 @@ public final class Nemesis {
     this.allFaults = faults;
     this.aims = random.some(List.of(FaultPoint.values()), 0.4);
     this.operator = new SimulatedOperator(world, cluster, workspaces);
-    this.runbook = new Runbook(world, operator);
+    this.runbook = new Runbook(world, operator, cluster.vouches());
     this.diskLoss = new DiskLoss(world, cluster);
     this.folderCopies = new FolderCopies(world, cluster, operator);
     this.slowness = new Slowness(world, cluster);
@@ -337,7 +337,7 @@ public final class Nemesis {
       case VANISHING_FILES ->
           until(() -> diskLoss.deleteFiles(victim), () -> restartSometimes(victim));
       case COPIED_FOLDERS, NEW_ADDRESSES, DISK_FROM_WHEN_ALONE -> () -> {}; // See runOutage.
-      case EMPTY_DISK -> until(() -> diskLoss.wipe(victim), victim::start);
+      case EMPTY_DISK -> until(() -> diskLoss.replaceAFolder(victim, false), victim::start);
       case MACHINE_LOST -> once(() -> diskLoss.lose(victim));
       case ZONE_UPDATE -> once(() -> target.changeJdk(true));
       case MISSING_ZONE -> until(() -> target.changeJdk(false), () -> target.changeJdk(true));
@@ -506,7 +506,7 @@ public final class Nemesis {
   }
 
   private void restore(Machine victim) {
-    diskLoss.restore(victim);
+    diskLoss.replaceAFolder(victim, true);
     world.after(random.scaleBetween(MILLI, SECOND), victim::start);
   }
 

@@ -4,6 +4,7 @@ import static io.tallyhall.simulation.world.World.SECOND;
 
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.simulation.world.HarmlessVouches;
 import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.World;
 import java.util.List;
@@ -22,12 +23,14 @@ final class Runbook {
 
   private final World world;
   private final SimulatedOperator operator;
+  private final HarmlessVouches vouches;
   private List<Machine> reachable = List.of();
   private boolean looking;
   private int looks;
   private int callsOpen;
 
-  Runbook(World world, SimulatedOperator operator) {
+  Runbook(World world, SimulatedOperator operator, HarmlessVouches vouches) {
+    this.vouches = vouches;
     this.world = world;
     this.operator = operator;
   }
@@ -88,6 +91,7 @@ final class Runbook {
       }
       return;
     }
+    vouches.noteOne();
     call(
         through,
         advice.alone()

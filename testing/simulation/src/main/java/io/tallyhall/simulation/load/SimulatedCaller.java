@@ -208,9 +208,10 @@ public final class SimulatedCaller implements Transport, Scheduler {
             unanswered++;
             world.trace(() -> machine.name() + " gets " + request);
             server.attempt(
-                request,
+                cluster.vouches().redated(request),
                 timeoutMs,
-                answer -> {
+                given -> {
+                  Answer answer = cluster.vouches().excused(request, given);
                   finish(attempt, answer);
                   world.trace(() -> machine.name() + " answers " + attempt);
                   if (answer instanceof Answer.Retry retry && retry.retryAfterMs() > 0) {

@@ -36,6 +36,7 @@ public final class SimulatedCluster {
   final ClusterTruth truth = new ClusterTruth();
   private final ForkCheck forkCheck = new ForkCheck();
   private final RangeMessages rangeMessages;
+  private final HarmlessVouches vouches;
   private final List<Machine> machines = new ArrayList<>();
   private final Map<String, Machine> byAddress = new TreeMap<>();
   private final Map<List<String>, Machine> detours = new HashMap<>();
@@ -63,6 +64,7 @@ public final class SimulatedCluster {
   public SimulatedCluster(World world, int founders, int replicas, long latencyNanos, Tuner tuner) {
     this.world = world;
     rangeMessages = new RangeMessages(world);
+    vouches = new HarmlessVouches(world);
     this.network = new SimulatedNetwork(world, latencyNanos);
     this.founders = founders;
     this.replicas = replicas;
@@ -243,6 +245,10 @@ public final class SimulatedCluster {
 
   public SimulatedNetwork network() {
     return network;
+  }
+
+  public HarmlessVouches vouches() {
+    return vouches;
   }
 
   public RangeMessages rangeMessages() {

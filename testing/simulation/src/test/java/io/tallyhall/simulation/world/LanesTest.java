@@ -7,15 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.tallyhall.api.Amounts;
-import io.tallyhall.api.Answer;
-import io.tallyhall.api.LimitSpec;
-import io.tallyhall.api.Op;
-import io.tallyhall.api.PeriodKind;
-import io.tallyhall.api.Request;
-import io.tallyhall.api.Status;
 import io.tallyhall.cluster.admin.AdminReply;
-import io.tallyhall.cluster.admin.AdminReply.Health;
 import io.tallyhall.cluster.admin.AdminReply.NodeInfo;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.membership.Adoption;
@@ -23,34 +15,18 @@ import io.tallyhall.cluster.membership.IdentityLostException;
 import io.tallyhall.cluster.membership.LaneRoster;
 import io.tallyhall.node.Lanes;
 import io.tallyhall.node.Node;
-import io.tallyhall.node.Tuning;
 import io.tallyhall.platform.fake.FlatLaneFolders;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.replication.ReplicaView;
-import io.tallyhall.replication.ReplicationSettings;
-import io.tallyhall.simulation.history.History;
-import io.tallyhall.simulation.load.SimulatedCaller;
-import io.tallyhall.storage.StorageSettings;
 import java.io.IOException;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** Nodes with several lanes, as operators and callers see them. */
-class LanesTest {
-  private static final int WORKSPACES = 40;
-
-  private final World world =
-      new World(1, Instant.parse("2030-01-01T00:00:00Z").toEpochMilli(), 50_000_000, null);
-  private SimulatedCluster cluster;
-  private SimulatedCaller caller;
-  private int lanes = 2;
-
+class LanesTest extends NodesWithLanes {
   @Test
   void foundersPairTheirLanesAndAreListedOnce() {
     start(3);
@@ -142,6 +118,26 @@ class LanesTest {
   }
 
   @Test
+  void lanesThatStandInForMissingFoldersTakeNoSoundRange() {
+    start(3);
+    cluster.machines().forEach(Machine::kill);
+    List<MemoryDisk> whole = cluster.machines().stream().map(each -> each.disk().copy()).toList();
+    cluster.machines().forEach(LanesTest::deleteLane);
+    cluster.machines().forEach(Machine::start);
+    world.runFor(60 * SECOND);
+    assertThat(cluster.machines()).allMatch(each -> each.replicasIn(1).isEmpty());
+
+    cluster.machines().forEach(LanesTest::deleteLane);
+    for (int i = 0; i < 3; i++) {
+      machine(i).takeFiles(whole.get(i), filesOfTheSecondLane(whole.get(i)));
+      machine(i).start();
+    }
+    world.runFor(30 * SECOND);
+    assertHealthy(3);
+    assertKeysAreKnown();
+  }
+
+  @Test
   void aSingleClusterKeepsItsLanesAndRefusesToStartWithoutOne() {
     start(1);
     lanes = 3;
@@ -185,48 +181,6 @@ class LanesTest {
         .isLessThan(1_000_000);
   }
 
-  private void start(int nodes) {
-    cluster =
-        new SimulatedCluster(
-            world,
-            nodes,
-            3,
-            MILLI,
-            (_, listener) ->
-                new Tuning(
-                    StorageSettings.TINY,
-                    ReplicationSettings.TINY,
-                    Tuning.DEFAULTS.placement(),
-                    UnaryOperator.identity(),
-                    listener));
-    cluster.useLanes(() -> lanes);
-    cluster.machines().forEach(Machine::start);
-    assertThat(world.runUntil(cluster::isReady, 20 * SECOND)).isTrue();
-    caller = new SimulatedCaller(world, cluster, new History());
-    for (int i = 0; i < WORKSPACES; i++) {
-      ask(new Request.PutLimit("w" + i, "t", LimitSpec.of("t", PeriodKind.YEAR), 10, null, 1));
-      assertThat(
-              ask(
-                  new Request.Decide(
-                      Op.CHARGE, "w" + i, "k", Amounts.of("t", 1), 0, false, world.epochMillis())))
-          .isEqualTo(Status.ALLOWED);
-    }
-    world.runFor(10 * SECOND);
-  }
-
-  private void restart(Machine machine) {
-    machine.kill();
-    machine.start();
-    assertThat(world.runUntil(machine::isReady, 60 * SECOND)).as(cluster::describe).isTrue();
-  }
-
-  private static void deleteLane(Machine machine) {
-    machine.kill();
-    machine.takeFiles(
-        new MemoryDisk(new SplittableRandom(1)),
-        machine.disk().list().stream().filter(name -> name.startsWith("lane-1/")).toList());
-  }
-
   private void assertPairedAndInUse() {
     assertThat(cluster.machines())
         .flatMap(LanesTest::lanesOf)
@@ -235,24 +189,6 @@ class LanesTest {
               assertThat(lane.peers()).as(cluster::describe).isEqualTo(2);
               assertThat(lane.stats().replicas()).isPositive();
             });
-  }
-
-  private void assertHealthy(int nodes) {
-    world.runFor(5 * SECOND);
-    assertThat(status())
-        .extracting(Health::state, Health::nodes, Health::nodesUp)
-        .containsExactly("healthy", nodes, nodes);
-    assertThat(nodes()).hasSize(nodes).allMatch(node -> node.state().equals("up"));
-  }
-
-  private void assertKeysAreKnown() {
-    for (int i = 0; i < WORKSPACES; i++) {
-      assertThat(ask(Request.Decide.lookup("w" + i, "k"))).isEqualTo(Status.FOUND);
-    }
-  }
-
-  private Machine machine(int index) {
-    return cluster.machines().get(index);
   }
 
   private static List<Node> lanesOf(Machine machine) {
@@ -269,28 +205,5 @@ class LanesTest {
 
   private static Set<Long> groupsOf(Machine machine) {
     return machine.replicas().stream().map(ReplicaView::group).collect(Collectors.toSet());
-  }
-
-  private List<NodeInfo> nodes() {
-    return admin(new AdminRequest.ListNodes(), AdminReply.Nodes.class).nodes();
-  }
-
-  private Health status() {
-    return admin(new AdminRequest.ReadStatus(), Health.class);
-  }
-
-  private <T extends AdminReply> T admin(AdminRequest request, Class<T> expected) {
-    List<AdminReply> replies = new ArrayList<>();
-    machine(0).input(node -> node.admin(request, replies::add));
-    assertThat(world.runUntil(() -> !replies.isEmpty(), 20 * SECOND)).isTrue();
-    assertThat(replies.getFirst()).isInstanceOf(expected);
-    return expected.cast(replies.getFirst());
-  }
-
-  private Status ask(Request request) {
-    List<Answer> answers = new ArrayList<>();
-    caller.call(request, true, 5_000, answers::add);
-    assertThat(world.runUntil(() -> !answers.isEmpty(), 20 * SECOND)).isTrue();
-    return answers.getFirst().status();
   }
 }
