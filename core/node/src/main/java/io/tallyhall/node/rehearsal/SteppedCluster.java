@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tallyhall.node.Node;
 import io.tallyhall.node.NodeSettings;
 import io.tallyhall.node.Tuning;
+import io.tallyhall.platform.AlertReceiver;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Timers;
@@ -31,6 +32,7 @@ public final class SteppedCluster {
   private final Tuning tuning;
   private final Zones zones;
   private Consumer<byte[]> frameListener = _ -> {};
+  private AlertReceiver alerts = AlertReceiver.NONE;
 
   /** Nothing runs yet. A node's name is also its address. */
   public SteppedCluster(List<String> founders, Tuning tuning, Zones zones) {
@@ -45,6 +47,10 @@ public final class SteppedCluster {
 
   public void onFrame(Consumer<byte[]> listener) {
     frameListener = listener;
+  }
+
+  public void sendAlertsTo(AlertReceiver receiver) {
+    alerts = receiver;
   }
 
   public void start(String name, Disk disk, RandomGenerator random) throws IOException {
@@ -64,7 +70,8 @@ public final class SteppedCluster {
     var workers = new ManualWorkers();
     var environment =
         new Environment(
-            clock, new Timers(clock), random, (to, _, frame) -> send(to, frame), disk, workers);
+                clock, new Timers(clock), random, (to, _, frame) -> send(to, frame), disk, workers)
+            .withAlerts((alert, taken) -> alerts.send(alert, taken));
     running.put(
         name, new Running(Node.open(settings, environment.withZones(zones), tuning), workers));
   }

@@ -1,0 +1,138 @@
+package io.tallyhall.cli.backup;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.FeedPage;
+import io.tallyhall.api.FeedRow;
+import io.tallyhall.api.FeedSelection;
+import io.tallyhall.api.HistoryPage;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.ReadFeed;
+import io.tallyhall.api.ReadHistory;
+import io.tallyhall.api.ReadSubject;
+import io.tallyhall.api.ReadWorkspace;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Request.Decide;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** All that callers can read of a cluster's customers, without what no log can tell. */
+final class CustomerView {
+  private static final long STRIDE_MS = 10_000;
+
+  private final MemoryAccess cluster;
+  private final Map<String, Set<String>> alerts = new TreeMap<>();
+
+  CustomerView(MemoryAccess cluster) {
+    this.cluster = cluster;
+    cluster.cluster.sendAlertsTo(
+        (alert, taken) -> {
+          alertsOf(alert.workspace())
+              .add(List.of(nameOf(alert.usage()), alert.type(), alert.id()).toString());
+          taken.accept(true);
+        });
+  }
+
+  Set<String> alertsOf(String workspace) {
+    return alerts.computeIfAbsent(workspace, _ -> new TreeSet<>());
+  }
+
+  /** With the usage of the periods between those instants. */
+  Map<String, Object> read(RandomCustomer customer, long fromMs, long throughMs) {
+    String workspace = customer.workspace;
+    Map<String, Object> seen = new TreeMap<>();
+    seen.put("settings", cluster.ask(new ReadWorkspace(workspace, true)));
+    seen.put("limits", cluster.ask(new Request.ListLimits(workspace)));
+    seen.put("holds", cluster.ask(new Request.ListHolds(workspace, Position.home(workspace), 100)));
+    if (cluster.ask(new ReadHistory(workspace, ReadHistory.Step.HOUR, List.of("model")))
+        instanceof HistoryPage history) {
+      seen.put("history", history.rows());
+    }
+    for (String name : RandomCustomer.NAMES) {
+      seen.put("grants of " + name, cluster.ask(new Request.ListGrants(workspace, name)));
+    }
+    List<Long> instants =
+        Stream.iterate(throughMs, atMs -> atMs > fromMs, atMs -> atMs - STRIDE_MS).toList();
+    addUsage("all", instants.stream().map(at -> new Request.ReadUsage(workspace, at, true)), seen);
+    for (Party subject : RandomCustomer.SUBJECTS) {
+      addUsage(subject, instants.stream().map(at -> new ReadSubject(workspace, subject, at)), seen);
+    }
+    for (Decide bill : customer.bills) {
+      Answer answer = cluster.ask(Decide.lookup(workspace, bill.key()));
+      seen.put(
+          "lookup of " + bill.key(),
+          answer instanceof Answer.Found it
+              ? Arrays.asList(it.billed(), it.party(), it.refund())
+              : answer);
+    }
+    feedOf(workspace).forEach(row -> seen.put("row " + row.id(), row));
+    return seen;
+  }
+
+  /** Resends and refunds each bill, and takes back each grant. */
+  Map<String, Object> undo(RandomCustomer customer) {
+    Map<String, Object> seen = new TreeMap<>();
+    for (Decide bill : customer.bills) {
+      seen.put("resend of " + bill.key(), cluster.ask(bill).status());
+      Answer refund = cluster.ask(Decide.refund(bill.workspace(), bill.key(), Amounts.NONE));
+      seen.put(
+          "refund of " + bill.key(),
+          refund instanceof Answer.Refunded it ? List.of(it.amounts(), it.replayed()) : refund);
+    }
+    for (Request.Grant grant : customer.grants) {
+      seen.put(
+          "take-back of " + grant.key(),
+          cluster.ask(new Request.TakeBack(grant.workspace(), grant.name(), grant.key())));
+    }
+    addUsage("the end", Stream.of(new Request.ReadUsage(customer.workspace, null, true)), seen);
+    return seen;
+  }
+
+  private void addUsage(Object whose, Stream<Request> reads, Map<String, Object> seen) {
+    for (Answer answer : cluster.ask(reads.toList())) {
+      if (answer instanceof Answer.Usage usage) {
+        for (LimitUsage it : usage.limits()) {
+          seen.put(
+              "usage of " + whose + " on " + nameOf(it),
+              "limit %d, used %d, overage %d, held %d, refunded %d, in window %d"
+                  .formatted(
+                      it.limit(),
+                      it.used(),
+                      it.overage(),
+                      it.held(),
+                      it.refunded(),
+                      it.inWindow()));
+        }
+      }
+    }
+  }
+
+  private List<FeedRow> feedOf(String workspace) {
+    List<FeedRow> rows = new ArrayList<>();
+    FeedPage page = null;
+    do {
+      String cursor = page == null ? null : page.nextCursor();
+      page = (FeedPage) cluster.ask(ReadFeed.of(new FeedSelection(workspace, 1, 1), cursor, 1_000));
+      rows.addAll(page.rows());
+    } while (page.hasMore());
+    return rows;
+  }
+
+  /** A lifetime starts when its limit was put, which a log has only roughly. */
+  private static String nameOf(LimitUsage row) {
+    Object period =
+        row.periodEndMs() == Answer.NEVER
+            ? (row.window() == null ? "lifetime" : "window")
+            : Instant.ofEpochMilli(row.periodStartMs());
+    return row.name() + (row.soft() ? ", soft, " : ", ") + period;
+  }
+}

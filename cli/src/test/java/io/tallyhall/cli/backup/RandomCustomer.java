@@ -1,0 +1,370 @@
+package io.tallyhall.cli.backup;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.ChangeTerms;
+import io.tallyhall.api.Labels;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Party;
+import io.tallyhall.api.Per;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Plan;
+import io.tallyhall.api.PlanLimit;
+import io.tallyhall.api.PlanView;
+import io.tallyhall.api.ReadPlans;
+import io.tallyhall.api.ReadWorkspace;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Request.Decide;
+import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.api.WorkspaceEdit;
+import io.tallyhall.api.WorkspaceView;
+import io.tallyhall.ledger.backup.ChangeLine;
+import io.tallyhall.ledger.backup.LoggedChange;
+import io.tallyhall.ledger.backup.TakeBackLine;
+import io.tallyhall.ledger.backup.WorkLine;
+import io.tallyhall.ledger.backup.WorkspaceLine;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One workspace's random life, with plans, credit, streams and refunds, and its whole logs. */
+final class RandomCustomer {
+  static final String METER = "t";
+  static final List<String> NAMES = List.of("main", "extra");
+  static final List<Party> SUBJECTS = List.of(Party.of("ann", null), Party.of("bob", null));
+  static final long LONGEST_HOLD_MS = 90_000;
+
+  private static final LimitSpec MINUTELY = LimitSpec.of(METER, PeriodKind.MINUTE);
+
+  /** The first is the default. */
+  static final List<Plan> PLANS =
+      List.of(
+          plan("free", MINUTELY, 1_000, false),
+          plan("saver", MINUTELY.withRollover(5_000), 1_000, false),
+          plan("detailed", MINUTELY.withAlertAt(50), 1_000, true),
+          plan("large", MINUTELY, 3_000, false),
+          plan("metered", MINUTELY.withSoft(true), 500, true));
+
+  /** Each customer uses only some, so that a difference has a short story. */
+  private enum Habit {
+    PLANS,
+    ANCHORS,
+    ITEMISING,
+    LIMITS,
+    CREDIT,
+    HOLDS,
+    STREAMS,
+    REFUNDS,
+    LEAVING
+  }
+
+  private record Held(Decide reserve, long decidedAtMs, long reported) {}
+
+  final String workspace;
+  final List<WorkLine> work = new ArrayList<>();
+  final List<LoggedChange> changes = new ArrayList<>();
+  final List<String> story = new ArrayList<>();
+
+  /** The last call of each key that has billed. */
+  final List<Decide> bills = new ArrayList<>();
+
+  final List<Request.Grant> grants = new ArrayList<>();
+
+  private final MemoryAccess cluster;
+  private final SplittableRandom random;
+  private final List<Habit> habits;
+  private final List<Held> holds = new ArrayList<>();
+  private final List<Held> streams = new ArrayList<>();
+  private int keys;
+
+  RandomCustomer(String workspace, MemoryAccess cluster, SplittableRandom random) {
+    this.workspace = workspace;
+    this.cluster = cluster;
+    this.random = random;
+    habits = Stream.generate(() -> pick(Habit.values())).limit(1 + random.nextInt(4)).toList();
+  }
+
+  private static Plan plan(String name, LimitSpec spec, long size, boolean itemise) {
+    return new Plan(name, List.of(new PlanLimit(NAMES.getFirst(), spec, size)), itemise, 0);
+  }
+
+  void step() {
+    if (random.nextInt(5) < 2) {
+      spend();
+      return;
+    }
+    switch (pick(habits)) {
+      case PLANS -> changePlan();
+      case ANCHORS ->
+          edit(
+              WorkspaceEdit.NONE.anchoredAt(
+                  new WorkspaceEdit.Anchor(nowMs() - random.nextLong(60_000), "UTC")),
+              null);
+      case ITEMISING -> edit(WorkspaceEdit.NONE.itemising(random.nextBoolean()), null);
+      case LIMITS -> changeLimit();
+      case CREDIT -> changeCredit();
+      case HOLDS -> holdOrSettle();
+      case STREAMS -> stream();
+      case REFUNDS -> refund();
+      case LEAVING -> leaveOrReturn();
+    }
+  }
+
+  /** Before the cluster is lost, so that the logs have all the work. */
+  void finish() {
+    while (!holds.isEmpty()) {
+      settle(holds.removeFirst());
+    }
+    while (!streams.isEmpty()) {
+      report(streams.removeFirst(), true);
+    }
+  }
+
+  void note(String event) {
+    story.add(Instant.ofEpochMilli(nowMs()).toString().substring(14) + " " + event);
+  }
+
+  private void spend() {
+    Amounts amounts = tokens(pick(10L, 100L, 300L, 600L, 1_500L));
+    Decide call =
+        attributed(
+            random.nextInt(4) == 0
+                ? Decide.record(workspace, newKey(), amounts)
+                : Decide.charge(workspace, newKey(), amounts));
+    switch (ask(call)) {
+      case Answer.Allowed it -> logBill(call, call, it.decidedAtMs(), it);
+      case Answer.Committed it -> logBill(call, call, requireNonNull(it.decidedAtMs()), it);
+      default -> {}
+    }
+  }
+
+  private void reserveInto(List<Held> open) {
+    Decide reserve =
+        attributed(Decide.reserve(workspace, newKey(), tokens(100), pick(3_000L, LONGEST_HOLD_MS)));
+    if (ask(reserve) instanceof Answer.Allowed allowed) {
+      open.add(new Held(reserve, allowed.decidedAtMs(), 0));
+    }
+  }
+
+  private void holdOrSettle() {
+    if (holds.isEmpty()) {
+      reserveInto(holds);
+    } else {
+      settle(holds.removeFirst());
+    }
+  }
+
+  private void settle(Held hold) {
+    Decide commit = Decide.commit(workspace, hold.reserve.key(), tokens(pick(40L, 100L, 250L)));
+    if (random.nextInt(4) > 0 && ask(commit) instanceof Answer.Committed committed) {
+      logBill(commit, hold.reserve, hold.decidedAtMs, committed);
+    } else {
+      ask(Decide.release(workspace, commit.key()));
+      log(Op.RELEASE, hold.reserve, hold.reserve.amounts(), hold.decidedAtMs, Amounts.NONE);
+    }
+  }
+
+  private void stream() {
+    if (streams.isEmpty()) {
+      reserveInto(streams);
+    } else {
+      report(streams.removeFirst(), random.nextBoolean());
+    }
+  }
+
+  private void report(Held stream, boolean isFinal) {
+    long total = stream.reported + pick(30L, 90L);
+    String key = stream.reserve.key();
+    Decide call =
+        isFinal
+            ? Decide.finalReport(workspace, key, tokens(total))
+            : Decide.report(workspace, key, tokens(total), 3_000);
+    switch (ask(call)) {
+      case Answer.Committed it ->
+          logBill(
+              call, stream.reserve, requireNonNullElse(it.decidedAtMs(), stream.decidedAtMs), it);
+      case Answer.Reported it -> {
+        long timeMs = requireNonNullElse(it.decidedAtMs(), stream.decidedAtMs);
+        log(Op.REPORT, stream.reserve, tokens(total), timeMs, Amounts.NONE);
+        streams.add(new Held(stream.reserve, stream.decidedAtMs, total));
+      }
+      default -> {
+        if (stream.reported == 0) {
+          log(Op.RELEASE, stream.reserve, tokens(100), stream.decidedAtMs, Amounts.NONE);
+        }
+      }
+    }
+  }
+
+  private void refund() {
+    if (bills.isEmpty()) {
+      return;
+    }
+    Decide refund = Decide.refund(workspace, pick(bills).key(), pick(Amounts.NONE, tokens(10)));
+    if (ask(refund) instanceof Answer.Refunded it) {
+      log(Op.REFUND, refund, it.amounts(), it.decidedAtMs(), Amounts.NONE);
+    }
+  }
+
+  private void changePlan() {
+    long nextMinuteMs = Math.ceilDiv(nowMs() + 1_000, 60_000) * 60_000;
+    edit(
+        WorkspaceEdit.NONE.onPlan(pick(PLANS).name()),
+        random.nextInt(3) > 0 ? null : pick(nextMinuteMs, nowMs() + 15_000));
+  }
+
+  private void leaveOrReturn() {
+    if (cluster.ask(new ReadWorkspace(workspace, false)) instanceof WorkspaceView) {
+      changeWorkspace(WorkspaceChange.delete(workspace, false, 0), null);
+    } else {
+      edit(WorkspaceEdit.NONE.onPlan(pick(PLANS).name()), null);
+    }
+  }
+
+  private void edit(WorkspaceEdit edit, @Nullable Long fromMs) {
+    var put = new WorkspaceChange.Put(edit, fromMs);
+    changeWorkspace(new WorkspaceChange(workspace, put, ChangeTerms.of(0)), edit.plan());
+  }
+
+  private void changeWorkspace(WorkspaceChange change, @Nullable String plan) {
+    long planVersion =
+        plan == null ? 0 : ((PlanView) cluster.ask(new ReadPlans(plan))).plan().version();
+    long sentAtMs = nowMs();
+    if (ask(change) instanceof WorkspaceView view) {
+      long timeMs = nowMs();
+      List<WorkspaceLine.Row> rows =
+          usage().stream()
+              .map(
+                  it -> new WorkspaceLine.Row(it.name(), it.periodStartMs(), it.limit(), it.used()))
+              .toList();
+      changes.add(
+          new WorkspaceLine(place(), change, sentAtMs, timeMs, view.version(), planVersion, rows));
+    }
+  }
+
+  private void changeLimit() {
+    String name = pick(NAMES);
+    LimitSpec hourly = LimitSpec.of(METER, PeriodKind.HOUR);
+    LimitSpec spec =
+        name.equals(NAMES.getFirst())
+            ? pick(PLANS).limits().getFirst().spec()
+            : pick(
+                hourly.withSliding(true),
+                hourly.withPer(Per.SUBJECT),
+                LimitSpec.of(METER, PeriodKind.LIFETIME).withAlertAt(10));
+    Request.OnWorkspace change =
+        random.nextInt(6) == 0
+            ? new Request.DeleteLimit(workspace, name, null, 0)
+            : new Request.PutLimit(workspace, name, spec, pick(1_000L, 3_000L), null, 0)
+                .replacing();
+    long sentAtMs = nowMs();
+    if (ask(change) instanceof Answer.Limit limit) {
+      long timeMs = nowMs();
+      Optional<LimitUsage> row = usage().stream().filter(it -> it.name().equals(name)).findAny();
+      changes.add(
+          new ChangeLine(
+              place(),
+              change,
+              sentAtMs,
+              timeMs,
+              limit.version(),
+              row.map(LimitUsage::periodStartMs).orElse(null),
+              row.map(LimitUsage::limit).orElse(null),
+              row.map(LimitUsage::used).orElse(null)));
+    }
+  }
+
+  private void changeCredit() {
+    long sentAtMs = nowMs();
+    if (!grants.isEmpty() && random.nextInt(4) == 0) {
+      var takeBack = new Request.TakeBack(workspace, NAMES.getFirst(), pick(grants).key());
+      if (ask(takeBack) instanceof Answer.TakenBack) {
+        changes.add(new TakeBackLine(place(), takeBack, sentAtMs, nowMs()));
+      }
+      return;
+    }
+    Long expiresAtMs = random.nextInt(3) == 0 ? null : pick(Answer.NEVER, nowMs() + 70_000);
+    var grant = new Request.Grant(workspace, NAMES.getFirst(), newKey(), 400, expiresAtMs);
+    if (ask(grant) instanceof Answer.Granted granted) {
+      grants.add(grant);
+      changes.add(
+          new ChangeLine(
+              place(), grant, sentAtMs, nowMs(), 0, granted.periodStartMs(), null, null));
+    }
+  }
+
+  /** {@code first} is the call that brought the key's subject and labels. */
+  private void logBill(Decide call, Decide first, long timeMs, Answer answer) {
+    bills.add(call);
+    Amounts shortfall =
+        answer instanceof Answer.Committed it ? tokens(it.shortfall().get(METER)) : Amounts.NONE;
+    log(call.op(), first, call.amounts(), timeMs, shortfall);
+  }
+
+  private void log(Op op, Decide first, Amounts amounts, long timeMs, Amounts shortfall) {
+    work.add(
+        new WorkLine(
+            place(),
+            workspace,
+            first.key(),
+            amounts,
+            timeMs,
+            op,
+            true,
+            shortfall,
+            false,
+            first.party(),
+            first.labels()));
+  }
+
+  private List<LimitUsage> usage() {
+    return cluster.ask(new Request.ReadUsage(workspace, null)) instanceof Answer.Usage usage
+        ? usage.limits()
+        : List.of();
+  }
+
+  private Decide attributed(Decide call) {
+    return call.by(pick(SUBJECTS)).labelled(Labels.of("model", pick("small", "large")));
+  }
+
+  private Answer ask(Request request) {
+    Answer answer = cluster.ask(request);
+    Object call = request instanceof Decide it ? List.of(it.op(), it.key(), it.amounts()) : request;
+    note(place() + ": " + call + " -> " + answer);
+    return answer;
+  }
+
+  private String place() {
+    return "step " + story.size();
+  }
+
+  private String newKey() {
+    return "k" + ++keys;
+  }
+
+  private long nowMs() {
+    return cluster.cluster.clock().wallMillis();
+  }
+
+  private static Amounts tokens(long amount) {
+    return Amounts.of(METER, amount);
+  }
+
+  @SafeVarargs
+  private <T> T pick(T... options) {
+    return options[random.nextInt(options.length)];
+  }
+
+  private <T> T pick(List<T> options) {
+    return options.get(random.nextInt(options.size()));
+  }
+}
