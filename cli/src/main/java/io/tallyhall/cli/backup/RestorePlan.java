@@ -37,7 +37,7 @@ record RestorePlan(long id, MergeInput input, MergeReport report) {
       throws IOException {
     WorkLog work = new WorkLog(options.work(), RecordKey::of);
     requireNone(work.problems());
-    options.changesOf(ChangeLine.class).forEach(work::want);
+    options.changes().forEach(work::want);
     if (!work.isEmpty()) {
       noteRecords(cluster, backup, work);
     }
@@ -57,10 +57,12 @@ record RestorePlan(long id, MergeInput input, MergeReport report) {
                 .filter(edition -> !edition.equals(options.zones().edition()))
                 .toList(),
             options.nowMs());
+    // Merging adds lines to the log, but only for the workspaces of this command's part.
+    long id = idOf(backup, input);
     ImageMerger trial = new ImageMerger(input);
     backup.merge(trial, "checked", _ -> {});
     requireNone(trial.report().problems());
-    return new RestorePlan(idOf(backup, input), input, trial.report());
+    return new RestorePlan(id, input, trial.report());
   }
 
   /**

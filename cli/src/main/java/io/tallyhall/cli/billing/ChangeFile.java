@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.api.PlanChange;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.WorkspaceChange;
@@ -99,7 +100,13 @@ public record ChangeFile(String thousands, @Nullable ZoneId zone) {
     long sentAtMs = sentAtMs(log, fields, timeMs);
     long version = WrittenAmount.parse("version", given(fields, "version"), thousands);
     if (op.endsWith("_plan")) {
-      return new PlanLine(place, PlanFields.planChange(op, fields), sentAtMs, timeMs, version);
+      PlanChange change = PlanFields.planChange(op, fields, whole(fields, "if_version"));
+      return new PlanLine(
+          place,
+          has(fields, "key") ? change.withKey(headerKey(fields)) : change,
+          sentAtMs,
+          timeMs,
+          version);
     }
     var change =
         new WorkspaceChange(
@@ -144,8 +151,10 @@ public record ChangeFile(String thousands, @Nullable ZoneId zone) {
           case "delete" -> null;
           default -> throw LimitRow.bad("op", op, "must be put or delete beside a subject");
         };
-    return new SetOverride(
-        given(fields, "workspace"), WorkFile.partyOf(fields), given(fields, "name"), size, 0);
+    var override =
+        new SetOverride(
+            given(fields, "workspace"), WorkFile.partyOf(fields), given(fields, "name"), size, 0);
+    return has(fields, "key") ? override.withKey(headerKey(fields)) : override;
   }
 
   private Request.PutLimit put(LimitRow row, Map<String, String> fields) {

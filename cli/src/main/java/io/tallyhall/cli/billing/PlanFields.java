@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhall.api.ChangeTerms;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Plan;
@@ -46,10 +47,14 @@ public final class PlanFields {
         .toOffsetDateTime();
   }
 
-  static PlanChange planChange(String op, Map<String, String> fields) {
+  static PlanChange planChange(String op, Map<String, String> fields, @Nullable Long ifVersion) {
     String name = given(fields, "name");
+    return new PlanChange(name, planAction(op, name, fields), ChangeTerms.of(0).onlyAt(ifVersion));
+  }
+
+  private static PlanChange.Action planAction(String op, String name, Map<String, String> fields) {
     if (!op.equals("put_plan")) {
-      return op.equals("apply_plan") ? PlanChange.apply(name, 0) : PlanChange.delete(name, 0);
+      return op.equals("apply_plan") ? PlanChange.Verb.APPLY : PlanChange.Verb.DELETE;
     }
     List<PlanLimit> limits = new ArrayList<>();
     for (Map.Entry<String, JsonNode> each : json("limits", given(fields, "limits")).properties()) {
@@ -62,8 +67,8 @@ public final class PlanFields {
       limit.putAll(Map.of("workspace", "any", "name", each.getKey()));
       limits.add(LimitRow.parse("", limit, "").toPut(null).terms());
     }
-    return PlanChange.put(
-        new Plan(name, limits, isTrue(fields, "itemise"), 0), isTrue(fields, "default"), 0);
+    return new PlanChange.Put(
+        new Plan(name, limits, isTrue(fields, "itemise"), 0), isTrue(fields, "default"));
   }
 
   static WorkspaceChange.Action workspaceAction(

@@ -15,6 +15,7 @@ import io.tallyhall.api.ReadSubject;
 import io.tallyhall.api.ReadWorkspace;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
+import io.tallyhall.ledger.backup.WorkLine;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,8 +47,9 @@ final class CustomerView {
     return alerts.computeIfAbsent(workspace, _ -> new TreeSet<>());
   }
 
-  /** With the usage of the periods between those instants. */
-  Map<String, Object> read(RandomCustomer customer, long fromMs, long throughMs) {
+  /** With the usage of the periods from the first logged work until that instant. */
+  Map<String, Object> read(RandomCustomer customer, long throughMs) {
+    long fromMs = customer.work.stream().mapToLong(WorkLine::timeMs).min().orElse(throughMs - 1);
     String workspace = customer.workspace;
     Map<String, Object> seen = new TreeMap<>();
     seen.put("settings", cluster.ask(new ReadWorkspace(workspace, true)));
@@ -78,7 +80,7 @@ final class CustomerView {
     return seen;
   }
 
-  /** Resends and refunds each bill, and takes back each grant. */
+  /** Resends each bill and override, refunds each bill, and takes back each grant. */
   Map<String, Object> undo(RandomCustomer customer) {
     Map<String, Object> seen = new TreeMap<>();
     for (Decide bill : customer.bills) {
@@ -88,6 +90,7 @@ final class CustomerView {
           "refund of " + bill.key(),
           refund instanceof Answer.Refunded it ? List.of(it.amounts(), it.replayed()) : refund);
     }
+    customer.overrides.forEach(it -> seen.put("resend of " + it.key(), cluster.ask(it)));
     for (Request.Grant grant : customer.grants) {
       seen.put(
           "take-back of " + grant.key(),
@@ -116,7 +119,7 @@ final class CustomerView {
     }
   }
 
-  private List<FeedRow> feedOf(String workspace) {
+  List<FeedRow> feedOf(String workspace) {
     List<FeedRow> rows = new ArrayList<>();
     FeedPage page = null;
     do {

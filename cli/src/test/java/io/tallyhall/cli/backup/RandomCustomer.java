@@ -20,6 +20,7 @@ import io.tallyhall.api.ReadPlans;
 import io.tallyhall.api.ReadWorkspace;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
+import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.api.WorkspaceEdit;
 import io.tallyhall.api.WorkspaceView;
@@ -48,7 +49,7 @@ final class RandomCustomer {
   /** The first is the default. */
   static final List<Plan> PLANS =
       List.of(
-          plan("free", MINUTELY, 1_000, false),
+          plan("free", MINUTELY, 1_000, true),
           plan("saver", MINUTELY.withRollover(5_000), 1_000, false),
           plan("detailed", MINUTELY.withAlertAt(50), 1_000, true),
           plan("large", MINUTELY, 3_000, false),
@@ -60,6 +61,7 @@ final class RandomCustomer {
     ANCHORS,
     ITEMISING,
     LIMITS,
+    USERS,
     CREDIT,
     HOLDS,
     STREAMS,
@@ -78,6 +80,7 @@ final class RandomCustomer {
   final List<Decide> bills = new ArrayList<>();
 
   final List<Request.Grant> grants = new ArrayList<>();
+  final List<SetOverride> overrides = new ArrayList<>();
 
   private final MemoryAccess cluster;
   private final SplittableRandom random;
@@ -111,6 +114,7 @@ final class RandomCustomer {
               null);
       case ITEMISING -> edit(WorkspaceEdit.NONE.itemising(random.nextBoolean()), null);
       case LIMITS -> changeLimit();
+      case USERS -> changeUsers();
       case CREDIT -> changeCredit();
       case HOLDS -> holdOrSettle();
       case STREAMS -> stream();
@@ -176,6 +180,7 @@ final class RandomCustomer {
   private void stream() {
     if (streams.isEmpty()) {
       reserveInto(streams);
+      streams.forEach(it -> log(Op.REPORT, it.reserve, tokens(0), it.decidedAtMs, Amounts.NONE));
     } else {
       report(streams.removeFirst(), random.nextBoolean());
     }
@@ -266,6 +271,28 @@ final class RandomCustomer {
             ? new Request.DeleteLimit(workspace, name, null, 0)
             : new Request.PutLimit(workspace, name, spec, pick(1_000L, 3_000L), null, 0)
                 .replacing();
+    changeLimit(name, change);
+  }
+
+  private void changeUsers() {
+    String name = NAMES.getLast();
+    long size = pick(50L, 400L, 2_000L);
+    var override =
+        new SetOverride(workspace, pick(SUBJECTS), name, random.nextInt(4) == 0 ? null : size, 0)
+            .withKey(newKey());
+    if (random.nextBoolean() && ask(override) instanceof Answer.Limit) {
+      overrides.add(override);
+      changes.add(new LoggedChange.OfOverride(place(), override, nowMs()));
+    } else {
+      LimitSpec spec =
+          LimitSpec.of(METER, PeriodKind.HOUR)
+              .withPer(Per.SUBJECT)
+              .withSoft(habits.size() % 2 == 0);
+      changeLimit(name, new Request.PutLimit(workspace, name, spec, size, null, 0).replacing());
+    }
+  }
+
+  private void changeLimit(String name, Request.OnWorkspace change) {
     long sentAtMs = nowMs();
     if (ask(change) instanceof Answer.Limit limit) {
       long timeMs = nowMs();

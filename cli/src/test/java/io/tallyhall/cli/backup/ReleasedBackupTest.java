@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.FeedRow;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
@@ -16,11 +17,12 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Folders that 0.2.0 to 0.5.0 backed up into twice, once after each workspace's calls. Never write
+ * Folders that 0.2.0 to 0.6.0 backed up into twice, once after each workspace's calls. Never write
  * them again. The server's {@code ReleasedDataTest} lists those calls.
  */
 class ReleasedBackupTest {
@@ -29,15 +31,12 @@ class ReleasedBackupTest {
     "1, 2027-01-05T19:28:46Z",
     "2, 2027-01-06T12:09:00Z",
     "3, 2027-01-06T17:58:34Z",
-    "4, 2027-01-08T23:00:40Z"
+    "4, 2027-01-08T23:00:40Z",
+    "5, 2027-01-09T09:49:11Z"
   })
   void itRestoresWhole(int format, Instant anHourLater) throws IOException {
-    Path stored = Path.of("src/test/resources/backup-format-" + format);
-    MemoryAccess copy =
-        new MemoryAccess(3, 1, anHourLater.toEpochMilli() - new ManualClock().wallMillis());
-    try (FolderDisk folder = FolderDisk.readOnly(stored)) {
-      Restore.run(copy, folder, _ -> {});
-    }
+    MemoryAccess copy = restored(format, anHourLater);
+
     for (String workspace : List.of("restarted", "killed")) {
       List<Decide> charges =
           IntStream.range(0, 100)
@@ -72,6 +71,25 @@ class ReleasedBackupTest {
             .containsExactly(tuple(100L, 15L));
       }
     }
+  }
+
+  @Test
+  void rowsKeepTheIdsThatRelease06GaveThem() throws IOException {
+    MemoryAccess copy = restored(5, Instant.parse("2027-01-09T09:49:11Z"));
+
+    assertThat(new CustomerView(copy).feedOf("customer"))
+        .extracting(FeedRow::id)
+        .containsExactlyInAnyOrder(
+            "1ab02d0eca631277229910f9ea3ed882", "5c92244a57dbdce8229910f9ea3ed883");
+  }
+
+  private static MemoryAccess restored(int format, Instant now) throws IOException {
+    Path stored = Path.of("src/test/resources/backup-format-" + format);
+    MemoryAccess copy = new MemoryAccess(3, 1, now.toEpochMilli() - new ManualClock().wallMillis());
+    try (FolderDisk folder = FolderDisk.readOnly(stored)) {
+      Restore.run(copy, folder, _ -> {});
+    }
+    return copy;
   }
 
   private static Amounts tokens(long amount) {

@@ -10,17 +10,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.ChangeTerms;
+import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
+import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.api.WorkspaceEdit;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.ledger.backup.LoggedChange;
+import io.tallyhall.ledger.backup.TakeBackLine;
 import io.tallyhall.ledger.backup.WorkLine;
+import io.tallyhall.ledger.backup.WorkspaceLine;
 import io.tallyhall.node.backup.BackupRequest;
 import io.tallyhall.platform.Zones;
+import io.tallyhall.platform.fake.MemoryDisk;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -124,6 +133,88 @@ class RestoreLossTest {
     assertThat(figures(copy, "w", startMs).getFirst()).isEqualTo(7);
     assertThat(copy.ask(commit.firstSentAt(now)).status() == Status.COMMITTED)
         .isEqualTo(state.equals("open"));
+  }
+
+  @Test
+  void aSecondRestoreRemembersWhenTheFirstLostAKey() throws IOException {
+    Decide reserve = Decide.reserve("w", "job", tokens(8), 600_000);
+    Decide commit = Decide.commit("w", "job", tokens(7)).firstSentAt(rig.nowMs());
+    source.ask(reserve);
+    source.ask(commit);
+    MemoryAccess first = restoredWithoutKeys();
+    first.ask(reserve.firstSentAt(first.cluster.clock().wallMillis()));
+    MemoryDisk folder = new MemoryDisk(first.random.split());
+    Backup.take(first, folder, new Backup.Options(8_000_000, false, 0), first.random, _ -> {});
+    MemoryAccess second = new MemoryAccess(3, 3, first.millis());
+
+    Restore.run(second, folder, _ -> {});
+
+    assertThat(second.ask(commit).status()).isEqualTo(Status.TOO_OLD);
+    assertThat(figures(second, "w", startMs)).containsExactly(7L, 8L, 0L);
+  }
+
+  @Test
+  void aLostRefundOfALoggedKeyIsNotMadeAgain() throws IOException {
+    List<WorkLine> logged = new ArrayList<>();
+    chargeAndLog("job", 5, logged);
+    Decide refund = Decide.refund("w", "job", Amounts.NONE).firstSentAt(rig.nowMs());
+    source.ask(refund);
+    rig.backUp(false);
+    rig.folder.list().stream().filter(it -> it.endsWith(".records")).forEach(rig.folder::rot);
+    MemoryAccess copy = rig.newCluster(5_000);
+
+    rig.restore(copy, skipping(logged));
+
+    assertThat(copy.ask(refund).status()).isEqualTo(Status.TOO_OLD);
+  }
+
+  @Test
+  void aSalvagedWindowHasTheWorkThatOnlyANewerHolderKnows() throws IOException {
+    LimitSpec spec = LimitSpec.of(METER, PeriodKind.HOUR).withSliding(true);
+    source.ask(new Request.PutLimit("w", "rate", spec, 1_000, null, 0));
+    splitOnto(source.names.subList(0, 3), source.names.subList(3, 6));
+    rig.backUp(false);
+    List<WorkLine> logged = new ArrayList<>();
+    IntStream.range(0, 10).forEach(i -> chargeAndLog("c" + i, 5, logged));
+    source.names.subList(0, 3).forEach(source::cutPower);
+    rig.backUp(true);
+    MemoryAccess copy = rig.newCluster(0);
+
+    rig.restore(copy, billing(logged));
+
+    assertThat(((Answer.Usage) copy.ask(new Request.ReadUsage("w", null))).limits())
+        .extracting(LimitUsage::inWindow)
+        .containsExactly(50L, 0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSalvageNamesWhatOnlyTheLostHomeKnew(boolean takesCreditBack) throws IOException {
+    source.ask(new Request.Grant("w", METER, "paid", 5_000, Answer.NEVER));
+    splitOnto(source.names.subList(0, 3), source.names.subList(3, 6));
+    rig.backUp(false);
+    List<LoggedChange> changes = new ArrayList<>();
+    if (takesCreditBack) {
+      var takeBack = new Request.TakeBack("w", METER, "paid");
+      source.ask(takeBack);
+      changes.add(new TakeBackLine("the take-back", takeBack, rig.nowMs(), rig.nowMs()));
+    } else {
+      var edit = WorkspaceEdit.NONE.anchoredAt(new WorkspaceEdit.Anchor(startMs, "UTC"));
+      var change = new WorkspaceChange("w", new WorkspaceChange.Put(edit, null), ChangeTerms.of(0));
+      source.ask(change);
+      changes.add(
+          new WorkspaceLine("the anchor", change, rig.nowMs(), rig.nowMs(), 1, 0, List.of()));
+    }
+    source.pause(2_000);
+    String key =
+        charges.stream().filter(it -> it.position().keyHigh() < 0).findFirst().orElseThrow().key();
+    source.ask(Decide.record("w", key, tokens(3_000)));
+    List<WorkLine> logged = List.of(line("w", key, 3_000, rig.nowMs()));
+    source.names.subList(0, 3).forEach(source::cutPower);
+    rig.backUp(true);
+
+    assertThatThrownBy(() -> rig.restore(rig.newCluster(0), billing(logged).withChanges(changes)))
+        .hasMessageContaining(takesCreditBack ? "how much had been used" : "a home range");
   }
 
   @Test

@@ -69,6 +69,38 @@ class RestoreRefundsTest {
     assertThatThrownBy(() -> rig.restore(copy, options)).hasMessageContaining("the refund exceeds");
   }
 
+  @Test
+  void theRefundOfAStreamThatDiedNeedsNoLineOfWork() throws IOException {
+    source.ask(Request.Decide.reserve("acme", "stream", tokens(60), 30_000));
+    source.ask(Request.Decide.report("acme", "stream", tokens(60), 30_000));
+    rig.backUp(false);
+    MemoryAccess copy = rig.newCluster(60_000);
+
+    rig.restore(copy, billing(List.of(line("stream", 60, rig.nowMs() + 40_000, Op.REFUND))));
+
+    assertThat(((Answer.Usage) copy.ask(new Request.ReadUsage("acme", null))).limits().getFirst())
+        .extracting(LimitUsage::used, LimitUsage::held, LimitUsage::refunded)
+        .containsExactly(60L, 0L, 60L);
+  }
+
+  @Test
+  void aWholeRefundReplaysThoughALaterReportBilledMore() throws IOException {
+    rig.backUp(false);
+    long nowMs = rig.nowMs();
+    MemoryAccess copy = rig.newCluster(60_000);
+
+    rig.restore(
+        copy,
+        billing(
+            List.of(
+                line("k", 10, nowMs + 1, Op.REPORT),
+                line("k", 10, nowMs + 2, Op.REFUND),
+                line("k", 30, nowMs + 3, Op.REPORT))));
+
+    assertThat(copy.ask(Request.Decide.refund("acme", "k", Amounts.NONE)))
+        .isEqualTo(new Answer.Refunded(tokens(10), nowMs + 2, true));
+  }
+
   private static WorkLine line(String key, long amount, long timeMs, Op op) {
     return new WorkLine(key, "acme", key, tokens(amount), timeMs, op);
   }

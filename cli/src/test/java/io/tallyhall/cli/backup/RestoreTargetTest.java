@@ -164,9 +164,9 @@ class RestoreTargetTest {
 
   @Test
   void releasesThatCannotReadEveryRecordAreKeptFromTheBackup() throws IOException {
-    int newestOfRelease04 = 3;
+    int newestOfRelease06 = 5;
     assertThat(new BackupFolder(rig.folder).manifest().orElseThrow().format())
-        .isGreaterThan(newestOfRelease04);
+        .isGreaterThan(newestOfRelease06);
   }
 
   @Test
@@ -181,7 +181,7 @@ class RestoreTargetTest {
                     : reply);
 
     assertThatThrownBy(() -> Restore.run(earlier, rig.folder, _ -> {}))
-        .hasMessageContaining("must run release 0.6.0");
+        .hasMessageContaining("must run release 0.7.0");
     assertThat(copy.ask(new Request.ListLimits("acme")).status()).isEqualTo(Status.NOT_FOUND);
   }
 

@@ -10,8 +10,11 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.ledger.backup.WorkLine;
 import io.tallyhall.node.backup.BackupRequest;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +42,28 @@ class RestoreWindowsTest {
     var usage = (Answer.Usage) copy.ask(new Request.ReadUsage("acme", null));
     assertThat(usage.limits().getFirst().inWindow()).isEqualTo(200);
     assertThat(copy.ask(charge("one more")).status()).isEqualTo(Status.DENIED);
+  }
+
+  @Test
+  void loggedWorkOfTheBackupsOwnSecondsCountsOnce() throws IOException {
+    RestoreRig rig = new RestoreRig(3);
+    LimitSpec spec = LimitSpec.of("tokens", PeriodKind.HOUR).withSliding(true);
+    rig.source.ask(new Request.PutLimit("acme", "rate", spec, 1_000_000, null, 0));
+    rig.source.admin(new AdminRequest.Split("acme", 4, null, 0));
+    List<WorkLine> work = new ArrayList<>();
+    rig.source.onCall =
+        (_, _) -> {
+          String key = "k" + work.size();
+          var allowed = (Answer.Allowed) rig.source.ask(charge(key));
+          work.add(RestoreRig.line("acme", key, 10, allowed.decidedAtMs()));
+        };
+    rig.backUp(false);
+    MemoryAccess copy = rig.newCluster(0);
+
+    rig.restore(copy, RestoreRig.billing(work));
+
+    var usage = (Answer.Usage) copy.ask(new Request.ReadUsage("acme", null));
+    assertThat(usage.limits().getFirst().inWindow()).isEqualTo(10L * work.size());
   }
 
   private static Request charge(String key) {

@@ -16,6 +16,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -52,7 +53,6 @@ class RestoredCustomersTest {
     SplittableRandom random = new SplittableRandom(seed);
     MemoryAccess old = new MemoryAccess(3, seed, random.nextLong(3_600_000));
     CustomerView before = new CustomerView(old);
-    long startMs = old.cluster.clock().wallMillis();
     for (Plan plan : RandomCustomer.PLANS) {
       old.ask(PlanChange.put(plan, plan.equals(RandomCustomer.PLANS.getFirst()), 0));
     }
@@ -72,6 +72,8 @@ class RestoredCustomersTest {
     named.forEach(it -> COUNTS.merge(it.missing().replaceAll("step \\d+", "it"), 1, Integer::sum));
     customers.removeIf(
         it -> named.stream().anyMatch(doubt -> doubt.workspace().equals(it.workspace)));
+    // One whose only calls were denied is in no log, and gets the default plan again.
+    customers.removeIf(it -> it.work.isEmpty() && it.changes.isEmpty());
     COUNTS.merge("compared", customers.size(), Integer::sum);
     assertThat(customers.size())
         .as("the customers that are not named")
@@ -81,12 +83,13 @@ class RestoredCustomersTest {
     for (RandomCustomer customer : customers) {
       awaitACalmMoment(customer, old, copy);
       long nowMs = old.cluster.clock().wallMillis();
-      Map<String, Object> was = before.read(customer, startMs, nowMs);
-      Map<String, Object> is = after.read(customer, startMs, nowMs);
+      Map<String, Object> was = before.read(customer, nowMs);
+      Map<String, Object> is = after.read(customer, nowMs);
       // An alert may come again, but only under its old id.
       after.alertsOf(customer.workspace).stream()
           .filter(alert -> !before.alertsOf(customer.workspace).contains(alert))
-          .forEach(alert -> is.put("alert " + alert, "sent"));
+          .forEach(
+              alert -> is.put("alert " + alert, "none of " + before.alertsOf(customer.workspace)));
       was.putAll(before.undo(customer));
       is.putAll(after.undo(customer));
       compare(customer, was, is);
@@ -136,11 +139,18 @@ class RestoredCustomersTest {
         .guessing();
   }
 
+  /** A limit that came or went as a period began may have an empty row in it, or none. */
+  private static boolean isOnlyAnEmptyRow(@Nullable Object was, @Nullable Object is) {
+    return (was == null || is == null)
+        && String.valueOf(was == null ? is : was).contains("used 0, overage 0, held 0, refunded 0");
+  }
+
   private void compare(RandomCustomer customer, Map<String, Object> was, Map<String, Object> is) {
     List<String> unlike =
         Stream.concat(was.keySet().stream(), is.keySet().stream())
             .distinct()
             .filter(what -> !Objects.equals(was.get(what), is.get(what)))
+            .filter(what -> !isOnlyAnEmptyRow(was.get(what), is.get(what)))
             .map(
                 what ->
                     "DIFFERS: %s was %s, and is %s".formatted(what, was.get(what), is.get(what)))

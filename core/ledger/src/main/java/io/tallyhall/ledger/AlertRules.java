@@ -6,6 +6,7 @@ import io.tallyhall.api.LimitExtras;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Rules;
+import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.AlertCommand.Count;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.AlertWatch;
@@ -19,10 +20,12 @@ import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -170,6 +173,13 @@ public final class AlertRules {
     return reached;
   }
 
+  /** The watch once home has seen that much work. */
+  public static AlertWatch toldAt(long work, AlertWatch watch, Limit limit) {
+    // A threshold that has left the list stays told, since it may be put back.
+    int stillTold = Math.min(watch.toldPercent(), percentOf(watch, work));
+    return watch.withToldPercent(Math.max(stillTold, reached(limit, watch, work)));
+  }
+
   private static int percentOf(AlertWatch watch, long ownWork) {
     long work = withTakenOver(watch, ownWork);
     if (watch.cap() == 0) {
@@ -280,9 +290,7 @@ public final class AlertRules {
       // A census from before the rise may lack work that still reaches the threshold.
       return watch;
     }
-    // A threshold that has left the list stays told, since it may be put back.
-    return watch.withToldPercent(
-        usesFormat7 ? Math.min(watch.toldPercent(), percentOf(watch, work)) : reached);
+    return usesFormat7 ? toldAt(work, watch, limit) : watch.withToldPercent(reached);
   }
 
   /** That will lower the period's limit. */
@@ -293,9 +301,28 @@ public final class AlertRules {
 
   /** The id follows from the cause, so a restored cluster gives it again. */
   private void raise(Alert.Type type, int percent, long rearmings, Limit limit, LimitUsage row) {
-    String cause =
-        List.of(type, percent, rearmings, limit.id(), limit.createdAtMs(), row.periodStartMs())
-            .toString();
-    raised.add(new Alert(Position.of(home.name(), cause), type, nowMs, home.name(), percent, row));
+    List<Object> cause = new ArrayList<>(List.of(type, percent, rearmings));
+    cause.addAll(periodOf(limit, row));
+    raised.add(
+        new Alert(
+            Position.of(home.name(), cause.toString()), type, nowMs, home.name(), percent, row));
+  }
+
+  /**
+   * A log has a limit's creation only roughly. Its day is enough to tell a lifetime from one that
+   * was purged. Older limits keep the ids that their receivers may have.
+   */
+  private static List<Object> periodOf(Limit limit, LimitUsage row) {
+    if (!limit.isOfFormat7()) {
+      return List.of(limit.id(), limit.createdAtMs(), row.periodStartMs());
+    }
+    ByteWriter spec = new ByteWriter();
+    limit.spec().identity().write(spec);
+    return List.of(
+        limit.name(),
+        HexFormat.of().formatHex(spec.toArray()),
+        limit.lifetime() == null
+            ? row.periodStartMs()
+            : TimeUnit.MILLISECONDS.toDays(limit.createdAtMs()));
   }
 }

@@ -63,7 +63,7 @@ public record HoldTerms(
     return new Ask(Use.GROW, limits, decidedAtMs, null, size.beyond(cost));
   }
 
-  KeyRecord.Unused unused(HoldState state) {
+  public KeyRecord.Unused unused(HoldState state) {
     return new KeyRecord.Unused(decidedAtMs, expiresAtMs, reserved(), state);
   }
 }

@@ -29,7 +29,8 @@ record LimitEditor(Ledger ledger, Account account, ResizeRule rule) {
    * Replaces any other limit of its name. Holders adopt whole limit sets, so none is without both.
    */
   Limit put(PlanLimit put, Period current) {
-    Limit limit = account.limitSet().afterPut(put.name(), put.spec(), put.size(), ledger.timeMs());
+    Limit limit =
+        account.limitSet().afterPut(put, ChangeRule.of(ledger.usesFormat7()), ledger.timeMs());
     Limit live = account.limitSet().live(put.name());
     if (live != null && live.id() != limit.id()) {
       delete(put.name());

@@ -6,8 +6,19 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import java.util.List;
 
-/** Keys within the bounds that ended by {@code throughMs} may be missing, though usage has them. */
-public record LostKeys(Bounds bounds, long throughMs) {
+/**
+ * Keys within the bounds that ended by {@code throughMs} may be missing, though usage has them.
+ *
+ * @param restoredAtMs when the earlier restore that lost them finished; 0 if the last one lost them
+ */
+public record LostKeys(Bounds bounds, long throughMs, long restoredAtMs) {
+  /** In the stored time, from cluster format 7. */
+  private static final long EARLIER_RESTORE_FOLLOWS = 1L << 62;
+
+  public LostKeys(Bounds bounds, long throughMs) {
+    this(bounds, throughMs, 0);
+  }
+
   /** The latest time of a key that may be missing at the position; the least long if none is. */
   public static long throughMsAt(List<LostKeys> losses, Position position) {
     long throughMs = Long.MIN_VALUE;
@@ -25,19 +36,36 @@ public record LostKeys(Bounds bounds, long throughMs) {
         new Bounds(
             other.contains(bounds.first()) ? bounds.first() : other.first(),
             other.contains(bounds.last()) ? bounds.last() : other.last()),
-        throughMs);
+        throughMs,
+        restoredAtMs);
+  }
+
+  /** As the next restore takes it over from one that finished at that time. */
+  public LostKeys inheritedFrom(long finishedAtMs) {
+    return restoredAtMs == 0 ? new LostKeys(bounds, throughMs, finishedAtMs) : this;
   }
 
   boolean covers(LostKeys other) {
-    return bounds.covers(other.bounds) && throughMs >= other.throughMs;
+    return bounds.covers(other.bounds)
+        && throughMs >= other.throughMs
+        && restoredAtMs == other.restoredAtMs;
   }
 
   void write(ByteWriter out) {
     bounds.write(out);
-    out.varint(throughMs);
+    if (restoredAtMs == 0) {
+      out.varint(throughMs);
+    } else {
+      out.varint(throughMs | EARLIER_RESTORE_FOLLOWS).varint(restoredAtMs);
+    }
   }
 
   static LostKeys read(ByteReader in) {
-    return new LostKeys(Bounds.read(in), in.varint());
+    Bounds bounds = Bounds.read(in);
+    long throughMs = in.varint();
+    return new LostKeys(
+        bounds,
+        throughMs & ~EARLIER_RESTORE_FOLLOWS,
+        (throughMs & EARLIER_RESTORE_FOLLOWS) == 0 ? 0 : in.varint());
   }
 }

@@ -29,6 +29,10 @@ public final class Plans implements LedgerPart<Plans> {
   /** Counts versions and runs over all plans, so that none repeats after a deletion. */
   private long lastNumber;
 
+  public long lastNumber() {
+    return lastNumber;
+  }
+
   /** By name. */
   public Collection<StoredPlan> all() {
     return Collections.unmodifiableCollection(byName.values());
@@ -111,15 +115,17 @@ public final class Plans implements LedgerPart<Plans> {
             : stored.with(content, put.isDefault()));
   }
 
-  /** For a restore: as the old cluster made it, unless a later version is here already. */
-  public void makeAgain(PlanChange change, long version) {
+  /** For a restore: as the old cluster made it, or null if a later version is here. */
+  public @Nullable Answer makeAgain(PlanChange change, long version) {
     StoredPlan stored = byName.get(change.plan());
     long newest = Math.max(lastNumber, version);
+    Answer answer = null;
     if (stored == null || stored.plan().version() <= version) {
       lastNumber = change.action() instanceof PlanChange.Put ? version - 1 : newest;
-      make(new PlanChange(change.plan(), change.action(), ChangeTerms.of(0)));
+      answer = make(new PlanChange(change.plan(), change.action(), ChangeTerms.of(0)));
     }
     lastNumber = Math.max(lastNumber, newest);
+    return answer;
   }
 
   /** A backup may have copied a range before an apply came to it, and the plans after its end. */

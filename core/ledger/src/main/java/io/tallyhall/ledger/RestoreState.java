@@ -4,6 +4,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -45,10 +46,13 @@ public record RestoreState(Phase phase, long backup, long finishedAtMs, List<Los
    * that the key has now. That decision then says nothing of the call, which usage may count.
    */
   public boolean mayHaveLostBetween(Position key, long firstSentAtMs, long decidedAtMs) {
-    return firstSentAtMs != 0
-        && firstSentAtMs < finishedAtMs
-        && finishedAtMs <= decidedAtMs
-        && lostKeys.stream().anyMatch(loss -> loss.bounds().contains(key));
+    if (firstSentAtMs == 0 || firstSentAtMs >= finishedAtMs) {
+      return false;
+    }
+    LongPredicate isBetween = timeMs -> firstSentAtMs < timeMs && timeMs <= decidedAtMs;
+    return lostKeys.stream()
+        .filter(loss -> isBetween.test(finishedAtMs) || isBetween.test(loss.restoredAtMs()))
+        .anyMatch(loss -> loss.bounds().contains(key));
   }
 
   /** For two ranges as one. */

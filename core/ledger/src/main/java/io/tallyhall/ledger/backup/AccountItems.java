@@ -2,15 +2,12 @@ package io.tallyhall.ledger.backup;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.RestoreItem;
-import io.tallyhall.ledger.budget.AlertWatch;
 import io.tallyhall.ledger.budget.Alerts;
-import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.budget.PastChanges;
 import io.tallyhall.ledger.budget.Pool;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -36,22 +33,14 @@ record AccountItems(String workspace, MergedBudgets budgets) {
     addAlertsTo(items);
   }
 
-  /** Every period that had not been told as final is looked at again, with its logged work. */
   private void addAlertsTo(List<RestoreItem> items) {
     Alerts imagedAlerts = budgets.homes().alerts();
-    Map<Budget, AlertWatch> watches = new LinkedHashMap<>();
-    imagedAlerts.watches().forEach(watch -> watches.put(watch.budget(), watch.lookingAt(0)));
-    for (MergedBudget each : budgets.periods().all()) {
-      if (each.period.endMs() > budgets.imagedAtMs()
-          && budgets.limitSet().limit(each.limit).hasAlerts()) {
-        watches.computeIfAbsent(
-            new Budget(each.limit, each.period.startMs()), budget -> AlertWatch.of(budget, 0, 0));
-      }
-    }
-    watches.values().stream()
-        .gather(Gatherers.windowFixed(ALERTS_PER_ITEM))
-        .forEach(
-            some -> items.add(new RestoreItem.OfAlerts(workspace, new Alerts(some, List.of()))));
+    new AlertReplay(budgets)
+        .watches().stream()
+            .gather(Gatherers.windowFixed(ALERTS_PER_ITEM))
+            .forEach(
+                some ->
+                    items.add(new RestoreItem.OfAlerts(workspace, new Alerts(some, List.of()))));
     imagedAlerts.unsent().stream()
         .gather(Gatherers.windowFixed(ALERTS_PER_ITEM))
         .forEach(

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param periodStartMs from a grant's answer, or from the row that has the {@code periodLimit}
  * @param periodLimit the current period's limit once a PUT was answered, if that was read
  * @param periodUsed from the same row
+ * @param byClustersClock whether the cluster made it unasked, so that its times have no clock error
  */
 public record ChangeLine(
     String place,
@@ -28,12 +29,25 @@ public record ChangeLine(
     long version,
     @Nullable Long periodStartMs,
     @Nullable Long periodLimit,
-    @Nullable Long periodUsed)
+    @Nullable Long periodUsed,
+    boolean byClustersClock)
     implements LoggedChange.Timed {
   private static final long UNDATED = 0;
 
   /** A log may give a period's start in whole seconds. */
   static final long ROUNDING_MS = 1_000;
+
+  public ChangeLine(
+      String place,
+      Request.OnWorkspace request,
+      long sentAtMs,
+      long timeMs,
+      long version,
+      @Nullable Long periodStartMs,
+      @Nullable Long periodLimit,
+      @Nullable Long periodUsed) {
+    this(place, request, sentAtMs, timeMs, version, periodStartMs, periodLimit, periodUsed, false);
+  }
 
   /** One that was answered at once. */
   public ChangeLine(
@@ -93,7 +107,7 @@ public record ChangeLine(
   /** Whether this PUT or DELETE leaves its name with that live limit. */
   boolean leaves(@Nullable Limit live) {
     return request instanceof Request.PutLimit put
-        ? live != null && live.size() == put.size() && live.spec().equals(put.spec())
+        ? live != null && live.terms().equals(put.terms())
         : live == null;
   }
 
@@ -107,7 +121,8 @@ public record ChangeLine(
         version,
         periodStartMs != null || !isGrant() ? periodStartMs : other.periodStartMs,
         periodLimit,
-        periodUsed);
+        periodUsed,
+        byClustersClock && other.byClustersClock);
   }
 
   /** Whether it is a resend of that earlier line. A key that was forgotten can be used again. */

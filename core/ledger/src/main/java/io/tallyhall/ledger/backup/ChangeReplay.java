@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Request;
+import io.tallyhall.ledger.budget.Rollover;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
@@ -99,7 +100,10 @@ final class ChangeReplay {
       if (limit != null) {
         budgets.resize(limit.id(), change);
         Limit old = each.before.find(put.name(), put.spec());
-        if (old != null && (change.defined() || old.size() != put.size())) {
+        if (old != null
+            && (change.defined()
+                || old.size() != put.size()
+                || !Rollover.of(old.spec()).equals(Rollover.of(put.spec())))) {
           doubtPeriod(limit.id(), change, "the time of %s, which raced the end of a period");
         }
       }

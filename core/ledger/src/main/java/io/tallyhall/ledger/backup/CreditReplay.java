@@ -14,9 +14,11 @@ import io.tallyhall.ledger.budget.Spending;
 import io.tallyhall.ledger.limits.Limit;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -34,6 +36,9 @@ final class CreditReplay {
   private final Doubts doubts;
   private final Map<MergedBudget, Pool> pools = new LinkedHashMap<>();
   private final List<Event> events = new ArrayList<>();
+
+  /** Those that got credit which a hold of the period before may have kept for longer. */
+  private final Set<MergedBudget> afterHolds = new HashSet<>();
 
   CreditReplay(String name, MergedBudgets budgets, MergeInput input, Doubts doubts) {
     this.name = name;
@@ -79,18 +84,30 @@ final class CreditReplay {
           && !limitOf(budget).wasLiveAt(budget.period.endMs() - 1)) {
         stopRollover(budget);
       }
-      if (budget.hasAddedWork()) {
+      if (budget.hasAddedWork() || budget.period.endMs() > budgets.homes().timeMs()) {
         long beganMs =
             Math.max(
                 budgets.homes().timeMs(), limitOf(budget).mayBeLiveFrom(budget.period.startMs()));
         events.addFirst(new Event(beganMs, () -> moveInto(budget, beganMs)));
       }
     }
+    Map<MergedBudget, Pool> imaged = new LinkedHashMap<>(pools);
     events.stream()
         .filter(event -> event.timeMs <= input.timeMs())
         .sorted(Comparator.comparingLong(Event::timeMs))
-        .forEach(event -> event.action.run());
+        .forEach(event -> make(event, imaged));
     return pools;
+  }
+
+  private void make(Event event, Map<MergedBudget, Pool> imaged) {
+    event.action.run();
+    imaged.forEach(
+        (budget, before) -> {
+          long added = poolOf(budget).capFor(before.size()) - before.capFor(before.size());
+          if (added != budget.creditSince.lastEntry().getValue()) {
+            budget.creditSince.put(event.timeMs, added);
+          }
+        });
   }
 
   /** They end the gaps whose periods roll over. */
@@ -205,8 +222,12 @@ final class CreditReplay {
       Function<Spending, Pool> ending,
       String when) {
     Pool after = ending.apply(mostSpent(budget, fromMs, throughMs));
+    boolean mayHaveLackedIt =
+        afterHolds.contains(budget)
+            && mostSpent(budget, fromMs, throughMs).used() > poolOf(budget).size();
     if (!after.equals(ending.apply(leastSpent(budget, fromMs, throughMs)))
-        || (!after.equals(poolOf(budget)) && budgets.isResizedAfter(budget, fromMs))) {
+        || (!after.equals(poolOf(budget))
+            && (mayHaveLackedIt || budgets.isResizedAfter(budget, fromMs)))) {
       doubts.add(budget.limit, budget.period, "how much had been used " + when);
     }
     pools.put(budget, after);
@@ -218,7 +239,8 @@ final class CreditReplay {
       boolean isOver =
           old.limit == current.limit
               ? old.period.endMs() <= timeMs
-              : !limitOf(old).wasLiveAt(timeMs);
+              : limitOf(old).mayBeLiveFrom(old.period.startMs()) <= timeMs
+                  && !limitOf(old).wasLiveAt(timeMs);
       if (isOver
           && credits.outlastsItsPeriod()
           && limitOf(old).meter() == limitOf(current).meter()
@@ -235,6 +257,9 @@ final class CreditReplay {
               old.limit,
               old.period,
               "the shortfall of each commit, since work beyond a hold may have come after the credit had moved on");
+        }
+        if (old.mayHaveHeldAt(timeMs)) {
+          afterHolds.add(current);
         }
         pools.put(old, handover.from());
         pools.put(current, handover.to());

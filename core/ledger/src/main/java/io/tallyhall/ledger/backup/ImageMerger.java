@@ -104,8 +104,7 @@ public final class ImageMerger {
                 RestoreItem.OfRecord.of(position, endedAtMs, new ByteReader(payload, 0, length)));
     Ledger image = LedgerImage.restore(bounds, sink, NO_CALENDAR, pieces.iterator());
     imageTimes.put(used.first(), image.timeMs());
-    cutsFall = image.timeMs() == 0 ? cutsFall : image.usesFormat6();
-    changeRule = image.timeMs() == 0 ? changeRule : ChangeRule.of(image.usesFormat7());
+    noteFormatOf(image);
     boolean wasAbsorbed = noteMergesAtHome(image, used);
     if (!bounds.equals(used) || wasAbsorbed) {
       behind.add(new Behind(used, image.timeMs(), image.timeMs() != 0 || used.equals(current)));
@@ -142,6 +141,7 @@ public final class ImageMerger {
   /** Before any other image: that of the range which has the plans, unless it is lost. */
   public void addPlans(Bounds bounds, List<byte[]> pieces) {
     Ledger image = LedgerImage.restore(bounds, (_, _, _, _) -> {}, NO_CALENDAR, pieces.iterator());
+    noteFormatOf(image);
     plans = new PlanHistory(image.plans(), image.timeMs(), input, report);
   }
 
@@ -188,6 +188,13 @@ public final class ImageMerger {
     return holders.stream().anyMatch(this::isCountedAtHome);
   }
 
+  private void noteFormatOf(Ledger image) {
+    if (image.timeMs() != 0) {
+      cutsFall = image.usesFormat6();
+      changeRule = ChangeRule.of(image.usesFormat7());
+    }
+  }
+
   private boolean isCountedAtHome(Account holder) {
     AbsorbedHolders atHome = absorbed.get(holder.name());
     return atHome != null && atHome.include(holder.holder());
@@ -212,7 +219,7 @@ public final class ImageMerger {
     }
     for (LostKeys loss : restore.lostKeys()) {
       if (loss.bounds().overlaps(used) && loss.throughMs() > input.forgottenThroughMs()) {
-        lostKeys.add(loss.within(used));
+        lostKeys.add(loss.inheritedFrom(restore.finishedAtMs()).within(used));
       }
     }
   }

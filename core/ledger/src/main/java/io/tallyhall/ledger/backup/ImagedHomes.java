@@ -20,9 +20,11 @@ final class ImagedHomes {
   /** The newest first. */
   private final List<Account> homes = new ArrayList<>();
 
+  private long firstTimeMs = Long.MIN_VALUE;
   private long timeMs = Long.MIN_VALUE;
 
   void add(Account home, long imageTimeMs) {
+    firstTimeMs = homes.isEmpty() ? imageTimeMs : firstTimeMs;
     homes.addFirst(home);
     timeMs = imageTimeMs;
   }
@@ -38,6 +40,11 @@ final class ImagedHomes {
   /** The least long if home is lost. */
   long timeMs() {
     return timeMs;
+  }
+
+  /** Of the image that was taken before any holder's. */
+  long firstTimeMs() {
+    return firstTimeMs;
   }
 
   /** Oldest first. */

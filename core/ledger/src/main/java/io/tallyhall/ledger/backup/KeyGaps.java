@@ -24,6 +24,11 @@ record KeyGaps(
     return requireNonNull(imageTimes.floorEntry(position)).getValue();
   }
 
+  /** 0 where the image is lost, since nothing is left there of what that restore made or undid. */
+  long restoredAtMsAt(Position position) {
+    return imageTimeMsAt(position) == 0 ? 0 : restoredAtMs;
+  }
+
   /** The latest time of a key there that may be counted and missing; the least long if none. */
   long missingThroughMsAt(Position position) {
     long forgottenMs = Math.min(forgottenThroughMs, imageTimeMsAt(position));

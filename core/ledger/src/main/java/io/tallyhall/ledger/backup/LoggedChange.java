@@ -8,6 +8,8 @@ import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.limits.Sizes;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** One line of the callers' log of changes. */
 public sealed interface LoggedChange
@@ -17,6 +19,10 @@ public sealed interface LoggedChange
         LoggedChange.OfOverride {
   /** Other content gives other bytes. */
   void write(ByteWriter out);
+
+  static <T extends LoggedChange> Stream<T> only(Class<T> kind, List<? extends LoggedChange> log) {
+    return log.stream().filter(kind::isInstance).map(kind::cast);
+  }
 
   /** A change that no restored cluster's time may be behind. */
   sealed interface Timed extends LoggedChange

@@ -18,7 +18,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +33,7 @@ final class LoggedRefunds {
   private final MergedBudgets budgets;
   private final WorkLog work;
   private final Collection<WorkLine> lines;
-  private final Set<String> keys;
+  private final Map<String, Long> refundedAtMs;
   private final Map<String, Bill> loggedBills = new HashMap<>();
   private final Map<Position, Made> made = new TreeMap<>();
 
@@ -43,12 +42,15 @@ final class LoggedRefunds {
     budgets = biller.budgets();
     work = biller.input().work();
     lines = work.refundsOf(workspace);
-    keys = lines.stream().map(WorkLine::key).collect(Collectors.toSet());
+    refundedAtMs = lines.stream().collect(Collectors.toMap(WorkLine::key, WorkLine::timeMs));
   }
 
-  /** For each line of work, in order of time. */
+  /**
+   * For each line of work, in order of time. What a key bills after its refund is no part of that.
+   */
   void noteBill(WorkLine line, @Nullable Hold hold) {
-    if (keys.contains(line.key())) {
+    Long untilMs = refundedAtMs.get(line.key());
+    if (untilMs != null && (line.timeMs() <= untilMs || !loggedBills.containsKey(line.key()))) {
       loggedBills.merge(
           line.key(),
           new Bill(line.amounts(), line.timeMs(), Details.partyOf(work.detailsOf(line, hold))),
@@ -79,6 +81,7 @@ final class LoggedRefunds {
     Fate fate =
         biller.fateIfAbsent(
             line, biller.gaps().missingThroughMsAt(line.decidedAt(line.position())));
+    Cost cost = budgets.limitSet().costOf(line.amounts().withoutZeros());
     if (fate == Fate.IN_DOUBT) {
       for (Limit limit : budgets.limitSet().remembered()) {
         if (line.amounts().get(limit.spec().meter()) > 0) {
@@ -91,12 +94,14 @@ final class LoggedRefunds {
         }
       }
     } else if (fate == Fate.BILLED) {
-      Cost cost = budgets.limitSet().costOf(line.amounts().withoutZeros());
       if (bill == null || cost == null || !line.amounts().beyond(bill.work).isZero()) {
         throw new InvalidRequestException(
             "the refund exceeds what its key has billed; add the line of that work");
       }
       count(line, bill, cost);
+    }
+    if (bill != null && cost != null && fate != Fate.OLDER_THAN_KEYS) {
+      made.put(line.position(), new Made(line, cost, bill.work.beyond(line.amounts()).isZero()));
     }
     return fate;
   }
@@ -110,10 +115,9 @@ final class LoggedRefunds {
       if (limit.spec().isPooled()) {
         budget.refund(line.timeMs(), refunded);
       } else {
-        biller.subjects().refund(bill.party, limit, budget.period, refunded);
+        biller.subjects().refund(bill.party, budget, line.timeMs(), refunded);
       }
     }
-    made.put(line.position(), new Made(line, cost, bill.work.beyond(line.amounts()).isZero()));
   }
 
   private @Nullable Bill billOf(WorkLine line) {
@@ -125,7 +129,9 @@ final class LoggedRefunds {
     List<KeyRecord.Addition> added = work.additionsAt(line.position());
     Cost billed = added.isEmpty() ? own.record().billed() : added.getLast().totals();
     if (billed == null || !budgets.limitSet().hasMetersOf(billed)) {
-      return logged;
+      return logged == null
+          ? null
+          : new Bill(logged.work, own.record().decidedAtMs(), logged.party);
     }
     Amounts amounts = budgets.limitSet().amountsOf(billed);
     return new Bill(

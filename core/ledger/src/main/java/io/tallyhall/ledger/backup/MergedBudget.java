@@ -2,7 +2,6 @@ package io.tallyhall.ledger.backup;
 
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Rules;
-import io.tallyhall.api.Window;
 import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.BudgetCounters;
@@ -14,6 +13,7 @@ import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
@@ -68,6 +68,12 @@ final class MergedBudget {
   /** By time, the room that refunds which the images lack have given back. */
   final NavigableMap<Long, Long> roomGivenBack = new TreeMap<>();
 
+  /** By the time of each holder's image, the work that it has. Home's comes before every event. */
+  private final NavigableMap<Long, Long> workByImage = new TreeMap<>();
+
+  /** From each instant on, what credit and rollover added to the cap that the images have. */
+  final NavigableMap<Long, Long> creditSince = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
+
   private Refunded imagedRefunds = Refunded.NONE;
   private Refunded loggedRefunds = Refunded.NONE;
   private long used;
@@ -78,7 +84,7 @@ final class MergedBudget {
   /** On a soft limit, beside its budget. */
   private long heldUnpaid;
 
-  private Window window = Window.EMPTY;
+  final MergedWindow window;
 
   /** What home has repaid of the overage of holders that are still to be added. */
   private long repaid;
@@ -91,15 +97,13 @@ final class MergedBudget {
     meter = limit.spec().meter();
     kind = LimitKind.of(limit.spec());
     this.period = period;
-  }
-
-  /** Only home's last image has met the keys of every holder's. */
-  void takeWindow(Allotment home) {
-    window = home.pool().window();
+    window = new MergedWindow(kind.windowMs());
   }
 
   /** Overage that home has repaid has been read as used, so it must stay so. */
-  void add(Allotment holder) {
+  void add(Allotment holder, long imageMs) {
+    workByImage.merge(
+        imageMs, sum(holder.counters().used(), holder.counters().overage()), MergedBudget::sum);
     imagedRefunds = imagedRefunds.plus(holder.counters().refunded());
     repaid += holder.repaid();
     overage = sum(overage, holder.counters().overage());
@@ -111,9 +115,7 @@ final class MergedBudget {
 
   /** {@code imagedHold} is what the line's hold has in the images, or 0. */
   void bill(WorkLine line, long amount, long imagedHold, boolean wasHeld) {
-    if (kind.windowMs() > 0) {
-      window = window.plus(amount, line.timeMs(), kind.windowMs());
-    }
+    window.bill(amount, line.timeMs(), wasHeld);
     added.add(workOf(line, amount, Math.min(amount, imagedHold), wasHeld));
   }
 
@@ -162,7 +164,7 @@ final class MergedBudget {
   }
 
   Pool pool(PeriodLimit allowed) {
-    return allowed.pool(used, held).with(window);
+    return allowed.pool(used, held).with(window.merged());
   }
 
   void hold(long amount) {
@@ -242,6 +244,10 @@ final class MergedBudget {
             .anyMatch(ms -> ms <= cut.throughMs() && ms + LONGEST_HOLD_MS >= cut.fromMs());
   }
 
+  boolean mayHaveHeldAt(long timeMs) {
+    return holdsBeganMs.stream().anyMatch(ms -> ms <= timeMs && ms + LONGEST_HOLD_MS >= timeMs);
+  }
+
   long workBegunBy(TimedChange cut) {
     return workBegunBy(cut.throughMs());
   }
@@ -251,7 +257,8 @@ final class MergedBudget {
   }
 
   long workEndedBefore(long timeMs) {
-    return total(sum(used, overage), work -> work.endedBefore(timeMs) ? work.amount : 0);
+    long imaged = workByImage.headMap(timeMs, true).values().stream().reduce(0L, MergedBudget::sum);
+    return total(imaged, work -> work.endedBefore(timeMs) ? work.amount : 0);
   }
 
   /** The overage that stays once the holds are released; 0 unless the log has added to it. */

@@ -55,6 +55,7 @@ final class MergedBudgets {
   private final Map<MergedBudget, Pool> credited = new HashMap<>();
   private LimitSet imaged = LimitSet.EMPTY;
   private LimitHistory history;
+  private final SettingsHistory settings = new SettingsHistory();
   private long imagedAtMs = Long.MIN_VALUE;
 
   MergedBudgets(MergeInput.Calendar calendar, boolean cutsFall, ChangeRule changeRule) {
@@ -62,7 +63,7 @@ final class MergedBudgets {
     this.cutsFall = cutsFall;
     this.calendar = calendar;
     periods = new MergedPeriods(calendar, this::limitSet);
-    history = new LimitHistory(imaged, calendar);
+    history = new LimitHistory(imaged, changeRule, calendar);
   }
 
   /** With the changes that have been defined. */
@@ -81,6 +82,10 @@ final class MergedBudgets {
 
   ImagedHomes homes() {
     return homes;
+  }
+
+  SettingsHistory settings() {
+    return settings;
   }
 
   LimitHistory history() {
@@ -159,23 +164,37 @@ final class MergedBudgets {
     }
     adopt(account.limitSet(), imageTimeMs);
     if (withCounters) {
-      forEachPeriod(account, MergedBudget::add);
+      forEachPeriod(
+          account,
+          (budget, holder) -> budget.add(holder, account.isHome() ? Long.MIN_VALUE : imageTimeMs));
     }
   }
 
   /** Takes its limits, grants and windows in place of an earlier image's, and none of its usage. */
   void addHome(Account home, long imageTimeMs) {
-    homes.add(home, imageTimeMs);
     adopt(home.limitSet(), imageTimeMs);
+    homes.add(home, imageTimeMs);
     imagedAtMs = imageTimeMs;
-    forEachPeriod(home, MergedBudget::takeWindow);
+    forEachPeriod(
+        home,
+        (budget, allotment) ->
+            budget.window.take(allotment.pool().window(), imageTimeMs, homes.firstTimeMs()));
   }
 
   private void adopt(LimitSet limitSet, long imageTimeMs) {
     if (limitSet.version() > imaged.version()) {
+      // Keys that the earlier images lack may have come before that change, or after it.
+      long sinceMs = imaged.version() == 0 ? 0 : imageTimeMs;
+      settings.add(
+          new SettingsHistory.Change(
+              "the change of itemise during the backup",
+              limitSet.settings(),
+              Math.min(sinceMs, homes.firstTimeMs()),
+              sinceMs,
+              sinceMs));
       imaged = limitSet;
       imagedAtMs = Math.max(imagedAtMs, imageTimeMs);
-      history = new LimitHistory(limitSet, calendar);
+      history = new LimitHistory(limitSet, changeRule, calendar);
     }
   }
 

@@ -18,7 +18,6 @@ import io.tallyhall.ledger.budget.Refunded;
 import io.tallyhall.ledger.budget.Use;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
-import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.limits.Sizes;
 import io.tallyhall.ledger.subjects.Destination;
 import io.tallyhall.ledger.subjects.SubjectRow;
@@ -62,6 +61,9 @@ final class MergedSubjects {
   private final Set<Counted> withLoggedWork = new LinkedHashSet<>();
   private final Map<Total, Long> loggedWork = new HashMap<>();
   private final Map<Counted, Presumed> presumed = new HashMap<>();
+  private final Set<Counted> touched = new LinkedHashSet<>();
+  private final Map<Total, CounterLog> counterLogs = new HashMap<>();
+  private final List<RestoreItem> records = new ArrayList<>();
 
   MergedSubjects(
       String workspace, MergedBudgets budgets, WorkLog work, List<LoggedChange> changes) {
@@ -92,14 +94,26 @@ final class MergedSubjects {
   }
 
   /** Each is made again in order, which changes nothing if the backup has it. Returns how many. */
-  int replayOverrides(MergeReport report) {
+  int replayOverrides(MergeInput input, KeyGaps gaps, MergeReport report) {
     int made = 0;
+    var resends = new Resends();
     for (LoggedChange.OfOverride line : overrides) {
       SetOverride request = line.request();
-      Limit limit = budgets.history().setAt(line.timeMs()).live(request.name());
+      // An earlier restore has made it or undone it, or the backup has it.
+      if (line.timeMs() + input.clockErrorMs() < gaps.restoredAtMsAt(request.position())
+          || resends.isResend(request, line.timeMs())
+          || line.timeMs() + MissingChanges.WRONG_CLOCK_MS
+              < gaps.imageTimeMsAt(request.position())) {
+        continue;
+      }
+      boolean isMissing = line.timeMs() > gaps.imageTimeMsAt(request.position());
+      Limit limit = limitMetBy(line, isMissing);
       boolean fits = limit != null && limit.spec().per() == request.party().level();
-      if (limit != null && fits && isLiveSince(limit, line.timeMs())) {
+      if (limit != null && fits && (!limit.live() || isLiveSince(limit, line.timeMs()))) {
         SubjectRow row = rowOf(request.party(), limit);
+        if (isMissing) {
+          row.repay(budgets.history().setAt(line.timeMs()), Undecided.NOTHING);
+        }
         row.dropEndedOverrides(budgets.history().setAt(line.timeMs()), line.timeMs());
         replaced
             .computeIfAbsent(row.position(), _ -> new ArrayList<>())
@@ -112,6 +126,10 @@ final class MergedSubjects {
             limit,
             requireNonNullElse(request.size(), Sizes.UNSET),
             budgets.periods().periodAround(limit.id(), line.timeMs()).startMs());
+        var answer =
+            new Answer.Limit(
+                limit.name(), limit.spec(), row.size(limit, Answer.NEVER), limit.version());
+        input.work().missingRecordOf(request, answer, line.timeMs()).ifPresent(records::add);
         made += line.timeMs() > budgets.imagedAtMs() ? 1 : 0;
       } else if (!fits && line.timeMs() > budgets.imagedAtMs()) {
         report.refuse(
@@ -121,6 +139,15 @@ final class MergedSubjects {
       }
     }
     return made;
+  }
+
+  /** In a salvage, another range's image may show that limit as replaced since. */
+  private @Nullable Limit limitMetBy(LoggedChange.OfOverride line, boolean isMissing) {
+    LimitSet limits = budgets.history().setAt(line.timeMs());
+    return limits.namesakes(line.request().name()).stream()
+        .filter(limit -> isMissing && limit.wasLiveAt(line.timeMs()))
+        .findAny()
+        .orElse(limits.live(line.request().name()));
   }
 
   /** If not, the override has lapsed, or else the backup has it. */
@@ -174,6 +201,7 @@ final class MergedSubjects {
 
     // An overrun has the time of its hold, so it may have taken the room of work that came first.
     var counter = new Counted(party.upTo(limit.spec().per()), budget);
+    logOf(counter).work(line.timeMs(), amount);
     Presumed before = presumed.getOrDefault(counter, new Presumed(0, size));
     long greatestSize = Math.max(size, before.size);
     long lacking = sure - Math.clamp(room + greatestSize - size, 0, sure);
@@ -214,11 +242,12 @@ final class MergedSubjects {
   }
 
   /** Where keys were lost: for all the lines, billed before or not. */
-  void noteLogged(Party party, MergedBudget budget, long amount) {
+  void noteLogged(Party party, MergedBudget budget, long amount, long timeMs) {
     LimitSpec spec = budgets.limitSet().limit(budget.limit).spec();
     if (PartyBudgets.applies(spec, party)) {
       var counted = new Counted(party.upTo(spec.per()), budget);
       withLoggedWork.add(counted);
+      logOf(counted).loggedWork(timeMs, amount);
       loggedWork.merge(
           totalOf(counted), amount, (sum, more) -> Math.min(sum + more, Rules.MAX_AMOUNT));
     }
@@ -248,6 +277,8 @@ final class MergedSubjects {
 
   void addItemsTo(List<RestoreItem> items, long timeMs) {
     withLoggedWork.forEach(counted -> raiseToLogged(counted, timeMs));
+    touched.forEach(counted -> repayBeforeCuts(counted, logOf(counted)));
+    items.addAll(records);
     for (SubjectRow row : rows.values()) {
       row.repay(budgets.limitSet(), Undecided.NOTHING);
       row.dropStale(budgets.limitSet(), timeMs);
@@ -257,9 +288,32 @@ final class MergedSubjects {
     }
   }
 
-  void refund(Party party, Limit limit, Period period, Refunded refunded) {
+  /** What a size, a raise or a refund had room for stays used, whatever cut came later. */
+  private void repayBeforeCuts(Counted counted, CounterLog log) {
+    Destination in = destinationOf(counted.budget);
+    Limit limit = budgets.limitSet().limit(counted.budget.limit);
+    SubjectRow row = rowOf(counted.party, limit);
+    row.follow(budgets.limitSet());
+    long endMs = counted.budget.period.endMs();
+    long fromMs = Math.max(counted.budget.period.startMs(), budgets.homes().firstTimeMs());
+    for (long changeMs : timesOfSizes(row, fromMs, endMs).filter(it -> it > fromMs).toArray()) {
+      if (limit.wasLiveAt(changeMs - 1) && limit.spec().keepsWork()) {
+        long size = sizeAt(changeMs - 1, row, limit, endMs);
+        row.repayAtSize(in, size - log.roomSince(changeMs), log.workSince(changeMs));
+      }
+    }
+  }
+
+  private CounterLog logOf(Counted counted) {
+    touched.add(counted);
+    return counterLogs.computeIfAbsent(totalOf(counted), _ -> new CounterLog());
+  }
+
+  void refund(Party party, MergedBudget budget, long timeMs, Refunded refunded) {
+    Limit limit = budgets.limitSet().limit(budget.limit);
     if (PartyBudgets.applies(limit.spec(), party)) {
-      rowOf(party, limit).count(limit, period, refunded);
+      rowOf(party, limit).count(limit, budget.period, refunded);
+      logOf(new Counted(party.upTo(limit.spec().per()), budget)).refund(timeMs, refunded.room());
     }
   }
 

@@ -1,6 +1,8 @@
 package io.tallyhall.ledger.backup;
 
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Rules;
+import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,8 +26,21 @@ final class MissingChanges {
    * @param errorMs how far the log's clock may be from the cluster's
    * @param imageMs the time of the image that has, or would have, the workspace's home
    * @param restoredAtMs when the backup's own cluster was restored; 0 if it was not
+   * @param firstCallMs when the call that brought the default plan was decided, if it is known to
+   *     have come before every change that was sent from then on; otherwise 0
    */
-  record Clocks(long errorMs, long imageMs, long restoredAtMs) {}
+  record Clocks(long errorMs, long imageMs, long restoredAtMs, long firstCallMs) {
+    Clocks withFirstCallAt(long timeMs) {
+      return new Clocks(errorMs, imageMs, restoredAtMs, timeMs);
+    }
+
+    TimedChange timed(ChangeLine line) {
+      TimedChange change = TimedChange.of(line, errorMs);
+      return line.byClustersClock() || line.sentAtMs() < firstCallMs
+          ? change
+          : change.notBefore(firstCallMs + 1);
+    }
+  }
 
   /** In order of time, and none dated before the image that lacks it. */
   final List<TimedChange> missing = new ArrayList<>();
@@ -67,8 +82,10 @@ final class MissingChanges {
     this.report = report;
     Map<String, List<TimedChange>> byName = new TreeMap<>();
     for (ChangeLine line : eachOnce(log, clocks)) {
-      TimedChange change = TimedChange.of(line, clocks.errorMs);
-      if (change.throughMs() < clocks.restoredAtMs) {
+      TimedChange change = clocks.timed(line);
+      if (isOfAPurgedLife(change)) {
+        continue;
+      } else if (change.throughMs() < clocks.restoredAtMs) {
         // That restore made it or undid it, and its version may have been given out again.
         superseded.add(change);
       } else {
@@ -95,7 +112,7 @@ final class MissingChanges {
         log,
         budgets,
         keys,
-        new Clocks(errorMs, clocks.imageMs, clocks.restoredAtMs),
+        new Clocks(errorMs, clocks.imageMs, clocks.restoredAtMs, clocks.firstCallMs),
         trial.timesAreCrossed ? wrongMs : clocks.errorMs,
         doubts,
         report);
@@ -122,6 +139,15 @@ final class MissingChanges {
       }
     }
     return once;
+  }
+
+  /** A purge takes over a day, and the workspace has had no limit in the day after that line. */
+  private boolean isOfAPurgedLife(TimedChange change) {
+    long beganMs =
+        budgets.imagedLimits().remembered().stream()
+            .mapToLong(Limit::createdAtMs)
+            .reduce(clocks.imageMs, Math::min);
+    return change.throughMs() + Rules.MAX_TTL_MS < beganMs;
   }
 
   private void addName(String name, List<TimedChange> lines) {
@@ -203,7 +229,7 @@ final class MissingChanges {
       ChangeLine line = shared.get(i).line();
       ChangeLine next = shared.get(i + 1).line();
       if (line.endsAs(next) && (line.version() == 0 || next.version() == 0)) {
-        shared.set(i, TimedChange.of(line.orSentAs(next), clocks.errorMs));
+        shared.set(i, clocks.timed(line.orSentAs(next)));
       }
     }
     return shared;
@@ -214,6 +240,9 @@ final class MissingChanges {
       String name, List<TimedChange> sizes, Queue<TimedChange> grants) {
     List<TimedChange> chain = new ArrayList<>();
     long version = budgets.homes().limits().versionOf(name);
+    if (version == 0 && !sizes.isEmpty() && sizes.getFirst().version() != 1) {
+      version = budgets.settings().latest().versionOfANewName() - 1;
+    }
     TimedChange last = null;
     for (TimedChange size : sizes) {
       ChangeLine line = size.line();

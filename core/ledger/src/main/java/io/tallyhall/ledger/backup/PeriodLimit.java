@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,9 @@ final class PeriodLimit {
   private String lacking = "the end of a cut that was under way during the backup";
 
   private @Nullable String contradiction;
+
+  /** About a logged limit that only credit could explain. */
+  private @Nullable String unexplained;
 
   /** The two caps differ while a cut is under way. */
   PeriodLimit(
@@ -100,6 +104,10 @@ final class PeriodLimit {
   /** Once no hold is open. The images' own until {@link #settle}. */
   long cap() {
     return cap;
+  }
+
+  Set<Long> timesOfChanges() {
+    return since.keySet();
   }
 
   /** The likeliest at that instant. */
@@ -151,7 +159,7 @@ final class PeriodLimit {
       least = read;
       most = read;
     } else if (read != null) {
-      contradiction = "a change that explains the period_limit of " + change.line().place();
+      unexplained = "a change that explains the period_limit of " + change.line().place();
     }
     if (cuts && cutsFall) {
       cut = restOf(change, budget, read, leastBefore);
@@ -207,6 +215,7 @@ final class PeriodLimit {
   /** After the last change. It counts as if the period had had that credit throughout. */
   void takeCreditOf(Pool pool) {
     long before = capFor(size);
+    unexplained = null;
     grants.keySet().retainAll(pool.grants().keySet());
     adjustments = pool.adjustments();
     long shift = capFor(size) - before;
@@ -326,8 +335,8 @@ final class PeriodLimit {
 
   /** What the logs lack to determine the cap, beside the holds that are open; null if nothing. */
   @Nullable String missing(long held) {
-    if (contradiction != null) {
-      return contradiction;
+    if (contradiction != null || unexplained != null) {
+      return contradiction != null ? contradiction : unexplained;
     } else if (cut == null) {
       return least == most ? null : lacking;
     }

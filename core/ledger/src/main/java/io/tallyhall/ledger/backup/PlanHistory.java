@@ -1,16 +1,25 @@
 package io.tallyhall.ledger.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Plan;
 import io.tallyhall.api.PlanChange;
+import io.tallyhall.api.PlanView;
+import io.tallyhall.api.WorkspaceView;
 import io.tallyhall.ledger.Plans;
 import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.StoredPlan;
+import io.tallyhall.ledger.limits.WorkspaceSettings;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The old cluster's plans over time: the backup's, and then those of the log of changes. */
 final class PlanHistory {
@@ -21,6 +30,11 @@ final class PlanHistory {
   private final List<Plan> editions = new ArrayList<>();
   private final List<Span> defaults = new ArrayList<>();
   private final List<Span> applies = new ArrayList<>();
+  private final List<RestoreItem> records = new ArrayList<>();
+  private final WorkLog backup;
+
+  /** Until then, the default may have been a plan of which nothing is left. */
+  private long unknownUntilMs = Long.MIN_VALUE;
 
   /**
    * @param imageMs the time of the image that has {@code imaged}; 0 if that is lost
@@ -32,6 +46,7 @@ final class PlanHistory {
             .map(PlanLine.class::cast)
             .sorted(Comparator.comparingLong(PlanLine::timeMs))
             .toList();
+    backup = input.work();
     imaged.items().forEach(last::add);
     for (PlanLine line : lines) {
       if (line.request().action() instanceof PlanChange.Put put) {
@@ -58,17 +73,37 @@ final class PlanHistory {
       }
     }
     noteDefault(0, 0);
-    for (PlanLine line : lines) {
-      report.attempt(
-          line.place(),
-          () -> replay(line, line.timeMs() + input.clockErrorMs() >= imageMs, report));
-    }
+    var resends = new Resends();
+    Map<Boolean, List<PlanLine>> mayBeMissing =
+        lines.stream()
+            .filter(line -> !resends.isResend(line.request(), line.timeMs()))
+            .collect(
+                Collectors.partitioningBy(line -> line.timeMs() + input.clockErrorMs() >= imageMs));
+    noteEarlierDefaults(requireNonNull(mayBeMissing.get(false)));
+    mayBeMissing.forEach(
+        (missing, some) ->
+            some.forEach(
+                line -> report.attempt(line.place(), () -> replay(line, missing, report))));
     applies.sort(Comparator.comparingLong(Span::throughMs));
     last.applyAgain();
   }
 
-  List<RestoreItem.OfPlan> items() {
-    return last.items();
+  List<RestoreItem> items() {
+    return Stream.concat(last.items().stream(), records.stream()).toList();
+  }
+
+  /** A workspace's image may be newer than the plans', whose next version must still be higher. */
+  Optional<RestoreItem> makingRoomFor(WorkspaceSettings settings) {
+    WorkspaceView view = settings.view();
+    long version =
+        Math.max(view.planVersion(), view.pending() == null ? 0 : view.pending().planVersion());
+    return version > last.lastNumber()
+        ? Optional.of(new RestoreItem.OfPlan(null, version))
+        : Optional.empty();
+  }
+
+  boolean knowsTheDefaultSince(long timeMs) {
+    return timeMs >= unknownUntilMs;
   }
 
   /** In the order in which they ended. */
@@ -107,26 +142,47 @@ final class PlanHistory {
           new Span(line.place(), edition(name, line.version()), line.sentAtMs(), line.timeMs()));
     }
     if (mayBeMissing) {
-      last.makeAgain(line.request(), line.version());
+      if (last.makeAgain(line.request(), line.version()) instanceof PlanView view) {
+        backup
+            .missingRecordOf(line.request(), view.with(List.of()), line.timeMs())
+            .ifPresent(records::add);
+      }
       noteDefault(line.sentAtMs(), line.timeMs());
       report.changes++;
     }
   }
 
+  /** From the lines that the plans' image has. A workspace's image may be older than those. */
+  private void noteEarlierDefaults(List<PlanLine> lines) {
+    for (PlanLine line : lines) {
+      if (line.request().action() instanceof PlanChange.Put put && put.isDefault()) {
+        unknownUntilMs = unknownUntilMs == Long.MIN_VALUE ? line.sentAtMs() : unknownUntilMs;
+        noteDefault(put.content().withVersion(line.version()), line.sentAtMs(), line.timeMs());
+      }
+    }
+    if (!lines.isEmpty()) {
+      noteDefault(lines.getLast().sentAtMs(), lines.getLast().timeMs());
+    }
+  }
+
   private void noteDefault(long sentAtMs, long timeMs) {
-    StoredPlan now = last.theDefault();
+    StoredPlan stored = last.theDefault();
+    noteDefault(stored == null ? null : stored.plan(), sentAtMs, timeMs);
+  }
+
+  private void noteDefault(@Nullable Plan now, long sentAtMs, long timeMs) {
     Span before =
         defaults.isEmpty() || defaults.getLast().throughMs != Answer.NEVER
             ? null
             : defaults.getLast();
-    if (before != null && now != null && before.plan.equals(now.plan())) {
+    if (before != null && before.plan.equals(now)) {
       return;
     }
     if (before != null) {
       defaults.set(defaults.size() - 1, new Span(before.place, before.plan, before.fromMs, timeMs));
     }
     if (now != null) {
-      defaults.add(new Span("the default plan", now.plan(), sentAtMs, Answer.NEVER));
+      defaults.add(new Span("the default plan", now, sentAtMs, Answer.NEVER));
     }
   }
 }

@@ -28,9 +28,17 @@ final class ReportedWork {
    * @param inBackup its record, if the backup has billed it
    * @param undated whether it is an addition that has only the time of its hold
    * @param holdMs for a new addition, when its hold was admitted; otherwise 0
+   * @param expiredUnused whether it stands for a hold whose first report came after its end
    */
   record Bill(
-      KeyRecord.@Nullable Work inBackup, boolean isAddition, boolean undated, long holdMs) {}
+      KeyRecord.@Nullable Work inBackup,
+      boolean isAddition,
+      boolean undated,
+      long holdMs,
+      boolean expiredUnused) {
+    static final Bill COMMIT = new Bill(null, false, false, 0, false);
+    static final Bill EXPIRY = new Bill(null, false, false, 0, true);
+  }
 
   private final WorkLog work;
   private final LimitSet limits;
@@ -67,7 +75,7 @@ final class ReportedWork {
     if (own != null && EndedHold.takesReports(own.record())) {
       var ended = new EndedHold((KeyRecord.HoldEnd) own.record(), last(added));
       boolean refused = !(own.record() instanceof KeyRecord.Work) && work.isReleased(line);
-      if (!ended.hasReport() && (refused || !work.hasReports(line))) {
+      if (ended.isReleased() || (!ended.hasReport() && (refused || !work.hasReports(line)))) {
         return null;
       }
       stored.put(line.position(), new Stored(ended, own.endedAtMs()));
@@ -78,32 +86,49 @@ final class ReportedWork {
     return work.hasReports(line) && !work.hasEnded(line) ? ofUnknownHold(line) : null;
   }
 
+  /** A refund shows that the hold had ended, which billed its reports even if no line has them. */
+  List<WorkLine> billsBefore(WorkLine refund, @Nullable Hold open) {
+    if (open == null || open.progress() == null) {
+      return List.of();
+    }
+    Amounts totals = limits.amountsOf(open.progress().totals());
+    return commitAndAdd(
+        refund.billing(Op.COMMIT, totals, open.decidedAtMs()), Bill.COMMIT, List.of());
+  }
+
   private List<WorkLine> ofOpenHold(WorkLine line, Hold hold) {
     List<WorkLine> steps = work.totalsOf(line);
     Cost known =
         hold.progress() == null ? hold.cost().beyond(hold.cost()) : hold.progress().totals();
     WorkLine first = steps.getFirst();
-    if (first.op() == Op.REPORT && first.timeMs() > hold.decidedAtMs()) {
+    boolean isLate =
+        first.timeMs() > hold.decidedAtMs() || (first.amounts().isZero() && steps.size() > 1);
+    if (first.op() == Op.REPORT && isLate) {
       return commitAndAdd(
-          first.billing(Op.COMMIT, limits.amountsOf(known), hold.decidedAtMs()), steps);
+          first.billing(Op.COMMIT, limits.amountsOf(known), hold.decidedAtMs()),
+          hold.progress() == null ? Bill.EXPIRY : Bill.COMMIT,
+          steps);
     }
     Amounts totals = first.amounts().atLeast(limits.amountsOf(known));
-    return commitAndAdd(first.billing(opOfCommit(first), totals, first.timeMs()), steps);
+    return commitAndAdd(
+        first.billing(opOfCommit(first), totals, first.timeMs()), Bill.COMMIT, steps);
   }
 
   private List<WorkLine> ofUnknownHold(WorkLine line) {
     List<WorkLine> steps = work.totalsOf(line);
     WorkLine first = steps.getFirst();
-    return commitAndAdd(first.billing(Op.COMMIT, first.amounts(), first.timeMs()), steps);
+    // A report of nothing only says when the hold began.
+    Bill bill = first.amounts().isZero() && steps.size() > 1 ? Bill.EXPIRY : Bill.COMMIT;
+    return commitAndAdd(first.billing(Op.COMMIT, first.amounts(), first.timeMs()), bill, steps);
   }
 
   private static Op opOfCommit(WorkLine line) {
     return line.op() == Op.REPORT ? Op.COMMIT : line.op();
   }
 
-  private List<WorkLine> commitAndAdd(WorkLine commit, List<WorkLine> steps) {
+  private List<WorkLine> commitAndAdd(WorkLine commit, Bill bill, List<WorkLine> steps) {
     List<WorkLine> lines = new ArrayList<>(List.of(commit));
-    bills.put(commit, new Bill(null, false, false, 0));
+    bills.put(commit, bill);
     addExcess(steps, commit.amounts(), commit.timeMs(), commit.timeMs(), lines);
     return lines;
   }
@@ -116,7 +141,7 @@ final class ReportedWork {
     EndedHold.Link link = added.getFirst().link();
     WorkLine commit =
         line.billing(Op.COMMIT, limits.amountsOf(link.before()), link.holdDecidedAtMs());
-    bills.put(commit, new Bill(null, false, false, 0));
+    bills.put(commit, Bill.COMMIT);
     orphans.put(line.position(), added.getLast());
     List<WorkLine> lines = ofEndedHold(line, null, added);
     lines.addFirst(commit);
@@ -138,7 +163,7 @@ final class ReportedWork {
       lastMs = record.decidedAtMs();
       lines.add(
           line.billing(adds ? Op.RECORD : Op.COMMIT, limits.amountsOf(record.asked()), lastMs));
-      bills.put(lines.getLast(), new Bill(record, adds, false, 0));
+      bills.put(lines.getLast(), new Bill(record, adds, false, 0, false));
       billed =
           limits.amountsOf(
               record instanceof KeyRecord.Addition addition ? addition.totals() : record.asked());
@@ -158,7 +183,7 @@ final class ReportedWork {
         billed = billed.atLeast(step.amounts());
         timeMs = Math.max(timeMs, step.timeMs());
         to.add(step.billing(Op.RECORD, excess, timeMs));
-        bills.put(to.getLast(), new Bill(null, true, step.timeMs() <= holdMs, holdMs));
+        bills.put(to.getLast(), new Bill(null, true, step.timeMs() <= holdMs, holdMs, false));
       }
     }
   }
@@ -187,7 +212,10 @@ final class ReportedWork {
    */
   List<RestoreItem.OfRecord> guardAgainstAReport(WorkLine line, Cost asked, Fit fit) {
     RestoreItem.OfRecord own = work.recordAt(line.position());
-    if (line.namesItsCall() || own == null || !EndedHold.takesReports(own.record())) {
+    if (line.namesItsCall()
+        || own == null
+        || !EndedHold.takesReports(own.record())
+        || !work.additionsAt(line.position()).isEmpty()) {
       return List.of();
     }
     noteCommit(own);

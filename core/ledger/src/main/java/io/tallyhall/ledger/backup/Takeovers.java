@@ -93,7 +93,8 @@ final class Takeovers {
                       to.lessRefundsBy(change, leastTaken(budgets, to, change))),
                   toBefore);
           long ofGrants = moveGrants(budgets, from, to, change, doubts);
-          Long read = line.periodLimit();
+          // With credit, the limit that was read does not say how much of it was the size.
+          Long read = budgets.mayHaveCredit(put.name()) ? null : line.periodLimit();
           if (read != null && (read > to.mostTakenAt(change) || read == 0)) {
             least = Math.clamp(put.size() + ofGrants - read, least, most);
           } else if (least < Math.min(most, put.size())) {

@@ -11,6 +11,10 @@ package io.tallyhall.ledger.backup;
 record TimedChange(
     ChangeLine line, long atMs, long fromMs, long throughMs, long version, boolean defined) {
   static TimedChange of(ChangeLine line, long clockErrorMs) {
+    if (line.byClustersClock()) {
+      return new TimedChange(
+          line, line.sentAtMs(), line.sentAtMs(), line.timeMs(), line.version(), false);
+    }
     return new TimedChange(
         line,
         line.timeMs(),
@@ -20,12 +24,17 @@ record TimedChange(
         false);
   }
 
+  /** What the cluster makes unasked comes before the calls of its last instant. */
   boolean mayBeAt(long timeMs) {
-    return fromMs <= timeMs && timeMs <= throughMs;
+    return fromMs <= timeMs && (line.byClustersClock() ? timeMs < throughMs : timeMs <= throughMs);
   }
 
   TimedChange within(long otherAtMs, long otherFromMs, long otherThroughMs) {
     return new TimedChange(line, otherAtMs, otherFromMs, otherThroughMs, version, defined);
+  }
+
+  TimedChange notBefore(long timeMs) {
+    return within(Math.max(atMs, timeMs), Math.max(fromMs, timeMs), Math.max(throughMs, timeMs));
   }
 
   TimedChange as(long otherVersion, boolean nowDefined) {

@@ -125,6 +125,14 @@ record WorkBiller(
       if (!Details.partyOf(work().detailsOf(line, hold)).names(level)) {
         doubts.add(limit, budget.period, "the " + level + " of " + line.place());
       }
+      if (hold == null && work().recordAt(line.position()) == null) {
+        for (SettingsHistory.Change change : budgets.settings().racing(firstUseMs(line))) {
+          doubts.add(
+              limit,
+              budget.period,
+              "the time of " + change.place() + ", to tell which work has line items");
+        }
+      }
       if (work().mayBeLoggedTwice(line)) {
         doubts.add(
             limit,
@@ -217,17 +225,22 @@ record WorkBiller(
         Details.with(placing, isNoBill ? null : itemOf(line, hold, isOfRecordKey)));
   }
 
-  /** A key that the backup has stays as it was. Any other is itemised if the workspace now is. */
+  /** A key that the backup has stays as it was. Any other goes by the setting of its time. */
   private @Nullable LineItem itemOf(WorkLine line, @Nullable Hold hold, boolean isOfRecordKey) {
     LineItem known = Details.itemOf(work().detailsOf(line, hold));
     if (!isOfRecordKey && (hold != null || work().recordAt(line.position()) != null)) {
       return known;
-    } else if (!budgets.limitSet().itemises()) {
+    } else if (!budgets.settings().itemisedAt(firstUseMs(line))) {
       return null;
     }
     String key = isOfRecordKey ? work().recordKeyOf(line) : line.key();
     return new LineItem(
         0, key.getBytes(UTF_8), known == null ? line.labels() : known.labels(), true);
+  }
+
+  private long firstUseMs(WorkLine line) {
+    ReportedWork.Bill bill = reported.billOf(line);
+    return bill != null && bill.isAddition() ? bill.holdMs() : line.timeMs();
   }
 
   private List<RestoreItem.OfRecord> recordsOf(
@@ -256,13 +269,16 @@ record WorkBiller(
     if (bill != null && bill.isAddition()) {
       return reported.recordAddition(line, asked, fit);
     } else if (bill != null) {
-      RestoreItem.OfRecord commit = commitOf(line, hold, asked, fit, true);
+      RestoreItem.OfRecord commit =
+          bill.expiredUnused()
+              ? unused(line, hold, hold == null ? asked : hold.cost(), HoldState.EXPIRED)
+              : commitOf(line, hold, asked, fit, true);
       reported.noteCommit(commit);
       return List.of(commit);
     } else if (mayBeSentAsRecord(line, hold)) {
       KeyRecord recorded = new KeyRecord.Recorded(line.timeMs(), asked, fit);
       return List.of(
-          released(line, hold, hold == null ? asked : hold.cost()),
+          unused(line, hold, hold == null ? asked : hold.cost(), HoldState.RELEASED),
           new RestoreItem.OfRecord(work().recordPosition(line), line.timeMs(), recorded));
     }
     if (hold != null) {
@@ -313,16 +329,15 @@ record WorkBiller(
     if (cost == null || (hold == null && line.timeMs() <= gaps.forgottenThroughMs())) {
       return null;
     }
-    return placed(released(line, hold, cost), line, hold);
+    return placed(unused(line, hold, cost, HoldState.RELEASED), line, hold);
   }
 
-  private static RestoreItem.OfRecord released(WorkLine line, @Nullable Hold hold, Cost cost) {
+  private static RestoreItem.OfRecord unused(
+      WorkLine line, @Nullable Hold hold, Cost cost, HoldState end) {
     long decidedAtMs = hold == null ? line.timeMs() : hold.decidedAtMs();
     long expiresAtMs = hold == null ? decidedAtMs : hold.expiresAtMs();
     return new RestoreItem.OfRecord(
-        line.position(),
-        decidedAtMs,
-        new KeyRecord.Unused(decidedAtMs, expiresAtMs, cost, HoldState.RELEASED));
+        line.position(), decidedAtMs, new KeyRecord.Unused(decidedAtMs, expiresAtMs, cost, end));
   }
 
   private int[] limitsMetBy(WorkLine line) {
@@ -406,7 +421,26 @@ record WorkBiller(
         boolean held = hold != null || line.mayHaveHeld();
         MergedBudget budget = budgets.periods().at(limit.id(), timeMs);
         budget.noteLogged(line, amount, held);
-        subjects.noteLogged(Details.partyOf(work().detailsOf(line, hold)), budget, amount);
+        subjects.noteLogged(Details.partyOf(work().detailsOf(line, hold)), budget, amount, timeMs);
+      }
+    }
+  }
+
+  /** For a line that the backup has billed. */
+  void noteInWindows(WorkLine line, @Nullable Hold hold) {
+    KeyRecord billed = billedAs(line, hold);
+    RestoreItem.OfRecord own = work().recordAt(line.position());
+    for (Limit limit : budgets.imagedLimits().limits()) {
+      if (billed != null && limit.spec().windowMs() > 0 && limit.wasLiveAt(billed.decidedAtMs())) {
+        long endedAtMs =
+            own != null && billed instanceof KeyRecord.Committed
+                ? own.endedAtMs()
+                : billed.decidedAtMs();
+        budgets
+            .periods()
+            .at(limit.id(), endedAtMs)
+            .window
+            .noteBilled(costOf(billed).on(limit.meter()), endedAtMs);
       }
     }
   }

@@ -3,10 +3,12 @@ package io.tallyhall.ledger.backup;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.Labels;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.Details;
 import io.tallyhall.ledger.Hold;
@@ -22,6 +24,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -163,10 +166,23 @@ public final class WorkLog {
   }
 
   /** Makes {@link #note} keep the record of a logged change's key too. */
-  public void want(ChangeLine change) {
-    if (change.hasKey() || change.isGrant()) {
-      wanted.add(requireNonNull(PastChange.positionOf(change.request())));
-    }
+  public void want(LoggedChange change) {
+    Request.OnWorkspace request =
+        switch (change) {
+          case ChangeLine line -> line.request();
+          case PlanLine line -> line.request();
+          case LoggedChange.OfOverride line -> line.request();
+          default -> null;
+        };
+    Optional.ofNullable(request).map(PastChange::positionOf).ifPresent(wanted::add);
+  }
+
+  /** For a plan's or an override's change that has a key, unless the backup has its record. */
+  Optional<RestoreItem> missingRecordOf(Request.LimitChange change, Answer answer, long timeMs) {
+    var record = new KeyRecord.LimitChange(timeMs, new PastChange(change.changeId(), answer), 0);
+    return Optional.ofNullable(PastChange.positionOf(change))
+        .filter(position -> recordAt(position) == null)
+        .map(position -> new RestoreItem.OfRecord(position, timeMs, record));
   }
 
   /** The lines that contradict another. */
@@ -386,6 +402,11 @@ public final class WorkLog {
         } else {
           calls.add(line);
         }
+      }
+    }
+    for (WorkLine refund : refundsOf(workspace)) {
+      if (!hasOwnLine(refund.position())) {
+        calls.addAll(reported.billsBefore(refund, holds.apply(refund.position())));
       }
     }
     calls.sort(IN_TIME);

@@ -10,6 +10,7 @@ import io.tallyhall.ledger.backup.MergeReport.Fate;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.limits.WorkspaceSettings;
 import java.util.ArrayList;
@@ -123,7 +124,7 @@ final class WorkspaceMerger {
     WorkBiller biller = new WorkBiller(budgets, input, gaps, doubts, reported, subjects);
     List<Judged> work = lines.stream().map(line -> judge(line, biller)).toList();
     ChangeKeys changeKeys = replay(changes, plans, work, gaps);
-    report.changes += subjects.replayOverrides(report);
+    report.changes += subjects.replayOverrides(input, gaps, report);
     boolean unsure =
         unsureSinceMs < Long.MAX_VALUE || work.stream().anyMatch(it -> it.fate == Fate.IN_DOUBT);
     List<Billed> billed = new ArrayList<>();
@@ -148,6 +149,7 @@ final class WorkspaceMerger {
     if (budgets.limitSet().version() > 0) {
       report.attempt("the workspace " + name, () -> settle(billed, biller, changeKeys, items));
       refunds.addRecordsTo(items);
+      plans.makingRoomFor(budgets.limitSet().settings()).ifPresent(items::add);
     }
     return items;
   }
@@ -181,14 +183,14 @@ final class WorkspaceMerger {
     long firstMs = work.isEmpty() ? input.timeMs() : work.getFirst().line.timeMs();
     long imageMs = Math.max(budgets.homes().timeMs(), gaps.imageTimeMsAt(Position.home(name)));
     ChangeKeys keys = new ChangeKeys(input.work(), gaps.forgottenThroughMs());
-    var clocks = new MissingChanges.Clocks(input.clockErrorMs(), imageMs, gaps.restoredAtMs());
+    var clocks =
+        new MissingChanges.Clocks(
+            input.clockErrorMs(), imageMs, gaps.restoredAtMsAt(Position.home(name)), 0);
     var ofWorkspace =
         new WorkspaceReplay(name, input, plans, budgets, keys, clocks, doubts, changes);
+    List<LoggedChange> expanded = ofWorkspace.expand(toBill, report);
     new ChangeReplay(budgets, keys, doubts, report, input.nowMs())
-        .replay(
-            ofWorkspace.expand(toBill, report),
-            clocks,
-            new ChangeDates(input, budgets, toBill, firstMs));
+        .replay(expanded, ofWorkspace.clocks(), new ChangeDates(input, budgets, toBill, firstMs));
     WorkspaceSettings settings = ofWorkspace.settings();
     if (settings != null && !settings.equals(budgets.limitSet().settings())) {
       budgets.history().define(settings, input.timeMs());
@@ -201,6 +203,9 @@ final class WorkspaceMerger {
         work.getsRecord()
             ? biller.bill(work.line, work.hold, work.fate == Fate.IN_DOUBT)
             : List.of();
+    if (!work.getsRecord()) {
+      biller.noteInWindows(work.line, work.hold);
+    }
     if (unsure) {
       biller.noteLogged(work.line, work.hold, met);
     }
@@ -215,7 +220,7 @@ final class WorkspaceMerger {
       if (each.work.getsRecord()) {
         var records = biller.answer(each.work.line, each.work.hold, each.budgets);
         keyItems.addAll(records);
-        if (each.work.fate == Fate.BILLED) {
+        if (each.work.fate == Fate.BILLED || each.work.line.timeMs() > countedThroughMs) {
           records.forEach(record -> history.add(record, input.timeMs()));
         }
       }
@@ -227,6 +232,7 @@ final class WorkspaceMerger {
     subjects.addItemsTo(items, input.timeMs());
     items.addAll(changeKeys.records(budgets.limitSet().version()));
     doubtLimits();
+    doubtChangesThatHomeLacks();
     doubts.report(name, budgets, report);
   }
 
@@ -250,6 +256,30 @@ final class WorkspaceMerger {
             budget.period,
             "its period line, or a Java with the old nodes' time zone rules, "
                 + String.join(" or ", input.otherZoneRules()));
+      }
+    }
+  }
+
+  /**
+   * In a salvage, a holder may have seen a change whose takeover or end of credit only home had.
+   */
+  private void doubtChangesThatHomeLacks() {
+    LimitSet atHome = budgets.homes().limits();
+    if (budgets.imagedLimits().settings().version() == atHome.settings().version()) {
+      return;
+    }
+    for (Limit limit : budgets.imagedLimits().remembered()) {
+      boolean matters =
+          budgets.mayHaveCredit(limit.name())
+              || budgets.imagedLimits().namesakes(limit.name()).size() > 1;
+      for (Period pause : limit.pauses().spans()) {
+        if (matters && pause.startMs() > budgets.homes().timeMs()) {
+          doubts.add(
+              limit.name(),
+              pause.startMs(),
+              Doubts.FROM_THEN_ON,
+              "a home range from after the change of the workspace that its other ranges have");
+        }
       }
     }
   }

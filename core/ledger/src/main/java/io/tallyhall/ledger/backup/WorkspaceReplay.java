@@ -9,6 +9,7 @@ import io.tallyhall.api.WorkspaceChange;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Moment;
+import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.limits.Transition;
 import io.tallyhall.ledger.limits.WorkspaceSettings;
 import java.util.ArrayDeque;
@@ -17,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +31,15 @@ final class WorkspaceReplay {
   private static final long DUE_SLACK_MS = 1_000;
 
   private record Occasion(
-      String place, long sentAtMs, long timeMs, List<WorkspaceLine.Row> usage) {}
+      String place,
+      long sentAtMs,
+      long timeMs,
+      List<WorkspaceLine.Row> usage,
+      boolean byClustersClock) {
+    long atMs() {
+      return byClustersClock ? sentAtMs : timeMs;
+    }
+  }
 
   private final String workspace;
   private final MergeInput input;
@@ -46,7 +56,10 @@ final class WorkspaceReplay {
   /** The missing changes of single limits, which come between; null until one is needed. */
   private @Nullable Queue<TimedChange> ofLimits;
 
-  private long firstWorkMs;
+  /** Null once it is settled whether the workspace got the default plan. */
+  private @Nullable SignUp signUp;
+
+  private long firstCallMs;
   private long reachedMs;
   private @Nullable String lacking;
 
@@ -73,18 +86,29 @@ final class WorkspaceReplay {
 
   /** The log, with those lines added. {@code toBill} is in order of time. */
   List<LoggedChange> expand(List<WorkLine> toBill, MergeReport report) {
-    firstWorkMs = toBill.isEmpty() ? Answer.NEVER : toBill.getFirst().timeMs();
+    Stream<WorkLine> releases =
+        input.work().releasesOf(workspace).stream()
+            .filter(line -> line.timeMs() >= clocks.imageMs());
+    signUp = new SignUp(Stream.concat(toBill.stream(), releases).toList(), log, clocks);
     for (WorkspaceLine line : missingLines()) {
-      makeUnaskedUntil(line.timeMs());
+      // A line that has the very next version came before any first call that it raced.
+      boolean isNext = line.version() == trial.latest().settings().version() + 1;
+      makeUnaskedUntil(
+          line.timeMs(), isNext ? line.sentAtMs() - 2 * clocks.errorMs() : line.timeMs());
       report.attempt(line.place(), () -> make(line));
     }
-    makeUnaskedUntil(input.timeMs());
+    makeUnaskedUntil(input.timeMs(), input.timeMs());
     if (lacking != null) {
       for (Limit limit : trial.latest().remembered()) {
         doubts.add(limit.name(), clocks.imageMs(), Doubts.FROM_THEN_ON, lacking);
       }
     }
     return Stream.concat(log.stream(), made.stream()).toList();
+  }
+
+  /** After {@link #expand}. */
+  MissingChanges.Clocks clocks() {
+    return clocks.withFirstCallAt(firstCallMs);
   }
 
   /** As the last change left them; null if no change of the whole workspace was made again. */
@@ -124,7 +148,7 @@ final class WorkspaceReplay {
             : null;
     if (line.version() > limitsAt(line.timeMs()).settings().version() + 1) {
       // A first call that billed nothing may have brought it.
-      giveDefaultBy(line.sentAtMs());
+      giveDefaultAt(line.sentAtMs() - clocks.errorMs(), false);
     }
     Transition change =
         Transition.of(
@@ -134,26 +158,28 @@ final class WorkspaceReplay {
           "a change of the workspace, or the order of those near %s, whose version %d does not follow from %d"
               .formatted(line.place(), line.version(), change.before().settings().version());
     }
-    make(change, new Occasion(line.place(), line.sentAtMs(), line.timeMs(), line.usage()));
+    make(change, new Occasion(line.place(), line.sentAtMs(), line.timeMs(), line.usage(), false));
     trial.define(change.settings().withVersion(line.version()), reachedMs);
     keys.add(line, trial.latest().settings().view());
   }
 
-  private void makeUnaskedUntil(long untilMs) {
+  private void makeUnaskedUntil(long untilMs, long signUpUntilMs) {
     while (true) {
       WorkspaceSettings settings = trial.latest().settings();
       long dueMs = settings.scheduled() == null ? Answer.NEVER : settings.dueAtMs();
       long appliedMs = applies.isEmpty() ? Answer.NEVER : applies.element().throughMs();
-      long nextMs = Math.min(firstWorkMs, Math.min(dueMs, appliedMs));
+      long signUpMs =
+          signUp == null || signUp.atMs() > signUpUntilMs ? Answer.NEVER : signUp.atMs();
+      long nextMs = Math.min(signUpMs, Math.min(dueMs, appliedMs));
       if (nextMs > untilMs) {
         return;
-      } else if (nextMs == firstWorkMs) {
-        firstWorkMs = Answer.NEVER;
-        giveDefaultBy(nextMs);
+      } else if (signUp != null && nextMs == signUpMs && nextMs < dueMs) {
+        settle(signUp);
+        signUp = null;
       } else if (nextMs == dueMs) {
         make(
             Transition.ofDue(budgets.changeRule(), limitsAt(dueMs), momentAt(dueMs)),
-            unasked("its pending change", dueMs, dueMs + DUE_SLACK_MS));
+            unasked("its pending change", dueMs, dueMs + DUE_SLACK_MS, true));
       } else {
         apply(applies.remove());
       }
@@ -166,40 +192,72 @@ final class WorkspaceReplay {
       Transition change =
           Transition.ofApplied(budgets.changeRule(), limitsAt(apply.throughMs()), apply.plan());
       if (change.refusal() == null) {
-        make(change, unasked(apply.place(), apply.fromMs(), apply.throughMs()));
+        make(change, unasked(apply.place(), apply.fromMs(), apply.throughMs(), false));
       }
     }
   }
 
-  /** It is dated so early that it races none of the work, all of which came after it. */
-  private void giveDefaultBy(long timeMs) {
-    List<PlanHistory.Span> defaults =
-        plans.defaultsBetween(clocks.imageMs(), timeMs + clocks.errorMs());
-    if (defaults.isEmpty()
-        || !trial.latest().takesDefaultPlan()
-        || !limitsAt(timeMs + clocks.errorMs()).takesDefaultPlan()) {
+  private void settle(SignUp start) {
+    List<PlanHistory.Span> defaults = defaultsBy(start.atMs());
+    if (defaults.isEmpty()) {
       return;
     }
-    if (defaults.size() > 1) {
-      lacking = "a put_workspace line for the default plan that it got, since the default changed";
+    SignUp.Verdict verdict = start.verdictOn(defaults.getLast().plan(), budgets.changeRule());
+    boolean byALoggedCall = start.beganWithALoggedCall();
+    if (verdict == SignUp.Verdict.UNKNOWN) {
+      lacking = "a version that tells whether a call brought the default plan before its first PUT";
     }
-    long atMs = Math.max(timeMs - 1, clocks.imageMs()) - clocks.errorMs();
-    PlanHistory.Span last = defaults.getLast();
-    make(
-        Transition.ofDefault(budgets.changeRule(), trial.latest(), last.plan()),
-        new Occasion(last.place(), atMs, atMs, List.of()));
+    if (verdict == SignUp.Verdict.GOT_THE_PLAN
+        || (verdict == SignUp.Verdict.UNKNOWN && byALoggedCall)) {
+      giveDefaultAt(start.atMs(), byALoggedCall);
+      firstCallMs = byALoggedCall ? start.firstCallMs : 0;
+    }
   }
 
-  private Occasion unasked(String place, long fromMs, long throughMs) {
+  /** Those that the workspace can have got by then, oldest first. */
+  private List<PlanHistory.Span> defaultsBy(long timeMs) {
+    return trial.latest().takesDefaultPlan()
+        ? plans.defaultsBetween(clocks.imageMs(), timeMs + clocks.errorMs())
+        : List.of();
+  }
+
+  /** Without a logged call, it may have come at any earlier time since the backup. */
+  private void giveDefaultAt(long timeMs, boolean byALoggedCall) {
+    List<PlanHistory.Span> defaults = defaultsBy(timeMs);
+    if (defaults.isEmpty()) {
+      return;
+    }
+    PlanHistory.Span last = defaults.getLast();
+    Transition change =
+        Transition.ofDefault(budgets.changeRule(), limitsAt(timeMs - 1), last.plan());
+    if (defaults.size() > 1 || !plans.knowsTheDefaultSince(clocks.imageMs())) {
+      lacking = "a put_workspace line for the default plan that it got, since the default changed";
+    } else if (!byALoggedCall
+        && change.puts().stream().anyMatch(put -> mayHaveRolledOver(put, timeMs))) {
+      lacking = "the time of the call that brought the default plan, from which that rolls over";
+    }
+    make(change, unasked(last.place(), timeMs, timeMs, true));
+  }
+
+  private boolean mayHaveRolledOver(PlanLimit limit, long timeMs) {
+    if (limit.spec().extras().rollover() == 0) {
+      return false;
+    }
+    Period period = input.calendar().periodWithin(limit.spec(), Period.ALL_TIME, timeMs);
+    return period == null || !period.contains(clocks.imageMs());
+  }
+
+  private Occasion unasked(String place, long fromMs, long throughMs, boolean byClustersClock) {
     return new Occasion(
         place,
         Math.max(fromMs, clocks.imageMs()),
         Math.max(throughMs, clocks.imageMs()),
-        List.of());
+        List.of(),
+        byClustersClock);
   }
 
   private void make(Transition change, Occasion occasion) {
-    reachedMs = Math.max(reachedMs, occasion.timeMs);
+    reachedMs = Math.max(reachedMs, occasion.atMs());
     String refusal = change.refusal();
     if (refusal != null && change.before().settings().dueAtMs() <= occasion.timeMs) {
       trial.define(change.before().settings().withScheduledRefused(refusal), reachedMs);
@@ -220,6 +278,21 @@ final class WorkspaceReplay {
       }
     }
     trial.define(change.settings(), reachedMs);
+    budgets.settings().add(timed(change, occasion));
+  }
+
+  private SettingsHistory.Change timed(Transition change, Occasion occasion) {
+    long errorMs = occasion.byClustersClock ? 0 : clocks.errorMs();
+    long fromMs = occasion.sentAtMs - errorMs;
+    // Work needs a limit, so none came just before the change that brought the first.
+    return change.before().live().isEmpty() && !change.puts().isEmpty()
+        ? new SettingsHistory.Change(occasion.place, change.settings(), fromMs, fromMs, fromMs)
+        : new SettingsHistory.Change(
+            occasion.place,
+            change.settings(),
+            fromMs,
+            occasion.atMs(),
+            occasion.timeMs + errorMs + 1);
   }
 
   private ChangeLine add(Request.LimitChange change, Occasion occasion) {
@@ -235,7 +308,8 @@ final class WorkspaceReplay {
             trial.latest().versionOf(change.name()),
             row.map(WorkspaceLine.Row::periodStartMs).orElse(null),
             row.map(WorkspaceLine.Row::limit).orElse(null),
-            row.map(WorkspaceLine.Row::used).orElse(null));
+            row.map(WorkspaceLine.Row::used).orElse(null),
+            occasion.byClustersClock);
     made.add(line);
     return line;
   }
@@ -243,15 +317,24 @@ final class WorkspaceReplay {
   /** The real replay of these changes reports what is wrong with them. */
   private LimitSet limitsAt(long timeMs) {
     if (ofLimits == null) {
-      List<ChangeLine> lines =
-          log.stream().filter(ChangeLine.class::isInstance).map(ChangeLine.class::cast).toList();
+      List<ChangeLine> lines = LoggedChange.only(ChangeLine.class, log).toList();
+      var sorted = MissingChanges.of(lines, budgets, keys, clocks, new Doubts(), new MergeReport());
+      // One that repeats the line before it may undo what a change of the workspace did in between.
+      Stream<TimedChange> repeats =
+          sorted.present.stream()
+              .filter(
+                  it -> it.line().version() > budgets.imagedLimits().versionOf(it.line().name()));
       ofLimits =
-          new ArrayDeque<>(
-              MissingChanges.of(lines, budgets, keys, clocks, new Doubts(), new MergeReport())
-                  .missing);
+          Stream.concat(sorted.missing.stream(), repeats)
+              .sorted(Comparator.comparingLong(TimedChange::atMs))
+              .collect(Collectors.toCollection(ArrayDeque::new));
     }
     while (!ofLimits.isEmpty() && ofLimits.element().atMs() <= timeMs) {
       TimedChange next = ofLimits.remove();
+      if (next.line().version() > 0
+          && next.line().version() <= trial.latest().versionOf(next.line().name())) {
+        continue;
+      }
       reachedMs = Math.max(reachedMs, next.atMs());
       long version =
           Math.max(next.line().version(), trial.latest().versionOf(next.line().name()) + 1);

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param meter its meter's index in the limit set
  * @param sizes null unless each subject or member has a counter
  * @param successors of those counters, for each period in which it was replaced
+ * @param isOfFormat7 whether it was first put under cluster format 7, which gives its alerts other
+ *     ids
  */
 public record Limit(
     int id,
@@ -29,10 +31,12 @@ public record Limit(
     boolean live,
     Pauses pauses,
     @Nullable Sizes sizes,
-    List<Successor> successors) {
+    List<Successor> successors,
+    boolean isOfFormat7) {
   private static final int LIVE = 1;
   private static final int HAS_PAUSES = 2;
   private static final int HAS_SUCCESSORS = 4;
+  private static final int OF_FORMAT_7 = 8;
 
   public Limit {
     name = Alike.shared(name);
@@ -44,7 +48,18 @@ public record Limit(
       int id, String name, int meter, LimitSpec spec, long createdAtMs, long size, long version) {
     Sizes sizes = spec.isPooled() ? null : Sizes.of(Lineage.begin(id, version), size);
     return new Limit(
-        id, name, meter, spec, createdAtMs, size, version, true, Pauses.NONE, sizes, List.of());
+        id,
+        name,
+        meter,
+        spec,
+        createdAtMs,
+        size,
+        version,
+        true,
+        Pauses.NONE,
+        sizes,
+        List.of(),
+        false);
   }
 
   /** The one period of a lifetime, sliding or concurrent limit; null for every other kind. */
@@ -113,7 +128,18 @@ public record Limit(
       next = next.ofLineage(Lineage.begin(id, newVersion));
     }
     return new Limit(
-        id, name, meter, spec, createdAtMs, newSize, newVersion, nowLive, pauses, next, successors);
+        id,
+        name,
+        meter,
+        spec,
+        createdAtMs,
+        newSize,
+        newVersion,
+        nowLive,
+        pauses,
+        next,
+        successors,
+        isOfFormat7);
   }
 
   Limit with(LimitExtras extras) {
@@ -128,17 +154,45 @@ public record Limit(
         live,
         pauses,
         sizes,
-        successors);
+        successors,
+        isOfFormat7);
+  }
+
+  Limit ofFormat7() {
+    return new Limit(
+        id, name, meter, spec, createdAtMs, size, version, live, pauses, sizes, successors, true);
   }
 
   Limit with(Sizes newSizes) {
     return new Limit(
-        id, name, meter, spec, createdAtMs, size, version, live, pauses, newSizes, successors);
+        id,
+        name,
+        meter,
+        spec,
+        createdAtMs,
+        size,
+        version,
+        live,
+        pauses,
+        newSizes,
+        successors,
+        isOfFormat7);
   }
 
   Limit with(List<Successor> others) {
     return new Limit(
-        id, name, meter, spec, createdAtMs, size, version, live, pauses, sizes, others);
+        id,
+        name,
+        meter,
+        spec,
+        createdAtMs,
+        size,
+        version,
+        live,
+        pauses,
+        sizes,
+        others,
+        isOfFormat7);
   }
 
   /**
@@ -149,6 +203,8 @@ public record Limit(
     return id != other.id
         && pauses.isOngoing()
         && pauses.spans().getLast().startMs() == nowMs
+        && spec.period() == other.spec.period()
+        && spec.sliding() == other.spec.sliding()
         && other.spec.equals(
             spec.withCalendar(other.spec.timeZone(), other.spec.anchorMs())
                 .withSoft(other.spec.soft()));
@@ -158,7 +214,18 @@ public record Limit(
   public Limit switchedAt(long nowMs) {
     Pauses next = live ? pauses.ended(createdAtMs, nowMs) : pauses.begun(nowMs);
     return new Limit(
-        id, name, meter, spec, createdAtMs, size, version, live, next, sizes, successors);
+        id,
+        name,
+        meter,
+        spec,
+        createdAtMs,
+        size,
+        version,
+        live,
+        next,
+        sizes,
+        successors,
+        isOfFormat7);
   }
 
   /** Of a live limit: when it was first put, or last came back. */
@@ -190,7 +257,8 @@ public record Limit(
     out.u8(
         (live ? LIVE : 0)
             | (pauses.isEmpty() ? 0 : HAS_PAUSES)
-            | (successors.isEmpty() ? 0 : HAS_SUCCESSORS));
+            | (successors.isEmpty() ? 0 : HAS_SUCCESSORS)
+            | (isOfFormat7 ? OF_FORMAT_7 : 0));
     if (!pauses.isEmpty()) {
       pauses.write(out);
     }
@@ -223,6 +291,7 @@ public record Limit(
         (flags & LIVE) != 0,
         pauses,
         spec.isPooled() ? null : Sizes.read(in),
-        (flags & HAS_SUCCESSORS) == 0 ? List.of() : in.list(Successor::read));
+        (flags & HAS_SUCCESSORS) == 0 ? List.of() : in.list(Successor::read),
+        (flags & OF_FORMAT_7) != 0);
   }
 }

@@ -59,8 +59,10 @@ public record Transition(
   }
 
   public static Transition ofDefault(ChangeRule rule, LimitSet before, Plan plan) {
+    WorkspaceSettings settings =
+        rule == ChangeRule.FORMAT_6 ? before.settings() : before.settings().begunOnTheDefault();
     return before.takesDefaultPlan()
-        ? edit(rule, before, before.settings(), WorkspaceEdit.NONE, plan)
+        ? edit(rule, before, settings, WorkspaceEdit.NONE, plan)
         : none(rule, before);
   }
 

@@ -19,15 +19,20 @@ import org.jspecify.annotations.Nullable;
  * @param version what a change's {@code if_version} is compared with
  * @param own all the fields that have been put, but for the plan
  * @param plan as it was when the workspace got it
+ * @param beganOnTheDefault whether a call brought it the default plan, from cluster format 7
  */
 public record WorkspaceSettings(
     long version,
     WorkspaceEdit own,
     @Nullable Plan plan,
     @Nullable Scheduled scheduled,
-    Lifecycle life) {
+    Lifecycle life,
+    boolean beganOnTheDefault) {
+  /** In the stored version. */
+  private static final long BEGAN_ON_THE_DEFAULT = 1L << 62;
+
   public static final WorkspaceSettings NONE =
-      new WorkspaceSettings(0, WorkspaceEdit.NONE, null, null, Lifecycle.FIRST);
+      new WorkspaceSettings(0, WorkspaceEdit.NONE, null, null, Lifecycle.FIRST, false);
 
   /** A change that waits, with its plan as that was when the change was put or the plan applied. */
   public record Scheduled(WorkspaceView.Pending change, @Nullable Plan plan) {
@@ -72,11 +77,24 @@ public record WorkspaceSettings(
   }
 
   public WorkspaceSettings withVersion(long newVersion) {
-    return new WorkspaceSettings(newVersion, own, plan, scheduled, life);
+    return new WorkspaceSettings(newVersion, own, plan, scheduled, life, beganOnTheDefault);
   }
 
   WorkspaceSettings with(WorkspaceEdit edit, @Nullable Plan newPlan) {
-    return new WorkspaceSettings(version, edit.after(own).onPlan(null), newPlan, scheduled, life);
+    return new WorkspaceSettings(
+        version, edit.after(own).onPlan(null), newPlan, scheduled, life, beganOnTheDefault);
+  }
+
+  WorkspaceSettings begunOnTheDefault() {
+    return new WorkspaceSettings(version, own, plan, scheduled, life, true);
+  }
+
+  /**
+   * The default plan takes the first version of every name. The call that brought it may be in no
+   * log, so a restore learns of it from the next PUT's answer.
+   */
+  public long versionOfANewName() {
+    return beganOnTheDefault ? 2 : 1;
   }
 
   /** Once a limit is put. */
@@ -87,11 +105,11 @@ public record WorkspaceSettings(
   }
 
   WorkspaceSettings scheduling(@Nullable Scheduled change) {
-    return new WorkspaceSettings(version, own, plan, change, life);
+    return new WorkspaceSettings(version, own, plan, change, life, beganOnTheDefault);
   }
 
   WorkspaceSettings with(Lifecycle newLife) {
-    return new WorkspaceSettings(version, own, plan, scheduled, newLife);
+    return new WorkspaceSettings(version, own, plan, scheduled, newLife, beganOnTheDefault);
   }
 
   /** The change that was due stays to be seen, with the reason why it could not be made. */
@@ -152,16 +170,18 @@ public record WorkspaceSettings(
   }
 
   void write(ByteWriter out) {
-    own.write(out.varint(version));
+    own.write(out.varint(beganOnTheDefault ? version | BEGAN_ON_THE_DEFAULT : version));
     life.write(out.optional(plan, Plan::write).optional(scheduled, Scheduled::write));
   }
 
   static WorkspaceSettings read(ByteReader in) {
+    long version = in.varint();
     return new WorkspaceSettings(
-        in.varint(),
+        version & ~BEGAN_ON_THE_DEFAULT,
         WorkspaceEdit.read(in),
         in.optional(Plan::read),
         in.optional(Scheduled::read),
-        Lifecycle.read(in));
+        Lifecycle.read(in),
+        (version & BEGAN_ON_THE_DEFAULT) != 0);
   }
 }

@@ -272,8 +272,8 @@ public final class BackupService {
   private void restore(LeaderTerm leader, Command.Restore command, Consumer<BackupReply> reply) {
     if (!leader.equals(ranges.termAt(command.bounds().first()))) {
       reply.accept(notLeader());
-    } else if (!leader.node().usesFormat6()) {
-      reply.accept(busy("not every node is known to run release 0.6.0 or later"));
+    } else if (!leader.node().usesFormat7()) {
+      reply.accept(busy("not every node is known to run release 0.7.0 or later"));
     } else if (!leader.time().isKnown()) {
       reply.accept(busy(NO_TIME));
     } else if (command.timeMs() > leader.time().nowMs() + MAX_CLOCK_LAG_MS) {

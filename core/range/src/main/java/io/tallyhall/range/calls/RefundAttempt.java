@@ -11,9 +11,11 @@ import io.tallyhall.ledger.Details;
 import io.tallyhall.ledger.EndedHold;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.KeyState;
+import io.tallyhall.ledger.LostKeys;
 import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.PendingClaim;
 import io.tallyhall.ledger.Refunds;
+import io.tallyhall.ledger.RestoreState;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.DenialGrounds;
@@ -109,7 +111,7 @@ final class RefundAttempt extends KeyAttempt {
         request.amounts().isEmpty() ? billed : limitSet().costOf(request.amounts().withoutZeros());
     if (billed == null || billed.isZero()) {
       refuseInTurn(Replies.nothingToRefund(original));
-    } else if (mayHaveLostRecordsSince(storedMs)) {
+    } else if (mayHaveLostRecordsSince(storedMs) || mayStandForALostRecord()) {
       refuseInTurn(MAY_BE_LOST);
     } else if (asked == null || !billed.covers(asked)) {
       refuseInTurn(
@@ -123,6 +125,13 @@ final class RefundAttempt extends KeyAttempt {
     } else {
       refund(requireNonNull(account()), asked.withoutZeros(), asked.covers(billed));
     }
+  }
+
+  /** A restore stores a logged key under its own time, though the key's refund may be older. */
+  private boolean mayStandForALostRecord() {
+    RestoreState restore = term.ledger().restoreState();
+    return storedMs <= restore.finishedAtMs()
+        && original.decidedAtMs() <= LostKeys.throughMsAt(restore.lostKeys(), attempt.position());
   }
 
   private void refund(Account account, Cost cost, boolean whole) {

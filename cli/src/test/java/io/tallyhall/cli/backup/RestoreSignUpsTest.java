@@ -1,0 +1,125 @@
+package io.tallyhall.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.ChangeTerms;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Plan;
+import io.tallyhall.api.PlanChange;
+import io.tallyhall.api.PlanView;
+import io.tallyhall.api.ReadPlans;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import io.tallyhall.api.WorkspaceChange;
+import io.tallyhall.api.WorkspaceEdit;
+import io.tallyhall.ledger.backup.ChangeLine;
+import io.tallyhall.ledger.backup.LoggedChange;
+import io.tallyhall.ledger.backup.PlanLine;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Changes that have no line of their own, and lines that must change nothing. */
+class RestoreSignUpsTest extends LoggedCluster {
+  private final List<LoggedChange> log = new ArrayList<>();
+
+  RestoreSignUpsTest() throws IOException {}
+
+  /** The larger amount is denied, and so is in no log. */
+  @ParameterizedTest
+  @ValueSource(longs = {10, 101})
+  void aCallJustBeforeTheFirstPutBroughtTheDefaultPlan(long amount) throws IOException {
+    putPlan("free", 100, true);
+    rig.backUp(false);
+    spend(Op.CHARGE, amount);
+    change(other(5_000));
+
+    assertSameBills(restore(logs()), 2);
+  }
+
+  @Test
+  void aCallJustAfterTheFirstPutDidNot() throws IOException {
+    putPlan("free", 100, true);
+    rig.backUp(false);
+    change(other(5_000));
+    spend(Op.CHARGE, 10);
+    ChangeLine put = changes.removeLast();
+    changes.add(
+        new ChangeLine("by a fast clock", put.request(), put.timeMs() + 300, put.version(), null));
+
+    assertSameBills(restore(logs()), 1);
+  }
+
+  @Test
+  void aFirstPutWithoutItsVersionLeavesTheDefaultPlanOpen() throws IOException {
+    putPlan("free", 100, true);
+    rig.backUp(false);
+    logsAnswers = false;
+    change(put(PeriodKind.MINUTE, 5_000));
+
+    assertUndetermined(logs(), "whether a call brought the default plan");
+  }
+
+  @Test
+  void aDowngradeAtThePeriodsEndRacesNothing() throws IOException {
+    putPlan("small", 100, false);
+    putPlan("large", 9_000, true);
+    source.pause(60_000 - rig.nowMs() % 60_000);
+    spend(Op.CHARGE, 300);
+    var downgrade =
+        new WorkspaceChange.Put(
+            WorkspaceEdit.NONE.onPlan("small"), Math.ceilDiv(rig.nowMs(), 60_000) * 60_000);
+    source.ask(new WorkspaceChange("acme", downgrade, ChangeTerms.of(0)));
+    rig.backUp(false);
+    source.pause(62_000);
+    spend(Op.RECORD, 150);
+
+    assertThat(bills(restore(logs()), rig.nowMs())).containsExactly(List.of(100L, 100L, 50L));
+  }
+
+  @Test
+  void aResentPutOfAPlanUndoesNoLaterOne() throws IOException {
+    rig.backUp(false);
+    PlanChange first = putPlan("pro", 9_000, false);
+    putPlan("pro", 50, false);
+    MemoryAccess copy = restore(logs());
+
+    assertThat(copy.ask(first)).isEqualTo(source.ask(first));
+    assertThat(copy.ask(new ReadPlans("pro"))).isEqualTo(source.ask(new ReadPlans("pro")));
+  }
+
+  @Test
+  void aLineFromBeforeAPurgeBringsNothingBack() throws IOException {
+    rig.backUp(false);
+    long longAgoMs = rig.nowMs() - Duration.ofHours(60).toMillis();
+    changes.add(new ChangeLine("the old PUT", put(PeriodKind.HOUR, 5_000), longAgoMs, 1, null));
+
+    assertThat(restore(logs()).ask(new Request.ListLimits("acme")).status())
+        .isEqualTo(Status.NOT_FOUND);
+  }
+
+  private void assertSameBills(MemoryAccess copy, int limits) {
+    assertThat(bills(copy, rig.nowMs())).isEqualTo(bills(source, rig.nowMs())).hasSize(limits);
+  }
+
+  private Restore.Options logs() {
+    return RestoreRig.billing(work)
+        .withChanges(Stream.concat(log.stream(), changes.stream()).toList());
+  }
+
+  private PlanChange putPlan(String name, long size, boolean isDefault) {
+    PlanChange change =
+        PlanChange.put(Plan.of(name, put(PeriodKind.MINUTE, size).terms()), isDefault, 0)
+            .withKey("to " + size);
+    long version = ((PlanView) source.ask(change)).plan().version();
+    log.add(new PlanLine(name, change, rig.nowMs(), rig.nowMs(), version));
+    source.pause(1_500);
+    return change;
+  }
+}
