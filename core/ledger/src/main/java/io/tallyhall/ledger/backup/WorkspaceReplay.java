@@ -99,8 +99,10 @@ final class WorkspaceReplay {
     }
     makeUnaskedUntil(input.timeMs(), input.timeMs());
     if (lacking != null) {
-      for (Limit limit : trial.latest().remembered()) {
-        doubts.add(limit.name(), clocks.imageMs(), Doubts.FROM_THEN_ON, lacking);
+      Stream<String> logged = LoggedChange.only(ChangeLine.class, log).map(ChangeLine::name);
+      Stream<String> known = trial.latest().remembered().stream().map(Limit::name);
+      for (String name : Stream.concat(known, logged).distinct().toList()) {
+        doubts.add(name, clocks.imageMs(), Doubts.FROM_THEN_ON, lacking);
       }
     }
     return Stream.concat(log.stream(), made.stream()).toList();
