@@ -131,10 +131,12 @@ def test_a_log_longer_than_a_string_is_billed(
     assert cluster.figures(workspace) == (2, 0)
 
 
+@pytest.mark.parametrize("ttl_ms", [60_000, 1], ids=["while open", "after its expiry"])
 def test_a_stream_whose_hold_was_released_is_billed_from_the_log(
-    gateway: Gateway, cluster: Cluster, workspace: str
+    gateway: Gateway, cluster: Cluster, workspace: str, ttl_ms: int
 ) -> None:
-    cluster.post("/v1/reserve", workspace=workspace, key="k", amounts={"tokens": 10})
+    cluster.post("/v1/reserve", workspace=workspace, key="k", amounts={"tokens": 10}, ttl_ms=ttl_ms)
+    eventually(lambda: ttl_ms > 1 or cluster.figures(workspace) == (0, 0))
     cluster.post("/v1/release", workspace=workspace, key="k")
     gateway.log.write_text(json.dumps({"workspace": workspace, "key": "k", "tokens": 3}) + "\n")
     gateway.start()

@@ -1,7 +1,9 @@
-"""Every client's scopes through one outage of the whole cluster."""
+"""Every client's scopes through an outage of the whole cluster."""
 
+import signal
 from pathlib import Path
 
+import pytest
 from cluster import Cluster
 from conftest import DRIVERS, Driver
 from test_scopes import HOLD, Gate
@@ -29,3 +31,25 @@ def test_a_job_that_is_tried_again_leaves_its_first_trys_bill_whole(
         assert not driver.receive()["ran"], name
         driver.stop()
         assert cluster.figures(name) == (2, 0), name
+
+
+@pytest.mark.xfail(
+    raises=pytest.fail.Exception, strict=True, reason="a hold has one total, not one for each try"
+)
+def test_a_job_that_is_tried_again_in_another_process_is_billed_for_both_tries(
+    cluster: Cluster, workspace: str, tmp_path: Path
+) -> None:
+    first, second, gate = Driver("python", cluster), Driver("python", cluster), Gate(tmp_path)
+    first("usage", workspace)
+    gate.start(first, workspace, ["wait", "use", "use"], **JOB)
+    with cluster.killed(*cluster.nodes):
+        gate.open()
+        assert first.receive()["status"] == "unknown"
+        # So that the second try comes before the first's resend.
+        first.signal(signal.SIGSTOP)
+    ran = second("scope", workspace, **HOLD, owner="job", steps=["use"])["ran"]
+    first.signal(signal.SIGCONT)
+    first.stop()
+    second.stop()
+    if (billed := cluster.figures(workspace)[0]) != 2 + ran:
+        pytest.fail(f"{billed} of {2 + ran} was billed")

@@ -62,8 +62,9 @@ export class DeliveryLog {
         let answer = await tallyhall.report(workspace, key, amounts, { final: true, firstSentAt });
         const { status, hold } = answer;
         const isMissing = status === "not_found" || (status === "conflict" && !hold);
+        const wasReleased = status === "conflict" && hold !== undefined;
         // Without a time, a missing hold may have been billed and forgotten.
-        if (hold === "released" || (isMissing && firstSentAt)) {
+        if (wasReleased || (isMissing && firstSentAt)) {
           const options = { key: await recordKey(key), firstSentAt, subject, member, labels };
           answer = await tallyhall.record(workspace, amounts, options);
         }

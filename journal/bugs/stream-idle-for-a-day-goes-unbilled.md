@@ -9,11 +9,10 @@
 **Fix.** Once a scope has not seen its hold open for 23 hours, it records further work under new keys, every 0.9 s and each with its own time. That also covers a machine that was suspended for a day.
 It leaves the old key only if every total that it sent there was answered or logged. Otherwise it first makes a final report there. So the clock chooses a key, and never an amount.
 
-Records had a fault of their own in Python and TypeScript. One that was resent after more work had larger amounts under the same key, which is a `mismatch` if the first try counted. A record now keeps its amounts, and the rest gets the next key.
-All three clients log that rest when the scope ends.
+A first version made Python and TypeScript log the hold as released, as they did before any record. A restore from that log would have lost the earlier work.
 
 **Not taken.** Recording the excess after a `too_old`. One lost answer before it would put the excess in doubt, and a kill would lose all the work since the pause.
 
 **Cost.** Such a scope makes a key, and keeps a log line, for each 0.9 s of work.
 
-**Test.** The four rows about a day or a night, and `work behind a delayed record`, in `clients/conformance/scopes.csv`, which all three clients run.
+**Test.** The four rows about a day or a night in `clients/conformance/scopes.csv`, which all three clients run.

@@ -13,7 +13,12 @@ from script import ALLOWED, BUSY, GONE, UNKNOWN, URLS, agree, echo_of, refusal, 
 from tallyhall import Client, Refused, Unbilled, _scope, _tally
 
 NINE = {"tokens": 9}
-ANSWERS: dict[str, dict[str, Any]] = {"busy": BUSY, "unknown": UNKNOWN, "released": GONE}
+ANSWERS: dict[str, dict[str, Any]] = {
+    "busy": BUSY,
+    "unknown": UNKNOWN,
+    "released": GONE,
+    "lapsed": GONE | {"hold": "expired"},
+}
 
 
 class Node(httpx.MockTransport):
@@ -41,7 +46,7 @@ class Node(httpx.MockTransport):
         name = f"{kind} {tokens}"
         said = self.answers.get("finish" if "finish_only" in call else kind, "ok")
         self.calls[name, call["key"], call["first_sent_at"]] = name
-        if said != "ok" and (tokens or said != "no_limit"):
+        if said not in ("ok", "late") and (tokens or said != "no_limit"):
             meter = {"meter": "tokens"} if said == "no_limit" else {}
             return ANSWERS.get(said) or refusal(said) | meter
         if kind == "reserve":
@@ -50,7 +55,7 @@ class Node(httpx.MockTransport):
             return allowed if call["owner"] == self.owners[0] else refusal("conflict")
         if kind in ("final", "record"):
             self.bills[name, call["key"]] = name
-        return agree(call)
+        return agree(call) | ({"decided_at": "2031-01-01T00:00:00Z"} if said == "late" else {})
 
 
 class Steps:
@@ -81,6 +86,9 @@ class Steps:
                 refused = pytest.raises(Refused, match=f"status='{status}'")
                 with nullcontext() if status == "committed" else refused:
                     self._scope.close()
+            case ["lines", *amounts]:
+                lines = map(json.loads, self._hold.log_lines)
+                assert [str(line["amounts"]["tokens"]) for line in lines] == amounts
             case ["fail"]:
                 with pytest.raises(KeyError), self._scope:
                     raise KeyError

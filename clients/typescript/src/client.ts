@@ -5,7 +5,7 @@ import { flatten } from "./request.js";
 import { Resender } from "./resender.js";
 import { RefusedError, type Work } from "./reservation.js";
 import { Scope } from "./scope.js";
-import { RECORD_PREFIX } from "./tally.js";
+import { RECORD_PREFIX } from "./scope-log.js";
 import { UnbilledError, unsettled } from "./unbilled.js";
 
 const GRACE_MS = 2_000;

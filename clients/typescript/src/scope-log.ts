@@ -5,6 +5,7 @@ import { type Call, flatten } from "./request.js";
 import type { Settled } from "./reservation.js";
 import { type Bill, sumOf } from "./unbilled.js";
 
+export const RECORD_PREFIX = "record:";
 const MAX_LINES = 1_000;
 
 /** The options of its reserve that a scope's bills, records and lines repeat. */
@@ -44,14 +45,20 @@ export class ScopeLog {
       this.expiresAt = new Date(`${answer.expires_at}`);
     }
     const isRelease = op === "release" && (isBilled(answer) || isUndecided(answer));
-    if (isRelease || (op === "record" && isBilled(answer) && !this.lines.has(""))) {
+    const standsIn = op === "record" && `${body?.key}`.startsWith(RECORD_PREFIX);
+    if (isRelease || (standsIn && isBilled(answer) && !this.lines.has(""))) {
       // The hold is gone, and its reports billed nothing.
       this.lines = new Map([["", this.#line("release", this.key, this.reserved)]]);
     }
     if (answer.status === "reported" || answer.status === "committed") {
       const line = this.#line(op, `${body?.key}`, billedBy(answer), answer.decided_at);
       const ending = answer.status === "committed" && { shortfall: answer.shortfall ?? {} };
-      const place = `${answer.decided_at} ${line.key}`;
+      const place = `${answer.decided_at ?? "hold"} ${line.key}`;
+      if (op === "report" && answer.decided_at && this.lines.size === 0) {
+        // A restore needs the time of a hold that expired before its first report.
+        const zeros = Object.fromEntries(Object.keys(line.amounts).map((meter) => [meter, 0]));
+        this.lines.set(`hold ${this.key}`, this.#line(op, this.key, zeros));
+      }
       const old = this.lines.get(place);
       if (!old || sumOf(line.amounts) >= sumOf(old.amounts)) {
         // A later report has the work of an earlier one, but each record has its own.

@@ -8,7 +8,7 @@ import type { Resender } from "./resender.js";
 import { RefusedError, type Reservation, type Settled, type Work } from "./reservation.js";
 import { unlessAborted, unrefTimer } from "./runtime.js";
 import { billedBy, detailsOf, ScopeLog } from "./scope-log.js";
-import { beyond, recordKey, Tally, withoutMeter } from "./tally.js";
+import { beyond, recordKey, Tally, wasReleased, withoutMeter } from "./tally.js";
 import { Turn } from "./turn.js";
 import { type Bill, logUnbilled, sumOf, unsettled } from "./unbilled.js";
 
@@ -329,8 +329,8 @@ export class Scope implements Reservation {
     ) {
       const firstKey = await recordKey(this.key);
       // A restored cluster may lack the hold. But a try that timed out may be in its backup.
-      this.#isGone ||= answer.hold ? answer.hold === "released" : !this.delayed;
-      if (this.#isGone && this.#tally.isDue(totals)) {
+      this.#isGone ||= answer.hold ? wasReleased(answer) : !this.delayed;
+      if (this.#isGone && !this.#tally.releases && this.#tally.isDue(totals)) {
         const [recorded, record] = this.#tally.beginRecord(totals, firstKey);
         return [recorded, await this.#send(record)];
       }
@@ -375,5 +375,7 @@ function asOf(reserved: Decision, later: Extension | Settled): Decision {
   if (later.status === "reported" || later.status === "expired") {
     return { ...reserved, hold: "hold" in later ? later.hold : "expired" } as Decision;
   }
-  return later.status === "extended" ? reserved : ({ ...later, allowed: false } as Decision);
+  // `busy` would say that nothing is held.
+  const status = isUndecided(later) ? "unknown" : later.status;
+  return status === "extended" ? reserved : ({ ...later, status, allowed: false } as Decision);
 }

@@ -2,10 +2,9 @@ import type { Amounts, Decision, Extension, Rejected } from "./answers.js";
 import { isBilled } from "./replies.js";
 import type { Call } from "./request.js";
 import type { Settled } from "./reservation.js";
-import { billedBy, type ScopeLog } from "./scope-log.js";
+import { billedBy, RECORD_PREFIX, type ScopeLog } from "./scope-log.js";
 import { type Bill, sumOf } from "./unbilled.js";
 
-export const RECORD_PREFIX = "record:";
 /** The cluster may forget a key a day after its hold ends, and a bill is resent for an hour. */
 const KEY_MS = 23 * 3_600_000;
 
@@ -37,13 +36,12 @@ export class Tally {
   }
 
   heard(answer: Decision | Extension | Settled): void {
-    const hold = "hold" in answer ? answer.hold : undefined;
-    if (hold === "open" || answer.status === "extended") {
+    if (("hold" in answer && answer.hold === "open") || answer.status === "extended") {
       this.#seenOpenAt = Date.now();
     }
     if (answer.status === "reported") {
       this.#stored = highest(answer.amounts, this.#stored);
-    } else if (hold === "released") {
+    } else if (wasReleased(answer)) {
       this.#stored = {};
     }
   }
@@ -148,6 +146,11 @@ export class Tally {
   #keyIsOld(): boolean {
     return this.counts && Date.now() - this.#seenOpenAt > KEY_MS;
   }
+}
+
+/** By a report's answer. A hold that is released after its expiry keeps that state. */
+export function wasReleased(answer: Decision | Extension | Settled): boolean {
+  return answer.status === "conflict" && (answer.hold === "released" || answer.hold === "expired");
 }
 
 /** After `no_limit`, if other meters have work. A report must still name them all. */

@@ -18,6 +18,7 @@ const ANSWERS = {
   busy: BUSY,
   unknown: { ...BUSY, status: "unknown" },
   released: GONE,
+  lapsed: { ...GONE, hold: "expired" },
   no_limit: { ...refusal("no_limit"), meter: "tokens" },
 };
 
@@ -46,7 +47,7 @@ class Node {
     const name = `${kind} ${tokens}`;
     const said = this.answers[call.finish_only ? "finish" : kind] ?? "ok";
     this.calls.set(`${name} ${call.key} ${call.first_sent_at}`, name);
-    if (said !== "ok" && (tokens > 0 || said !== "no_limit")) {
+    if (said !== "ok" && said !== "late" && (tokens > 0 || said !== "no_limit")) {
       return ANSWERS[said] ?? refusal(said);
     }
     if (kind === "reserve") {
@@ -56,7 +57,7 @@ class Node {
     if (kind === "final" || kind === "record") {
       this.bills.set(`${name} ${call.key}`, name);
     }
-    return agree(call);
+    return { ...agree(call), ...(said === "late" && { decided_at: "2031-01-01T00:00:00Z" }) };
   }
 }
 
@@ -105,6 +106,11 @@ for (const [name, owner, timeout, script, bills] of table("scopes.csv")) {
         scope.end();
         assert.equal(await statusOf(scope.ended), status);
       },
+      lines: (...amounts) =>
+        assert.deepEqual(
+          scope.hold.logLines.map((line) => `${JSON.parse(line).amounts.tokens}`),
+          amounts,
+        ),
       fail: () => {
         scope.fail(new RangeError());
         return assert.rejects(scope.ended, RangeError);

@@ -24,7 +24,7 @@ from tallyhall._nodes import Nodes
 from tallyhall._resending import Resender
 from tallyhall._runner import Send
 from tallyhall._scope import Scope
-from tallyhall._tally import RECORD_PREFIX
+from tallyhall._scope_log import RECORD_PREFIX
 from tallyhall._threads import runtime
 
 # Enough for every request that the windows allow.

@@ -19,7 +19,7 @@ from tallyhall._calls import BUILD
 from tallyhall._resending import Resender, Steps
 from tallyhall._runner import Send, background
 from tallyhall._scope_log import DETAILS, ScopeLog
-from tallyhall._tally import Tally
+from tallyhall._tally import Tally, was_released
 from tallyhall._turns import Turn
 
 # Work that has counted and then falls silent for this long, or a time to live, is abandoned.
@@ -261,8 +261,8 @@ class Scope:
             return None
         with self.lock:
             # A restored cluster may lack the hold. But a try that timed out may be in its backup.
-            self._is_gone |= answer.hold == "released" if answer.hold else not self.delayed
-            if not self._is_gone or not self.tally.is_due(totals):
+            self._is_gone |= was_released(answer) if answer.hold else not self.delayed
+            if self.tally.releases or not self._is_gone or not self.tally.is_due(totals):
                 return None
             return self.tally.begin_record(totals)
 
@@ -299,4 +299,5 @@ def _is_open(reserved: Answer) -> bool:
 def _as_of(reserved: Answer, later: Answer) -> Answer:
     if later or later.status == "expired":
         return replace(reserved, hold=later.hold or ("open" if later else "expired"))
-    return later
+    # `busy` would say that nothing is held.
+    return replace(later, status="unknown") if later.status in UNDECIDED else later

@@ -6,6 +6,7 @@ from typing import Any
 
 from tallyhall._answers import UNDECIDED, Amounts, Answer, Bill
 
+RECORD_PREFIX = "record:"
 _MAX_LINES = 1_000
 # The fields of its reserve that a scope's bills, records and lines repeat.
 DETAILS = ("subject", "member", "labels")
@@ -34,11 +35,15 @@ class ScopeLog:
         if answer.expires_at:
             self.expires_at = max(self.expires_at or answer.expires_at, answer.expires_at)
         is_release = op == "release" and (answer or answer.status in UNDECIDED)
-        if is_release or (op == "record" and answer and "release" not in self.lines):
+        stands_in = op == "record" and str(answer.key).startswith(RECORD_PREFIX)
+        if is_release or (stands_in and answer and "release" not in self.lines):
             # The hold is gone, and its reports billed nothing.
             self.lines = {"release": self._line("release", self.key, self.reserved)}
         if answer.status in ("reported", "committed"):
             place, totals = (answer.key, answer.decided_at), billed_by(answer)
+            if op == "report" and answer.decided_at and not self.lines:
+                # A restore needs the time of a hold that expired before its first report.
+                self.lines[self.key, None] = self._line(op, self.key, dict.fromkeys(totals, 0))
             old = self.lines.get(place, {"amounts": {}})
             if sum(totals.values()) >= sum(old["amounts"].values()):
                 # A later report has the work of an earlier one, but each record has its own.

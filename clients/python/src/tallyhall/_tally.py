@@ -7,9 +7,8 @@ from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 
 from tallyhall._answers import Amounts, Answer, Bill
-from tallyhall._scope_log import ScopeLog, billed_by
+from tallyhall._scope_log import RECORD_PREFIX, ScopeLog, billed_by
 
-RECORD_PREFIX = "record:"
 # The cluster may forget a key a day after its hold ends, and a bill is resent for an hour.
 _KEY_SECONDS = 23 * 3_600
 
@@ -17,6 +16,11 @@ _KEY_SECONDS = 23 * 3_600
 def record_key(key: str) -> str:
     """The key under which work is recorded if the hold of `key` was released or is missing."""
     return RECORD_PREFIX + hashlib.sha256(key.encode()).hexdigest()
+
+
+def was_released(answer: Answer) -> bool:
+    """By a report's answer. A hold that is released after its expiry keeps that state."""
+    return answer.status == "conflict" and answer.hold in ("released", "expired")
 
 
 class Tally:
@@ -41,7 +45,7 @@ class Tally:
             self._seen_open_at = time.time()
         if answer.status == "reported":
             self._stored = _highest(self._stored, answer.amounts)
-        elif answer.hold == "released":
+        elif was_released(answer):
             self._stored = dict.fromkeys(self.totals, 0)
 
     def end(self, *, succeeded: bool) -> None:

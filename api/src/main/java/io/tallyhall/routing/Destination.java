@@ -17,6 +17,15 @@ final class Destination {
   /** Why attempts avoid this node, until it next answers. */
   @Nullable String trouble;
 
+  /** It said {@code busy} even to a ping, so the cause is the node's and not a range's. */
+  boolean refusesAll;
+
+  /** Whether its last answer was {@code busy}. */
+  boolean isBusy;
+
+  /** When those answers began, or last caused a ping. */
+  long busySinceNanos;
+
   long troubleSinceNanos;
 
   long nextPingNanos;

@@ -2,7 +2,9 @@ package io.tallyhall.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.Route;
+import io.tallyhall.api.Status;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,6 +33,9 @@ final class Destinations {
 
   private static final long SLOW_ROUND_TRIP_MS = 500;
   private static final long CUT_OFF_NANOS = MILLISECONDS.toNanos(1_000);
+
+  /** Rare enough to add little to a node that is overloaded. */
+  private static final long BUSY_PING_GAP_NANOS = MILLISECONDS.toNanos(1_000);
 
   private final Scheduler scheduler;
   private final RandomGenerator random;
@@ -117,10 +122,31 @@ final class Destinations {
     }
   }
 
-  /** Whether it has been in trouble for longer than its followers take to notice a dead leader. */
+  /** A node that says only {@code busy} gives no route, and may have lost its ranges long ago. */
+  void answered(Destination node, Answer answer, boolean toAPing) {
+    if (answer.status() != Status.BUSY) {
+      node.isBusy = node.refusesAll = false;
+      return;
+    }
+    long now = scheduler.nanos();
+    node.refusesAll |= toAPing;
+    if (!node.isBusy) {
+      node.isBusy = true;
+      node.busySinceNanos = now;
+    } else if (now - node.busySinceNanos >= BUSY_PING_GAP_NANOS) {
+      node.busySinceNanos = now;
+      ping(node);
+    }
+  }
+
+  /**
+   * Whether it refuses all, or has been in trouble for longer than its followers take to notice a
+   * dead leader.
+   */
   boolean isCutOff(String address) {
     Destination node = at(address);
-    return node.trouble != null && scheduler.nanos() - node.troubleSinceNanos >= CUT_OFF_NANOS;
+    return node.refusesAll
+        || (node.trouble != null && scheduler.nanos() - node.troubleSinceNanos >= CUT_OFF_NANOS);
   }
 
   boolean anyIsSlow() {
@@ -146,6 +172,8 @@ final class Destinations {
 
   /** A quiet leader that has been replaced was silent to its followers too. */
   void routeChanged(@Nullable Route former, Route route) {
+    // Any of them can give routes when the seeds are gone.
+    route.replicas().forEach(this::at);
     String leader = former == null ? null : former.leader();
     Destination node = leader == null ? null : byAddress.get(leader);
     if (node != null
@@ -171,7 +199,16 @@ final class Destinations {
 
   private @Nullable Destination any(@Nullable Destination avoid) {
     Destination seed = oneOf(seeds, avoid);
-    return seed != null ? seed : oneOf(List.copyOf(byAddress.keySet()), avoid);
+    Destination node = seed != null ? seed : oneOf(List.copyOf(byAddress.keySet()), avoid);
+    return node != null ? node : anyThatRefusesAll(avoid);
+  }
+
+  /** Its refusal tells the caller why, and how long to wait. */
+  private @Nullable Destination anyThatRefusesAll(@Nullable Destination avoid) {
+    return byAddress.values().stream()
+        .filter(node -> node.refusesAll && node.trouble == null && !node.equals(avoid))
+        .findFirst()
+        .orElse(null);
   }
 
   private @Nullable Destination oneOf(List<String> addresses, @Nullable Destination avoid) {
@@ -189,7 +226,7 @@ final class Destinations {
 
   /** A node in trouble is pinged only when it is wanted, so an idle client sends nothing. */
   private boolean usable(Destination node, @Nullable Destination avoid) {
-    if (node.trouble != null) {
+    if (node.trouble != null || node.refusesAll) {
       ping(node);
       return false;
     }

@@ -215,6 +215,7 @@ public final class Router {
     nodesReturned += node.trouble == null ? 0 : 1;
     node.trouble = null;
     Attempt attempt = node.window.answered(id);
+    nodes.answered(node, answer, attempt != null && attempt.direct);
     if (answer instanceof Answer.Routes found) {
       learn(found.routes());
       if (id == ANNOUNCEMENT) {

@@ -12,6 +12,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Route;
 import io.tallyhall.api.Status;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,6 +31,62 @@ class RouterTest {
 
     cold.answer(cold.questions.remove(), new Answer.Routes(List.of(route(1, "b"))));
     assertThat(cold.sent).hasSize(50).allMatch(sent -> sent.address().equals("b"));
+  }
+
+  @Test
+  void aLeaderThatRefusesEvenPingsIsLeft() {
+    stage.responsive.remove("a");
+    refuseEverything();
+
+    stage.attempt("k", 1_000);
+    assertThat(stage.sent.remove().address()).isNotEqualTo("a");
+
+    stage.responsive.add("a");
+    stage.pass(1_000);
+    stage.attempt("k2", 1_000);
+    stage.pass(1);
+    stage.attempt("k3", 1_000);
+    assertThat(stage.sent.getLast().address()).isEqualTo("a");
+  }
+
+  @Test
+  void aBusyLeaderThatAnswersPingsIsKept() {
+    refuseEverything();
+
+    stage.attempt("k", 1_000);
+    assertThat(stage.sent.remove().address()).isEqualTo("a");
+  }
+
+  @Test
+  void whenAllNodesRefuseEverythingTheCallerHearsTheirReason() {
+    stage.responsive.clear();
+    refuseEverything();
+
+    assertThat(stage.answers).hasSize(100).containsOnly(RoutingFixture.busy(200));
+  }
+
+  private void refuseEverything() {
+    for (int i = 0; i < 100; i++) {
+      stage.attempt("refused", 1_000);
+      stage.keepAnswering(RoutingFixture.busy(200), 100);
+      while (!stage.questions.isEmpty()) {
+        stage.answer(stage.questions.remove(), RoutingFixture.busy(200));
+      }
+    }
+  }
+
+  @Test
+  void aNodeThatARouteNamedIsAskedWhenTheSeedsAreGone() {
+    Router router = new Router(stage, stage, new SplittableRandom(1), List.of("a"), 10);
+    Bounds elsewhere = new Bounds(Position.MAX, Position.MAX);
+    router.learn(new Route(7, elsewhere, 1, 1, "a", List.of("a", "b")));
+    router.unreachable("a", "refused");
+    stage.responsive.clear();
+
+    Request charge = RoutingFixture.charge("k");
+    router.attempt(charge, charge.position(), 1_000, stage.answers::add);
+
+    assertThat(stage.questions).extracting(RoutingFixture.Sent::address).containsExactly("b");
   }
 
   @Test

@@ -14,10 +14,17 @@ import org.jspecify.annotations.Nullable;
 final class ClusterPin {
   private final List<String> seeds;
   private final Map<String, Long> lastNamedBySeed = new HashMap<>();
-  private ClusterName pinned = ClusterName.NONE;
+  private volatile ClusterName pinned = ClusterName.NONE;
 
   ClusterPin(List<String> seeds) {
     this.seeds = seeds;
+  }
+
+  /** From any thread. */
+  ClusterPin copy() {
+    ClusterPin copy = new ClusterPin(seeds);
+    copy.pinned = pinned;
+    return copy;
   }
 
   boolean isSet() {

@@ -40,9 +40,22 @@ public final class LoopClient implements AutoCloseable {
    */
   public LoopClient(
       EventLoop loop, Class<? extends SocketChannel> channelType, LinkSettings settings) {
+    this(loop, channelType, settings, new ClusterPin(settings.seeds()));
+  }
+
+  /** A client that follows a closed one, and keeps to its cluster. */
+  public LoopClient(EventLoop loop, Class<? extends SocketChannel> channelType, LoopClient former) {
+    this(loop, channelType, former.settings, former.pin.copy());
+  }
+
+  private LoopClient(
+      EventLoop loop,
+      Class<? extends SocketChannel> channelType,
+      LinkSettings settings,
+      ClusterPin pin) {
     this.loop = loop;
     this.settings = settings;
-    this.pin = new ClusterPin(settings.seeds());
+    this.pin = pin;
     this.bootstrap =
         new Bootstrap()
             .group(loop)

@@ -41,15 +41,15 @@ final class ClientThread {
 
   private record Run(EventLoop loop, LoopClient client) {}
 
-  private final LinkSettings link;
   private volatile Run run;
   private int users = 1;
 
   /** Whoever makes it is its first user. */
   ClientThread(ClientSettings settings, int maxCalls) {
     var tls = settings.tls() == null ? null : new HostCheckingTls(settings.tls());
-    link = new LinkSettings(settings.seeds(), settings.token(), tls, maxCalls);
-    run = start(link);
+    var link = new LinkSettings(settings.seeds(), settings.token(), tls, maxCalls);
+    EventLoop loop = newLoop();
+    run = new Run(loop, new LoopClient(loop, BestTransport.CHANNEL_TYPE, link));
     leaveCallersThread();
   }
 
@@ -86,7 +86,8 @@ final class ClientThread {
 
   synchronized void retain() {
     if (users++ == 0) {
-      run = start(link);
+      EventLoop loop = newLoop();
+      run = new Run(loop, new LoopClient(loop, BestTransport.CHANNEL_TYPE, run.client));
     }
   }
 
@@ -132,9 +133,8 @@ final class ClientThread {
     return passed;
   }
 
-  private static Run start(LinkSettings link) {
+  private static EventLoop newLoop() {
     var threads = new DefaultThreadFactory("tallyhall-client", true);
-    EventLoop loop = new SingleThreadIoEventLoop(null, threads, BestTransport.POLLERS);
-    return new Run(loop, new LoopClient(loop, BestTransport.CHANNEL_TYPE, link));
+    return new SingleThreadIoEventLoop(null, threads, BestTransport.POLLERS);
   }
 }

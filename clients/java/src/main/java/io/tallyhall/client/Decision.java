@@ -29,8 +29,13 @@ public record Decision(String key, Answer answer, Answer.@Nullable Usage usage) 
 
   /** Whether a commit or report was refused so that its work must be recorded instead. */
   public boolean holdIsGone() {
-    return holdIsMissing()
-        || (answer instanceof Answer.Conflict conflict && conflict.hold() == HoldState.RELEASED);
+    return holdIsMissing() || holdWasReleased();
+  }
+
+  /** A hold that is released after its expiry keeps that state. */
+  boolean holdWasReleased() {
+    return answer instanceof Answer.Conflict conflict
+        && (conflict.hold() == HoldState.RELEASED || conflict.hold() == HoldState.EXPIRED);
   }
 
   /** A restored cluster may lack the hold, and may since have voided or denied its key. */

@@ -28,6 +28,9 @@ record HoldOpener(TallyhallClient client, Decide reserve, WorkTally tally) {
             check -> {
               if (check.answer() instanceof Answer.Reported earlier) {
                 tally.resume(earlier.amounts());
+              } else if (check.answer() instanceof Answer.Retry retry) {
+                // `busy` would say that nothing is held.
+                return completedFuture(Decision.unknown(reserve.key(), retry.message()));
               }
               return check.holdIsOpen()
                   ? confirm(decision, nowMs, false, tries + 1)

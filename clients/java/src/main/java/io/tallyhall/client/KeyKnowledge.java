@@ -2,7 +2,6 @@ package io.tallyhall.client;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
-import io.tallyhall.api.HoldState;
 import org.jspecify.annotations.Nullable;
 
 /** What a scope knows of its key's bill, so that it can leave a key that may be forgotten. */
@@ -30,7 +29,7 @@ final class KeyKnowledge {
     }
     if (decision.answer() instanceof Answer.Reported reported) {
       stored = reported.amounts();
-    } else if (decision.answer() instanceof Answer.Conflict no && no.hold() == HoldState.RELEASED) {
+    } else if (decision.holdWasReleased()) {
       stored = Amounts.NONE;
     }
   }

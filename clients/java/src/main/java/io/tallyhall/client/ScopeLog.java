@@ -82,6 +82,10 @@ final class ScopeLog {
     if (replaces && line.call.op() == Op.REPORT && lines.size() >= MAX_LINES) {
       lines.remove(lines.size() - 1);
     }
+    if (lines.isEmpty() && line.call.op() == Op.REPORT && line.timeMs != admittedAtMs) {
+      // A restore needs the time of a hold that expired before its first report.
+      lines.add(new Line(line.call, line.amounts.map((meter, total) -> 0), admittedAtMs, ""));
+    }
     lines.add(line);
   }
 

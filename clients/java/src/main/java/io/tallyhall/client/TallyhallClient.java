@@ -505,17 +505,33 @@ public final class TallyhallClient implements AutoCloseable {
     if (decision.isUndecided() || closed || scopes.billsEachUse) {
       return completedFuture(decision);
     }
+    return usageFor(request, decision.answer(), withinMs)
+        .thenApply(
+            answer ->
+                new Decision(
+                    decision.key(),
+                    decision.answer(),
+                    answer instanceof Answer.Usage usage ? usage : null));
+  }
+
+  /** A call that names no party gets the rows of its key's. */
+  private CompletableFuture<Answer> usageFor(Request.Decide request, Answer answer, long withinMs) {
+    if (!request.op().takesParty() && request.op() != Op.LOOKUP) {
+      Request.Decide lookup = Request.Decide.lookup(request.workspace(), request.key());
+      return read(lookup, withinMs)
+          .thenCompose(
+              found ->
+                  found instanceof Answer.Retry
+                      ? completedFuture(found)
+                      : usageFor(lookup, found, withinMs));
+    }
+    Party party = answer instanceof Answer.Found found ? found.party() : request.party();
     CompletableFuture<Answer> all =
         read(new Request.ReadUsage(request.workspace(), null), withinMs);
-    for (Request read : request.party().usageReads(request.workspace())) {
+    for (Request read : party.usageReads(request.workspace())) {
       all = all.thenCombine(read(read, withinMs), Answer.Usage::joined);
     }
-    return all.thenApply(
-        answer ->
-            new Decision(
-                decision.key(),
-                decision.answer(),
-                answer instanceof Answer.Usage usage ? usage : null));
+    return all;
   }
 
   private CompletableFuture<Answer> read(Request read, long withinMs) {

@@ -30,6 +30,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.logging.Logger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -293,6 +294,36 @@ class ReservationTest {
           .isInstanceOf(RefusedException.class)
           .hasMessageContaining("UNKNOWN");
       assertThat(billed(node)).endsWith("REPORT 6");
+    }
+  }
+
+  @Test
+  void workThatEndsBehindAResentBillIsLoggedAtOnce() throws Exception {
+    AtomicBoolean healed = new AtomicBoolean();
+    var logged = new LinkedBlockingQueue<String>();
+    Logger logger = Logger.getLogger("tallyhall");
+    logger.setFilter(line -> logged.add(line.getMessage()));
+    try (var node = new ScriptedNode(r -> isFinal(r) && !healed.get() ? BUSY : agree(r));
+        var client = new TallyhallClient(node.settings().withTimeout(SHORT))) {
+      var began = new CompletableFuture<Reservation>();
+      CompletableFuture<Void> scope =
+          client.withStreamReservationAsync(
+              RESERVE,
+              hold -> {
+                began.complete(hold);
+                return new CompletableFuture<>();
+              });
+      Reservation hold = began.get(30, SECONDS);
+      hold.use("tokens", 4);
+      scope.cancel(true);
+      assertThat(logged.poll(30, SECONDS)).contains("tokens=4");
+      hold.use("tokens", 2);
+      assertThatThrownBy(hold::commit).hasMessageContaining("UNKNOWN");
+
+      assertThat(logged.poll(30, SECONDS)).contains("tokens=6");
+      healed.set(true);
+    } finally {
+      logger.setFilter(null);
     }
   }
 

@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Op;
@@ -67,7 +68,9 @@ class ScopesTest {
     String name = kind + " " + call.amounts().get("tokens");
     String said = answers.getOrDefault(call.finishOnly() ? "finish" : kind, "ok");
     arrivalsOf(name).release(calls.add(call) ? 1 : 0);
-    if (!said.equals("ok") && !(said.equals("no_limit") && call.amounts().isZero())) {
+    if (said.equals("lapsed")) {
+      return new Answer.Conflict("no", HoldState.EXPIRED);
+    } else if (!said.matches("ok|late") && !(said.equals("no_limit") && call.amounts().isZero())) {
       return refusal(Status.valueOf(said.toUpperCase(Locale.ROOT)));
     } else if (call.op() == Op.RESERVE) {
       owners.add(call.owner());
@@ -78,7 +81,9 @@ class ScopesTest {
     } else if ((call.isFinal() || call.op() == Op.RECORD) && billed.add(name + call.key())) {
       bills.add(name);
     }
-    return agree(call);
+    return said.equals("late")
+        ? new Answer.Committed(call.amounts(), Amounts.NONE, false, 7L)
+        : agree(call);
   }
 
   private static Answer refusal(Status status) {
@@ -145,6 +150,10 @@ class ScopesTest {
         }
         case "use" -> requireNonNull(scope).hold.join().use("tokens", Long.parseLong(words[1]));
         case "end" -> assertThat(requireNonNull(scope).end()).isEqualTo(words[1]);
+        case "lines" ->
+            assertThat(requireNonNull(scope).hold.join().logLines())
+                .map(line -> line.replaceAll(".*\"amounts\":\\{\"tokens\":(\\d+).*", "$1"))
+                .isEqualTo(List.of(words).subList(1, words.length));
         case "fail" -> {
           requireNonNull(scope).work.completeExceptionally(new ArithmeticException());
           assertThat(scope.end()).isEqualTo("failed");

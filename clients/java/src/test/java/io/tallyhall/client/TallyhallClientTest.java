@@ -8,6 +8,7 @@ import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Party;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.wire.ClusterName;
@@ -52,6 +53,41 @@ class TallyhallClientTest {
         ticket.complete(new Answer.Ticket(7));
       }
       assertThat(node.received).noneMatch(Request.LimitChange.class::isInstance);
+    }
+  }
+
+  @Test
+  void theUsageAfterASettlementHasTheRowsOfTheKeysSubject() throws IOException {
+    Party ann = Party.of("ann", null);
+    Answer found =
+        new Answer.Found(Status.ALLOWED, ONE, 1, null, ONE, Amounts.NONE, null, ann, null);
+    try (var node =
+            new ScriptedNode(
+                r ->
+                    r instanceof Request.Decide call
+                        ? call.isFinal() ? ScriptedHolds.agree(call) : found
+                        : new Answer.Usage(List.of()));
+        var client = new TallyhallClient(node.settings())) {
+      assertThat(client.decideWithUsage(Request.Decide.finalReport("w", "k", ONE)).usage())
+          .isNotNull();
+      assertThat(node.received).containsAll(ann.usageReads("w"));
+    }
+  }
+
+  @Test
+  void workThatOutlastsItsClientKeepsToItsCluster() throws IOException {
+    try (var node = new ScriptedNode(ScriptedHolds::agree)) {
+      node.cluster = new ClusterName(2, 1);
+      var client = new TallyhallClient(node.settings().withTimeout(Duration.ofSeconds(2)));
+      TallyhallClient.Work<Integer, RuntimeException> work =
+          hold -> {
+            client.close();
+            node.cluster = new ClusterName(1, 0);
+            return 7;
+          };
+
+      assertThatThrownBy(() -> client.withReservation(ScriptedHolds.RESERVE, work))
+          .hasMessageContaining("earlier epoch");
     }
   }
 
