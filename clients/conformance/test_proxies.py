@@ -11,7 +11,6 @@ from urllib.parse import quote
 
 import proxies
 import pytest
-import yaml
 from cluster import ROOT, Cluster, eventually
 from conftest import Driver
 from test_bursts import charge
@@ -65,15 +64,6 @@ def test_a_name_that_climbs_above_the_root_passes_nginx(
     client.stop()
     assert [answer["status"] for answer in answers] == ["ok", "granted", "ok"]
     assert cluster.usage(quote(workspace, safe=""))["tokens"]["limit"] == 7
-
-
-def test_nginx_resends_no_put_or_delete() -> None:
-    settings = (ROOT / "deploy" / "nginx.conf").read_text()
-    [pattern] = re.findall(r"location ~ (\S+) {[^}]*proxy_next_upstream off;", settings)
-    paths = yaml.safe_load((ROOT / "docs" / "openapi.yaml").read_text())["paths"]
-    changes = [path for path, methods in paths.items() if methods.keys() & {"put", "delete"}]
-    assert changes
-    assert [path for path in changes if not re.search(pattern, path)] == []
 
 
 def test_nginx_never_takes_every_node_out_of_service() -> None:

@@ -88,7 +88,9 @@ static_resources:
                   health_check_config: { port_value: 7400 }
       health_checks:
         - http_health_check: { path: /health/ready }
+          # A stopping node serves for 3 s more, so keep both of these shorter than that.
           interval: 1s
+          no_traffic_interval: 1s
           timeout: 2s
           unhealthy_threshold: 1
           healthy_threshold: 1

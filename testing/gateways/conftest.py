@@ -37,7 +37,9 @@ def cluster() -> Iterator[Cluster]:
         ) as dev:
             assert dev.stdout is not None
             assert any(line.startswith("ready") for line in dev.stdout)
-            yield Cluster(Path(folder))
+            started = Cluster(Path(folder))
+            with started.restarted:
+                yield started
 
 
 @pytest.fixture

@@ -10,7 +10,7 @@ import ssl
 import subprocess
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from http.client import HTTPConnection, HTTPMessage, HTTPSConnection
 from pathlib import Path
@@ -71,9 +71,16 @@ class Cluster:
     def __init__(self, folder: Path) -> None:
         self.ca = folder / "secrets/ca.pem"
         self.admin = (folder / "secrets/admin.token").read_text().strip()
-        self.pids = [n["pid"] for n in json.loads((folder / "cluster.json").read_text())["nodes"]]
+        self.nodes = json.loads((folder / "cluster.json").read_text())["nodes"]
+        self.pids = [node["pid"] for node in self.nodes]
+        self.restarted = ExitStack()
         self.tls = ssl.create_default_context(cafile=self.ca)
         self.token = self.new_token("proxy", scopes=["decide"])
+
+    def as_a_node(self) -> ssl.SSLContext:
+        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        tls.load_cert_chain(self.ca.parent / "node/node.pem", self.ca.parent / "node/node-key.pem")
+        return tls
 
     def connect(self, node: int = 0) -> HTTPSConnection:
         return HTTPSConnection("127.0.0.1", PORT + node, context=self.tls, timeout=60)
@@ -109,9 +116,8 @@ class Cluster:
         rows = self.call("GET", f"/v1/workspaces/{of}/usage").json()["usage"]
         return {row["name"]: row for row in rows}
 
-    def metric(self, name: str) -> float:
-        """Of the first node."""
-        text = self.call("GET", "/metrics").body.decode()
+    def metric(self, name: str, node: int = 0) -> float:
+        text = self.call("GET", "/metrics", node).body.decode()
         found = re.search(rf"^tallyhall_{re.escape(name)} (.*)$", text, re.MULTILINE)
         return float(found[1]) if found else 0
 
@@ -128,9 +134,34 @@ class Cluster:
         finally:
             for node in nodes:
                 os.kill(self.pids[node], signal.SIGCONT)
-        until(
-            lambda: all(
-                send(self.connect(node), "GET", "/health/ready", []).code == 200
-                for node in range(3)
-            )
-        )
+        self.await_ready()
+
+    @contextmanager
+    def stopping(self) -> Iterator[None]:
+        """The first node gets SIGTERM. Afterwards it is started again."""
+        log = Path(self.nodes[0]["log"])
+        stops = log.read_text().count("Stopped")
+        os.kill(self.pids[0], signal.SIGTERM)
+        try:
+            yield
+        finally:
+            until(lambda: log.read_text().count("Stopped") > stops)
+            with log.open("a") as lines:
+                node = subprocess.Popen(self.nodes[0]["command"], stdout=lines, stderr=lines)
+            self.restarted.enter_context(node)
+            self.restarted.callback(node.kill)
+            self.pids[0] = node.pid
+
+    def is_ready(self, node: int) -> bool:
+        return send(self.connect(node), "GET", "/health/ready", []).code == 200
+
+    def await_ready(self) -> None:
+        until(lambda: all(map(self.is_ready, range(3))))
+
+    def doubts_tokens(self) -> bool:
+        shown = [("Authorization", f"Bearer {self.token}")]
+        return b"out of date" in send(self.connect(), "GET", "/v1/gate", shown).body
+
+    def bill(self, workspace: str, limit: str = "requests") -> int:
+        row = self.usage(workspace)[limit]
+        return int(row["used"] + row["overage"] - row["refunded"])

@@ -5,9 +5,11 @@ from __future__ import annotations
 import os
 import subprocess
 import sys
+import time
 import zipfile
 from collections.abc import Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
+from queue import Queue
 from typing import Any
 
 import grpc
@@ -52,6 +54,10 @@ def new(pool: Any, name: str) -> Any:
 
 def descriptor(hits: int | None = None, **entries: str) -> dict[str, Any]:
     return {"hits_addend": hits, "entries": [{"key": k, "value": v} for k, v in entries.items()]}
+
+
+def work_of(workspace: str, amount: int | None) -> dict[str, Any]:
+    return descriptor(amount, workspace=workspace, subject="ann", meter="requests", op="record")
 
 
 def connect(cluster: Cluster) -> grpc.Channel:
@@ -133,6 +139,24 @@ def test_finished_work_is_billed_once_for_its_key(
     assert "retry-after" in [header["key"] for header in envoy.ask(ann)["responseHeadersToAdd"]]
 
 
+def test_a_request_is_charged_and_recorded_under_one_id(
+    cluster: Cluster, workspace: str, envoy: Envoy
+) -> None:
+    ann = descriptor(workspace=workspace, subject="ann", key="r1")
+    assert envoy.ask(ann, descriptor(meter="requests"))["overallCode"] == "OK"
+    for meter in ("input", "output"):
+        cluster.limit(workspace, meter, 1_000)
+        envoy.ask(ann, descriptor(500, op="record", meter=meter))
+        assert cluster.bill(workspace, meter) == 500
+
+
+def test_a_record_without_an_amount_bills_nothing(
+    cluster: Cluster, workspace: str, envoy: Envoy
+) -> None:
+    assert envoy.ask(work_of(workspace, None))["overallCode"] == "OK"
+    assert cluster.bill(workspace) == 0
+
+
 def test_bad_input_names_its_cause_and_charges_nothing(
     cluster: Cluster, workspace: str, envoy: Envoy
 ) -> None:
@@ -197,3 +221,55 @@ def test_a_charge_that_comes_through_after_a_short_outage_is_refunded(
     until(gives_up_on_a_charge)
     cluster.slow_disks(0)
     until(lambda: (row := cluster.usage("slow")["requests"])["used"] == row["refunded"] > 0)
+
+
+def test_records_outlast_an_outage_with_tokens_in_doubt_and_a_restart(
+    cluster: Cluster, workspace: str, envoy: Envoy
+) -> None:
+    with cluster.paused(1, 2):
+        envoy.ask(work_of(workspace, 1))
+        until(cluster.doubts_tokens)
+        envoy.ask(work_of(workspace, 10))
+        Envoy(envoy.pool, envoy.channel, "wrong").ask(work_of(workspace, 100))
+        with cluster.stopping():
+            pass
+
+    until(lambda: cluster.metric("gateway_stored_bytes") == 0)
+    assert cluster.bill(workspace) == 11
+
+
+def test_before_its_own_outage_a_node_serves_while_proxies_notice(
+    cluster: Cluster, workspace: str, envoy: Envoy
+) -> None:
+    assert envoy.ask(work_of(workspace, 0))["overallCode"] != "UNAVAILABLE"
+    began = time.monotonic()
+    with cluster.stopping():
+        until(lambda: envoy.ask(work_of(workspace, 0))["overallCode"] == "UNAVAILABLE")
+        served_seconds = time.monotonic() - began
+    cluster.await_ready()
+    # A slow machine only makes it longer.
+    assert served_seconds >= 3
+
+
+def test_a_call_without_a_message_loses_its_connection(cluster: Cluster, envoy: Envoy) -> None:
+    messages: Queue[bytes | None] = Queue()
+    call = envoy.channel.stream_unary(METHOD).future(iter(messages.get, None), 120)
+    assert call.exception().code().name == "UNAVAILABLE"
+    messages.put(None)
+
+
+def test_in_an_outage_a_node_sends_its_callers_elsewhere(cluster: Cluster, envoy: Envoy) -> None:
+    def is_told_to_close() -> bool:
+        kept.request("GET", "/health/live")
+        response = kept.getresponse()
+        response.read()
+        return response.will_close
+
+    envoy.ask()
+    states: list[grpc.ChannelConnectivity] = []
+    envoy.channel.subscribe(states.append)
+    with closing(cluster.connect()) as kept, cluster.paused(1, 2):
+        until(is_told_to_close)
+        # The calls keep it from being closed as idle.
+        until(lambda: envoy.ask() and grpc.ChannelConnectivity.IDLE in states)
+    envoy.channel.unsubscribe(states.append)

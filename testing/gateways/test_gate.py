@@ -48,6 +48,24 @@ def test_a_proxys_own_id_is_charged_once(cluster: Cluster, workspace: str) -> No
     assert cluster.usage(f"{workspace}/subjects/%22zo%C3%AB%22")["each"]["in_window"] == 2
 
 
+def test_only_its_secret_withdraws_a_charge(cluster: Cluster, workspace: str) -> None:
+    def call(secret: str, more: str = "") -> Response:
+        return gate(cluster, workspace, [*ANN, ("Id", secret)], "?secret_header=Id" + more)
+
+    def withdraw(secret: str) -> None:
+        assert call(secret, "&unserved=true").code == 202
+        until(lambda: cluster.metric("gateway_follow_ups") == 0)
+
+    [key] = {call("s1").headers["Tallyhall-Key"] for _ in range(2)}
+    withdraw(key)
+    withdraw(key.split("/")[-1])
+    assert cluster.bill(workspace) == 1
+    withdraw("s1")
+    withdraw("late")
+    assert call("late").code >= 400
+    assert cluster.bill(workspace) == 0
+
+
 def test_it_says_what_is_left_of_the_tightest_limit(cluster: Cluster, workspace: str) -> None:
     gate(cluster, workspace, ANN)
     nothing = [*ANN, ("Tallyhall-Amount", "0")]
@@ -72,6 +90,8 @@ def test_bad_input_names_its_cause_and_charges_nothing(cluster: Cluster, workspa
         (ANN, "?deny=200", "deny"),
         (ANN, "?key_header=X-Id", "X-Id"),
         (ANN, "?key_header=", "key_header"),
+        ([*ANN, ("Id", "1")], "?key_header=Id&secret_header=Id", "not both"),
+        ([*ANN, ("Id", "1")], "?key_header=Id&unserved=true", "secret_header"),
     ]
     for headers, query, cause in cases:
         answer = gate(cluster, workspace, headers, query)

@@ -31,12 +31,17 @@ class Echo(BaseHTTPRequestHandler):
         )
 
 
+class Busy(BaseHTTPRequestHandler):
+    def do_HEAD(self) -> None:
+        self.send_error(503)
+
+
 @contextmanager
-def application() -> Iterator[int]:
-    with ThreadingHTTPServer(("127.0.0.1", 0), Echo) as server:
+def serving(handler: type[BaseHTTPRequestHandler]) -> Iterator[ThreadingHTTPServer]:
+    with ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
         try:
-            yield server.server_port
+            yield server
         finally:
             server.shutdown()
 
@@ -63,7 +68,7 @@ def command_for(settings: Path) -> list[str]:
 def proxy(
     name: str, cluster: Cluster, workspace: str, edits: dict[str, str] | None = None
 ) -> Iterator[None]:
-    with TemporaryDirectory() as temporary, application() as port:
+    with TemporaryDirectory() as temporary, serving(Echo) as application:
         folder = Path(temporary)
         folder.chmod(0o755)
         digest = base64.b64encode(hashlib.sha1(b"secret").digest()).decode()
@@ -76,7 +81,7 @@ def proxy(
             "acme": workspace,
             "YOUR_DECIDE_TOKEN": cluster.token,
             "0.0.0.0:8080": f"127.0.0.1:{PROXY_PORT}",
-            "10.0.1.1:8000": f"127.0.0.1:{port}",
+            "10.0.1.1:8000": f"127.0.0.1:{application.server_port}",
             "tallyhall.internal:7400": f"127.0.0.1:{PORT}",
             **{f"10.0.0.{node + 1}:7400": f"127.0.0.1:{PORT + node}" for node in range(3)},
             **(edits or {}),
@@ -154,3 +159,32 @@ def test_an_outage_lets_nobody_in(cluster: Cluster, workspace: str, name: str) -
         with cluster.paused(1, 2):
             assert ask("ann").code in (503, 504)
         until(lambda: ask("bob").code in (200, 429))
+
+
+def test_nginx_bills_nobody_whom_it_turns_away_in_an_outage(cluster: Cluster) -> None:
+    cluster.limit("stalled", "requests", 10**6)
+    codes = []
+
+    def turns_away() -> bool:
+        codes.append(ask("ann").code)
+        return codes[-1] == 503
+
+    with proxy("nginx.conf", cluster, "stalled"):
+        turns_away()
+        cluster.slow_disks(10_000)
+        try:
+            until(turns_away)
+        finally:
+            cluster.slow_disks(0)
+    cluster.await_ready()
+    until(lambda: all(cluster.metric("gateway_follow_ups", node) == 0 for node in range(3)))
+    assert cluster.bill("stalled") == codes.count(200)
+
+
+def test_nginx_passes_over_a_node_that_cannot_decide(cluster: Cluster, workspace: str) -> None:
+    with serving(Busy) as busy:
+        edits = {"10.0.0.1:7400": f"127.0.0.1:{busy.server_port}"}
+        busy.socket = cluster.as_a_node().wrap_socket(busy.socket, server_side=True)
+        with proxy("nginx.conf", cluster, workspace, edits):
+            assert [ask("ann").code for _ in range(3)] == [200] * 3
+    assert cluster.bill(workspace) == 3

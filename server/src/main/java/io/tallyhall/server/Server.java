@@ -17,6 +17,7 @@ import io.tallyhall.platform.Timers;
 import io.tallyhall.server.binary.BinaryConnection;
 import io.tallyhall.server.binary.BinaryConnections;
 import io.tallyhall.server.envoy.GrpcPort;
+import io.tallyhall.server.http.Gateways;
 import io.tallyhall.server.http.HttpApi;
 import io.tallyhall.server.http.HttpWarmUp;
 import io.tallyhall.server.http.WebhookSender;
@@ -77,6 +78,10 @@ public final class Server {
   private static final int MAX_PEER_CONNECTIONS = 10_000;
   private static final long STOP_POLL_MS = 10;
   private static final long MAX_HAND_OVER_MS = 5_500;
+  private static final long MAX_STORING_MS = 5_000;
+
+  /** For a proxy that checks each second to see that this node is no longer ready. */
+  private static final long PROXY_NOTICE_MS = 3_000;
 
   /** What a node needs with no state at all. */
   private static final long BASE_HEAP_BYTES = 48 << 20;
@@ -172,7 +177,9 @@ public final class Server {
     } else {
       warmUp.startOnceCalm(node::isCalm);
     }
-    http = new HttpApi(node, tokens, metrics, webhooks);
+    http =
+        new HttpApi(
+            node, tokens, metrics, webhooks, new Gateways(tokens, metrics, settings.data()));
     paths.addControls(http, clientSockets.loops());
   }
 
@@ -183,7 +190,12 @@ public final class Server {
   /** Gives away leadership and lets calls under way end. The caller then ends the process. */
   public void stop() throws InterruptedException {
     log.info("Handing over leadership");
+    long noticedAt = clock.nanos() + TimeUnit.MILLISECONDS.toNanos(PROXY_NOTICE_MS);
     node.handOver().completeOnTimeout(null, MAX_HAND_OVER_MS, TimeUnit.MILLISECONDS).join();
+    // Any other caller would resend to another node.
+    if (grpc != null || http.gateways.hasServed()) {
+      TimeUnit.NANOSECONDS.sleep(noticedAt - clock.nanos());
+    }
     long deadline = clock.nanos() + TimeUnit.MILLISECONDS.toNanos(Forwarding.TIMEOUT_MS);
     clientSockets.stopListening();
     if (grpc != null) {
@@ -193,6 +205,7 @@ public final class Server {
     do {
       Thread.sleep(STOP_POLL_MS);
     } while (http.callsUnderWay() > 0 && clock.nanos() < deadline);
+    http.gateways.stop().completeOnTimeout(null, MAX_STORING_MS, TimeUnit.MILLISECONDS).join();
     log.info("Stopped");
   }
 
@@ -371,6 +384,7 @@ public final class Server {
           tokens.update(shared, restoring);
           webhooks.update(shared.values());
         });
+    http.gateways.start();
     log.info(
         "{} serves HTTP on {}, the binary protocol on {} and peers on {}, {} TLS",
         self.name(),

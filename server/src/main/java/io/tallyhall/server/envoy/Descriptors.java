@@ -4,17 +4,19 @@ import io.envoyproxy.envoy.extensions.common.ratelimit.v3.RateLimitDescriptor;
 import io.envoyproxy.envoy.service.ratelimit.v3.RateLimitRequest;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.InvalidRequestException;
-import io.tallyhall.api.Op;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Rules;
 import io.tallyhall.server.gateway.GateCall;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Reads all the descriptors of one request as one call. */
 final class Descriptors {
   private final Map<String, Long> amounts = new HashMap<>(2);
+  private final List<String> withoutAmount = new ArrayList<>(1);
   private @Nullable String workspace;
   private @Nullable String subject;
   private @Nullable String member;
@@ -26,21 +28,22 @@ final class Descriptors {
   /** Throws {@link InvalidRequestException} for bad input. */
   static GateCall read(RateLimitRequest request) {
     var all = new Descriptors();
-    long hits = Math.max(1, Integer.toUnsignedLong(request.getHitsAddend()));
+    long hits = Integer.toUnsignedLong(request.getHitsAddend());
     for (RateLimitDescriptor descriptor : request.getDescriptorsList()) {
       // A field of a later Envoy may change what the amount means.
       if (descriptor.hasLimit() || descriptor.getUnknownFields().getSerializedSize() > 0) {
         throw new InvalidRequestException("a descriptor may have only entries and hits_addend");
       }
+      boolean hasAmount = descriptor.hasHitsAddend() || hits > 0;
       long amount = descriptor.hasHitsAddend() ? descriptor.getHitsAddend().getValue() : hits;
       for (RateLimitDescriptor.Entry entry : descriptor.getEntriesList()) {
-        all.add(entry, amount);
+        all.add(entry, amount, hasAmount);
       }
     }
     return all.toCall();
   }
 
-  private void add(RateLimitDescriptor.Entry entry, long amount) {
+  private void add(RateLimitDescriptor.Entry entry, long amount, boolean hasAmount) {
     switch (entry.getKey()) {
       case "workspace" -> workspace = agreed(workspace, entry);
       case "subject" -> subject = agreed(subject, entry);
@@ -53,6 +56,9 @@ final class Descriptors {
         if (amounts.put(entry.getValue(), amount) != null) {
           throw new InvalidRequestException(
               "the meter " + entry.getValue() + " must be named only once");
+        }
+        if (!hasAmount) {
+          withoutAmount.add(entry.getValue());
         }
       }
       default ->
@@ -75,12 +81,16 @@ final class Descriptors {
       throw new InvalidRequestException(
           "a descriptor must name the " + (workspace == null ? "workspace" : "meter"));
     }
-    Op kind =
+    GateCall.Kind kind =
         switch (op == null ? "charge" : op) {
-          case "charge" -> Op.CHARGE;
-          case "record" -> Op.RECORD;
+          case "charge" -> GateCall.Kind.CHARGE;
+          case "record" -> GateCall.Kind.RECORD;
           default -> throw new InvalidRequestException("op must be charge or record");
         };
+    // Envoy also reports the end of a request that it denied, and cannot tell 0 from no amount.
+    if (kind == GateCall.Kind.CHARGE) {
+      withoutAmount.forEach(meter -> amounts.put(meter, 1L));
+    }
     return new GateCall(kind, workspace, Party.of(subject, member), Amounts.of(amounts), key);
   }
 }

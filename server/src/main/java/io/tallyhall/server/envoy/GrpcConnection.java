@@ -5,11 +5,15 @@ import static java.util.Objects.requireNonNull;
 import io.grpc.Attributes;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.tallyhall.server.net.CallerMemory;
+import io.tallyhall.server.net.Sockets;
 import io.tallyhall.server.security.Access;
 import io.tallyhall.server.security.Tokens;
+import java.util.LinkedHashMap;
 import java.util.Objects;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** What the calls of one connection share. */
@@ -19,16 +23,28 @@ final class GrpcConnection {
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
-  private final EventLoop thread;
+  private static final int CHECK_SECONDS = 2;
+  private static final int MAX_SENDING_SECONDS = 10;
+
+  /** While no node can decide, callers come straight back, and each return costs a handshake. */
+  private static final int LEAST_SECONDS_IN_DOUBT = 10;
+
+  /** With the connection's age when each began, the oldest first. */
+  private final SequencedMap<RateLimitCall, Long> withoutMessage = new LinkedHashMap<>();
+
+  private final Channel channel;
   private final CallerMemory.Share memory;
   private final Tokens tokens;
+  private long ageSeconds;
+  private boolean isSentAway;
   private @Nullable String authorization;
   private Tokens.@Nullable Shown token;
 
-  GrpcConnection(EventLoop thread, CallerMemory.Share memory, Tokens tokens) {
-    this.thread = thread;
+  GrpcConnection(Channel channel, CallerMemory.Share memory, Tokens tokens) {
+    this.channel = channel;
     this.memory = memory;
     this.tokens = tokens;
+    Sockets.whileOpen(channel, CHECK_SECONDS, this::check);
   }
 
   static GrpcConnection of(ServerCall<?, ?> call) {
@@ -36,7 +52,7 @@ final class GrpcConnection {
   }
 
   EventLoop thread() {
-    return thread;
+    return channel.eventLoop();
   }
 
   CallerMemory.Share memory() {
@@ -54,5 +70,26 @@ final class GrpcConnection {
 
   Access accessOf(Tokens.@Nullable Shown shown) {
     return tokens.accessOf(shown);
+  }
+
+  void awaitMessage(RateLimitCall call) {
+    withoutMessage.put(call, ageSeconds);
+  }
+
+  void stopAwaiting(RateLimitCall call) {
+    withoutMessage.remove(call);
+  }
+
+  /** It counts its own runs, so that a pause of this node is not held against the caller. */
+  private void check() {
+    ageSeconds += CHECK_SECONDS;
+    var oldest = withoutMessage.firstEntry();
+    if (oldest != null && ageSeconds - oldest.getValue() > MAX_SENDING_SECONDS) {
+      Sockets.abort(channel);
+    } else if (!isSentAway && ageSeconds >= LEAST_SECONDS_IN_DOUBT && !tokens.areCurrent()) {
+      isSentAway = true;
+      // The library makes a GOAWAY of this, and finishes the calls under way.
+      var _ = channel.close();
+    }
   }
 }

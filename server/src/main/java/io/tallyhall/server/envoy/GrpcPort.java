@@ -109,7 +109,7 @@ public final class GrpcPort {
       return;
     }
     var ends = new Ends(channel.localAddress(), channel.remoteAddress());
-    var connection = new GrpcConnection(channel.eventLoop(), prepare.apply(channel), tokens);
+    var connection = new GrpcConnection(channel, prepare.apply(channel), tokens);
     connections.put(ends, connection);
     var _ = channel.closeFuture().addListener(_ -> connections.remove(ends, connection));
   }

@@ -54,6 +54,7 @@ final class RateLimitCall extends ServerCall.Listener<RateLimitRequest> {
     connection = GrpcConnection.of(call);
     token = connection.tokenIn(headers);
     hold(MAX_MESSAGE_BYTES);
+    connection.awaitMessage(this);
     // A second message would otherwise lie in a buffer that nobody counts.
     call.request(2);
   }
@@ -62,6 +63,7 @@ final class RateLimitCall extends ServerCall.Listener<RateLimitRequest> {
   public void onMessage(RateLimitRequest message) {
     if (!hasMessage) {
       hasMessage = true;
+      connection.stopAwaiting(this);
       run(message);
       if (isWaiting) {
         hold((long) PARSED_BYTES_PER_BYTE * message.getSerializedSize());
@@ -93,13 +95,14 @@ final class RateLimitCall extends ServerCall.Listener<RateLimitRequest> {
     if (isWaiting && access.equals(Tokens.UNCONFIRMED)) {
       var _ =
           connection.thread().schedule(() -> run(message), TOKEN_POLL_MS, TimeUnit.MILLISECONDS);
-    } else if (access instanceof Access.None stranger) {
+    } else if (access instanceof Access.None stranger && !access.equals(Tokens.IN_DOUBT)) {
       refuse(stranger.refusal());
     } else if (stopWaiting()) {
       int descriptors = message.getDescriptorsCount();
       gateways.pass(
           connection.thread(),
           () -> Descriptors.read(message),
+          token,
           access,
           () -> !call.isCancelled(),
           told -> answer(told, descriptors));
@@ -117,6 +120,7 @@ final class RateLimitCall extends ServerCall.Listener<RateLimitRequest> {
       return false;
     }
     isWaiting = false;
+    connection.stopAwaiting(this);
     connection.memory().giveBack(heldBytes);
     return true;
   }

@@ -1,105 +1,147 @@
 package io.tallyhall.server.gateway;
 
-import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
-import io.tallyhall.api.Request;
+import io.tallyhall.api.Op;
 import io.tallyhall.api.Status;
+import io.tallyhall.server.security.Access;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Finishes, on one I/O thread, the calls whose proxy has stopped waiting. A refund is costly and
- * follows a slow spell, so each workspace's go one at a time.
- */
-public final class FollowUps {
+/** Finishes, on one I/O thread, the calls whose proxy has stopped waiting. */
+final class FollowUps {
   static final long PAUSE_MS = 1_000;
   static final long PATIENCE_MS = 3_600_000;
 
-  /** Shared by all threads. */
-  public static final class Counts {
-    /** With the longest names, and a queue of its own. */
-    private static final int FOLLOW_UP_BYTES = 2_048;
+  /** Under way for one workspace. A refund is costly, and follows a slow spell. */
+  static final int WINDOW = 64;
 
-    private static final int HEAP_BYTES_PER_BYTE = 32;
+  private static final class Task {
+    FollowUp followUp;
+    final long untilMs;
 
-    public final LongAdder open = new LongAdder();
-    public final LongAdder refunded = new LongAdder();
-    public final LongAdder abandoned = new LongAdder();
+    /** Null unless a file has it. */
+    final @Nullable Runnable dropFromFile;
 
-    private final long mostOpen;
-
-    public Counts(long heapBytes) {
-      mostOpen = heapBytes / HEAP_BYTES_PER_BYTE / FOLLOW_UP_BYTES;
+    Task(FollowUp followUp, long untilMs, @Nullable Runnable dropFromFile) {
+      this.followUp = followUp;
+      this.untilMs = untilMs;
+      this.dropFromFile = dropFromFile;
     }
   }
 
-  private record FollowUp(Request.Decide request, long untilMs) {}
-
   private final ClusterLink cluster;
-  private final Counts counts;
+  private final Backlog backlog;
+  private final Function<String, Access> accessOfHash;
+  private final Set<Task> open = new LinkedHashSet<>();
+  private final Map<String, Line> byWorkspace = new HashMap<>();
+  private boolean stopped;
 
-  /** Those that wait behind the one under way. */
-  private final Map<String, Queue<FollowUp>> byWorkspace = new HashMap<>();
-
-  FollowUps(ClusterLink cluster, Counts counts) {
+  FollowUps(ClusterLink cluster, Backlog backlog, Function<String, Access> accessOfHash) {
     this.cluster = cluster;
-    this.counts = counts;
-  }
-
-  static Request.Decide refundOf(Request.Decide charge) {
-    return Request.Decide.refund(charge.workspace(), charge.key(), Amounts.NONE);
+    this.backlog = backlog;
+    this.accessOfHash = accessOfHash;
   }
 
   /** Sends it until it is decided. A finish-only charge that turns out allowed is then refunded. */
-  void add(Request.Decide request) {
-    if (counts.open.sum() >= counts.mostOpen) {
-      counts.abandoned.increment();
-      return;
-    }
-    counts.open.increment();
-    var followUp = new FollowUp(request, cluster.monotonicMs() + PATIENCE_MS);
-    Queue<FollowUp> waiting = byWorkspace.putIfAbsent(request.workspace(), new ArrayDeque<>(0));
-    if (waiting == null) {
-      send(followUp);
+  void add(FollowUp followUp) {
+    if (!stopped && backlog.hasRoomInMemory()) {
+      backlog.open.increment();
+      begin(followUp, null);
     } else {
-      waiting.add(followUp);
+      backlog.store(followUp);
     }
   }
 
-  private void send(FollowUp followUp) {
-    if (cluster.monotonicMs() > followUp.untilMs) {
-      counts.abandoned.increment();
-      end(followUp);
-    } else {
-      cluster.send(followUp.request, answer -> answered(followUp, answer));
-    }
+  /** For one that the backlog counts as open. */
+  void begin(FollowUp followUp, @Nullable Runnable dropFromFile) {
+    var task = new Task(followUp, cluster.monotonicMs() + PATIENCE_MS, dropFromFile);
+    open.add(task);
+    byWorkspace.computeIfAbsent(followUp.request().workspace(), Line::new).join(task);
   }
 
-  private void answered(FollowUp followUp, Answer answer) {
-    if (answer instanceof Answer.Retry) {
-      cluster.after(PAUSE_MS, () -> send(followUp));
-    } else if (answer.status() == Status.ALLOWED) {
-      send(new FollowUp(refundOf(followUp.request), followUp.untilMs));
-    } else {
-      counts.refunded.add(answer.status() == Status.REFUNDED ? 1 : 0);
-      end(followUp);
-    }
+  /** Leaves all that is open to the node's next run, and those too. */
+  void stop(List<FollowUp> more) {
+    stopped = true;
+    more.forEach(backlog::storeAtStop);
+    open.stream()
+        .filter(task -> task.dropFromFile == null)
+        .forEach(task -> backlog.storeAtStop(task.followUp));
   }
 
-  private void end(FollowUp followUp) {
-    counts.open.decrement();
-    byWorkspace.computeIfPresent(
-        followUp.request.workspace(),
-        (_, waiting) -> {
-          FollowUp next = waiting.poll();
-          if (next == null) {
-            return null;
-          }
-          cluster.after(0, () -> send(next));
-          return waiting;
-        });
+  /** One workspace's follow-ups. */
+  private final class Line {
+    private final String workspace;
+    private final Queue<Task> waiting = new ArrayDeque<>(0);
+    private int underWay;
+
+    Line(String workspace) {
+      this.workspace = workspace;
+    }
+
+    void join(Task task) {
+      if (underWay < WINDOW) {
+        underWay++;
+        send(task);
+      } else {
+        waiting.add(task);
+      }
+    }
+
+    private void send(Task task) {
+      FollowUp followUp = task.followUp;
+      String hash = followUp.unconfirmedToken();
+      Answer refusal = hash == null ? null : accessOfHash.apply(hash).refuse(followUp.request());
+      if (cluster.monotonicMs() > task.untilMs) {
+        backlog.abandon(followUp, "no decision came in an hour");
+        end(task);
+      } else if (refusal != null) {
+        answered(task, refusal);
+      } else {
+        cluster.send(followUp.request(), answer -> answered(task, answer));
+      }
+    }
+
+    private void answered(Task task, Answer answer) {
+      if (answer instanceof Answer.Retry) {
+        // To the back, so that one that stays refused holds up no other.
+        waiting.add(task);
+        cluster.after(PAUSE_MS, this::sendNext);
+      } else if (answer.status() == Status.ALLOWED) {
+        task.followUp = FollowUp.refundOf(task.followUp.request());
+        send(task);
+      } else {
+        if (answer.status() == Status.REFUNDED) {
+          backlog.refunded.increment();
+        } else if (answer.status() != Status.COMMITTED
+            && task.followUp.request().op() != Op.CHARGE) {
+          backlog.abandon(task.followUp, "its answer is " + answer.status());
+        }
+        end(task);
+      }
+    }
+
+    private void end(Task task) {
+      open.remove(task);
+      backlog.open.decrement();
+      if (task.dropFromFile != null) {
+        task.dropFromFile.run();
+      }
+      cluster.after(0, this::sendNext);
+    }
+
+    private void sendNext() {
+      if (!waiting.isEmpty()) {
+        send(waiting.remove());
+      } else if (--underWay == 0) {
+        byWorkspace.remove(workspace);
+      }
+    }
   }
 }

@@ -1,13 +1,24 @@
 package io.tallyhall.server.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Rules;
+import io.tallyhall.api.Sha256;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.SubjectKey;
+import io.tallyhall.server.gateway.GateCall.Kind;
+import io.tallyhall.server.security.Access;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides one I/O thread's gateway calls. Nobody else can resend a key that it has made, so it
@@ -16,31 +27,62 @@ import java.util.function.Consumer;
 public final class Gate {
   private static final Answer CALLER_GONE =
       new Answer.Refused(Status.INVALID, "a gateway must keep both sides of its connection open");
+  private static final Answer STOPPING =
+      new Answer.Retry(
+          Status.BUSY, Answer.Retry.nothingCharged("busy: this node is stopping"), 100, null);
 
   private final ClusterLink cluster;
   private final FollowUps followUps;
   private final String idPrefix = UUID.randomUUID() + "-";
-  private long ids;
 
-  public Gate(ClusterLink cluster, FollowUps.Counts counts) {
+  /** Those that would need a follow-up if no answer came. */
+  private final Set<Request.Decide> undecided = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  private long ids;
+  private boolean stopped;
+
+  public Gate(ClusterLink cluster, Backlog backlog, Function<String, Access> accessOfHash) {
     this.cluster = cluster;
-    followUps = new FollowUps(cluster, counts);
+    followUps = new FollowUps(cluster, backlog, accessOfHash);
   }
 
   /** Throws {@link io.tallyhall.api.InvalidRequestException} for bad input. */
   public Request.Decide requestFor(GateCall call) {
-    String id = call.requestId() == null ? idPrefix + ids++ : call.requestId();
+    Op op = call.kind() == Kind.RECORD ? Op.RECORD : Op.CHARGE;
+    String id = call.requestId();
+    if (id == null) {
+      id = idPrefix + ids++;
+    } else if (op == Op.RECORD) {
+      id = idOfRecord(id, call);
+    }
     String key = SubjectKey.of(call.party(), id);
-    return new Request.Decide(call.op(), call.workspace(), key, call.amounts(), 0, false, 0)
+    return new Request.Decide(op, call.workspace(), key, call.amounts(), 0, false, 0)
         .by(call.party());
   }
 
+  /** One request may have a charge, and a record for each of several meters. */
+  private static String idOfRecord(String requestId, GateCall call) {
+    var text = new StringBuilder(requestId).append(":record");
+    for (int i = 0; i < call.amounts().size(); i++) {
+      text.append(':').append(call.amounts().meter(i));
+    }
+    String id = text.toString();
+    return id.contains("/") || id.getBytes(UTF_8).length > Rules.MAX_TEXT_BYTES
+        ? Sha256.hex(id)
+        : id;
+  }
+
   /** Finished work is billed even if the proxy has stopped waiting. */
-  public void decide(Request.Decide request, BooleanSupplier callerWaits, Consumer<Answer> done) {
-    if (request.op() == Op.RECORD) {
-      cluster.send(request, done);
-    } else if (callerWaits.getAsBoolean()) {
-      cluster.send(request, callerWaits, done);
+  public void decide(
+      GateCall call, Request.Decide request, BooleanSupplier callerWaits, Consumer<Answer> done) {
+    boolean isRecord = call.kind() == Kind.RECORD;
+    if (stopped) {
+      done.accept(STOPPING);
+    } else if (isRecord || callerWaits.getAsBoolean()) {
+      if (isRecord || call.requestId() == null) {
+        undecided.add(request);
+      }
+      cluster.send(request, isRecord ? () -> true : callerWaits, done);
     } else {
       done.accept(CALLER_GONE);
     }
@@ -49,8 +91,11 @@ public final class Gate {
   /** Returns what to tell the proxy of that answer. Call it once, just before telling it. */
   public Answer conclude(
       GateCall call, Request.Decide request, Answer answer, boolean callerWaits) {
-    if (call.op() == Op.RECORD) {
-      return afterRecord(request, answer);
+    boolean isLeftToNextRun = undecided.remove(request) && stopped;
+    if (isLeftToNextRun) {
+      return unknown("this node is stopping, and will finish the call when it is back");
+    } else if (call.kind() == Kind.RECORD) {
+      return answer instanceof Answer.Retry ? followUp(request, null) : answer;
     }
     // A proxy with its own id may have asked another node meanwhile, and served the request.
     return call.requestId() == null ? afterCharge(request, answer, callerWaits) : answer;
@@ -58,21 +103,34 @@ public final class Gate {
 
   private Answer afterCharge(Request.Decide charge, Answer answer, boolean callerWaits) {
     if (answer.status() == Status.UNKNOWN) {
-      followUps.add(charge.asFinishOnly());
+      followUps.add(FollowUp.of(charge, null));
     } else if (answer.status() == Status.ALLOWED && !callerWaits) {
-      followUps.add(FollowUps.refundOf(charge));
+      followUps.add(FollowUp.refundOf(charge));
     } else {
       return answer;
     }
     return unknown("no decision came in time; this node will refund whatever it charged");
   }
 
-  private Answer afterRecord(Request.Decide record, Answer answer) {
-    if (!(answer instanceof Answer.Retry)) {
-      return answer;
-    }
-    followUps.add(record);
-    return unknown("the work is not known to be billed yet; this node will go on trying");
+  /**
+   * Sees to it that a record is billed, or that a charge is not. Returns what to tell the proxy.
+   *
+   * @param unconfirmedToken the hash of a token that must first turn out to allow the call
+   */
+  public Answer followUp(Request.Decide request, @Nullable String unconfirmedToken) {
+    followUps.add(FollowUp.of(request, unconfirmedToken));
+    return unknown("the call is not known to be done yet; this node will go on trying");
+  }
+
+  /** Takes one that {@link Backlog#resume} has handed out. */
+  public void resume(FollowUp stored, Runnable ended) {
+    followUps.begin(stored, ended);
+  }
+
+  /** Gives every unfinished call to the backlog. None of their charges is called allowed later. */
+  public void stop() {
+    stopped = true;
+    followUps.stop(undecided.stream().map(request -> FollowUp.of(request, null)).toList());
   }
 
   private static Answer unknown(String message) {

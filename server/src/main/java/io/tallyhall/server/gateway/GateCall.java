@@ -1,15 +1,27 @@
 package io.tallyhall.server.gateway;
 
 import io.tallyhall.api.Amounts;
-import io.tallyhall.api.Op;
 import io.tallyhall.api.Party;
+import io.tallyhall.api.Sha256;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a proxy asks for one request.
  *
- * @param op a charge, or a record of finished work
  * @param requestId null unless the operator has said that the proxy makes one for each request
  */
 public record GateCall(
-    Op op, String workspace, Party party, Amounts amounts, @Nullable String requestId) {}
+    Kind kind, String workspace, Party party, Amounts amounts, @Nullable String requestId) {
+  public enum Kind {
+    CHARGE,
+    /** Bills finished work. */
+    RECORD,
+    /** Takes back the charge of a request that the proxy has turned away. */
+    WITHDRAWAL
+  }
+
+  /** Nobody can find a secret that gives a known key, so only its maker can withdraw a charge. */
+  public static String idFromSecret(String secret) {
+    return "gate-secret-" + Sha256.hex(secret);
+  }
+}

@@ -7,13 +7,15 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
 import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.InvalidRequestException;
-import io.tallyhall.api.Op;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
 import io.tallyhall.server.gateway.GateCall;
 import io.tallyhall.server.metrics.Metrics;
+import io.tallyhall.server.security.Access;
+import io.tallyhall.server.security.Tokens;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -35,19 +37,27 @@ final class GateEndpoint {
   static void addTo(Routes routes, Gateways gateways, Metrics metrics) {
     Consumer<Status> counter = metrics.gatewayCalls("http");
     routes.add(
-        "GET /v1/gate?deny&key_header",
+        "GET /v1/gate?deny&key_header&secret_header&unserved",
+        GateEndpoint::refuse,
         call -> {
           HttpResponseStatus denial = denialCode(call.query("deny"));
+          boolean unserved = call.flagQuery("unserved", false);
           gateways.pass(
               call.thread(),
-              () -> read(call),
+              () -> read(call, unserved),
+              call.token(),
               call.access(),
               call.forwarded()::callerWaits,
               answer -> {
                 counter.accept(answer.answer().status());
-                call.reply(respond(answer, denial));
+                call.reply(respond(answer, denial, unserved));
               });
         });
+  }
+
+  /** {@link Gateways} judges the calls whose token is in doubt. */
+  private static @Nullable Answer refuse(Access access) {
+    return access.equals(Tokens.IN_DOUBT) ? null : Routes.Guard.TOKEN.refuse(access);
   }
 
   private static HttpResponseStatus denialCode(@Nullable String deny) {
@@ -58,7 +68,7 @@ final class GateEndpoint {
     };
   }
 
-  private static GateCall read(HttpCall call) {
+  private static GateCall read(HttpCall call, boolean unserved) {
     HttpHeaders headers = call.headers();
     headers.iteratorCharSequence().forEachRemaining(header -> checkKnown(header.getKey()));
     String meter = required(headers, METER);
@@ -66,16 +76,29 @@ final class GateEndpoint {
     String written = optional(headers, AMOUNT);
     long amount = written == null ? 1 : TextForms.parseWhole(AMOUNT.toString(), written);
     Rules.checkAmount(AMOUNT.toString(), amount);
-    String keyHeader = call.query("key_header");
-    if (keyHeader != null) {
-      Rules.checkText("key_header", keyHeader);
-    }
     return new GateCall(
-        Op.CHARGE,
+        unserved ? GateCall.Kind.WITHDRAWAL : GateCall.Kind.CHARGE,
         required(headers, WORKSPACE),
         Party.of(optional(headers, SUBJECT), optional(headers, MEMBER)),
         Amounts.of(meter, amount),
-        keyHeader == null ? null : required(headers, keyHeader));
+        requestId(call, unserved));
+  }
+
+  private static @Nullable String requestId(HttpCall call, boolean unserved) {
+    String id = headerNamedBy(call, "key_header");
+    String secret = headerNamedBy(call, "secret_header");
+    Rules.check(id == null || secret == null, "give key_header or secret_header, and not both");
+    Rules.check(!unserved || secret != null, "unserved needs secret_header");
+    return secret == null ? id : GateCall.idFromSecret(secret);
+  }
+
+  private static @Nullable String headerNamedBy(HttpCall call, String parameter) {
+    String name = call.query(parameter);
+    if (name == null) {
+      return null;
+    }
+    Rules.checkText(parameter, name);
+    return required(call.headers(), name);
   }
 
   /** A misspelt amount would charge 1. */
@@ -114,12 +137,17 @@ final class GateEndpoint {
     return value;
   }
 
-  private static FullHttpResponse respond(GateAnswer told, HttpResponseStatus denial) {
+  private static FullHttpResponse respond(
+      GateAnswer told, HttpResponseStatus denial, boolean unserved) {
     FullHttpResponse response = told.echo().reply(told.answer());
     HttpHeaders headers = response.headers().add(GateAnswer.STATUS_HEADER, told.status());
     told.forUser(headers::add);
     if (!told.key().isEmpty()) {
       headers.add(GateAnswer.KEY_HEADER, new AsciiString(told.key().getBytes(UTF_8), false));
+    }
+    if (unserved && told.answer().status() == Status.UNKNOWN) {
+      // The proxy need not try another node.
+      return response.setStatus(HttpResponseStatus.ACCEPTED);
     }
     return told.answer().status() == Status.DENIED ? response.setStatus(denial) : response;
   }

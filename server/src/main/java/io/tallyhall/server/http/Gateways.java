@@ -7,17 +7,22 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Request;
 import io.tallyhall.routing.Resender;
+import io.tallyhall.server.gateway.Backlog;
 import io.tallyhall.server.gateway.ClusterLink;
-import io.tallyhall.server.gateway.FollowUps;
+import io.tallyhall.server.gateway.FollowUp;
 import io.tallyhall.server.gateway.Gate;
 import io.tallyhall.server.gateway.GateCall;
 import io.tallyhall.server.gateway.RateLimitHeaders;
 import io.tallyhall.server.metrics.Metrics;
 import io.tallyhall.server.security.Access;
+import io.tallyhall.server.security.Tokens;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
@@ -31,24 +36,31 @@ public final class Gateways {
   private static final CompletableFuture<OptionalLong> NO_WAIT =
       CompletableFuture.completedFuture(OptionalLong.empty());
 
+  private static final long DISK_EVERY_MS = 50;
+
   private record OfThread(
       Gate gate, RateLimitHeaders headers, DenialWaits waits, DenialWaits.Reader reader) {}
 
   private final Map<EventLoop, OfThread> threads = new ConcurrentHashMap<>();
-  private final FollowUps.Counts followUps = new FollowUps.Counts(Runtime.getRuntime().maxMemory());
+  private final Backlog backlog;
+  private final Tokens tokens;
   private final LongAdder deciding = new LongAdder();
+  private volatile boolean hasServed;
 
-  Gateways(Metrics metrics) {
+  public Gateways(Tokens tokens, Metrics metrics, Path dataFolder) throws IOException {
+    this.tokens = tokens;
+    backlog = new Backlog(Runtime.getRuntime().maxMemory(), dataFolder);
     metrics.gauge(
-        "gateway_follow_ups", "Calls that this node is finishing for a proxy", followUps.open::sum);
+        "gateway_follow_ups", "Calls that this node is finishing for a proxy", backlog::inMemory);
+    metrics.gauge("gateway_stored_bytes", "Follow-ups that wait on disk", backlog::storedBytes);
     metrics.counter(
         "tallyhall_gateway_refunds_total",
         "Charges given back because the proxy never heard of them",
-        followUps.refunded::sum);
+        backlog.refunded::sum);
     metrics.counter(
         "tallyhall_gateway_abandoned_total",
-        "Follow-ups given up, for want of room or after an hour",
-        followUps.abandoned::sum);
+        "Follow-ups that were refused, found no room, or got no decision in an hour",
+        backlog.abandoned::sum);
   }
 
   public void addThread(EventLoop thread, Forwarder forwarder) {
@@ -56,21 +68,56 @@ public final class Gateways {
     threads.put(
         thread,
         new OfThread(
-            new Gate(link, followUps),
+            new Gate(link, backlog, tokens::accessOfHash),
             new RateLimitHeaders(link),
             new DenialWaits(System::nanoTime),
             new DenialWaits.Reader(link::send, link::after)));
   }
 
+  /** Call it once every thread has been added. */
+  public void start() {
+    var _ =
+        Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name("follow-ups").daemon().factory())
+            .scheduleWithFixedDelay(
+                () -> {
+                  backlog.flush();
+                  backlog.resume(this::resume);
+                },
+                0,
+                DISK_EVERY_MS,
+                TimeUnit.MILLISECONDS);
+  }
+
+  private void resume(FollowUp stored, Runnable ended) {
+    Map.Entry<EventLoop, OfThread> any = threads.entrySet().iterator().next();
+    any.getKey().execute(() -> any.getValue().gate.resume(stored, ended));
+  }
+
+  /** Completes once every unfinished call is on disk, for the node's next run. */
+  public CompletableFuture<Void> stop() {
+    return CompletableFuture.allOf(
+            threads.entrySet().stream()
+                .map(each -> CompletableFuture.runAsync(each.getValue().gate::stop, each.getKey()))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenRunAsync(backlog::close, HttpCall.OFF_THREAD);
+  }
+
+  /** Whether a proxy has called since the node started. */
+  public boolean hasServed() {
+    return hasServed;
+  }
+
   /** With those whose proxy has stopped waiting. */
   long callsUnderWay() {
-    return deciding.sum() + followUps.open.sum();
+    return deciding.sum() + backlog.open.sum();
   }
 
   /** Answers once, on that thread. {@code reader} may throw {@link InvalidRequestException}. */
   public void pass(
       EventLoop thread,
       Supplier<GateCall> reader,
+      Tokens.@Nullable Shown token,
       Access access,
       BooleanSupplier callerWaits,
       Consumer<GateAnswer> done) {
@@ -81,16 +128,34 @@ public final class Gateways {
       call = reader.get();
       request = own.gate.requestFor(call);
     } catch (InvalidRequestException e) {
-      done.accept(GateAnswer.refusing(EchoedFields.refusal(e)));
+      done.accept(
+          GateAnswer.refusing(
+              access instanceof Access.None(Answer stranger) ? stranger : EchoedFields.refusal(e)));
       return;
     }
     Answer refusal = access.refuse(request);
-    if (refusal != null) {
+    String unconfirmedToken = null;
+    // No proxy sends these again, so they wait here until the token is out of doubt.
+    if (refusal instanceof Answer.Retry
+        && call.kind() != GateCall.Kind.CHARGE
+        && token != null
+        && tokens.lastKnownAccessOf(token) instanceof Access.Granted lastKnown
+        && lastKnown.refuse(request) == null) {
+      unconfirmedToken = token.hash();
+    } else if (refusal != null) {
       done.accept(GateAnswer.refusing(refusal));
+      return;
+    }
+    if (!hasServed) {
+      hasServed = true;
+    }
+    if (unconfirmedToken != null || call.kind() == GateCall.Kind.WITHDRAWAL) {
+      done.accept(GateAnswer.refusing(own.gate.followUp(request, unconfirmedToken)));
       return;
     }
     deciding.increment();
     own.gate.decide(
+        call,
         request,
         callerWaits,
         decision -> {

@@ -19,14 +19,15 @@ public final class HttpApi {
   final Metrics metrics;
   public final Gateways gateways;
 
-  public HttpApi(RunningNode node, Tokens tokens, Metrics metrics, WebhookSender webhooks) {
+  public HttpApi(
+      RunningNode node, Tokens tokens, Metrics metrics, WebhookSender webhooks, Gateways gateways) {
     this.node = node;
     this.tokens = tokens;
     this.metrics = metrics;
     metrics.gauge("http_body_bytes", "Heap for large bodies of running requests", bodies::taken);
     DecisionEndpoints.addTo(routes);
     WorkspaceEndpoints.addTo(routes, node);
-    gateways = new Gateways(metrics);
+    this.gateways = gateways;
     GateEndpoint.addTo(routes, gateways, metrics);
     LineItemEndpoints.addTo(routes, node);
     AdminEndpoints.addTo(routes, node);

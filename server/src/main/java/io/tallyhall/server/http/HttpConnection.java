@@ -63,6 +63,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean hasAnswered;
   private boolean advancing;
   private boolean closing;
+  private boolean isNew = true;
   private boolean headBegun;
   private int waitedSeconds;
   private @Nullable String authorization;
@@ -224,7 +225,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void write(HttpExchange exchange) {
     FullHttpResponse response = exchange.takeResponse();
     api.underWay.decrement();
-    if (api.node.isStopping() && unanswered.isEmpty()) {
+    if (unanswered.isEmpty() && shouldGoElsewhere()) {
       HttpUtil.setKeepAlive(response, false);
     }
     if (!HttpUtil.isKeepAlive(response)) {
@@ -238,6 +239,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         channel.voidPromise());
     hasAnswered = true;
     waitedSeconds = 0;
+  }
+
+  /**
+   * A balancer may keep only new connections from a node that is cut off. A new one is spared, or
+   * each call would cost a handshake while no node can decide.
+   */
+  private boolean shouldGoElsewhere() {
+    return api.node.isStopping() || (!isNew && !api.tokens.areCurrent());
   }
 
   /** Takes no more requests, and refuses the one that has not arrived whole, if any. */
@@ -277,6 +286,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void checkProgress() {
+    isNew = false;
     waitedSeconds += CHECK_SECONDS;
     boolean isSending =
         arriving == null ? headBegun && unanswered.isEmpty() : unanswered.size() <= 1;

@@ -30,12 +30,17 @@ public final class DurableFiles {
   /** At every moment the file has all of its old text, or all of the new. */
   public static void replace(Path file, String text, FileAttribute<?>... attributes)
       throws IOException {
-    Path draft = file.resolveSibling(file.getFileName() + ".draft");
+    Path draft = draftOf(file);
     Files.deleteIfExists(draft);
     Files.writeString(Files.createFile(draft, attributes), text);
     sync(draft);
     Files.move(draft, file, ATOMIC_MOVE);
     sync(requireNonNull(file.toAbsolutePath().getParent()));
+  }
+
+  /** What a failed {@link #replace} may leave behind. */
+  public static Path draftOf(Path file) {
+    return file.resolveSibling(file.getFileName() + ".draft");
   }
 
   public static void sync(Path fileOrFolder) throws IOException {

@@ -29,7 +29,7 @@ public final class Tokens {
   public static final String NOT_CURRENT =
       "this node is starting or cut off, so its copy of the tokens may be out of date";
 
-  private static final Access IN_DOUBT = busy(NOT_CURRENT + "; admin.token works", 200);
+  public static final Access IN_DOUBT = busy(NOT_CURRENT + "; admin.token works", 200);
 
   /** Ask again shortly: the node is about to know whether the token is new or wrong. */
   public static final Access UNCONFIRMED = busy("this node is checking the bearer token", 100);
@@ -145,6 +145,18 @@ public final class Tokens {
       return Access.FULL;
     }
     return isOfANode(shown) ? FORWARDING : accessOfStored(shown);
+  }
+
+  /** What the token might do by this node's copy, however old. It is no ground for acting. */
+  public @Nullable Access lastKnownAccessOf(Shown shown) {
+    Known tokens = known;
+    StoredToken token = tokens == null ? null : tokens.byHash.get(shown.hash());
+    return token == null ? null : token.access();
+  }
+
+  /** For a token that this node has known before, and which therefore cannot be new. */
+  public Access accessOfHash(String hash) {
+    return accessOf(new Shown(hash, Long.MIN_VALUE / 2));
   }
 
   private Access accessOfStored(Shown shown) {

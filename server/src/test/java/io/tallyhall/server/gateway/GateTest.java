@@ -4,33 +4,87 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
-import io.tallyhall.api.Op;
 import io.tallyhall.api.Party;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
+import io.tallyhall.server.gateway.GateCall.Kind;
+import io.tallyhall.server.security.Access;
+import io.tallyhall.server.security.Tokens;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class GateTest {
   private static final Amounts ONE = Amounts.of("requests", 1);
   private static final Answer ALLOWED = new Answer.Allowed(1, null, false);
   private static final Answer REFUNDED = new Answer.Refunded(ONE, 2, false);
+  private static final Answer COMMITTED = new Answer.Committed(ONE, Amounts.NONE, false);
   private static final Answer BUSY = new Answer.Retry(Status.BUSY, "", 0, null);
   private static final Answer UNKNOWN = new Answer.Retry(Status.UNKNOWN, "", 0, null);
   private static final long HEAP_FOR_THREE = 3 * 65_536;
 
-  private final ScriptedCluster cluster = new ScriptedCluster();
-  private final FollowUps.Counts counts = new FollowUps.Counts(HEAP_FOR_THREE);
-  private final Gate gate = new Gate(cluster, counts);
   private final List<Status> told = new ArrayList<>();
+  private ScriptedCluster cluster;
+  private Path data;
+  private Backlog backlog;
+  private Gate gate;
+  private Access access = Tokens.IN_DOUBT;
   private boolean waits = true;
 
-  private Decide ask(Op op, String workspace, @Nullable String id) {
-    var call = new GateCall(op, workspace, Party.of("ann"), ONE, id);
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    data = folder;
+    startNode(HEAP_FOR_THREE);
+  }
+
+  private void startNode(long heapBytes) throws IOException {
+    cluster = new ScriptedCluster();
+    backlog = new Backlog(heapBytes, data);
+    gate = new Gate(cluster, backlog, _ -> access);
+  }
+
+  private void restart() throws IOException {
+    backlog.close();
+    startNode(HEAP_FOR_THREE);
+  }
+
+  /** As a cluster that has allowed every charge. Returns the keys that it billed or refunded. */
+  private List<String> answerAll() {
+    List<String> keys = new ArrayList<>();
+    while (true) {
+      backlog.flush();
+      backlog.resume(gate::resume);
+      if (cluster.unanswered.isEmpty()) {
+        return keys;
+      }
+      Decide next = (Decide) cluster.unanswered.element().request();
+      cluster.answer(
+          switch (next.op()) {
+            case RECORD -> COMMITTED;
+            case REFUND -> REFUNDED;
+            default -> ALLOWED;
+          });
+      if (!next.finishOnly()) {
+        keys.add(next.key());
+      }
+    }
+  }
+
+  private Decide recordOf(String id, Amounts amounts) {
+    return gate.requestFor(new GateCall(Kind.RECORD, "acme", Party.of("ann"), amounts, id));
+  }
+
+  private Decide ask(Kind kind, String workspace, @Nullable String id) {
+    var call = new GateCall(kind, workspace, Party.of("ann"), ONE, id);
     Decide request = gate.requestFor(call);
     gate.decide(
+        call,
         request,
         () -> waits,
         answer -> told.add(gate.conclude(call, request, answer, waits).status()));
@@ -38,7 +92,7 @@ class GateTest {
   }
 
   private Decide charge() {
-    return ask(Op.CHARGE, "acme", null);
+    return ask(Kind.CHARGE, "acme", null);
   }
 
   @Test
@@ -73,7 +127,7 @@ class GateTest {
     cluster.pass(FollowUps.PAUSE_MS);
     assertThat(cluster.answer(REFUNDED))
         .isEqualTo(Decide.refund("acme", charge.key(), Amounts.NONE));
-    assertThat(List.of(counts.open.sum(), counts.refunded.sum())).containsExactly(0L, 1L);
+    assertThat(List.of(backlog.open.sum(), backlog.refunded.sum())).containsExactly(0L, 1L);
   }
 
   @Test
@@ -91,17 +145,17 @@ class GateTest {
 
   @Test
   void aProxysOwnIdIsLeftToTheProxy() {
-    Decide first = ask(Op.CHARGE, "acme", "r1");
+    Decide first = ask(Kind.CHARGE, "acme", "r1");
     cluster.answer(UNKNOWN);
 
     assertThat(cluster.unanswered).isEmpty();
-    assertThat(ask(Op.CHARGE, "acme", "r1")).isEqualTo(first);
+    assertThat(ask(Kind.CHARGE, "acme", "r1")).isEqualTo(first);
   }
 
   @Test
   void aRefusedRecordIsSentAgainAndSoIsNotCalledBusy() {
     waits = false;
-    Decide record = ask(Op.RECORD, "acme", null);
+    Decide record = ask(Kind.RECORD, "acme", null);
     cluster.answer(BUSY);
     cluster.pass(FollowUps.PAUSE_MS);
 
@@ -112,19 +166,140 @@ class GateTest {
   }
 
   @Test
-  void followUpsGoOneAtATimeInEachWorkspaceAndAreBounded() {
-    for (String workspace : List.of("a", "a", "b", "c")) {
-      ask(Op.CHARGE, workspace, null);
+  void eachRecordOfARequestHasAKeyOfItsOwn() {
+    for (String id : List.of("r1", "a/b", "r".repeat(255))) {
+      assertThat(recordOf(id, ONE).key())
+          .isEqualTo(recordOf(id, ONE).key())
+          .isNotEqualTo(recordOf(id, Amounts.of("tokens", 1)).key())
+          .isNotEqualTo(ask(Kind.CHARGE, "acme", id).key());
     }
-    for (int i = 0; i < 4; i++) {
-      cluster.answer(UNKNOWN);
-    }
-    assertThat(cluster.unanswered).hasSize(2);
-    assertThat(counts.abandoned.sum()).isEqualTo(1);
+  }
 
+  @Test
+  void aWorkspacesFollowUpsTakeTurnsInAWindowForAnHour() throws IOException {
+    startNode(100 * HEAP_FOR_THREE);
+    for (int i = 0; i <= FollowUps.WINDOW; i++) {
+      gate.followUp(recordOf("r" + i, ONE), null);
+    }
+    assertThat(cluster.unanswered).hasSize(FollowUps.WINDOW);
+    gate.followUp(Decide.record("other", "k", ONE), null);
+    assertThat(cluster.unanswered).hasSize(FollowUps.WINDOW + 1);
+    refuseAll();
+    cluster.pass(FollowUps.PAUSE_MS);
+    assertThat(cluster.unanswered)
+        .extracting(ScriptedCluster.Sent::request)
+        .contains(recordOf("r" + FollowUps.WINDOW, ONE));
+
+    refuseAll();
+    cluster.pass(FollowUps.PATIENCE_MS);
+    assertThat(backlog.open.sum()).isZero();
+    assertThat(backlog.abandoned.sum()).isEqualTo(FollowUps.WINDOW + 2);
+  }
+
+  private void refuseAll() {
+    while (!cluster.unanswered.isEmpty()) {
+      cluster.answer(BUSY);
+    }
+  }
+
+  @Test
+  void recordsThatDoNotFitInMemoryWaitOnDisk() {
+    List<String> keys = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      keys.add(ask(Kind.RECORD, "acme", null).key());
+      refuseAll();
+      backlog.flush();
+    }
+    assertThat(backlog.inMemory()).isEqualTo(3);
+    cluster.pass(FollowUps.PAUSE_MS);
+
+    assertThat(answerAll()).containsExactlyInAnyOrderElementsOf(keys);
+    assertThat(data.resolve(Backlog.FOLDER)).isEmptyDirectory();
+    assertThat(backlog.storedBytes()).isZero();
+  }
+
+  @Test
+  void whileTheDiskFailsMemoryStaysBoundedAndTheLossIsCounted() throws IOException {
+    Path obstacle = Files.createFile(data.resolve(Backlog.FOLDER));
+    for (int i = 0; i < 8; i++) {
+      gate.followUp(recordOf("r" + i, ONE), null);
+      backlog.flush();
+    }
+    Files.delete(obstacle);
+
+    assertThat(backlog.abandoned.sum()).isEqualTo(2);
+    assertThat(answerAll()).hasSize(6);
+  }
+
+  @Test
+  void theNextRunFinishesWhatAStopLeaves() throws IOException {
+    Decide inDoubt = charge();
+    cluster.answer(UNKNOWN);
     cluster.answer(BUSY);
-    cluster.answer(new Answer.Closed(Status.VOIDED, false));
-    cluster.pass(FollowUps.PATIENCE_MS + 1);
-    assertThat(List.of(counts.open.sum(), counts.abandoned.sum())).containsExactly(0L, 3L);
+    Decide underWay = charge();
+    Decide record = ask(Kind.RECORD, "acme", null);
+    ask(Kind.CHARGE, "acme", "the proxy's");
+    gate.stop();
+    cluster.answer(ALLOWED);
+    restart();
+    backlog.resume(gate::resume);
+    gate.stop();
+    restart();
+
+    assertThat(told).containsExactly(Status.UNKNOWN, Status.UNKNOWN);
+    assertThat(answerAll()).containsExactlyInAnyOrder(inDoubt.key(), underWay.key(), record.key());
+    assertThat(data.resolve(Backlog.FOLDER)).isEmptyDirectory();
+  }
+
+  @Test
+  void aStoredRecordSaysHowOldItIs() throws IOException {
+    Decide record = ask(Kind.RECORD, "acme", null);
+    gate.stop();
+    restart();
+    backlog.resume(gate::resume);
+
+    Decide resent = (Decide) cluster.answer(new Answer.Refused(Status.TOO_OLD, ""));
+    assertThat(resent.firstSentAtMs()).isPositive();
+    assertThat(resent.party()).isEqualTo(record.party());
+    assertThat(resent.amounts()).isEqualTo(ONE);
+    assertThat(backlog.abandoned.sum()).isEqualTo(1);
+  }
+
+  @Test
+  void aDamagedFileBillsNothing() throws IOException {
+    ask(Kind.RECORD, "acme", null);
+    gate.stop();
+    restart();
+    try (var files = Files.list(data.resolve(Backlog.FOLDER))) {
+      Path file = files.findAny().orElseThrow();
+      byte[] text = Files.readAllBytes(file);
+      text[60] = (byte) (text[60] == 'Y' ? 'Z' : 'Y');
+      Files.write(file, text);
+    }
+
+    assertThat(answerAll()).isEmpty();
+    assertThat(backlog.abandoned.sum()).isEqualTo(1);
+  }
+
+  @Test
+  void aRecordWaitsUntilItsTokenIsOutOfDoubt() throws IOException {
+    gate.followUp(recordOf("r1", ONE), "hash");
+    gate.stop();
+    restart();
+    assertThat(answerAll()).isEmpty();
+    access = Access.FULL;
+    cluster.pass(FollowUps.PAUSE_MS);
+
+    assertThat(answerAll()).containsExactly(recordOf("r1", ONE).key());
+  }
+
+  @Test
+  void aTokenThatTurnsOutRevokedBillsNothing() {
+    gate.followUp(recordOf("r1", ONE), "hash");
+    access = new Access.None(new Answer.Refused(Status.UNAUTHORIZED, ""));
+    cluster.pass(FollowUps.PAUSE_MS);
+
+    assertThat(answerAll()).isEmpty();
+    assertThat(backlog.open.sum()).isZero();
   }
 }

@@ -1,0 +1,13 @@
+# Each request that Envoy denied billed 1
+
+**Found by** a model that tested release 0.6.0 on real processes.
+
+**How it showed.** Thirty denied requests made 30 tokens of overage.
+
+**Cause.** Envoy sends its end-of-stream call for a denied request too, with a `hits_addend` of 0. The node read that as 1, as it must for a charge.
+
+**Fix.** A record without an amount bills 0.
+
+**Cost.** A record that relied on the 1 must now give `hits_addend`. One with a constant amount still bills a denied request.
+
+**Tests.** `test_a_record_without_an_amount_bills_nothing`.

@@ -1,0 +1,47 @@
+package io.tallyhall.server.gateway;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.wire.RequestCodec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A call that only this node can finish: a record, a finish-only charge, or a refund.
+ *
+ * @param takenAtMs by this machine's clock
+ * @param unconfirmedToken the hash of its caller's token, if that was in doubt
+ */
+public record FollowUp(Request.Decide request, long takenAtMs, @Nullable String unconfirmedToken) {
+  static FollowUp of(Request.Decide call, @Nullable String unconfirmedToken) {
+    Request.Decide request = call.op() == Op.CHARGE ? call.asFinishOnly() : call;
+    return new FollowUp(request, System.currentTimeMillis(), unconfirmedToken);
+  }
+
+  static FollowUp refundOf(Request.Decide charge) {
+    return of(Request.Decide.refund(charge.workspace(), charge.key(), Amounts.NONE), null);
+  }
+
+  void write(ByteWriter out) {
+    var encoded = new ByteWriter();
+    RequestCodec.write(request, encoded);
+    out.bytes(encoded.toArray())
+        .fixed64(takenAtMs)
+        .optional(unconfirmedToken, (hash, to) -> to.string(hash));
+  }
+
+  /** A file may outlast the retention, so a record says how old it is, and is not billed again. */
+  static FollowUp read(ByteReader in) {
+    var call = (Request.Decide) RequestCodec.read(new ByteReader(in.bytes()));
+    long takenAtMs = in.fixed64();
+    if (call.op() == Op.RECORD) {
+      call =
+          new Request.Decide(
+                  Op.RECORD, call.workspace(), call.key(), call.amounts(), 0, false, takenAtMs)
+              .by(call.party());
+    }
+    return new FollowUp(call, takenAtMs, in.optional(ByteReader::string));
+  }
+}
