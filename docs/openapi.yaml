@@ -202,7 +202,7 @@ paths:
       summary: Charge a request for a proxy
       description: |
         Each call is a new charge, also as a `HEAD`. The node makes its key, and refunds the charge if
-        it answers `unknown` or finds that the caller has hung up. With `key_header` it does neither.
+        it answers `unknown` or finds that the caller has hung up. With `key_header` or `secret_header` it does neither.
         The proxy must keep its users from setting these headers. An unknown `Tallyhall-` header is `invalid`.
       parameters:
         - name: Tallyhall-Workspace
@@ -230,6 +230,14 @@ paths:
           in: query
           description: A header with an id that the proxy makes for each request. A subject's repeated id is charged once.
           schema: { type: string }
+        - name: secret_header
+          in: query
+          description: In place of `key_header`, for a random id that only the proxy knows.
+          schema: { type: string }
+        - name: unserved
+          in: query
+          description: With `secret_header`. The proxy has turned that request away, so its charge is refunded, or never made.
+          schema: { type: boolean, default: false }
       responses:
         "200":
           description: OK
@@ -240,6 +248,9 @@ paths:
               description: The tightest limit, what was left of it within the last second, and the seconds until it is whole again. A denial has it too. It may be absent.
               schema: { type: string, examples: ['"rate";r=412;t=37'] }
           content: { application/json: { schema: { $ref: "#/components/schemas/Allowed" } } }
+        "202":
+          description: "`unknown`, with `unserved`: this node will see to it that the request is not billed"
+          content: { application/json: { schema: { $ref: "#/components/schemas/Undecided" } } }
         "403":
           description: "`denied`, with `deny=403`; or else `forbidden`"
           content:

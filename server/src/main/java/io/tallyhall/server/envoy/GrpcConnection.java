@@ -85,7 +85,8 @@ final class GrpcConnection {
     ageSeconds += CHECK_SECONDS;
     var oldest = withoutMessage.firstEntry();
     if (oldest != null && ageSeconds - oldest.getValue() > MAX_SENDING_SECONDS) {
-      Sockets.abort(channel);
+      // Beneath the library, which would wait for that call.
+      var _ = channel.pipeline().firstContext().close();
     } else if (!isSentAway && ageSeconds >= LEAST_SECONDS_IN_DOUBT && !tokens.areCurrent()) {
       isSentAway = true;
       // The library makes a GOAWAY of this, and finishes the calls under way.
