@@ -663,6 +663,9 @@ public sealed interface Request {
   /** One range's open holds from {@code position} on; answered by {@link Answer.Holds}. */
   record ListHolds(String workspace, Position position, int max, boolean withLimits)
       implements OnWorkspace {
+    /** A page ends once its holds name this many meters and limits, so that it fits a frame. */
+    public static final int MOST_NAMES = 24_000;
+
     public ListHolds(String workspace, Position position, int max) {
       this(workspace, position, max, false);
     }

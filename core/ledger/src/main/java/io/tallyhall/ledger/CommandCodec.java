@@ -36,7 +36,7 @@ public final class CommandCodec {
       case PUT, VERSION_1_PUT, DELETE, VERSION_1_DELETE, GRANT, GRANT_CREDIT, OPEN, ADOPT, SETTLE ->
           LimitCommandCodec.read(tag, at, in);
       case ROUND, JUDGE, COPY, OWE, GIVE, RECEIVE -> EscrowCommandCodec.read(tag, at, in);
-      case BIND, UNPIN, TIDY, OVERRIDE -> SubjectCommandCodec.read(tag, at, in);
+      case BIND, UNPIN, UNPIN_ENDED, TIDY, OVERRIDE -> SubjectCommandCodec.read(tag, at, in);
       case CHANGE_WORKSPACE -> WorkspaceCommand.read(at, in);
       case CHANGE_PLAN -> new PlanCommand.Asked(PlanChange.read(in));
       case PLAN_APPLIED -> new PlanCommand.Applied(in.string(), in.varint(), in.varint());

@@ -13,6 +13,7 @@ import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.budget.Pool;
 import io.tallyhall.ledger.budget.ResizeRule;
 import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitBounds;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
 import java.util.List;
@@ -91,7 +92,11 @@ final class LimitChanges {
               + " different limits, deleted ones included");
     }
     Period period = LimitEditor.currentPeriod(account, put.terms(), change.period(), nowMs);
-    return period == null ? null : editor().put(put.terms(), period).view();
+    if (period == null) {
+      return null;
+    }
+    String noRoom = ledger.usesFormat7() ? new LimitBounds(limitSet).refusal(put.terms()) : null;
+    return noRoom == null ? editor().put(put.terms(), period).view() : invalid("name: " + noRoom);
   }
 
   /** Whether putting the same size again makes a cut fall that an earlier release has stopped. */

@@ -60,6 +60,18 @@ public final class PinnedBindings extends TablePart<PinnedBindings> {
     } else if (pinned != null) {
       table.remove(key);
     }
+    store(key, binding, ledger);
+  }
+
+  void unpin(Position key, Ledger ledger) {
+    KeyRecord.Bound pinned = get(key);
+    if (pinned != null) {
+      table.remove(key);
+      store(key, pinned, ledger);
+    }
+  }
+
+  private void store(Position key, KeyRecord.Bound binding, Ledger ledger) {
     scratch.clear();
     binding.write(ledger.timeMs(), scratch);
     ledger.records().put(key, ledger.timeMs(), scratch.array(), scratch.size());

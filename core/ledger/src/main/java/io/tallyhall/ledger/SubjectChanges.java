@@ -32,6 +32,7 @@ record SubjectChanges(Ledger ledger) {
           ledger.pinnedBindings().bind(position, pinned, ledger);
         }
       }
+      case SubjectCommand.UnpinEnded _ -> ledger.pinnedBindings().unpin(position, ledger);
       case SubjectCommand.Tidy _ -> {
         SubjectRow row = ledger.subjects().get(position);
         if (row != null) {

@@ -18,6 +18,9 @@ public sealed interface SubjectCommand extends Command.OfSubjects {
   /** Makes a record of a pinned binding, if its time has come. */
   record Unpin(Position position) implements SubjectCommand {}
 
+  /** The same before its time, since its key has ended. From cluster format 7. */
+  record UnpinEnded(Position position) implements SubjectCommand {}
+
   /** Brings a row up to date with its limits and the time, and drops it if nothing is left. */
   record Tidy(Position position) implements SubjectCommand {}
 

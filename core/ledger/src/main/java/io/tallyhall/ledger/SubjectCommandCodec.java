@@ -20,6 +20,7 @@ final class SubjectCommandCodec {
       case SubjectCommand.Bind(Position at, long offset, long untilMs) ->
           CommandCodec.start(Tag.BIND, at, out).varint(offset).varint(untilMs);
       case SubjectCommand.Unpin(Position at) -> CommandCodec.start(Tag.UNPIN, at, out);
+      case SubjectCommand.UnpinEnded(Position at) -> CommandCodec.start(Tag.UNPIN_ENDED, at, out);
       case SubjectCommand.Tidy(Position at) -> CommandCodec.start(Tag.TIDY, at, out);
       case SubjectCommand.Resize(Position at, SetOverride request, int limit, long startMs) -> {
         request
@@ -35,6 +36,7 @@ final class SubjectCommandCodec {
     return switch (tag) {
       case BIND -> new SubjectCommand.Bind(at, in.varint(), in.varint());
       case UNPIN -> new SubjectCommand.Unpin(at);
+      case UNPIN_ENDED -> new SubjectCommand.UnpinEnded(at);
       case TIDY -> new SubjectCommand.Tidy(at);
       case OVERRIDE ->
           new SubjectCommand.Resize(

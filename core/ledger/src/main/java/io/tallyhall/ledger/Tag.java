@@ -50,6 +50,7 @@ enum Tag {
   DETAILS(34),
   BIND(35),
   UNPIN(36),
+  UNPIN_ENDED(80),
   TIDY(37),
   OVERRIDE(38),
   LOOK_FOR_ALERTS(58),

@@ -105,6 +105,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
 
     @Override
     public void propose(byte[] command, Object proposal) {
+      assertThat(command.length).isLessThanOrEqualTo(MAX_COMMAND_BYTES);
       int proposedIn = pipeline;
       entriesLogged++;
       log.add(

@@ -238,6 +238,26 @@ class SubjectsTest {
         .isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aLongHoldsBindingLeavesTheHeapWhenItsKeyEnds(int range) {
+    List<String> keys = IntStream.range(0, 4).mapToObj(_ -> rig.keyIn(range)).toList();
+    assertThat(keys.stream().map(key -> status(reserve(key, 3, DAY_MS, ann))))
+        .containsExactly(Status.ALLOWED, Status.ALLOWED, Status.ALLOWED, Status.DENIED);
+    rig.skipTo(Rig.START_MS + 2 * HOUR_MS);
+    status(Request.Decide.commit(Rig.SHOP, keys.get(0), Rig.tokens(1)));
+    status(Request.Decide.release(Rig.SHOP, keys.get(1)));
+    status(Request.Decide.report(Rig.SHOP, keys.get(2), Rig.tokens(1), DAY_MS));
+
+    var pins = ((RangeMachine) rig.ranges.get(range).machine).ledger().pinnedBindings();
+    assertThat(keys)
+        .filteredOn(key -> pins.get(Position.of(Rig.SHOP, key)) != null)
+        .containsExactly(keys.get(2));
+    assertThat(rig.storedAtMs(keys.get(0))).isGreaterThanOrEqualTo(Rig.START_MS + 2 * HOUR_MS);
+    assertThat(keys).allMatch(key -> status(charge(key, 1, bob)) == Status.MISMATCH);
+    rig.assertSound();
+  }
+
   @Test
   void usedDoesNotFallWhenARaiseIsTakenBack() {
     rig.ask(Request.Decide.record(Rig.SHOP, "k", Rig.tokens(25)).by(ann));

@@ -2,7 +2,8 @@ package io.tallyhall.replication;
 
 /** One of this node's replicas, as its state machine sees it while leading. */
 public interface Replica {
-  int MAX_COMMAND_BYTES = 1 << 20;
+  /** Half a frame. Only an entry with all the limits that a workspace has had comes near it. */
+  int MAX_COMMAND_BYTES = 8 << 20;
 
   long group();
 

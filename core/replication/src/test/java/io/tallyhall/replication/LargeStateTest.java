@@ -30,6 +30,20 @@ class LargeStateTest {
   }
 
   @Test
+  void theLongestCommandCommitsAndSurvivesAPowerCut() {
+    cluster.add(1, 2);
+    Tally.Outcome keyZero =
+        cluster.leaderOf(0).orElseThrow().propose(new byte[Replica.MAX_COMMAND_BYTES]);
+    cluster.await("it is applied", () -> keyZero.added);
+    for (int id = 1; id <= 3; id++) {
+      cluster.node(id).cutPower();
+      cluster.node(id).start();
+    }
+    cluster.add(2, 3);
+    assertThat(cluster.leaderOf(0).orElseThrow().keys).containsExactly(0L, 1L, 2L);
+  }
+
+  @Test
   void aNodeTakesNoSnapshotThatItsHeapCannotHold() {
     cluster.add(0, 100);
     d.host().memory().setBudget(50 * KEY);

@@ -67,18 +67,25 @@ final class Tally implements StateMachine {
   }
 
   Outcome add(long key) {
+    return propose(new ByteWriter().varint(key).toArray());
+  }
+
+  /** The command is a key, and then any bytes. */
+  Outcome propose(byte[] command) {
     Outcome outcome = new Outcome();
-    requireNonNull(leading).propose(new ByteWriter().varint(key).toArray(), outcome);
+    requireNonNull(leading).propose(command, outcome);
     return outcome;
   }
 
   @Override
   public void apply(byte[] command, @Nullable Object proposal) {
-    long key = new ByteReader(command).varint();
+    ByteReader in = new ByteReader(command);
+    long key = in.varint();
     boolean owned = bounds.contains(position(key));
     if (owned) {
       assertThat(keys.add(key)).as("key %d is applied once", key).isTrue();
-      records.put(position(key), TestCluster.RECORD_TIME_MS, command, command.length);
+      records.put(
+          position(key), TestCluster.RECORD_TIME_MS, command, command.length - in.remaining());
     }
     if (proposal instanceof Outcome outcome) {
       outcome.added = owned;

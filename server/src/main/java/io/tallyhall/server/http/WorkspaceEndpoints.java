@@ -213,12 +213,21 @@ final class WorkspaceEndpoints {
         answer -> {
           if (!(answer instanceof Answer.Holds(List<Answer.OpenHold> found, Position next))) {
             call.reply(Responses.of(answer));
-          } else if (page.takesMoreAfter(found) && next != null) {
+          } else if (page.takesMoreAfter(found)
+              && next != null
+              && namesIn(page.items()) < Request.ListHolds.MOST_NAMES) {
             fillHolds(call, page, next);
           } else {
             call.reply(Responses.of(new Answer.Holds(page.items(), next)));
           }
         });
+  }
+
+  private static int namesIn(List<Answer.OpenHold> holds) {
+    return holds.stream()
+        .mapToInt(
+            hold -> hold.amounts().size() + (hold.limits() == null ? 0 : hold.limits().size()))
+        .sum();
   }
 
   private static String workspace(HttpCall call) {

@@ -63,7 +63,7 @@ class SegmentedTableTest {
         table.remove(key);
         plain.remove(key);
       } else {
-        int most = random.nextInt(50) == 0 ? SegmentedTable.MAX_VALUE_BYTES - 40 : 40 * seed * seed;
+        int most = random.nextInt(50) == 0 ? (16 << 10) - 40 : 40 * seed * seed;
         Item item = new Item(key, random.nextInt(20_000), random.nextInt(most));
         item.putInto(table);
         plain.put(key, item);
@@ -72,6 +72,22 @@ class SegmentedTableTest {
     frozen.forEach(SegmentedTableTest::checkFrozen);
     setAside.put(table, List.copyOf(plain.values()));
     setAside.forEach((view, items) -> assertThat(listed(view, Position.MIN)).isEqualTo(items));
+  }
+
+  @Test
+  void valuesLargerThanASegmentComeAndGoBesideSmallOnes() {
+    Random random = new Random(1);
+    SegmentedTable table = new SegmentedTable();
+    TreeMap<Position, Item> plain = new TreeMap<>();
+    int[] lengths = {0, 100, 66_000, 200_000, SegmentedTable.MAX_VALUE_BYTES - 40};
+    for (int step = 0; step < 300; step++) {
+      Position key = new Position(random.nextInt(3), 0, random.nextInt(3));
+      Item item = new Item(key, step, lengths[random.nextInt(lengths.length)]);
+      item.putInto(table);
+      plain.put(key, item);
+      assertThat(listed(table, Position.MIN)).isEqualTo(List.copyOf(plain.values()));
+      assertThat(plain.keySet()).allMatch(it -> table.get(it) != null);
+    }
   }
 
   @Test

@@ -68,7 +68,7 @@ final class BindingAttempt extends AttemptStep {
 
   /** Makes the binding, or makes it last longer. */
   void bind() {
-    boolean pins = endsByMs() > term.time().nowMs() + COVERS_MS;
+    boolean pins = pins(request.ttlMs());
     Answer noMemory = pins ? admitPin() : null;
     var bind = new SubjectCommand.Bind(attempt.position(), offset, pins ? endsByMs() : 0);
     if (noMemory != null) {
@@ -93,6 +93,11 @@ final class BindingAttempt extends AttemptStep {
     } else {
       term.pipeline().submit(bind, this);
     }
+  }
+
+  /** Whether a record alone would not outlast a hold of that length. */
+  static boolean pins(long ttlMs) {
+    return ONWARD_MS + ttlMs > COVERS_MS;
   }
 
   private long endsByMs() {

@@ -116,6 +116,11 @@ public final class KeyCalls implements CallRows {
       ReadStep.submit(term, attempt, () -> lookAtHold(attempt, request));
       return;
     }
+    enter(request.offset() == 0 ? attempt : PinWatch.over(term, attempt, hold), request, hold);
+  }
+
+  private void enter(RangeAttempt attempt, Request.Decide request, @Nullable HoldTerms hold) {
+    Position position = attempt.position();
     boolean onlyWaits = escrow.isUndecided(position);
     boolean bills = request.op() == Op.COMMIT || request.op() == Op.REPORT;
     if (!keys.enter(attempt, bills, onlyWaits)) {

@@ -21,6 +21,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Pages of one range's workspaces, holds and allotments, for operators. */
 public final class RangeListings {
+  private static final class HoldPage {
+    final List<Hold> holds = new ArrayList<>();
+    @Nullable Position next;
+    private final int mostHolds;
+    private int names;
+
+    HoldPage(int mostHolds) {
+      this.mostHolds = mostHolds;
+    }
+
+    /** False if the page is full, and that hold begins the next. */
+    boolean add(Hold hold) {
+      if (holds.size() == mostHolds || names >= Request.ListHolds.MOST_NAMES) {
+        next = hold.position();
+        return false;
+      }
+      names += hold.cost().size() + hold.limits().length;
+      return holds.add(hold);
+    }
+  }
+
   private RangeListings() {}
 
   public static Answer workspaces(Ledger ledger, Request.ListWorkspaces request) {
@@ -59,21 +80,16 @@ public final class RangeListings {
     if (account == null) {
       return HomeCalls.noSuchWorkspace();
     }
-    List<Hold> visited = new ArrayList<>();
+    HoldPage page = new HoldPage(request.max());
     ledger
         .holds()
         .scan(
             request.position(),
-            hold ->
-                hold.position().workspace() == account.slot().workspace()
-                    && visited.add(hold)
-                    && visited.size() <= request.max());
+            hold -> hold.position().workspace() == account.slot().workspace() && page.add(hold));
     Position next =
-        visited.size() > request.max()
-            ? visited.removeLast().position()
-            : after(ledger, request.position().lastOfWorkspace());
+        page.next != null ? page.next : after(ledger, request.position().lastOfWorkspace());
     return new Answer.Holds(
-        visited.stream()
+        page.holds.stream()
             .filter(
                 hold ->
                     hold.rank() == account.slot().keyLow() && hold.expiresAtMs() > ledger.timeMs())

@@ -7,7 +7,6 @@ import io.tallyhall.api.Position;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.Raft;
-import io.tallyhall.replication.Replica;
 import io.tallyhall.replication.Seal;
 import io.tallyhall.replication.StateMachine;
 import io.tallyhall.replication.local.HostContext;
@@ -26,8 +25,8 @@ import java.util.function.Consumer;
  * apply now. True means proposed: watch the views.
  */
 public final class Merges {
-  /** Leaves room in an entry for the rest of an {@link Absorption}. */
-  private static final int MOST_IMAGE_BYTES = Replica.MAX_COMMAND_BYTES - (64 << 10);
+  /** Leaves room in an entry of 1 MiB for the rest of an {@link Absorption}. */
+  private static final int MOST_IMAGE_BYTES = (1 << 20) - (64 << 10);
 
   private final HostContext host;
   private final ReplicaRegistry replicas;
