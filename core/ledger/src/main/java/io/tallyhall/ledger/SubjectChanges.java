@@ -9,6 +9,7 @@ import io.tallyhall.api.SetOverride;
 import io.tallyhall.api.Status;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.PastChange;
+import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Sizes;
@@ -51,7 +52,7 @@ record SubjectChanges(Ledger ledger) {
     if (limitSet == null) {
       ledger.subjects().drop(row);
     } else {
-      row.dropEndedOverrides(limitSet, ledger.timeMs());
+      row.dropEndedOverrides(limitSet, ledger.timeMs(), ChangeRule.of(ledger.usesFormat7()));
       ledger.subjects().store(row, limitSet, ledger);
     }
   }
@@ -91,7 +92,8 @@ record SubjectChanges(Ledger ledger) {
           Status.NOT_FOUND, "this %s has no override of %s".formatted(level, limit.name()));
     }
     row.repay(account.limitSet(), ledger.claims().ofParties());
-    row.dropEndedOverrides(account.limitSet(), ledger.timeMs());
+    row.dropEndedOverrides(
+        account.limitSet(), ledger.timeMs(), ChangeRule.of(ledger.usesFormat7()));
     row.override(limit, requireNonNullElse(request.size(), Sizes.UNSET), periodStartMs);
     ledger.subjects().store(row, account.limitSet(), ledger);
     return new Answer.Limit(

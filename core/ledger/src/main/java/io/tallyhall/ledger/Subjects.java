@@ -26,12 +26,16 @@ public final class Subjects extends TablePart<Subjects> {
 
   private static final int PURGED_AT_ONCE = 1_000;
 
+  /** Spares {@link #isFull} its look-up in nearly every range. */
+  private boolean mayHaveLongRows;
+
   Subjects() {
-    this(new SegmentedTable());
+    this(new SegmentedTable(), false);
   }
 
-  private Subjects(SegmentedTable table) {
+  private Subjects(SegmentedTable table, boolean mayHaveLongRows) {
     super(LedgerImage.Item.SUBJECT, table);
+    this.mayHaveLongRows = mayHaveLongRows;
   }
 
   /** About what a new row of that party will add to {@link #heapBytes}. */
@@ -49,6 +53,20 @@ public final class Subjects extends TablePart<Subjects> {
 
   public boolean has(Account account, Party party, Per level) {
     return table.get(SubjectRow.positionOf(account, party, level)) != null;
+  }
+
+  /** See {@link SubjectRow#isFull}. */
+  public boolean isFull(Account account, Party party, Per level, long nowMs) {
+    if (!mayHaveLongRows || !party.names(level)) {
+      return false;
+    }
+    SubjectRow row = of(account, party, level);
+    row.dropStale(account.limitSet(), nowMs);
+    if (!row.isFull()) {
+      return false;
+    }
+    row.dropEndedOverrides(account.limitSet(), nowMs);
+    return row.isFull();
   }
 
   /** A copy of the row, or an empty one. */
@@ -75,17 +93,28 @@ public final class Subjects extends TablePart<Subjects> {
   void store(SubjectRow row, LimitSet limitSet, Ledger ledger) {
     row.repay(limitSet, ledger.claims().ofParties());
     row.dropStale(limitSet, ledger.timeMs());
+    if (!ledger.usesFormat7()) {
+      row.squeeze(limitSet);
+    }
     if (row.isEmpty()) {
       table.remove(row.position());
-    } else {
+    } else if (!put(row, row.dueMs(limitSet, ledger.timeMs()))) {
+      // Late reports have met over a thousand limits that were put after the row was full.
+      row.squeeze(limitSet);
       put(row, row.dueMs(limitSet, ledger.timeMs()));
     }
   }
 
-  private void put(SubjectRow row, long dueMs) {
+  /** False if the row is too long. */
+  private boolean put(SubjectRow row, long dueMs) {
     scratch.clear();
     row.write(scratch);
+    if (scratch.size() > SegmentedTable.MAX_VALUE_BYTES) {
+      return false;
+    }
+    mayHaveLongRows |= scratch.size() > SubjectRow.FULL_COUNTERS;
     table.put(row.position(), scratch, dueMs);
+    return true;
   }
 
   /** Loads the rows of those commands' subjects into the cache, with the misses overlapping. */
@@ -151,6 +180,6 @@ public final class Subjects extends TablePart<Subjects> {
 
   @Override
   public Subjects cut(Ledger ledger, Bounds upper, long generation) {
-    return new Subjects(table.cutAt(upper.first()));
+    return new Subjects(table.cutAt(upper.first()), mayHaveLongRows);
   }
 }

@@ -17,6 +17,7 @@ import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.LimitKind;
 import io.tallyhall.ledger.budget.Refunded;
 import io.tallyhall.ledger.budget.Use;
+import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.CounterKey;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
@@ -24,6 +25,7 @@ import io.tallyhall.ledger.limits.Lineage;
 import io.tallyhall.ledger.limits.Peak;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.ledger.limits.Sizes;
+import io.tallyhall.ledger.table.SegmentedTable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -42,8 +44,12 @@ public final class SubjectRow {
    */
   private static final long REVIEW_MS = 7 * 86_400_000L;
 
-  /** With the overrides and the longest numbers, so many still fit a table's value. */
-  private static final int MOST_COUNTERS = 224;
+  /** Below both bounds, a row fits a table's value however long its numbers and windows grow. */
+  public static final int FULL_COUNTERS = 4_096;
+
+  private static final int FULL_BYTES = 128 << 10;
+
+  private static final int FORMAT_6_COUNTERS = 224;
 
   // The flags below the number of counters.
   private static final int HAS_RANK = 1;
@@ -313,8 +319,12 @@ public final class SubjectRow {
     }
   }
 
-  /** One that has ended stays while a period that it sized can be read, if the row has room. */
+  /** One that has ended stays while a period that it sized can be read. */
   public void dropEndedOverrides(LimitSet limitSet, long nowMs) {
+    dropEndedOverrides(limitSet, nowMs, ChangeRule.FORMAT_7);
+  }
+
+  public void dropEndedOverrides(LimitSet limitSet, long nowMs, ChangeRule rule) {
     Set<Sizes> kept = new LinkedHashSet<>();
     List<Sizes> ended = new ArrayList<>();
     for (Limit limit : limitSet.limits()) {
@@ -339,10 +349,8 @@ public final class SubjectRow {
         ended.add(earlier);
       }
     }
-    // One place stays free for a new override.
-    ended.stream()
-        .limit(Math.max(0, LimitSet.MAX_LIVE_LIMITS - 1 - kept.size()))
-        .forEach(kept::add);
+    int most = rule == ChangeRule.FORMAT_6 ? LimitSet.MAX_LIVE_LIMITS - 1 : Integer.MAX_VALUE;
+    ended.stream().limit(Math.max(0, most - kept.size())).forEach(kept::add);
     overrides = List.copyOf(kept);
   }
 
@@ -353,13 +361,11 @@ public final class SubjectRow {
         && nowMs < pauses.getLast().startMs() + 2 * deleted.spec().longestPeriodMs();
   }
 
-  /** A row that is too full also loses those of deleted limits, and then the oldest. */
+  /** Drops the counters that can no longer be read. */
   public void dropStale(LimitSet limitSet, long nowMs) {
-    int windows = 0;
     for (int i = counters.size() - 1; i >= 0; i--) {
       Counter counter = counters.get(i);
       counter.window = counter.window.at(nowMs);
-      windows += counter.window.older() == null ? 0 : 1;
       if (counter.isEmpty()
           || (counter.holds == 0
               && counter.endMs <= nowMs
@@ -367,7 +373,22 @@ public final class SubjectRow {
         counters.remove(i);
       }
     }
-    while (counters.size() > MOST_COUNTERS) {
+  }
+
+  /** If so, its subject or member must get no new key or override. */
+  public boolean isFull() {
+    ByteWriter encoded = new ByteWriter();
+    write(encoded);
+    return counters.size() >= FULL_COUNTERS || encoded.size() >= FULL_BYTES;
+  }
+
+  /** Loses counters and counts work for too long, so as to fit the 16 KiB of cluster format 6. */
+  public void squeeze(LimitSet limitSet) {
+    int windows = 0;
+    for (Counter counter : counters) {
+      windows += counter.window.older() == null ? 0 : 1;
+    }
+    while (counters.size() > FORMAT_6_COUNTERS) {
       counters.remove(
           Collections.min(
               counters,
@@ -377,7 +398,7 @@ public final class SubjectRow {
     for (int i = 0; windows > 0 && i < counters.size(); i++) {
       // Two slots take less than the longest counter.
       counters.get(i).window =
-          counters.get(i).window.within(1 + 2 * (MOST_COUNTERS - counters.size()) / windows);
+          counters.get(i).window.within(1 + 2 * (FORMAT_6_COUNTERS - counters.size()) / windows);
     }
   }
 
@@ -483,8 +504,9 @@ public final class SubjectRow {
   }
 
   public static SubjectRow read(ByteReader in) {
+    int remaining = in.remaining();
     Position position = Position.read(in);
-    int head = in.upTo((MOST_COUNTERS + 1) << FLAG_BITS);
+    int head = in.upTo(Math.min(remaining, SegmentedTable.MAX_VALUE_BYTES) << FLAG_BITS);
     int rank = (head & HAS_RANK) == 0 ? 0 : in.upTo(Integer.MAX_VALUE);
     SubjectRow row = new SubjectRow(position, rank, in.bytes(), head >> FLAG_BITS);
     for (int left = head >> FLAG_BITS; left > 0; left--) {
@@ -493,7 +515,8 @@ public final class SubjectRow {
     if ((head & HAS_OVERRIDES) != 0) {
       row.overrides = in.list(Sizes::read);
     }
-    if (row.name.length > Rules.MAX_TEXT_BYTES || row.overrides.size() > LimitSet.MAX_LIVE_LIMITS) {
+    if (row.name.length > Rules.MAX_TEXT_BYTES
+        || remaining - in.remaining() > SegmentedTable.MAX_VALUE_BYTES) {
       throw new MalformedException("a subject's row is too large");
     }
     return row;

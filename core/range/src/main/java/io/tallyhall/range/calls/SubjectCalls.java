@@ -52,6 +52,14 @@ public final class SubjectCalls {
       new Answer.Refused(
           Status.INVALID, "subject: its name falls on the edge of two ranges; choose another");
 
+  private static final Answer FULL =
+      new Answer.Retry(
+          Status.BUSY,
+          Answer.Retry.nothingCharged(
+              "this subject or member has usage, holds or overrides in too many periods and limits"),
+          1_000,
+          null);
+
   /** Keeps a page within a frame. */
   private static final int MOST_ROWS_OF_USAGE = 4_000;
 
@@ -75,6 +83,8 @@ public final class SubjectCalls {
         .bounds()
         .covers(Bounds.ofSubject(SubjectRow.positionOf(account, party, Per.SUBJECT)))) {
       return DIVIDED;
+    } else if (isFull(term.ledger(), account, party)) {
+      return FULL;
     } else if (term.node().memory().isAmple(term.node().nanos())) {
       return null;
     }
@@ -91,6 +101,11 @@ public final class SubjectCalls {
       }
     }
     return null;
+  }
+
+  private static boolean isFull(Ledger ledger, Account account, Party party) {
+    return ledger.subjects().isFull(account, party, Per.SUBJECT, ledger.timeMs())
+        || ledger.subjects().isFull(account, party, Per.MEMBER, ledger.timeMs());
   }
 
   /** What fits the subject and the member is then checked at the workspace's home. */

@@ -1,0 +1,15 @@
+# Long holds erased a subject's counters
+
+**Found by** a model that tested 0.6.0 on real processes.
+
+**How it showed.** A team had holds from 120 different minutes, beside two limits by the minute. January's final usage of 700 then read 0, and 9 jobs could not grow.
+
+**Cause.** A subject's row had to fit 16 KiB even with the longest numbers, so it kept 224 counters and silently dropped the oldest.
+
+**Fix.** A table's value may have 511 KiB, with the same four bytes of header. From format 7 a row drops only what can no longer be read. Once it has 4,096 counters or 128 KiB, the leader answers `busy` to that subject's new keys and overrides. Its holds still grow and end.
+
+**A wrong guess.** 64 KiB seemed enough. But 64 windows with the longest numbers take 40 KB, which leaves sure room for only about 250 counters.
+
+**Cost.** Each call reads and writes the whole row, so a subject with thousands of counters is slower. Late reports are not refused: if they met over a thousand limits that were put after the row became full, it would be cut down by the old rule.
+
+**Tests.** `LargeSubjectTest` and `SegmentedTableTest.valuesLargerThanASegmentComeAndGoBesideSmallOnes`.
