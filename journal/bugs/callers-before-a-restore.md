@@ -14,6 +14,6 @@ A cluster that `init` founded takes no restore. Refusing it does not undo what i
 | Found the ranges as loading | Tokens, readiness and nodes that join later need the fact too, and they all have the plan's answer |
 | Refuse only a cluster that has answered a caller | Those answers are in no log, and a drill without callers would pass |
 
-**What remains.** Test clusters that found themselves, such as those of `dev`, serve at once and still take a restore.
+**What remains.** Test clusters that found themselves, such as those of `dev`, serve at once and still take a restore. That was [fixed later](dev-answers-before-its-restore.md).
 
 **Test.** `InitCommandTest.aRestoreFoundsAClusterThatRefusesCallersFromItsFirstInstant`, on real processes.

@@ -31,6 +31,7 @@ import io.tallyhall.ledger.backup.WorkLine;
 import io.tallyhall.ledger.backup.WorkspaceLine;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -180,6 +181,10 @@ final class RandomCustomer {
   private void stream() {
     if (streams.isEmpty()) {
       reserveInto(streams);
+      // A late report lacks its hold's time, which matters if the workspace changes in between.
+      if (EnumSet.of(Habit.STREAMS, Habit.REFUNDS).containsAll(habits)) {
+        return;
+      }
       streams.forEach(it -> log(Op.REPORT, it.reserve, tokens(0), it.decidedAtMs, Amounts.NONE));
     } else {
       report(streams.removeFirst(), random.nextBoolean());

@@ -170,6 +170,17 @@ class RestoreTargetTest {
   }
 
   @Test
+  void aClusterThatHasCalledAHoldUnknownTakesNoRestore() throws IOException {
+    MemoryAccess copy = rig.newCluster(0);
+    copy.pause(2_000);
+    var report = Request.Decide.finalReport("acme", "stream", CheckedLoad.tokens(5));
+    assertThat(copy.ask(report).status()).isEqualTo(Status.NOT_FOUND);
+
+    assertThatThrownBy(() -> Restore.run(copy, rig.folder, _ -> {}))
+        .hasMessageContaining("restore into a new cluster");
+  }
+
+  @Test
   void aClusterOfAnEarlierReleaseIsRefusedAndStaysEmpty() throws IOException {
     MemoryAccess copy = rig.newCluster(0);
     ClusterAccess earlier =

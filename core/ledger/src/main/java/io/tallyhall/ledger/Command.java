@@ -177,6 +177,7 @@ public sealed interface Command {
       int rank,
       Claim.Refund work,
       boolean whole,
+      boolean isNamedByItsKey,
       List<Integer> limits,
       @Nullable Details details)
       implements OnKey {}
@@ -202,7 +203,14 @@ public sealed interface Command {
       /** Undoes {@code BEGIN}, if no account has been loaded. */
       CANCEL,
       LOAD,
-      FINISH
+      FINISH,
+      /** An empty range takes no restore from then on. From cluster format 7. */
+      RULE_OUT
+    }
+
+    /** No restore is under way then, so any id will do. */
+    public static Restore ruledOutIn(Bounds bounds) {
+      return new Restore(bounds, -1, 0, Step.RULE_OUT, List.of());
     }
 
     public Restore {

@@ -25,24 +25,36 @@ public record EndedHold(KeyRecord.HoldEnd end, KeyRecord.@Nullable Addition last
    * @param before all the work that was billed until then
    * @param fitBefore how much of that fitted
    * @param releases whether it stands for the release of an expired hold, which no addition follows
+   * @param previousAtMs the time of the key's record before it; 0 before format 7
    */
   public record Link(
-      long holdDecidedAtMs, long number, Cost before, Fit fitBefore, boolean releases) {
+      long holdDecidedAtMs,
+      long number,
+      Cost before,
+      Fit fitBefore,
+      boolean releases,
+      long previousAtMs) {
     /** In the stored number, from format 7. */
     private static final long RELEASES = 1L << 62;
 
+    private static final long PREVIOUS_FOLLOWS = 1L << 61;
+
     public Link(long holdDecidedAtMs, long number, Cost before, Fit fitBefore) {
-      this(holdDecidedAtMs, number, before, fitBefore, false);
+      this(holdDecidedAtMs, number, before, fitBefore, false, 0);
     }
 
     public Link asRelease() {
-      return new Link(holdDecidedAtMs, number, before, fitBefore, true);
+      return new Link(holdDecidedAtMs, number, before, fitBefore, true, previousAtMs);
     }
 
     void write(ByteWriter out) {
-      before.write(out.varint(holdDecidedAtMs).varint(releases ? number | RELEASES : number));
+      long flags = (releases ? RELEASES : 0) | (previousAtMs == 0 ? 0 : PREVIOUS_FOLLOWS);
+      before.write(out.varint(holdDecidedAtMs).varint(number | flags));
       fitBefore.charged().write(out);
       out.varint(fitBefore.passedLimit() + 1L);
+      if (previousAtMs != 0) {
+        out.varint(previousAtMs);
+      }
     }
 
     static Link read(ByteReader in) {
@@ -50,10 +62,11 @@ public record EndedHold(KeyRecord.HoldEnd end, KeyRecord.@Nullable Addition last
       long number = in.varint();
       return new Link(
           holdDecidedAtMs,
-          number & ~RELEASES,
+          number & ~(RELEASES | PREVIOUS_FOLLOWS),
           Cost.read(in),
           new Fit(Cost.read(in), in.upTo(LimitSet.MAX_LIMITS_EVER + 1) - 1),
-          (number & RELEASES) != 0);
+          (number & RELEASES) != 0,
+          (number & PREVIOUS_FOLLOWS) == 0 ? 0 : in.varint());
     }
   }
 
@@ -108,9 +121,15 @@ public record EndedHold(KeyRecord.HoldEnd end, KeyRecord.@Nullable Addition last
     return last == null || last.asked().isZero() ? null : last.decidedAtMs();
   }
 
-  public Link nextLink() {
+  public Link nextLink(boolean usesFormat7) {
+    KeyRecord previous = last == null ? end : last;
     return new Link(
-        end.decidedAtMs(), last == null ? 1 : last.link().number() + 1, billed(), fit());
+        end.decidedAtMs(),
+        last == null ? 1 : last.link().number() + 1,
+        billed(),
+        fit(),
+        false,
+        usesFormat7 ? previous.decidedAtMs() : 0);
   }
 
   private @Nullable Cost reportedSize() {

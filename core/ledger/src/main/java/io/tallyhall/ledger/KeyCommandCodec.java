@@ -47,7 +47,8 @@ public final class KeyCommandCodec {
       case Command.Refund refund -> {
         writeDetails(refund.details(), out);
         refund.work().write(start(Tag.REFUND, refund.position(), out).varint(refund.rank()));
-        out.bool(refund.whole()).list(refund.limits(), (limit, to) -> to.varint(limit));
+        out.u8(RecordCodec.refundFlags(refund.whole(), refund.isNamedByItsKey()))
+            .list(refund.limits(), (limit, to) -> to.varint(limit));
       }
       case Command.MayClaim mayClaim -> {
         mayClaim.grounds().write(out.u8(Tag.MAY_CLAIM.code));
@@ -86,11 +87,15 @@ public final class KeyCommandCodec {
   }
 
   static Command.Refund readRefund(Position position, @Nullable Details details, ByteReader in) {
+    int rank = in.upTo(Integer.MAX_VALUE);
+    Claim.Refund work = Claim.Refund.read(in);
+    int flags = in.upTo(RecordCodec.WHOLE_REFUND | RecordCodec.NAMED_BY_KEY);
     return new Command.Refund(
         position,
-        in.upTo(Integer.MAX_VALUE),
-        Claim.Refund.read(in),
-        in.bool(),
+        rank,
+        work,
+        (flags & RecordCodec.WHOLE_REFUND) != 0,
+        (flags & RecordCodec.NAMED_BY_KEY) != 0,
         in.list(from -> from.upTo(LimitSet.MAX_LIMITS_EVER)),
         details);
   }

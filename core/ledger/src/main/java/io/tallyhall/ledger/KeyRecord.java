@@ -130,8 +130,11 @@ public sealed interface KeyRecord extends KeyState {
    * A key's one refund. It lies beside the key's record, as an addition numbered 0 would.
    *
    * @param whole whether it was all that the key had billed
+   * @param isNamedByItsKey whether its row's id leaves out the time of its key's decision, which a
+   *     log may lack; from cluster format 7
    */
-  record Refund(long decidedAtMs, long keyDecidedAtMs, Cost cost, boolean whole)
+  record Refund(
+      long decidedAtMs, long keyDecidedAtMs, Cost cost, boolean whole, boolean isNamedByItsKey)
       implements KeyRecord {
     public static Position positionOf(Position key, long keyDecidedAtMs) {
       return EndedHold.positionOf(key, keyDecidedAtMs, 0);
@@ -165,6 +168,12 @@ public sealed interface KeyRecord extends KeyState {
   /** Where it is stored, if it is about that key. */
   default Position positionFor(Position key) {
     return key;
+  }
+
+  /** The reverse of {@link #positionFor}. */
+  default Position keyFrom(Position stored) {
+    long besideKey = positionFor(Position.MIN).keyLow();
+    return new Position(stored.workspace(), stored.keyHigh(), stored.keyLow() - besideKey);
   }
 
   /** This record itself, unless it has something that nodes of cluster format 2 cannot read. */

@@ -52,6 +52,10 @@ final class RecordCodec {
   /** A prefix with the key's {@link Details}, before any other. */
   private static final int DETAILS = 18;
 
+  // The flags of a refund.
+  static final int WHOLE_REFUND = 1;
+  static final int NAMED_BY_KEY = 2;
+
   /** The flags of a {@link #REPORTED} commit. */
   private static final int GROWN = 1;
 
@@ -90,7 +94,7 @@ final class RecordCodec {
       }
       case KeyRecord.Refund refund -> {
         refund.cost().write(out.u8(REFUND).varint(refund.keyDecidedAtMs()));
-        out.bool(refund.whole());
+        out.u8(refundFlags(refund.whole(), refund.isNamedByItsKey()));
       }
       case LimitChange made -> {
         made.change().write(out.u8(LIMIT_CHANGE));
@@ -129,6 +133,18 @@ final class RecordCodec {
         || record instanceof Recorded
         || record instanceof Addition
         || record instanceof KeyRecord.Refund;
+  }
+
+  static int refundFlags(boolean whole, boolean isNamedByItsKey) {
+    return (whole ? WHOLE_REFUND : 0) | (isNamedByItsKey ? NAMED_BY_KEY : 0);
+  }
+
+  private static KeyRecord readRefund(long endedAtMs, ByteReader in) {
+    long keyDecidedAtMs = in.varint();
+    Cost cost = Cost.read(in);
+    int flags = in.upTo(WHOLE_REFUND | NAMED_BY_KEY);
+    return new KeyRecord.Refund(
+        endedAtMs, keyDecidedAtMs, cost, (flags & WHOLE_REFUND) != 0, (flags & NAMED_BY_KEY) != 0);
   }
 
   private static void writeCommit(Committed made, long endedAtMs, ByteWriter out) {
@@ -202,7 +218,7 @@ final class RecordCodec {
       case ADDITION ->
           new Addition(endedAtMs, EndedHold.Link.read(in), Cost.read(in), Fit.of(Cost.read(in)));
       case RECORDED -> new Recorded(endedAtMs, Cost.read(in), Fit.of(Cost.read(in)));
-      case REFUND -> new KeyRecord.Refund(endedAtMs, in.varint(), Cost.read(in), in.bool());
+      case REFUND -> readRefund(endedAtMs, in);
       case LIMIT_CHANGE -> new LimitChange(endedAtMs, PastChange.read(in), in.varint());
       case PASSED_LIMIT -> throw new MalformedException("a record names one passed limit");
       case LATE -> throw new MalformedException("a record's age comes first, and once");

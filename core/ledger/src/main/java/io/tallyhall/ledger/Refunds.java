@@ -77,7 +77,8 @@ public final class Refunds {
     return new PendingClaim(
         refund.position(),
         new Claim(Claim.Kind.REFUND, timeMs, 0, lines, work),
-        new KeyRecord.Refund(timeMs, work.billedAtMs(), work.cost(), refund.whole()),
+        new KeyRecord.Refund(
+            timeMs, work.billedAtMs(), work.cost(), refund.whole(), refund.isNamedByItsKey()),
         refund.details());
   }
 

@@ -129,10 +129,7 @@ public sealed interface RestoreItem {
 
     /** As it would lie at its key's own position, or from there back again. */
     public OfRecord across(@Nullable Details keys) {
-      long besideKey = record.positionFor(Position.MIN).keyLow();
-      Position key =
-          new Position(position.workspace(), position.keyHigh(), position.keyLow() - besideKey);
-
+      Position key = record.keyFrom(position);
       return keys == null
           ? this
           : new OfRecord(record.positionFor(Details.across(keys, key)), endedAtMs, record, keys);

@@ -18,7 +18,7 @@ public record RestoreState(Phase phase, long backup, long finishedAtMs, List<Los
   /** The order is part of the disk format. */
   public enum Phase {
     NONE,
-    /** The range closed a key while it had no account, so it is not empty. */
+    /** The range closed a key or called it unknown while it had no account. */
     HAS_CLOSED_KEYS,
     /** Only {@link Command.Restore} is applied. */
     LOADING,
@@ -31,6 +31,10 @@ public record RestoreState(Phase phase, long backup, long finishedAtMs, List<Los
 
   static RestoreState loading(long backup) {
     return new RestoreState(Phase.LOADING, backup, 0, List.of());
+  }
+
+  public boolean takesARestore(Accounts accounts) {
+    return phase == Phase.NONE && accounts.isEmpty();
   }
 
   public boolean isFinished() {

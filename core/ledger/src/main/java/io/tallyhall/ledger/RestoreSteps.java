@@ -21,9 +21,12 @@ final class RestoreSteps {
       return Outcome.Plain.MOVED;
     }
     RestoreState state = ledger.restoreState();
+    if (command.step() == Command.Restore.Step.RULE_OUT) {
+      return ruleOut(state);
+    }
     boolean begun = state.backup() == command.backup();
     boolean cancel = command.step() == Command.Restore.Step.CANCEL;
-    if (!begun && !cancel && (!state.equals(RestoreState.NONE) || hasAccounts())) {
+    if (!begun && !cancel && !state.takesARestore(ledger.accounts())) {
       return conflict(
           state.isLoading()
               ? "the cluster holds part of a restore of another backup or other work; repeat that one, or restore into a new cluster"
@@ -31,7 +34,7 @@ final class RestoreSteps {
     }
     boolean loading = begun && state.isLoading();
     switch (command.step()) {
-      case CHECK -> {}
+      case CHECK, RULE_OUT -> {}
       case BEGIN -> {
         if (!begun) {
           ledger.advanceTo(command.timeMs());
@@ -60,6 +63,14 @@ final class RestoreSteps {
       }
     }
     return Outcome.Plain.DONE;
+  }
+
+  /** If a restore came first, the call that asked for this must start over. */
+  private Outcome ruleOut(RestoreState state) {
+    if (state.equals(RestoreState.NONE)) {
+      ledger.setRestoreState(RestoreState.HAS_CLOSED_KEYS);
+    }
+    return state.backup() == 0 ? Outcome.Plain.DONE : Outcome.Plain.MOVED;
   }
 
   private boolean hasAccounts() {

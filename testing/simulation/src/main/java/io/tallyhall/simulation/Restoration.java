@@ -185,7 +185,8 @@ final class Restoration {
 
   private void run() {
     cluster.machines().forEach(m -> world.after(random.between(0, 300 * MILLI), m::start));
-    if (job == null && random.chance(CLOSED_CHANCE)) {
+    boolean closed = job == null && random.chance(CLOSED_CHANCE);
+    if (closed) {
       foundClosed();
     } else {
       progress.demand("founding the new cluster", cluster::isReady);
@@ -197,11 +198,21 @@ final class Restoration {
     if (absentee != null) {
       restoreWithout(absentee);
     }
-    if (result == null && random.chance(0.7)) {
+    boolean hasEarlyCallers = result == null && random.chance(0.7);
+    if (hasEarlyCallers) {
       restoreAmidFaults(random.between(SECOND, 4 * SECOND));
     }
     if (result == null || random.chance(0.2)) {
-      progress.demandCommand(this::restoreAsTold, () -> failure, true);
+      boolean mayHaveAnswered = hasEarlyCallers && !closed && result == null;
+      progress.demandCommand(
+          () -> restoreAsTold() || (mayHaveAnswered && failure.contains("limits or keys already")),
+          () -> failure,
+          true);
+    }
+    if (result == null) {
+      world.reached("restore refused a cluster that had answered a caller");
+      run(world, world.epochMillis(), scenario, cluster::lanesForAStart, origin, input);
+      return;
     }
     progress.demand("getting ready after the restore", cluster::isReady);
     if (random.chance(0.3)) {

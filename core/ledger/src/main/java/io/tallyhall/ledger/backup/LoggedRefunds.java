@@ -12,6 +12,7 @@ import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.backup.MergeReport.Fate;
 import io.tallyhall.ledger.budget.Refunded;
 import io.tallyhall.ledger.claims.Claim;
+import io.tallyhall.ledger.limits.ChangeRule;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
 import java.util.Collection;
@@ -158,7 +159,12 @@ final class LoggedRefunds {
           if (own != null) {
             long timeMs = refund.line.timeMs();
             var record =
-                new KeyRecord.Refund(timeMs, own.record().decidedAtMs(), refund.cost, refund.whole);
+                new KeyRecord.Refund(
+                    timeMs,
+                    own.record().decidedAtMs(),
+                    refund.cost,
+                    refund.whole,
+                    budgets.changeRule() != ChangeRule.FORMAT_6);
             items.add(
                 new RestoreItem.OfRecord(
                         record.positionFor(key), Math.max(timeMs, own.endedAtMs()), record)

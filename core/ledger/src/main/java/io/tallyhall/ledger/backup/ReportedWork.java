@@ -42,6 +42,7 @@ final class ReportedWork {
 
   private final WorkLog work;
   private final LimitSet limits;
+  private final boolean usesFormat7;
   private final IdentityHashMap<WorkLine, Bill> bills = new IdentityHashMap<>();
 
   /** With the time under which the last record of each is stored. */
@@ -52,8 +53,9 @@ final class ReportedWork {
   /** The newest addition of each key whose own record the backup lacks. */
   private final Map<Position, KeyRecord.Addition> orphans = new HashMap<>();
 
-  /** {@code limits} are the backup's. */
-  ReportedWork(WorkLog work, LimitSet limits) {
+  /** The limits and the format are the backup's. */
+  ReportedWork(WorkLog work, LimitSet limits, boolean usesFormat7) {
+    this.usesFormat7 = usesFormat7;
     this.work = work;
     this.limits = limits;
   }
@@ -200,7 +202,8 @@ final class ReportedWork {
     if (before == null) {
       return List.of();
     }
-    var added = new KeyRecord.Addition(line.timeMs(), before.ended.nextLink(), excess, fit);
+    var added =
+        new KeyRecord.Addition(line.timeMs(), before.ended.nextLink(usesFormat7), excess, fit);
     long atMs = Math.max(before.atMs, line.timeMs());
     stored.put(line.position(), new Stored(new EndedHold(before.ended.end(), added), atMs));
     return List.of(new RestoreItem.OfRecord(added.positionFor(line.position()), atMs, added));

@@ -119,7 +119,9 @@ final class WorkspaceMerger {
     holds.values().forEach(each -> budgetsOf(each.hold));
     input.work().releaseRecordedHolds(name, budgets.limitSet());
     Map<Position, Hold> released = takeReleasedHolds();
-    ReportedWork reported = new ReportedWork(input.work(), budgets.limitSet());
+    ReportedWork reported =
+        new ReportedWork(
+            input.work(), budgets.limitSet(), budgets.changeRule() != ChangeRule.FORMAT_6);
     List<WorkLine> lines = input.work().callsOf(name, budgets.limitSet(), this::holdAt, reported);
     WorkBiller biller = new WorkBiller(budgets, input, gaps, doubts, reported, subjects);
     List<Judged> work = lines.stream().map(line -> judge(line, biller)).toList();

@@ -120,7 +120,7 @@ final class EndedHoldAttempt extends KeyAttempt {
               requireNonNull(account()).rank(),
               ended.billed().withoutZeros(),
               Proof.NONE,
-              ended.nextLink().asRelease(),
+              ended.nextLink(true).asRelease(),
               details));
     }
   }
@@ -150,7 +150,12 @@ final class EndedHoldAttempt extends KeyAttempt {
     Account account = requireNonNull(known.account);
     var work =
         new Command.RecordWork(
-            attempt.position(), account.rank(), excess, known.proof, ended.nextLink(), details);
+            attempt.position(),
+            account.rank(),
+            excess,
+            known.proof,
+            ended.nextLink(term.node().usesFormat7()),
+            details);
     String refusal = KeyCalls.refusalToSpend(known, account, excess);
     if (refusal != null) {
       refuse(refusal);

@@ -9,6 +9,7 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.Accounts;
 import io.tallyhall.ledger.Details;
+import io.tallyhall.ledger.EndedHold;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.LineItem;
 import io.tallyhall.ledger.limits.Cost;
@@ -58,7 +59,7 @@ final class FeedRows {
       LineItem item = requireNonNull(details.item());
       KeyRecord record = KeyRecord.read(found.endedAtMs(), in);
       Cost cost = record instanceof KeyRecord.Refund refund ? refund.cost() : record.billed();
-      String id = idOf(found.position(), record.decidedAtMs());
+      String id = idOf(namingPosition(found.position(), record), record.decidedAtMs());
       if (id.equals(lastId)) {
         continue;
       }
@@ -92,6 +93,22 @@ final class FeedRows {
     ByteWriter id = new ByteWriter(2 * Long.BYTES);
     id.fixed64(position.keyHigh() + decidedAtMs * 0x9e3779b97f4a7c15L).fixed64(position.keyLow());
     return HexFormat.of().formatHex(id.array());
+  }
+
+  /**
+   * Where a late report or a refund lies depends on when its hold began, which a restore may not
+   * know. So a late report is named as a commit of its time would be, unless that could be taken.
+   */
+  private static Position namingPosition(Position stored, KeyRecord record) {
+    Position key = record.keyFrom(stored);
+    return switch (record) {
+      case KeyRecord.Addition(long atMs, EndedHold.Link link, _, _)
+          when link.previousAtMs() != 0 && link.previousAtMs() < atMs ->
+          key;
+      case KeyRecord.Refund refund when refund.isNamedByItsKey() ->
+          new Position(key.workspace(), key.keyHigh(), ~key.keyLow());
+      default -> stored;
+    };
   }
 
   /** Null if the workspace has been forgotten. Of two with one hash, the key's hash tells. */

@@ -161,7 +161,14 @@ final class RefundAttempt extends KeyAttempt {
     }
     var work = new Claim.Refund(cost, billedAtMs);
     var command =
-        new Command.Refund(attempt.position(), account.rank(), work, whole, limits, details);
+        new Command.Refund(
+            attempt.position(),
+            account.rank(),
+            work,
+            whole,
+            term.node().usesFormat7(),
+            limits,
+            details);
     if (account.isShared()) {
       claim(account, command, term.time().nowMs());
     } else {
