@@ -7,8 +7,10 @@ import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupRequest;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
+import io.tallyhall.storage.records.RecordStore;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -39,11 +41,18 @@ public final class Lanes {
     this.seats = seats;
     var membership = NodeMembership.of(seats.size(), seats.getFirst().environment().disk());
     readiness = new NodeReadiness(() -> membership.siblings().admissionOfANewLane() != null);
+    long[] indexBytes = new long[seats.size()];
+    for (int lane = 0; seats.size() > 1 && lane < seats.size(); lane++) {
+      indexBytes[lane] = RecordStore.wantedMemoryBytes(seats.get(lane).environment().disk());
+    }
     List<Workers.Job<Node>> jobs = new ArrayList<>();
     for (Seat seat : seats) {
       int lane = jobs.size();
+      long others = Arrays.stream(indexBytes).sum() - indexBytes[lane];
       jobs.add(
-          () -> new Node(settings, seat.environment(), seat.tuning(), lane, membership, table));
+          () ->
+              new Node(
+                  settings, seat.environment(), seat.tuning(), lane, membership, table, others));
     }
     nodes = opener.openAll(jobs);
   }

@@ -39,6 +39,8 @@ final class Catalog implements StoreCheck {
   private final List<RecordFile> retired = new ArrayList<>();
 
   private final long run;
+  private final long nodesMemoryBytes;
+  private long otherLanesBytes;
   private Lineage lineage;
   private Supplier<LogPosition> logSynced = () -> LogPosition.UNKNOWN;
   private volatile LiveFiles live = LiveFiles.NONE;
@@ -56,7 +58,9 @@ final class Catalog implements StoreCheck {
   private long forgottenThroughMs;
 
   /** Blocks while it loads the filters. */
-  Catalog(Environment environment, long mostMemoryBytes) throws IOException {
+  Catalog(Environment environment, long nodesMemoryBytes, long otherLanesBytes) throws IOException {
+    this.nodesMemoryBytes = nodesMemoryBytes;
+    this.otherLanesBytes = otherLanesBytes;
     this.environment = environment;
     Disk disk = environment.disk();
     Manifest manifest = Manifest.load(disk);
@@ -73,7 +77,8 @@ final class Catalog implements StoreCheck {
     TreeSet<Long> buried = new TreeSet<>(Tombstones.NAMES.list(disk));
     Map<Long, Integer> folds =
         FilterFolds.toFit(
-            manifest.files().stream().map(Manifest.Entry::summary).toList(), mostMemoryBytes);
+            manifest.files().stream().map(Manifest.Entry::summary).toList(),
+            shareFor(manifest.wantedMemoryBytes()));
     for (Manifest.Entry entry : manifest.files()) {
       FileSummary summary = entry.summary();
       nextId = Math.max(nextId, summary.id() + 1);
@@ -101,6 +106,22 @@ final class Catalog implements StoreCheck {
     unnamed.forEach(id -> rubbish.add(RecordFile.NAMES.of(id)));
     buried.forEach(number -> rubbish.add(Tombstones.NAMES.of(number)));
     live = live.replacing(Set.of(), files, mark + 1);
+  }
+
+  /** The index memory that the node's other lanes want. */
+  void noteOtherLanes(long bytes) {
+    otherLanesBytes = bytes;
+  }
+
+  /** What is left of this lane's share, for the filters of further files. */
+  long memoryLeft() {
+    return shareFor(live.wantedMemoryBytes) - memoryBytes();
+  }
+
+  /** If the lanes want more than the node has, each gets the same fraction of what it wants. */
+  private long shareFor(long wantedBytes) {
+    double fraction = (double) wantedBytes / Math.max(1, wantedBytes + otherLanesBytes);
+    return Math.max(nodesMemoryBytes - otherLanesBytes, (long) (fraction * nodesMemoryBytes));
   }
 
   @Override

@@ -80,6 +80,10 @@ record Manifest(
         : ALL_LOST;
   }
 
+  long wantedMemoryBytes() {
+    return files.stream().mapToLong(file -> file.summary().memoryBytes()).sum();
+  }
+
   Manifest save(Disk disk) throws IOException {
     PieceFile.write(disk, NAME, encode());
     return this;

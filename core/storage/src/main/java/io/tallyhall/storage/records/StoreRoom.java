@@ -43,6 +43,7 @@ final class StoreRoom {
 
   void shareMemory(LongUnaryOperator exchange) {
     otherLanesBytes = exchange.applyAsLong(indexBytes() - otherLanesBytes + mergingBytes);
+    catalog.noteOtherLanes(otherLanesBytes);
   }
 
   @Nullable Shortage shortage() {

@@ -18,6 +18,7 @@ import io.tallyhall.node.Node;
 import io.tallyhall.platform.fake.FlatLaneFolders;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.storage.StorageSettings;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -171,6 +172,25 @@ class LanesTest extends NodesWithLanes {
   }
 
   @Test
+  void lanesShrinkTheirFiltersToFitTheNodesIndexMemoryTogether() {
+    lanes = 3;
+    storage = new StorageSettings(2 << 10, 8 << 10, 256, 8 << 10, Long.MAX_VALUE, 64 << 10);
+    start(1);
+    for (int i = 0; i < 6_000; i++) {
+      charge(i % WORKSPACES, "key" + i, world.epochMillis());
+    }
+    world.runFor(10 * SECOND);
+    long half = indexBytes() / 2;
+
+    storage = storage.withMemoryBytes(half);
+    machine(0).kill();
+    machine(0).start();
+    world.runFor(5 * SECOND);
+
+    assertThat(indexBytes()).isBetween(half / 2, half);
+  }
+
+  @Test
   void lanesShareTheNodesMemory() {
     start(3);
     Lanes node = requireNonNull(machine(0).process()).lanes();
@@ -179,6 +199,12 @@ class LanesTest extends NodesWithLanes {
     assertThat(node.lane(0).stats().state().budgetBytes())
         .isEqualTo(1_000_000 - node.lane(1).stats().state().usedBytes())
         .isLessThan(1_000_000);
+  }
+
+  private long indexBytes() {
+    return lanesOf(machine(0)).stream()
+        .mapToLong(lane -> lane.stats().records().memoryBytes())
+        .sum();
   }
 
   private void assertPairedAndInUse() {

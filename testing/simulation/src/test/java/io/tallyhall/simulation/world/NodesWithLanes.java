@@ -35,6 +35,7 @@ abstract class NodesWithLanes {
   SimulatedCluster cluster;
   SimulatedCaller caller;
   int lanes = 2;
+  StorageSettings storage = StorageSettings.TINY;
 
   void start(int nodes) {
     cluster =
@@ -45,7 +46,7 @@ abstract class NodesWithLanes {
             MILLI,
             (_, listener) ->
                 new Tuning(
-                    StorageSettings.TINY,
+                    storage,
                     ReplicationSettings.TINY,
                     Tuning.DEFAULTS.placement(),
                     UnaryOperator.identity(),
